@@ -1,0 +1,108 @@
+// Package entry defines the normalized form in which intent travels from
+// controllers to agents: 16-byte entries, grouped into partitions.
+//
+// An entry contains everything that its flows need, and no two entries of one
+// view produce the same flow. It never contains an epoch, a version or anything
+// else that depends on the master.
+package entry
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+)
+
+// Entry is one key and value of a partition. The top four bits of Key are its
+// Kind, so a valid Key is never zero. The types in kinds.go give the layouts.
+type Entry struct {
+	Key   uint64
+	Value uint64
+}
+
+// Record is an entry together with its partition.
+type Record struct {
+	Partition PartitionID
+	Entry
+}
+
+// Kind returns the type of the entry.
+func (e Entry) Kind() Kind { return Kind(e.Key >> kindShift) }
+
+// PartitionKind is the type of a partition.
+type PartitionKind uint8
+
+// The partition kinds. The number in a PartitionID is that of the named resource.
+const (
+	// PartitionNetwork holds a network's MACLocation and Neighbor entries.
+	PartitionNetwork PartitionKind = iota + 1
+	// PartitionRouter holds a router's RouterInterface and Route entries.
+	PartitionRouter
+	// PartitionRules holds a security group's Rule entries.
+	PartitionRules
+	// PartitionSources holds a security group's Conjunction and Member entries for ingress rules.
+	PartitionSources
+	// PartitionDestinations holds the same entries for egress rules.
+	PartitionDestinations
+	// PartitionLocalPorts holds a hypervisor's Port* entries.
+	PartitionLocalPorts
+	// PartitionAttachment holds no entries. It stands for a local port in a
+	// network, and depends on that network and on the network's router.
+	PartitionAttachment
+)
+
+// PartitionID identifies a partition: a resource number above four bits of
+// PartitionKind. A valid ID is never zero.
+type PartitionID uint64
+
+// NewPartitionID returns the ID of the partition of kind for resource number.
+func NewPartitionID(kind PartitionKind, number uint32) PartitionID {
+	return PartitionID(number)<<4 | PartitionID(kind)
+}
+
+// Kind returns the type of the partition.
+func (id PartitionID) Kind() PartitionKind { return PartitionKind(id & 15) }
+
+// Number returns the number of the network, router, group or hypervisor.
+func (id PartitionID) Number() uint32 { return uint32(id >> 4) }
+
+// MAC is an Ethernet address in the low 48 bits.
+type MAC uint64
+
+// NewMAC converts a 6-byte hardware address.
+func NewMAC(address net.HardwareAddr) MAC {
+	return MAC(binary.BigEndian.Uint16(address))<<32 | MAC(binary.BigEndian.Uint32(address[2:]))
+}
+
+func (m MAC) String() string {
+	return net.HardwareAddr(binary.BigEndian.AppendUint64(nil, uint64(m))[2:]).String()
+}
+
+// IP is an IPv4 address.
+type IP uint32
+
+// NewIP converts an IPv4 address.
+func NewIP(address netip.Addr) IP {
+	bytes := address.As4()
+	return IP(binary.BigEndian.Uint32(bytes[:]))
+}
+
+// Addr returns the address as a netip.Addr.
+func (ip IP) Addr() netip.Addr {
+	return netip.AddrFrom4([4]byte{byte(ip >> 24), byte(ip >> 16), byte(ip >> 8), byte(ip)})
+}
+
+func (ip IP) String() string { return ip.Addr().String() }
+
+// Prefix is an IPv4 prefix whose host bits are zero.
+type Prefix struct {
+	IP     IP
+	Length uint8
+}
+
+// NewPrefix converts an IPv4 prefix and clears its host bits.
+func NewPrefix(prefix netip.Prefix) Prefix {
+	return Prefix{NewIP(prefix.Masked().Addr()), uint8(prefix.Bits())}
+}
+
+func (p Prefix) String() string { return fmt.Sprintf("%s/%d", p.IP, p.Length) }

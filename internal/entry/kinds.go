@@ -1,0 +1,299 @@
+package entry
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+)
+
+// Kind is the type of an entry. Each kind has a struct of the same name, with
+// an Encode method and a decoder on Entry.
+type Kind uint8
+
+// The entry kinds. The values are part of the wire format.
+const (
+	KindMACLocation Kind = iota + 1
+	KindNeighbor
+	KindRouterInterface
+	KindRoute
+	KindRule
+	KindConjunction
+	KindMember
+	KindPortName
+	KindPortNetwork
+	KindPortMAC
+	KindPortIP
+	KindPortGroup
+
+	kindLimit
+)
+
+// Ranges of the numbers that the state machine allocates. All start at 1.
+const (
+	MaxNetwork       = 1<<24 - 1 // A Geneve VNI.
+	MaxSlot          = 60000     // A port's number on its hypervisor, and its conntrack zone.
+	MaxGroupIndex    = 60000     // A group's number in its tenant, and its conjunction's priority.
+	MaxGroupsPerPort = 32        // Open vSwitch limits the depth of resubmit actions to 64.
+)
+
+const (
+	kindShift = 60
+	slotShift = 44
+	macMask   = 1<<48 - 1
+)
+
+func newEntry(kind Kind, key, value uint64) Entry {
+	return Entry{uint64(kind)<<kindShift | key, value}
+}
+
+func encodeBool(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+func (p Prefix) encode() uint64 { return uint64(p.Length)<<32 | uint64(p.IP) }
+
+func decodePrefix(key uint64) Prefix { return Prefix{IP(key), uint8(key >> 32 & 63)} }
+
+// MACLocation says which hypervisor hosts a bound port's MAC.
+type MACLocation struct {
+	MAC      MAC
+	TunnelIP IP
+}
+
+// Encode returns the entry.
+func (l MACLocation) Encode() Entry {
+	return newEntry(KindMACLocation, uint64(l.MAC), uint64(l.TunnelIP))
+}
+
+// MACLocation decodes an entry of KindMACLocation.
+func (e Entry) MACLocation() MACLocation { return MACLocation{MAC(e.Key & macMask), IP(e.Value)} }
+
+// Neighbor resolves the IP of a port (bound or not) or of a router interface.
+type Neighbor struct {
+	IP  IP
+	MAC MAC
+}
+
+// Encode returns the entry.
+func (n Neighbor) Encode() Entry { return newEntry(KindNeighbor, uint64(n.IP), uint64(n.MAC)) }
+
+// Neighbor decodes an entry of KindNeighbor.
+func (e Entry) Neighbor() Neighbor { return Neighbor{IP(e.Key), MAC(e.Value)} }
+
+// RouterInterface attaches a network to the partition's router.
+type RouterInterface struct {
+	Network uint32
+	MAC     MAC
+}
+
+// Encode returns the entry.
+func (i RouterInterface) Encode() Entry {
+	return newEntry(KindRouterInterface, uint64(i.Network), uint64(i.MAC))
+}
+
+// RouterInterface decodes an entry of KindRouterInterface.
+func (e Entry) RouterInterface() RouterInterface { return RouterInterface{uint32(e.Key), MAC(e.Value)} }
+
+// Route sends Destination to Network. The longest prefix wins; at equal length
+// a connected route wins over a static one.
+type Route struct {
+	Destination Prefix
+	Connected   bool // The next hop is the packet's destination.
+	Network     uint32
+	NextHop     IP
+}
+
+// Encode returns the entry.
+func (r Route) Encode() Entry {
+	return newEntry(KindRoute, encodeBool(r.Connected)<<38|r.Destination.encode(),
+		uint64(r.Network)<<32|uint64(r.NextHop))
+}
+
+// Route decodes an entry of KindRoute.
+func (e Entry) Route() Route {
+	return Route{decodePrefix(e.Key), e.Key>>38&1 == 1, uint32(e.Value >> 32), IP(e.Value)}
+}
+
+// Protocol is the IP protocol that a Rule admits.
+type Protocol uint8
+
+// The protocols. The values are part of the wire format.
+const (
+	ProtocolAny Protocol = iota
+	ProtocolTCP
+	ProtocolUDP
+	ProtocolICMP
+)
+
+// Rule admits connections for the partition's group. A security rule becomes
+// one Rule for each aligned power-of-two block of its port range.
+type Rule struct {
+	Egress   bool
+	Protocol Protocol
+	// Port and PortPrefixLength (0 to 16) match the destination port like an IP prefix.
+	Port             uint16
+	PortPrefixLength uint8
+	// RemoteCIDR applies when RemoteGroup is 0.
+	RemoteCIDR       Prefix
+	RemoteGroup      uint32
+	RemoteGroupIndex uint16
+}
+
+// remoteGroupMarker replaces the prefix length in a Rule that names a group.
+const remoteGroupMarker = 63
+
+// Encode returns the entry.
+func (r Rule) Encode() Entry {
+	remote := r.RemoteCIDR
+	if r.RemoteGroup != 0 {
+		remote = Prefix{IP(r.RemoteGroup), remoteGroupMarker}
+	}
+	// A 1 bit after the port prefix encodes both the prefix and its length in 17 bits.
+	ports := uint64(r.Port)<<1 | 1<<(16-r.PortPrefixLength)
+	key := encodeBool(r.Egress)<<57 | uint64(r.Protocol)<<55 | ports<<38 | remote.encode()
+	return newEntry(KindRule, key, uint64(r.RemoteGroupIndex))
+}
+
+// Rule decodes an entry of KindRule.
+func (e Entry) Rule() Rule {
+	ports := uint32(e.Key>>38) & (1<<17 - 1)
+	rule := Rule{
+		Egress:           e.Key>>57&1 == 1,
+		Protocol:         Protocol(e.Key >> 55 & 3),
+		Port:             uint16(ports & (ports - 1) >> 1),
+		PortPrefixLength: uint8(16 - bits.TrailingZeros32(ports|1<<16)),
+		RemoteGroupIndex: uint16(e.Value),
+	}
+	if remote := decodePrefix(e.Key); remote.Length == remoteGroupMarker {
+		rule.RemoteGroup = uint32(remote.IP)
+	} else {
+		rule.RemoteCIDR = remote
+	}
+	return rule
+}
+
+// Conjunction declares the partition's group as a remote group. Every
+// PartitionSources and PartitionDestinations partition has exactly one.
+type Conjunction struct {
+	Tenant     uint32
+	GroupIndex uint16
+}
+
+// Encode returns the entry.
+func (c Conjunction) Encode() Entry {
+	return newEntry(KindConjunction, 0, uint64(c.GroupIndex)<<32|uint64(c.Tenant))
+}
+
+// Conjunction decodes an entry of KindConjunction.
+func (e Entry) Conjunction() Conjunction { return Conjunction{uint32(e.Value), uint16(e.Value >> 32)} }
+
+// Member is an IP of a port in the partition's group.
+type Member struct {
+	IP         IP
+	Tenant     uint32
+	GroupIndex uint16
+}
+
+// Encode returns the entry.
+func (m Member) Encode() Entry {
+	return newEntry(KindMember, uint64(m.IP), uint64(m.GroupIndex)<<32|uint64(m.Tenant))
+}
+
+// Member decodes an entry of KindMember.
+func (e Entry) Member() Member { return Member{IP(e.Key), uint32(e.Value), uint16(e.Value >> 32)} }
+
+func newPortEntry(kind Kind, slot uint16, key, value uint64) Entry {
+	return newEntry(kind, uint64(slot)<<slotShift|key, value)
+}
+
+func (e Entry) getSlot() uint16 { return uint16(e.Key >> slotShift) }
+
+// NameHash is the first 96 bits of the SHA-256 of a port ID.
+type NameHash struct {
+	High uint32
+	Low  uint64
+}
+
+// HashPortName returns the NameHash of portID.
+func HashPortName(portID string) NameHash {
+	sum := sha256.Sum256([]byte(portID))
+	return NameHash{binary.BigEndian.Uint32(sum[:]), binary.BigEndian.Uint64(sum[4:])}
+}
+
+// PortName connects a slot to the local interface that carries the port's ID.
+type PortName struct {
+	Slot uint16
+	Name NameHash
+}
+
+// Encode returns the entry.
+func (p PortName) Encode() Entry {
+	return newPortEntry(KindPortName, p.Slot, uint64(p.Name.High), p.Name.Low)
+}
+
+// PortName decodes an entry of KindPortName.
+func (e Entry) PortName() PortName { return PortName{e.getSlot(), NameHash{uint32(e.Key), e.Value}} }
+
+// PortNetwork gives a local port's network and tenant.
+type PortNetwork struct {
+	Slot    uint16
+	Network uint32
+	Tenant  uint32
+}
+
+// Encode returns the entry.
+func (p PortNetwork) Encode() Entry {
+	return newPortEntry(KindPortNetwork, p.Slot, 0, uint64(p.Network)<<32|uint64(p.Tenant))
+}
+
+// PortNetwork decodes an entry of KindPortNetwork.
+func (e Entry) PortNetwork() PortNetwork {
+	return PortNetwork{e.getSlot(), uint32(e.Value >> 32), uint32(e.Value)}
+}
+
+// PortMAC delivers a MAC of a network to a local port.
+type PortMAC struct {
+	Slot    uint16
+	Network uint32
+	MAC     MAC
+}
+
+// Encode returns the entry.
+func (p PortMAC) Encode() Entry {
+	return newPortEntry(KindPortMAC, p.Slot, uint64(p.Network), uint64(p.MAC))
+}
+
+// PortMAC decodes an entry of KindPortMAC.
+func (e Entry) PortMAC() PortMAC { return PortMAC{e.getSlot(), uint32(e.Key), MAC(e.Value)} }
+
+// PortIP is a source address pair that a local port may use.
+type PortIP struct {
+	Slot uint16
+	IP   IP
+	MAC  MAC
+}
+
+// Encode returns the entry.
+func (p PortIP) Encode() Entry { return newPortEntry(KindPortIP, p.Slot, uint64(p.IP), uint64(p.MAC)) }
+
+// PortIP decodes an entry of KindPortIP.
+func (e Entry) PortIP() PortIP { return PortIP{e.getSlot(), IP(e.Key), MAC(e.Value)} }
+
+// PortGroup is one of a local port's groups. A port's Index values count from
+// 0 without gaps, in ascending order of Group.
+type PortGroup struct {
+	Slot  uint16
+	Index uint8
+	Group uint32
+}
+
+// Encode returns the entry.
+func (p PortGroup) Encode() Entry {
+	return newPortEntry(KindPortGroup, p.Slot, uint64(p.Index), uint64(p.Group))
+}
+
+// PortGroup decodes an entry of KindPortGroup.
+func (e Entry) PortGroup() PortGroup { return PortGroup{e.getSlot(), uint8(e.Key), uint32(e.Value)} }

@@ -1,0 +1,43 @@
+// Package view turns intent into entries, and tracks which entries each
+// hypervisor needs. It performs no I/O.
+package view
+
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
+// Update is the effect of one transaction on the views.
+//
+// All of its lists are multisets, counted by the Store: a resource removes what
+// its old form contributed and adds what its new form contributes. Whatever is
+// in both lists cancels, and the order within a list is irrelevant. After the
+// update, all contributions to one key of a partition have the same value.
+type Update struct {
+	Removed, Added                         []entry.Record
+	RemovedDependencies, AddedDependencies []Dependency
+	RemovedRoots, AddedRoots               []Root
+}
+
+// Dependency says that a view with Parent also contains Child. The graph is
+// acyclic:
+//
+//	local ports -> attachment -> network
+//	               attachment -> router -> networks
+//	local ports -> rules -> sources, destinations
+type Dependency struct {
+	Parent, Child entry.PartitionID
+}
+
+// Root gives a registered hypervisor its entry.PartitionLocalPorts partition.
+// Its view is every partition that is reachable from there.
+type Root struct {
+	Hypervisor string
+	Partition  entry.PartitionID
+}
+
+// Reset empties the update and keeps its capacity.
+func (u *Update) Reset() {
+	*u = Update{
+		u.Removed[:0], u.Added[:0],
+		u.RemovedDependencies[:0], u.AddedDependencies[:0],
+		u.RemovedRoots[:0], u.AddedRoots[:0],
+	}
+}
