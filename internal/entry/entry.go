@@ -29,6 +29,9 @@ type Record struct {
 // Kind returns the type of the entry.
 func (e Entry) Kind() Kind { return Kind(e.Key >> kindShift) }
 
+// IsValid reports whether the entry is of a known kind.
+func (e Entry) IsValid() bool { return e.Kind() != 0 && e.Kind() < kindLimit }
+
 // PartitionKind is the type of a partition.
 type PartitionKind uint8
 

@@ -76,12 +76,23 @@ func (t *Table[K, V]) Get(key K) (value V, found bool) {
 	return value, false
 }
 
+// GetPointer returns a pointer to the value of key, or nil. It is valid until a key is added or deleted.
+func (t *Table[K, V]) GetPointer(key K) *V {
+	if index, found := t.Find(key); found {
+		return &t.slots[index].value
+	}
+	return nil
+}
+
 // Insert adds key with the zero value unless it is present. The returned
-// pointer to its value is valid until the table is modified.
+// pointer to its value is valid until a key is added or deleted.
 func (t *Table[K, V]) Insert(key K) (value *V, found bool) {
-	t.Reserve(t.count + 1)
 	index, found := t.Find(key)
 	if !found {
+		if (t.count+1)*4 > len(t.slots)*3 {
+			t.Reserve(t.count + 1)
+			index, _ = t.Find(key)
+		}
 		t.slots[index].key = key
 		t.count++
 	}
@@ -149,7 +160,10 @@ func (t *Table[K, V]) resize(slotCount int) {
 
 // Clear removes all keys. It keeps the memory of a small table only.
 func (t *Table[K, V]) Clear() {
-	const maxRetainedSlots = 64
+	const maxRetainedSlots = 32
+	if t.count == 0 && len(t.slots) <= maxRetainedSlots {
+		return
+	}
 	if len(t.slots) > maxRetainedSlots {
 		t.slots = nil
 	}

@@ -1,0 +1,165 @@
+package entry
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Operation is what a block does to its partition.
+type Operation uint8
+
+// The operations. The values are part of the wire format.
+const (
+	// OperationKeep unmarks all entries of the partition.
+	OperationKeep Operation = iota + 1
+	// OperationReplace marks all entries of the partition stale. The block's
+	// count announces how many entries follow; 0 drops the partition.
+	OperationReplace
+	// OperationPut carries entries, and unmarks their keys.
+	OperationPut
+	// OperationDelete carries keys.
+	OperationDelete
+)
+
+const (
+	// EncodedSize is the size of an entry in a block. Wider entries, such as
+	// IPv6 ones, will take a new Operation.
+	EncodedSize = 16
+	keySize     = 8
+	// maxBlockCount keeps a chunk at about 16 KiB, the size of a TLS record.
+	maxBlockCount = 1000
+	// operationBits is the width of the Operation in a block's first varint.
+	operationBits = 3
+)
+
+// A Chunk is a sequence of whole blocks. Snapshots and deltas are sequences of
+// chunks. Once built, a chunk is immutable and shared between sessions.
+//
+// A block is a varint of its partition and operation, a varint count (except
+// for OperationKeep), and count little-endian entries or keys.
+type Chunk = []byte
+
+// Encoder builds chunks of bounded size. The zero value is empty.
+type Encoder struct {
+	chunks []Chunk
+	open   Chunk
+}
+
+func (e *Encoder) beginBlock(operation Operation, partition PartitionID, payloadSize int) {
+	if len(e.open)+payloadSize > maxBlockCount*EncodedSize+64 {
+		e.closeChunk()
+	}
+	const typicalHeaderSize = 8
+	e.open = slices.Grow(e.open, typicalHeaderSize+payloadSize)
+	e.open = binary.AppendUvarint(e.open, uint64(partition)<<operationBits|uint64(operation))
+}
+
+func (e *Encoder) closeChunk() {
+	if len(e.open) > 0 {
+		e.chunks, e.open = append(e.chunks, e.open), nil
+	}
+}
+
+// Keep adds an OperationKeep block.
+func (e *Encoder) Keep(partition PartitionID) { e.beginBlock(OperationKeep, partition, 0) }
+
+// Replace adds the blocks that make entries the whole content of partition.
+func (e *Encoder) Replace(partition PartitionID, entries []Entry) {
+	e.beginBlock(OperationReplace, partition, 0)
+	e.open = binary.AppendUvarint(e.open, uint64(len(entries)))
+	e.Put(partition, entries)
+}
+
+// Put adds OperationPut blocks.
+func (e *Encoder) Put(partition PartitionID, entries []Entry) {
+	for block := range slices.Chunk(entries, maxBlockCount) {
+		e.beginBlock(OperationPut, partition, len(block)*EncodedSize)
+		e.open = binary.AppendUvarint(e.open, uint64(len(block)))
+		for _, entry := range block {
+			e.open = binary.LittleEndian.AppendUint64(e.open, entry.Key)
+			e.open = binary.LittleEndian.AppendUint64(e.open, entry.Value)
+		}
+	}
+}
+
+// Delete adds OperationDelete blocks.
+func (e *Encoder) Delete(partition PartitionID, keys []uint64) {
+	for block := range slices.Chunk(keys, maxBlockCount) {
+		e.beginBlock(OperationDelete, partition, len(block)*keySize)
+		e.open = binary.AppendUvarint(e.open, uint64(len(block)))
+		for _, key := range block {
+			e.open = binary.LittleEndian.AppendUint64(e.open, key)
+		}
+	}
+}
+
+// Finish returns the chunks and empties the encoder.
+func (e *Encoder) Finish() []Chunk {
+	e.closeChunk()
+	chunks := e.chunks
+	e.chunks = nil
+	return chunks
+}
+
+// GetSize returns the number of bytes in chunks.
+func GetSize(chunks []Chunk) int {
+	size := 0
+	for _, chunk := range chunks {
+		size += len(chunk)
+	}
+	return size
+}
+
+// Block is one decoded block. It refers to the bytes that it was decoded from.
+type Block struct {
+	Operation Operation
+	Partition PartitionID
+	Count     int
+	payload   []byte
+}
+
+// GetEntry returns an entry of an OperationPut block.
+func (b *Block) GetEntry(index int) Entry {
+	bytes := b.payload[index*EncodedSize:][:EncodedSize]
+	return Entry{binary.LittleEndian.Uint64(bytes), binary.LittleEndian.Uint64(bytes[keySize:])}
+}
+
+// GetKey returns a key of an OperationDelete block.
+func (b *Block) GetKey(index int) uint64 {
+	return binary.LittleEndian.Uint64(b.payload[index*keySize:])
+}
+
+// ErrMalformed reports bytes that are not a sequence of valid blocks.
+var ErrMalformed = errors.New("malformed block")
+
+// DecodeBlock decodes the first block of chunk and returns the remaining bytes.
+func DecodeBlock(chunk Chunk) (Block, Chunk, error) {
+	header, size := binary.Uvarint(chunk)
+	block := Block{Operation: Operation(header & (1<<operationBits - 1)), Partition: PartitionID(header >> operationBits)}
+	if size <= 0 || block.Partition == 0 || block.Operation < OperationKeep || block.Operation > OperationDelete {
+		return Block{}, nil, fmt.Errorf("%w: header %#x", ErrMalformed, header)
+	}
+	chunk = chunk[size:]
+	if block.Operation == OperationKeep {
+		return block, chunk, nil
+	}
+	count, size := binary.Uvarint(chunk)
+	if size <= 0 || count > 1<<26 {
+		return Block{}, nil, fmt.Errorf("%w: count %d in partition %#x", ErrMalformed, count, block.Partition)
+	}
+	chunk, block.Count = chunk[size:], int(count)
+	payloadSize := 0
+	switch block.Operation {
+	case OperationPut:
+		payloadSize = block.Count * EncodedSize
+	case OperationDelete:
+		payloadSize = block.Count * keySize
+	}
+	if payloadSize > len(chunk) {
+		return Block{}, nil, fmt.Errorf("%w: %d bytes of %d in partition %#x", ErrMalformed, len(chunk), payloadSize, block.Partition)
+	}
+	block.payload = chunk[:payloadSize]
+	return block, chunk[payloadSize:], nil
+}

@@ -1,0 +1,180 @@
+// Package protocol defines the messages between agents and controllers, and their framing.
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// Version is the version of this wire format.
+const Version = 1
+
+// Limits on the payload of one frame.
+const (
+	MaxControllerFrameSize = 1 << 20
+	MaxAgentFrameSize      = 64 << 20 // A Reply may list a whole table.
+)
+
+// A frame is one byte of FrameType, a big-endian 32-bit length and the payload.
+const headerSize = 5
+
+// FrameType says what a frame's payload is.
+type FrameType uint8
+
+// The frame types. The values are part of the wire format. The payload of
+// TypeBlocks is an entry.Chunk; the others carry the message of the same name.
+const (
+	TypeWelcome FrameType = iota + 1
+	TypeProbe
+	TypeStatus
+	TypeHello
+	TypeRefusal
+	TypeSnapshotBegin
+	TypeBlocks
+	TypeSnapshotEnd
+	TypeDelta
+	TypeQuery
+	TypeReply
+)
+
+// Message is a message that can be framed.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	getFrameType() FrameType
+}
+
+func (*Welcome) getFrameType() FrameType       { return TypeWelcome }
+func (*Probe) getFrameType() FrameType         { return TypeProbe }
+func (*Status) getFrameType() FrameType        { return TypeStatus }
+func (*Hello) getFrameType() FrameType         { return TypeHello }
+func (*Refusal) getFrameType() FrameType       { return TypeRefusal }
+func (*SnapshotBegin) getFrameType() FrameType { return TypeSnapshotBegin }
+func (*SnapshotEnd) getFrameType() FrameType   { return TypeSnapshotEnd }
+func (*Delta) getFrameType() FrameType         { return TypeDelta }
+func (*Query) getFrameType() FrameType         { return TypeQuery }
+func (*Reply) getFrameType() FrameType         { return TypeReply }
+
+func appendHeader(buffer []byte, frameType FrameType, size int) []byte {
+	buffer = slices.Grow(buffer, headerSize+size)
+	return binary.BigEndian.AppendUint32(append(buffer, byte(frameType)), uint32(size))
+}
+
+// AppendMessage appends message to buffer as one frame.
+func AppendMessage(buffer []byte, message Message) []byte {
+	size := message.SizeVT()
+	buffer = appendHeader(buffer, message.getFrameType(), size)
+	buffer = buffer[:len(buffer)+size]
+	// Encoding these messages into a buffer of their size cannot fail.
+	_, _ = message.MarshalToSizedBufferVT(buffer)
+	return buffer
+}
+
+// AppendBlocks appends one frame with as many of chunks as fit into about
+// 64 KiB, and returns the others. It appends nothing if there are no chunks.
+func AppendBlocks(buffer []byte, chunks []entry.Chunk) ([]byte, []entry.Chunk) {
+	const targetSize = 48 << 10
+	size, count := 0, 0
+	for ; count < len(chunks) && size < targetSize; count++ {
+		size += len(chunks[count])
+	}
+	if count > 0 {
+		buffer = appendHeader(buffer, TypeBlocks, size)
+	}
+	for _, chunk := range chunks[:count] {
+		buffer = append(buffer, chunk...)
+	}
+	return buffer, chunks[count:]
+}
+
+// Frame is one received frame.
+type Frame struct {
+	Type    FrameType
+	Payload []byte
+}
+
+// GetSize returns the number of bytes that the frame took on the wire.
+func (f Frame) GetSize() int { return headerSize + len(f.Payload) }
+
+// AppendTo appends the frame to buffer.
+func (f Frame) AppendTo(buffer []byte) []byte {
+	return append(appendHeader(buffer, f.Type, len(f.Payload)), f.Payload...)
+}
+
+// ErrFrameTooLarge reports a frame above the reader's limit.
+var ErrFrameTooLarge = errors.New("frame too large")
+
+// Reader splits a stream into frames. Unlike a bufio.Reader with io.ReadFull,
+// it can continue after a timeout in the middle of a frame.
+type Reader struct {
+	source  io.Reader
+	limit   int
+	buffer  []byte
+	pending []byte // The received bytes that no returned frame covers; a part of buffer.
+}
+
+const (
+	initialBufferSize  = 2 << 10
+	retainedBufferSize = 128 << 10
+)
+
+// NewReader returns a reader that refuses payloads of more than limit bytes.
+func NewReader(source io.Reader, limit int) *Reader { return &Reader{source: source, limit: limit} }
+
+// GetBufferedFrame returns the next frame if it has been received whole. The
+// payload is valid until the next call of Fill or ReadFrame.
+func (r *Reader) GetBufferedFrame() (frame Frame, found bool, err error) {
+	if len(r.pending) < headerSize {
+		return Frame{}, false, nil
+	}
+	size := uint64(binary.BigEndian.Uint32(r.pending[1:]))
+	if size > uint64(r.limit) {
+		return Frame{}, false, fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, size, r.limit)
+	}
+	end := headerSize + int(size)
+	if len(r.pending) < end {
+		return Frame{}, false, nil
+	}
+	frame = Frame{FrameType(r.pending[0]), r.pending[headerSize:end]}
+	r.pending = r.pending[end:]
+	return frame, true, nil
+}
+
+// Fill reads from the source once. The buffer grows with the bytes that
+// arrive, not with the size that a header claims.
+func (r *Reader) Fill() error {
+	switch {
+	case len(r.pending) == len(r.buffer):
+		r.buffer = make([]byte, max(initialBufferSize, 2*len(r.buffer)))
+	case len(r.pending) == 0 && len(r.buffer) > retainedBufferSize:
+		r.buffer = make([]byte, initialBufferSize)
+	}
+	length := len(r.pending)
+	if length > 0 && &r.pending[0] != &r.buffer[0] {
+		copy(r.buffer, r.pending)
+	}
+	count, err := r.source.Read(r.buffer[length:])
+	r.pending = r.buffer[:length+count]
+	if count > 0 {
+		return nil
+	}
+	return err
+}
+
+// ReadFrame waits for the next frame.
+func (r *Reader) ReadFrame() (Frame, error) {
+	for {
+		frame, found, err := r.GetBufferedFrame()
+		if found || err != nil {
+			return frame, err
+		}
+		if err := r.Fill(); err != nil {
+			return Frame{}, err
+		}
+	}
+}

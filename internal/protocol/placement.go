@@ -1,0 +1,44 @@
+package protocol
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// HeartbeatInterval is the longest time between two Status frames of a master.
+const HeartbeatInterval = 50 * time.Millisecond
+
+// LagLimit is the staleness above which a controller refuses a Hello. It is
+// longer than an election, during which every controller is stale.
+const LagLimit = 500 * time.Millisecond
+
+// GetStaleness returns StalenessMs as a duration.
+func (s *Status) GetStaleness() time.Duration { return time.Duration(s.StalenessMs) * time.Millisecond }
+
+// Controller is a candidate for mastership.
+type Controller struct {
+	Name    string
+	Address string
+	// Weight is the controller's share of the agents, relative to the others.
+	// A controller of weight 0 is an agent's last choice.
+	Weight float64
+}
+
+// RankControllers sorts controllers into hypervisor's order of preference, by
+// weighted rendezvous hashing. A controller that joins or leaves changes the
+// first choice of its own share of hypervisors only, and the hypervisors of a
+// failed controller spread over all others.
+func RankControllers(hypervisor string, controllers []Controller) {
+	seed := xxh3.HashString(hypervisor)
+	getDistance := func(controller Controller) float64 {
+		identity := cmp.Or(controller.Name, controller.Address)
+		uniform := (float64(xxh3.HashStringSeed(identity, seed)>>11) + 0.5) / (1 << 53)
+		const drainedWeight = 1e-100
+		return -math.Log(uniform) / max(controller.Weight, drainedWeight)
+	}
+	slices.SortFunc(controllers, func(a, b Controller) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+}

@@ -1,0 +1,279 @@
+// Package reconcile keeps an agent's input equal to its master's view, by mark
+// and sweep. It performs no I/O and has no clock: only a verified end marker
+// changes the input.
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/hashtable"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// Errors of Receive. Each one discards what was staged and leaves the input as it was.
+var (
+	// ErrIncomplete means that the entry count or the digest differs from the master's.
+	ErrIncomplete = errors.New("view does not match its digest")
+	// ErrNotCurrent means that a snapshot is older than its epoch or than the input.
+	ErrNotCurrent = errors.New("snapshot is not current")
+	// ErrSequence means that a frame is out of order, or that a delta leaves a gap.
+	ErrSequence = errors.New("frame out of sequence")
+)
+
+// key is an entry key or a partition ID.
+type key = [1]uint64
+
+type entryTable = hashtable.Table[key, uint64]
+
+type partition struct {
+	entries   entryTable
+	digestLow uint64
+	// generation is the input's generation when a snapshot last accounted for the partition.
+	generation uint64
+}
+
+type phase uint8
+
+const (
+	phaseDetached phase = iota
+	phaseSnapshot
+	phaseStreaming
+)
+
+// Input is an agent's copy of its view, always complete at one version. The
+// zero value is empty. It is not safe for concurrent use.
+type Input struct {
+	partitions hashtable.Table[key, partition]
+	summary    entry.Summary
+	seed       entry.Seed
+	phase      phase
+	stage      *stage
+	fence      vswitch.Fence
+	generation uint64
+	// next is the fence of the snapshot in progress, without its version.
+	next vswitch.Fence
+}
+
+// Change is the net effect of a verified snapshot or delta. An entry whose
+// value changed is in both lists.
+type Change struct {
+	Removed, Added []entry.Record
+	IsSnapshot     bool
+	BaseVersion    uint64
+}
+
+// GetFence returns the origin of the input. It is not pinned before the first snapshot.
+func (in *Input) GetFence() vswitch.Fence { return in.fence }
+
+// GetSummary returns the count and digest of all entries.
+func (in *Input) GetSummary() entry.Summary { return in.summary }
+
+// IsStreaming reports whether the current session's snapshot has been swept.
+func (in *Input) IsStreaming() bool { return in.phase == phaseStreaming }
+
+// All iterates over the entries, partition by partition.
+func (in *Input) All() iter.Seq[entry.Record] {
+	return func(yield func(entry.Record) bool) {
+		for id, p := range in.partitions.All() {
+			for entryKey, value := range p.entries.All() {
+				if !yield(entry.Record{Partition: entry.PartitionID(id[0]), Entry: entry.Entry{Key: entryKey[0], Value: value}}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetInventory returns the partitions and the low halves of their digests, for a protocol.Hello.
+func (in *Input) GetInventory() (partitions, digests []uint64) {
+	partitions, digests = make([]uint64, 0, in.partitions.Len()), make([]uint64, 0, in.partitions.Len())
+	for id, p := range in.partitions.All() {
+		partitions, digests = append(partitions, id[0]), append(digests, p.digestLow)
+	}
+	return partitions, digests
+}
+
+// Detach ends the session: it discards what is staged, and accepts nothing but a new snapshot.
+func (in *Input) Detach() {
+	in.phase = phaseDetached
+	in.releaseStage()
+}
+
+func (in *Input) releaseStage() {
+	if in.stage != nil {
+		in.stage.release()
+		in.stage = nil
+	}
+}
+
+// Receive processes one frame of a snapshot or a delta. If the frame completes
+// one, Receive verifies it, updates the input and calls commit, which must not
+// keep the change. It returns the number of entries and keys in the frame.
+func (in *Input) Receive(frame protocol.Frame, commit func(*Change)) (entryCount int, err error) {
+	switch {
+	case frame.Type == protocol.TypeSnapshotBegin && in.phase == phaseDetached:
+		err = in.beginSnapshot(frame.Payload)
+	case frame.Type == protocol.TypeBlocks && in.phase != phaseDetached:
+		entryCount, err = in.stageBlocks(frame.Payload)
+	case frame.Type == protocol.TypeSnapshotEnd && in.phase == phaseSnapshot:
+		err = in.endSnapshot(frame.Payload, commit)
+	case frame.Type == protocol.TypeDelta && in.phase == phaseStreaming:
+		err = in.endDelta(frame.Payload, commit)
+	default:
+		err = fmt.Errorf("%w: type %d in phase %d", ErrSequence, frame.Type, in.phase)
+	}
+	if err != nil {
+		in.Detach()
+	}
+	return entryCount, err
+}
+
+// beginSnapshot marks every partition stale.
+func (in *Input) beginSnapshot(payload []byte) error {
+	var begin protocol.SnapshotBegin
+	if err := begin.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	in.next = vswitch.Fence{Cluster: begin.Cluster, Hypervisor: begin.Hypervisor, Epoch: begin.Epoch, Version: in.fence.Version}
+	if !in.next.IsPinned() {
+		return fmt.Errorf("%w: snapshot without a cluster", ErrSequence)
+	}
+	if err := in.fence.Admit(in.next); err != nil {
+		return err
+	}
+	in.seed = entry.NewSeed(begin.Cluster)
+	in.generation++
+	in.phase = phaseSnapshot
+	return nil
+}
+
+func (in *Input) stageBlocks(chunk entry.Chunk) (entryCount int, err error) {
+	for len(chunk) > 0 {
+		var block entry.Block
+		if block, chunk, err = entry.DecodeBlock(chunk); err != nil {
+			return entryCount, err
+		}
+		switch block.Operation {
+		case entry.OperationKeep:
+			in.unmarkPartition(block.Partition)
+		case entry.OperationReplace:
+			in.stagePartition(block.Partition).mark(block.Count)
+		case entry.OperationPut:
+			entryCount += block.Count
+			if err := in.stagePartition(block.Partition).put(&block); err != nil {
+				return entryCount, err
+			}
+		case entry.OperationDelete:
+			entryCount += block.Count
+			in.stagePartition(block.Partition).delete(&block)
+		}
+	}
+	return entryCount, nil
+}
+
+// unmarkPartition records that the snapshot accounts for the partition, and returns its entries.
+func (in *Input) unmarkPartition(id entry.PartitionID) entryTable {
+	p := in.partitions.GetPointer(key{uint64(id)})
+	if p == nil {
+		return entryTable{}
+	}
+	p.generation = in.generation
+	return p.entries
+}
+
+func (in *Input) stagePartition(id entry.PartitionID) *stagedPartition {
+	if in.stage == nil {
+		in.stage = stagePool.Get().(*stage)
+	}
+	if index, found := in.stage.indexes.Get(key{uint64(id)}); found {
+		return &in.stage.partitions[index]
+	}
+	return in.stage.addPartition(id, in.unmarkPartition(id))
+}
+
+// endSnapshot verifies the snapshot and sweeps whatever is still marked.
+func (in *Input) endSnapshot(payload []byte, commit func(*Change)) error {
+	var end protocol.SnapshotEnd
+	if err := end.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	if end.Cluster != in.next.Cluster || end.Epoch != in.next.Epoch {
+		return fmt.Errorf("%w: snapshot of cluster %q, epoch %d ends as cluster %q, epoch %d",
+			ErrSequence, in.next.Cluster, in.next.Epoch, end.Cluster, end.Epoch)
+	}
+	if end.Version < end.Epoch || end.Version < in.fence.Version {
+		return fmt.Errorf("%w: version %d, epoch %d, input version %d", ErrNotCurrent, end.Version, end.Epoch, in.fence.Version)
+	}
+	for id, p := range in.partitions.All() {
+		if p.generation != in.generation {
+			in.stagePartition(entry.PartitionID(id[0])).mark(0)
+		}
+	}
+	in.next.Version = end.Version
+	return in.commitStage(in.next, entry.Summary{Count: end.EntryCount, DigestHigh: end.DigestHigh, DigestLow: end.DigestLow}, commit)
+}
+
+func (in *Input) endDelta(payload []byte, commit func(*Change)) error {
+	var delta protocol.Delta
+	if err := delta.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	if delta.BaseVersion != in.fence.Version || delta.Version < delta.BaseVersion {
+		return fmt.Errorf("%w: delta from version %d to %d, input version %d", ErrSequence, delta.BaseVersion, delta.Version, in.fence.Version)
+	}
+	fence := in.fence
+	fence.Version = delta.Version
+	return in.commitStage(fence, entry.Summary{Count: delta.EntryCount, DigestHigh: delta.DigestHigh, DigestLow: delta.DigestLow}, commit)
+}
+
+// commitStage applies the staged changes if they lead to the expected summary.
+func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit func(*Change)) error {
+	if in.stage == nil {
+		in.stage = stagePool.Get().(*stage)
+	}
+	defer in.releaseStage()
+	staged, change, summary := in.stage.partitions, &in.stage.change, in.summary
+	for index := range staged {
+		staged[index].collectChange(in.seed, change)
+		summary.Add(staged[index].difference)
+	}
+	if summary != expected {
+		return fmt.Errorf("%w: %+v at version %d, expected %+v", ErrIncomplete, summary, fence.Version, expected)
+	}
+	for index := range staged {
+		in.applyPartition(&staged[index], change.Removed[staged[index].removedStart:staged[index].removedEnd])
+	}
+	change.IsSnapshot, change.BaseVersion = in.phase == phaseSnapshot, in.fence.Version
+	in.summary, in.fence, in.phase = summary, fence, phaseStreaming
+	commit(change)
+	return nil
+}
+
+func (in *Input) applyPartition(staged *stagedPartition, removed []entry.Record) {
+	id := key{uint64(staged.id)}
+	if staged.current.Len()+int(staged.difference.Count) == 0 {
+		in.partitions.Delete(id)
+		return
+	}
+	p, exists := in.partitions.Insert(id)
+	p.generation = in.generation
+	p.digestLow += staged.difference.DigestLow
+	if !exists && staged.marked {
+		p.entries, staged.puts = staged.puts, entryTable{}
+		return
+	}
+	for _, record := range removed {
+		p.entries.Delete(key{record.Key})
+	}
+	if staged.puts.Len() == 0 {
+		return
+	}
+	p.entries.Reserve(p.entries.Len() + staged.puts.Len())
+	for entryKey, value := range staged.puts.All() {
+		p.entries.Put(entryKey, value)
+	}
+}

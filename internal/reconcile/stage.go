@@ -1,0 +1,164 @@
+package reconcile
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/hashtable"
+)
+
+// stage collects how a snapshot or a delta differs from the input, without
+// modifying the input.
+type stage struct {
+	indexes    hashtable.Table[key, int]
+	partitions []stagedPartition
+	change     Change
+}
+
+// Stages are pooled because an agent needs one for microseconds at a time.
+var stagePool = sync.Pool{New: func() any { return new(stage) }}
+
+type stagedPartition struct {
+	id entry.PartitionID
+	// current shares its slots with the input's table and is only read.
+	current entryTable
+	// puts holds the entries that are new or have another value.
+	puts entryTable
+	// marked means that each entry of current is stale unless its slot's bit in unmarked is set.
+	marked   bool
+	unmarked []uint64
+	// deletes holds the keys to remove from a partition that is not marked.
+	deletes hashtable.Table[key, struct{}]
+	// difference is the partition's new summary minus its current one.
+	difference entry.Summary
+	// removedStart and removedEnd delimit the partition's part of the change's Removed records.
+	removedStart, removedEnd int
+}
+
+func (s *stage) release() {
+	for index := range s.partitions {
+		s.partitions[index].current = entryTable{}
+		s.partitions[index].reset()
+	}
+	s.partitions = s.partitions[:0]
+	s.indexes.Clear()
+	s.change = Change{Removed: s.change.Removed[:0], Added: s.change.Added[:0]}
+	stagePool.Put(s)
+}
+
+func (s *stage) addPartition(id entry.PartitionID, current entryTable) *stagedPartition {
+	s.indexes.Put(key{uint64(id)}, len(s.partitions))
+	s.partitions = slices.Grow(s.partitions, 1)[:len(s.partitions)+1]
+	staged := &s.partitions[len(s.partitions)-1]
+	staged.id, staged.current = id, current
+	return staged
+}
+
+func (p *stagedPartition) reset() {
+	p.marked, p.difference = false, entry.Summary{}
+	p.puts.Clear()
+	p.deletes.Clear()
+}
+
+// mark makes every entry stale. expectedCount entries are about to follow.
+func (p *stagedPartition) mark(expectedCount int) {
+	p.reset()
+	p.marked = true
+	wordCount := (p.current.SlotCount() + 63) / 64
+	p.unmarked = slices.Grow(p.unmarked[:0], wordCount)[:wordCount]
+	clear(p.unmarked)
+	if p.current.Len() == 0 {
+		// The table will become the partition's, so it gets exactly the needed size.
+		const maxReservedCount = 1 << 18
+		p.puts = entryTable{}
+		p.puts.Reserve(min(expectedCount, maxReservedCount))
+	}
+}
+
+func (p *stagedPartition) put(block *entry.Block) error {
+	for index := range block.Count {
+		received := block.GetEntry(index)
+		if !received.IsValid() {
+			return fmt.Errorf("%w: entry of unknown kind %d", entry.ErrMalformed, received.Kind())
+		}
+		entryKey := key{received.Key}
+		slot, found := p.current.Find(entryKey)
+		if found && p.marked {
+			p.unmarked[slot/64] |= 1 << (slot % 64)
+		}
+		if p.deletes.Len() > 0 {
+			p.deletes.Delete(entryKey)
+		}
+		if !found || p.getValue(slot) != received.Value {
+			p.puts.Put(entryKey, received.Value)
+		} else if p.puts.Len() > 0 {
+			p.puts.Delete(entryKey)
+		}
+	}
+	return nil
+}
+
+func (p *stagedPartition) getValue(slot int) uint64 {
+	_, value := p.current.GetSlot(slot)
+	return value
+}
+
+func (p *stagedPartition) delete(block *entry.Block) {
+	for index := range block.Count {
+		entryKey := key{block.GetKey(index)}
+		p.puts.Delete(entryKey)
+		switch slot, found := p.current.Find(entryKey); {
+		case !found:
+		case p.marked:
+			p.unmarked[slot/64] &^= 1 << (slot % 64)
+		default:
+			p.deletes.Insert(entryKey)
+		}
+	}
+}
+
+// collectChange appends the partition's net change to change, and sets p.difference.
+func (p *stagedPartition) collectChange(seed entry.Seed, change *Change) {
+	p.removedStart = len(change.Removed)
+	defer func() { p.removedEnd = len(change.Removed) }()
+	remove := func(entryKey key, value uint64) {
+		record := entry.Record{Partition: p.id, Entry: entry.Entry{Key: entryKey[0], Value: value}}
+		change.Removed = append(change.Removed, record)
+		p.difference.Subtract(seed.Summarize(record))
+	}
+	if p.marked && p.countUnmarked() < p.current.Len() {
+		for slot := range p.current.SlotCount() {
+			if entryKey, value := p.current.GetSlot(slot); entryKey != (key{}) && p.unmarked[slot/64]>>(slot%64)&1 == 0 {
+				remove(entryKey, value)
+			}
+		}
+	}
+	if p.deletes.Len() > 0 {
+		for entryKey := range p.deletes.All() {
+			value, _ := p.current.Get(entryKey)
+			remove(entryKey, value)
+		}
+	}
+	if p.puts.Len() == 0 {
+		return
+	}
+	for entryKey, value := range p.puts.All() {
+		if previous, found := p.current.Get(entryKey); found {
+			remove(entryKey, previous)
+		}
+		record := entry.Record{Partition: p.id, Entry: entry.Entry{Key: entryKey[0], Value: value}}
+		change.Added = append(change.Added, record)
+		p.difference.Add(seed.Summarize(record))
+	}
+}
+
+func (p *stagedPartition) countUnmarked() int {
+	count := 0
+	for _, word := range p.unmarked {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
