@@ -18,8 +18,9 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	addCommandGroup(root, "Servers and testing:")// controller, agent, fleet, dev, bench: one per line.
-
+	addCommandGroup(root, "Servers and testing:",
+		newDevCommand(),
+	)
 	addCommandGroup(root, "Administration:",
 		newVersionCommand(),
 	)

@@ -1,0 +1,97 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/process"
+)
+
+// Fleet is a running `holdfast fleet`.
+type Fleet struct {
+	*process.Process
+	// URL is the base URL of its switch inspection endpoint.
+	URL string
+}
+
+// Switch is one element of the response to GET /switches.
+type Switch struct {
+	Hypervisor      string `json:"hypervisor"`
+	Master          string `json:"master"`
+	Epoch           uint64 `json:"epoch"`
+	Version         uint64 `json:"version"`
+	FlowCount       uint64 `json:"flow_count"`
+	Adds            uint64 `json:"adds"`
+	Modifies        uint64 `json:"modifies"`
+	Deletes         uint64 `json:"deletes"`
+	IdenticalWrites uint64 `json:"identical_writes"`
+	RejectedBatches uint64 `json:"rejected_batches"`
+}
+
+// StartFleet runs agents for hv-0 to hv-(hypervisorCount-1) in one process and
+// returns when each has a master and a verified table.
+func (c *Cluster) StartFleet(ctx context.Context, hypervisorCount int) (*Fleet, error) {
+	address, err := c.ReserveAddress()
+	if err != nil {
+		return nil, err
+	}
+	caFile, caKeyFile := c.Topology.GetAuthorityFiles()
+	child, err := c.StartChild("fleet", []string{"fleet", "--controllers", c.Topology.FormatAgentSeeds(),
+		"--ca-file", caFile, "--ca-key-file", caKeyFile, "--hypervisors", strconv.Itoa(hypervisorCount), "--listen", address})
+	if err != nil {
+		return nil, err
+	}
+	fleet := &Fleet{Process: child, URL: "http://" + address}
+	return fleet, fleet.WaitForVersion(ctx, 1)
+}
+
+// WaitForVersion returns when every switch has a master and at least version.
+func (f *Fleet) WaitForVersion(ctx context.Context, version uint64) error {
+	return WaitUntil(ctx, func() error {
+		if err := f.GetExitError(); err != nil {
+			return permanentError{fmt.Errorf("fleet: %w", err)}
+		}
+		switches, err := f.ListSwitches(ctx)
+		for _, state := range switches {
+			if state.Master == "" || state.Version < version {
+				return fmt.Errorf("%s has master %q and version %d, expected version %d", state.Hypervisor, state.Master, state.Version, version)
+			}
+		}
+		return err
+	})
+}
+
+// ListSwitches returns the response to GET /switches.
+func (f *Fleet) ListSwitches(ctx context.Context) (switches []Switch, err error) {
+	body, err := f.fetchPath(ctx, "/switches")
+	if err == nil {
+		err = json.Unmarshal(body, &switches)
+	}
+	return switches, err
+}
+
+// ListFlows returns hypervisor's flow table, one flow per line.
+func (f *Fleet) ListFlows(ctx context.Context, hypervisor string) (string, error) {
+	body, err := f.fetchPath(ctx, "/switches/"+hypervisor+"/flows")
+	return string(body), err
+}
+
+func (f *Fleet) fetchPath(ctx context.Context, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}

@@ -1,0 +1,145 @@
+// Package topology describes a testbed cluster in a directory that can be
+// copied to each of its machines: addresses, certificates and the command
+// lines that follow from them.
+package topology
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+const (
+	fileName      = "topology.json"
+	formatVersion = 1
+)
+
+
+// Topology is the content of topology.json.
+type Topology struct {
+	FormatVersion int          `json:"format_version"`
+	ClusterID     string       `json:"cluster_id"`
+	Controllers   []Controller `json:"controllers"`
+	Fleets        []Fleet      `json:"fleets,omitempty"`
+	// Directory is the absolute path of the directory that holds the file.
+	Directory string `json:"-"`
+}
+
+// Controller holds one controller's advertised addresses.
+type Controller struct {
+	Name           string `json:"name"`
+	Voter          bool   `json:"voter"`
+	PeerAddress    string `json:"peer_address"`
+	APIAddress     string `json:"api_address"`
+	AgentAddress   string `json:"agent_address"`
+	MetricsAddress string `json:"metrics_address"`
+}
+
+// Fleet holds the control address of one of the benchmark's fleet processes.
+type Fleet struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// New returns an empty topology with a new cluster ID.
+func New(directory string) (*Topology, error) {
+	directory, err := filepath.Abs(directory)
+	return &Topology{FormatVersion: formatVersion, ClusterID: strings.ToLower(rand.Text()[:16]), Directory: directory}, err
+}
+
+// AddController appends a controller named after its index.
+func (t *Topology) AddController(voter bool, allocateAddress func() (string, error)) error {
+	controller := Controller{Name: fmt.Sprintf("controller-%d", len(t.Controllers)), Voter: voter}
+	for _, address := range []*string{&controller.PeerAddress, &controller.APIAddress, &controller.AgentAddress, &controller.MetricsAddress} {
+		var err error
+		if *address, err = allocateAddress(); err != nil {
+			return err
+		}
+	}
+	t.Controllers = append(t.Controllers, controller)
+	return nil
+}
+
+// AddFleet appends a fleet named after its index.
+func (t *Topology) AddFleet(address string) {
+	t.Fleets = append(t.Fleets, Fleet{Name: fmt.Sprintf("fleet-%d", len(t.Fleets)), Address: address})
+}
+
+// Create generates a certificate authority and all certificates, and then
+// writes topology.json.
+func (t *Topology) Create() error {
+	if err := t.createCertificates(); err != nil {
+		return err
+	}
+	return WriteJSONFile(filepath.Join(t.Directory, fileName), t)
+}
+
+// Load reads the topology in directory. The error wraps fs.ErrNotExist if there is none.
+func Load(directory string) (*Topology, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, fileName)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	t := &Topology{Directory: directory}
+	if err := json.Unmarshal(data, t); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if t.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s has format_version %d, expected %d", path, t.FormatVersion, formatVersion)
+	}
+	if len(t.Controllers) == 0 {
+		return nil, fmt.Errorf("%s lists no controllers", path)
+	}
+	return t, nil
+}
+
+// WriteJSONFile replaces path atomically, so that a reader that polls for it never sees a part.
+func WriteJSONFile(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".tmp", append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}
+
+// GetAPIAddresses returns every controller's API address.
+func (t *Topology) GetAPIAddresses() []string {
+	addresses := make([]string, len(t.Controllers))
+	for index, controller := range t.Controllers {
+		addresses[index] = controller.APIAddress
+	}
+	return addresses
+}
+
+// GetVoterCount returns the number of voting controllers.
+func (t *Topology) GetVoterCount() int {
+	voterCount := 0
+	for _, controller := range t.Controllers {
+		if controller.Voter {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// GetListenAddress returns the address to listen on for an advertised
+// address: itself on loopback, and otherwise its port on all interfaces.
+func GetListenAddress(address string) string {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return net.JoinHostPort("0.0.0.0", port)
+}
