@@ -1,0 +1,113 @@
+// Package client is the Go client of the Holdfast API.
+//
+// A Client discovers the controllers from any one of them and keeps an HTTP/2
+// connection to each. Apply sends a transaction to the leader, and retries or
+// hedges it on the other controllers under one request_id, so that it takes
+// effect at most once.
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+
+	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+)
+
+// DefaultTimeout bounds an Apply whose context has no deadline.
+const DefaultTimeout = 30 * time.Second
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints are API addresses of one or more controllers, each as
+	// "host:port" or "https://host:port". The other controllers are discovered.
+	Endpoints []string
+	// TLS holds the client certificate and verifies the controllers. See LoadTLSConfig.
+	TLS *tls.Config
+	// DisableHedging limits Apply to one attempt at a time. A silent controller
+	// then costs each call sent to it a 2 s timeout instead of about 25 ms. Set
+	// it for bulk loads, where a duplicate is expensive and latency is irrelevant.
+	// See journal/client-hedging.md.
+	DisableHedging bool
+}
+
+// Client calls a Holdfast cluster. It is safe for concurrent use, and one
+// Client is enough for a process.
+type Client struct {
+	pool           *pool
+	disableHedging bool
+	hedgeBudget    *rate.Limiter
+	latency        latencyEstimator
+
+	callCount, retryCount, hedgeCount atomic.Uint64
+}
+
+// New validates config and starts connecting in the background.
+func New(config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("no endpoints are configured")
+	}
+	if config.TLS == nil {
+		return nil, errors.New("no TLS configuration: the API requires a client certificate")
+	}
+	addresses := make([]string, len(config.Endpoints))
+	for index, text := range config.Endpoints {
+		addresses[index] = strings.TrimSuffix(strings.TrimPrefix(text, "https://"), "/")
+		if _, port, err := net.SplitHostPort(addresses[index]); err != nil || port == "" || strings.Contains(addresses[index], "/") {
+			return nil, fmt.Errorf("invalid endpoint %q: expected host:port or https://host:port", text)
+		}
+	}
+	return &Client{
+		pool:           newPool(addresses, config.TLS),
+		disableHedging: config.DisableHedging,
+		hedgeBudget:    rate.NewLimiter(hedgeBudgetPerSecond, hedgeBudgetBurst),
+	}, nil
+}
+
+// Close closes all connections. Calls in progress fail.
+func (c *Client) Close() { c.pool.close() }
+
+// Statistics counts the work of Apply since New.
+type Statistics struct {
+	// Calls is the number of Apply calls.
+	Calls uint64
+	// Retries is the number of attempts that followed a failed one.
+	Retries uint64
+	// Hedges is the number of attempts started while another was pending.
+	Hedges uint64
+}
+
+// GetStatistics returns the current counters.
+func (c *Client) GetStatistics() Statistics {
+	return Statistics{Calls: c.callCount.Load(), Retries: c.retryCount.Load(), Hedges: c.hedgeCount.Load()}
+}
+
+// Intent returns a stub whose calls fail over to the next controller when one
+// is unreachable or unavailable. Write with Client.Apply, not with the stub's
+// Apply, which neither sets a request_id nor classifies the outcome.
+func (c *Client) Intent() holdfastv1connect.IntentServiceClient {
+	return newStub(c.pool, holdfastv1connect.NewIntentServiceClient)
+}
+
+// Cluster returns a stub that fails over like the one from Intent.
+func (c *Client) Cluster() holdfastv1connect.ClusterServiceClient {
+	return newStub(c.pool, holdfastv1connect.NewClusterServiceClient)
+}
+
+// Switches returns a stub that fails over like the one from Intent.
+func (c *Client) Switches() holdfastv1connect.SwitchServiceClient {
+	return newStub(c.pool, holdfastv1connect.NewSwitchServiceClient)
+}
+
+func newStub[Stub any](endpoints *pool, construct func(connect.HTTPClient, string, ...connect.ClientOption) Stub) Stub {
+	// failoverTransport replaces the URL's host.
+	return construct(&http.Client{Transport: failoverTransport{endpoints}}, "https://holdfast.invalid", connectOptions)
+}

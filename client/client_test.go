@@ -1,0 +1,212 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+)
+
+func applyWithTimeout(t testing.TB, apiClient *client.Client, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	version, err := apiClient.Apply(ctx, &holdfastv1.ApplyRequest{})
+	if err == nil {
+		assert.EqualValues(t, 7, version)
+	}
+	return err
+}
+
+func applyConcurrently(t *testing.T, apiClient *client.Client, callCount int) {
+	var calls sync.WaitGroup
+	for range callCount {
+		calls.Go(func() { assert.NoError(t, applyWithTimeout(t, apiClient, 20*time.Second)) })
+	}
+	calls.Wait()
+}
+
+func TestApplyGoesToDiscoveredLeaderAndLeavesRequestUnchanged(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	request := &holdfastv1.ApplyRequest{}
+	_, err := cluster.newClient(t, true).Apply(t.Context(), request)
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, cluster.controllers[0].attemptCount.Load())
+	assert.Empty(t, request.RequestId)
+	assert.NotEmpty(t, cluster.getAttempts()[0].RequestId)
+	assert.NotNil(t, cluster.getAttempts()[0].IssuedAt)
+}
+
+func TestApplyRetriesSameRequestAfterConnectionLoss(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	apiClient := cluster.newClient(t, true)
+	cluster.controllers[0].setBehavior(func(context.Context) error {
+		cluster.controllers[0].kill()
+		return nil
+	})
+	require.NoError(t, applyWithTimeout(t, apiClient, 20*time.Second))
+	attempts := cluster.getAttempts()
+	require.Len(t, attempts, 2)
+	assert.True(t, attempts[0].EqualVT(attempts[1]))
+}
+
+func TestApplyOutcomes(t *testing.T) {
+	refuse, fail := refuseWithReason("no_majority"), failWithCode(connect.CodeUnavailable)
+	block := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+	deny := failWithCode(connect.CodePermissionDenied)
+	for name, test := range map[string]struct {
+		leader, followers applyBehavior
+		expectedError     error // nil: a rejection with expectedCode
+		expectedCode      connect.Code
+	}{
+		"all refuse":                   {leader: refuse, followers: refuse, expectedError: client.ErrRefused},
+		"unavailable without detail":   {leader: fail, followers: refuse, expectedError: client.ErrOutcomeUnknown},
+		"pending attempt with refusal": {leader: block, followers: refuse, expectedError: client.ErrOutcomeUnknown},
+		"denied after unknown":         {leader: fail, followers: deny, expectedError: client.ErrOutcomeUnknown},
+		"expired":                      {leader: failWithCode(connect.CodeOutOfRange), followers: refuse, expectedError: client.ErrOutcomeUnknown},
+		"denied":                       {leader: deny, followers: deny, expectedCode: connect.CodePermissionDenied},
+		"rejected after unknown":       {leader: fail, followers: failWithCode(connect.CodeFailedPrecondition), expectedCode: connect.CodeFailedPrecondition},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startFakeCluster(t, 3)
+			cluster.setBehavior(test.followers)
+			cluster.controllers[0].setBehavior(test.leader)
+			// Only the blocked attempt needs a hedge, which would make the other outcomes depend on timing.
+			err := applyWithTimeout(t, cluster.newClient(t, name != "pending attempt with refusal"), 2*time.Second)
+			for _, sentinel := range []error{client.ErrRefused, client.ErrOutcomeUnknown} {
+				assert.Equal(t, errors.Is(sentinel, test.expectedError), errors.Is(err, sentinel), "error: %v", err)
+			}
+			if test.expectedError == nil {
+				assert.Equal(t, test.expectedCode, connect.CodeOf(err))
+			}
+		})
+	}
+}
+
+func TestOverloadRefusalIsNotRetried(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	cluster.setBehavior(refuseWithReason("overloaded"))
+	require.ErrorIs(t, applyWithTimeout(t, cluster.newClient(t, true), 20*time.Second), client.ErrRefused)
+	assert.Len(t, cluster.getAttempts(), 1)
+}
+
+func TestUntrustedCertificateIsRefusedWithCause(t *testing.T) {
+	cluster := startFakeCluster(t, 1)
+	otherAuthority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	credentials, err := otherAuthority.Issue(pki.Identity{Role: pki.RoleAdmin, Name: "test"})
+	require.NoError(t, err)
+	apiClient, err := client.New(client.Config{Endpoints: []string{cluster.controllers[0].member.ApiAddress}, TLS: credentials.NewClientConfig("")})
+	require.NoError(t, err)
+	defer apiClient.Close()
+	err = applyWithTimeout(t, apiClient, 20*time.Second)
+	require.ErrorIs(t, err, client.ErrRefused)
+	assert.ErrorContains(t, err, "unknown authority")
+}
+
+func TestCallsLeavePausedLeaderAndReturnAfterResume(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	apiClient := cluster.newClient(t, false)
+	leader := cluster.controllers[0]
+	leader.isPaused.Store(true)
+	applyConcurrently(t, apiClient, 10*client.HedgeBudgetBurst)
+	assert.NotZero(t, apiClient.GetStatistics().Hedges)
+	assert.Less(t, apiClient.CountHealthyEndpoints(), 3)
+
+	leader.isPaused.Store(false)
+	cluster.setBehavior(failWithCode(connect.CodeInvalidArgument))
+	leader.setBehavior(func(context.Context) error { return nil })
+	require.Eventually(t, func() bool { return applyWithTimeout(t, apiClient, time.Second) == nil }, 20*time.Second, 10*time.Millisecond)
+}
+
+func TestUnhedgedAttemptTimesOutOnPausedLeader(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	apiClient := cluster.newClient(t, true)
+	cluster.controllers[0].isPaused.Store(true)
+	require.NoError(t, applyWithTimeout(t, apiClient, 20*time.Second))
+	assert.Equal(t, client.Statistics{Calls: 1, Retries: 1}, apiClient.GetStatistics())
+}
+
+func TestHedgesStayWithinBudgetWhileNoControllerCompletesCalls(t *testing.T) {
+	cluster := startFakeCluster(t, 5)
+	apiClient := cluster.newClient(t, false)
+	cluster.setBehavior(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+	start := time.Now()
+	var calls sync.WaitGroup
+	var unknownCount atomic.Int64
+	for range 1000 {
+		calls.Go(func() {
+			if errors.Is(applyWithTimeout(t, apiClient, time.Second), client.ErrOutcomeUnknown) {
+				unknownCount.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	assert.EqualValues(t, 1000, unknownCount.Load())
+	budget := client.HedgeBudgetBurst + client.HedgeBudgetPerSecond*time.Since(start).Seconds()
+	assert.LessOrEqual(t, float64(apiClient.GetStatistics().Hedges), budget)
+}
+
+func TestStubFailsOverAndReportsLastRefusal(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	stub := cluster.newClient(t, false).Intent()
+	cluster.controllers[0].kill()
+	cluster.controllers[1].setBehavior(refuseWithReason("not_ready"))
+	response, err := stub.Get(t.Context(), connect.NewRequest(&holdfastv1.GetRequest{}))
+	require.NoError(t, err)
+	assert.EqualValues(t, 7, response.Msg.Version)
+
+	cluster.controllers[2].setBehavior(refuseWithReason("not_ready"))
+	_, err = stub.Get(t.Context(), connect.NewRequest(&holdfastv1.GetRequest{}))
+	assert.ErrorContains(t, err, "unavailable: not_ready")
+}
+
+func TestNewRejectsInvalidEndpoint(t *testing.T) {
+	credentials, err := startFakeCluster(t, 0).authority.Issue(pki.Identity{Role: pki.RoleReader, Name: "test"})
+	require.NoError(t, err)
+	for _, address := range []string{"", "host", "host:", "http://host:1", "host:1/path"} {
+		_, err := client.New(client.Config{Endpoints: []string{address}, TLS: credentials.NewClientConfig("")})
+		assert.ErrorContains(t, err, "invalid endpoint", address)
+	}
+}
+
+func TestLoadConfigResolvesRelativePathsAndRejectsUnknownKeys(t *testing.T) {
+	credentials, err := startFakeCluster(t, 0).authority.Issue(pki.Identity{Role: pki.RoleReader, Name: "test"})
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "client.yaml")
+	_, err = credentials.Save(filepath.Dir(path))
+	require.NoError(t, err)
+	content := "endpoints: [127.0.0.1:1]\nca_file: ca.crt\ncertificate_file: reader-test.crt\nkey_file: reader-test.key\n"
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	config, err := client.LoadConfig(path)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"127.0.0.1:1"}, config.Endpoints)
+
+	require.NoError(t, os.WriteFile(path, []byte(content+"endpoint: x\n"), 0o600))
+	_, err = client.LoadConfig(path)
+	assert.ErrorContains(t, err, "line 5: field endpoint not found")
+}
+
+// BenchmarkApply measures the client together with an in-process server that does no work.
+func BenchmarkApply(b *testing.B) {
+	apiClient := startFakeCluster(b, 1).newClient(b, false)
+	b.ReportAllocs()
+	b.SetParallelism(16)
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			assert.NoError(b, applyWithTimeout(b, apiClient, time.Minute))
+		}
+	})
+}

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"fmt"
+
+	"connectrpc.com/connect"
+)
+
+// connectOptions selects the generated marshalers and disables compression,
+// which costs more than it saves on a data center network.
+var connectOptions = connect.WithClientOptions(
+	connect.WithCodec(generatedCodec{}),
+	connect.WithAcceptCompression("gzip", nil, nil),
+)
+
+// encodedMessage is a message that is marshaled once for all its attempts.
+type encodedMessage []byte
+
+func (m *encodedMessage) MarshalVT() ([]byte, error) { return *m, nil }
+
+// generatedCodec is the protobuf codec without reflection.
+type generatedCodec struct{}
+
+func (generatedCodec) Name() string { return "proto" }
+
+func (generatedCodec) Marshal(message any) ([]byte, error) {
+	if marshaler, ok := message.(interface{ MarshalVT() ([]byte, error) }); ok {
+		return marshaler.MarshalVT()
+	}
+	return nil, fmt.Errorf("message type %T has no MarshalVT method", message)
+}
+
+func (generatedCodec) Unmarshal(data []byte, message any) error {
+	if unmarshaler, ok := message.(interface{ UnmarshalVT([]byte) error }); ok {
+		return unmarshaler.UnmarshalVT(data)
+	}
+	return fmt.Errorf("message type %T has no UnmarshalVT method", message)
+}

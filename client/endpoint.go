@@ -1,0 +1,183 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+)
+
+const (
+	connectTimeout = 2 * time.Second
+	probeTimeout   = 2 * time.Second
+	// An endpoint that is not healthy is probed at intervals that double from
+	// minimumProbeInterval; a healthy one at maximumProbeInterval.
+	minimumProbeInterval = 25 * time.Millisecond
+	maximumProbeInterval = 500 * time.Millisecond
+)
+
+// errNotSent marks a request of which no byte left this process.
+var errNotSent = errors.New("not connected")
+
+// health ranks endpoints; a higher value is preferred.
+type health int32
+
+const (
+	healthDisconnected health = iota
+	healthSilent              // connected, but a call was left unanswered
+	healthDegraded            // answers, but lags, refuses or is not ready
+	healthGood
+)
+
+// endpoint is one controller's API address and the connection to it.
+type endpoint struct {
+	address     string
+	isSeed      bool
+	stop        context.CancelFunc
+	probeSignal chan struct{}
+
+	applyStub   *connect.Client[encodedMessage, holdfastv1.ApplyResponse]
+	clusterStub holdfastv1connect.ClusterServiceClient
+
+	connection atomic.Pointer[http.ClientConn]
+	health     atomic.Int32
+	// lastCompletion is the getMonotonicTime at which an Apply last completed here.
+	lastCompletion atomic.Int64
+	// member is the controller behind address; nil until it is known.
+	member atomic.Pointer[holdfastv1.Member]
+	// connectError is why the endpoint is disconnected; nil before the first failure.
+	connectError atomic.Pointer[error]
+}
+
+var processStart = time.Now()
+
+func getMonotonicTime() time.Duration { return time.Since(processStart) }
+
+func newEndpoint(address string) *endpoint {
+	e := &endpoint{address: address, probeSignal: make(chan struct{}, 1)}
+	e.applyStub = connect.NewClient[encodedMessage, holdfastv1.ApplyResponse](
+		e, "https://"+address+holdfastv1connect.IntentServiceApplyProcedure, connectOptions)
+	e.clusterStub = holdfastv1connect.NewClusterServiceClient(e, "https://"+address, connectOptions)
+	return e
+}
+
+// Do implements connect.HTTPClient. It uses only the established connection
+// and never dials or retries, so that errNotSent is exact.
+func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
+	connection := e.connection.Load()
+	if connection == nil || connection.Err() != nil {
+		return nil, errNotSent
+	}
+	return connection.RoundTrip(request)
+}
+
+func (e *endpoint) getHealth() health { return health(e.health.Load()) }
+
+func (e *endpoint) getLastCompletion() time.Duration { return time.Duration(e.lastCompletion.Load()) }
+
+// demote lowers the health to level until a probe raises it again.
+func (e *endpoint) demote(level health) {
+	if current := e.getHealth(); current > level && e.health.CompareAndSwap(int32(current), int32(level)) {
+		e.requestProbe()
+	}
+}
+
+func (e *endpoint) requestProbe() {
+	select {
+	case e.probeSignal <- struct{}{}:
+	default:
+	}
+}
+
+// maintain keeps the endpoint connected and its health current until ctx ends.
+func (e *endpoint) maintain(ctx context.Context, owner *pool) {
+	defer e.disconnect(errClosed)
+	interval := minimumProbeInterval
+	for {
+		status := e.probe(ctx, owner.transport)
+		owner.recordProbe(e, status)
+		if interval = min(2*interval, maximumProbeInterval); e.getHealth() == healthGood {
+			interval = maximumProbeInterval
+		}
+		if !sleep(ctx, minimumProbeInterval) {
+			return
+		}
+		select {
+		case <-e.probeSignal:
+			interval = minimumProbeInterval / 2
+		case <-time.After(interval - minimumProbeInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// probe connects if necessary and sets the health. It returns nil if the
+// controller reported no status. Calls use a connection only after its first
+// response, because TLS 1.3 reports a rejected client certificate no earlier.
+func (e *endpoint) probe(ctx context.Context, transport *http.Transport) *holdfastv1.LocalStatus {
+	if connection := e.connection.Load(); connection == nil || connection.Err() != nil {
+		e.health.Store(int32(healthDisconnected))
+		if err := e.dial(ctx, transport); err != nil {
+			e.disconnect(err)
+			return nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	response, err := e.clusterStub.GetLocalStatus(ctx, connect.NewRequest(&holdfastv1.GetLocalStatusRequest{}))
+	switch {
+	case err == nil && response.Msg.GetReady() && response.Msg.GetCurrent():
+		e.health.Store(int32(healthGood))
+	case err == nil || connect.IsWireError(err):
+		e.health.Store(int32(healthDegraded))
+	case ctx.Err() != nil && e.getHealth() != healthDisconnected:
+		// The controller may only be overloaded. HTTP/2 pings close a dead connection.
+		e.health.Store(int32(healthSilent))
+	default:
+		e.disconnect(err)
+	}
+	if err != nil {
+		return nil
+	}
+	return response.Msg
+}
+
+func (e *endpoint) dial(ctx context.Context, transport *http.Transport) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	connection, err := transport.NewClientConn(ctx, "https", e.address)
+	if err != nil {
+		return err
+	}
+	if previous := e.connection.Swap(connection); previous != nil {
+		_ = previous.Close()
+	}
+	return nil
+}
+
+func (e *endpoint) disconnect(cause error) {
+	cause = fmt.Errorf("%s: %w", e.address, cause)
+	e.connectError.Store(&cause)
+	e.health.Store(int32(healthDisconnected))
+	if connection := e.connection.Swap(nil); connection != nil {
+		_ = connection.Close()
+	}
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,167 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+)
+
+// applyBehavior returns the error of one attempt, or nil to apply it.
+type applyBehavior func(ctx context.Context) error
+
+// fakeController serves the API with scripted behavior.
+type fakeController struct {
+	holdfastv1connect.UnimplementedIntentServiceHandler
+	holdfastv1connect.UnimplementedClusterServiceHandler
+	cluster  *fakeCluster
+	member   *holdfastv1.Member
+	server   *http.Server
+	behavior atomic.Pointer[applyBehavior]
+	isPaused atomic.Bool
+
+	attemptCount atomic.Int64
+}
+
+// fakeCluster's leader is controllers[0].
+type fakeCluster struct {
+	authority   *pki.Authority
+	controllers []*fakeController
+
+	mutex    sync.Mutex
+	attempts []*holdfastv1.ApplyRequest
+}
+
+func startFakeCluster(t testing.TB, controllerCount int) *fakeCluster {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	cluster := &fakeCluster{authority: authority}
+	var listeners []net.Listener
+	for index := range controllerCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		listeners = append(listeners, listener)
+		cluster.controllers = append(cluster.controllers, &fakeController{cluster: cluster, member: &holdfastv1.Member{
+			Name: "controller-" + strconv.Itoa(index), ApiAddress: listener.Addr().String(), Voter: true,
+		}})
+	}
+	for index, controller := range cluster.controllers {
+		credentials, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: controller.member.Name})
+		require.NoError(t, err)
+		mux := http.NewServeMux()
+		mux.Handle(holdfastv1connect.NewIntentServiceHandler(controller))
+		mux.Handle(holdfastv1connect.NewClusterServiceHandler(controller))
+		controller.server = &http.Server{
+			Handler: mux, TLSConfig: credentials.NewServerConfig(), ErrorLog: log.New(io.Discard, "", 0),
+			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 10000},
+		}
+		go func() { _ = controller.server.ServeTLS(listeners[index], "", "") }()
+		t.Cleanup(controller.kill)
+	}
+	return cluster
+}
+
+// newClient returns a client that is seeded with the last controller only and
+// has connected to all of them.
+func (c *fakeCluster) newClient(t testing.TB, disableHedging bool) *client.Client {
+	credentials, err := c.authority.Issue(pki.Identity{Role: pki.RoleOperator, Name: "test"})
+	require.NoError(t, err)
+	apiClient, err := client.New(client.Config{
+		Endpoints:      []string{"https://" + c.controllers[len(c.controllers)-1].member.ApiAddress},
+		TLS:            credentials.NewClientConfig(""),
+		DisableHedging: disableHedging,
+	})
+	require.NoError(t, err)
+	t.Cleanup(apiClient.Close)
+	require.Eventually(t, func() bool { return apiClient.CountHealthyEndpoints() == len(c.controllers) }, 20*time.Second, time.Millisecond)
+	return apiClient
+}
+
+func (c *fakeCluster) setBehavior(behavior applyBehavior) {
+	for _, controller := range c.controllers {
+		controller.setBehavior(behavior)
+	}
+}
+
+func (c *fakeCluster) getAttempts() []*holdfastv1.ApplyRequest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.attempts
+}
+
+func (c *fakeController) setBehavior(behavior applyBehavior) { c.behavior.Store(&behavior) }
+
+func (c *fakeController) kill() { _ = c.server.Close() }
+
+func (c *fakeController) waitWhilePaused(ctx context.Context) error {
+	for c.isPaused.Load() && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+func (c *fakeController) Apply(ctx context.Context, request *connect.Request[holdfastv1.ApplyRequest]) (*connect.Response[holdfastv1.ApplyResponse], error) {
+	c.attemptCount.Add(1)
+	c.cluster.mutex.Lock()
+	c.cluster.attempts = append(c.cluster.attempts, request.Msg)
+	c.cluster.mutex.Unlock()
+	if err := c.waitWhilePaused(ctx); err != nil {
+		return nil, err
+	}
+	if behavior := c.behavior.Load(); behavior != nil {
+		if err := (*behavior)(ctx); err != nil {
+			return nil, err
+		}
+	}
+	response := connect.NewResponse(&holdfastv1.ApplyResponse{Version: 7})
+	if leader := c.cluster.controllers[0]; leader != c {
+		response.Header().Set("Holdfast-Leader", leader.member.ApiAddress)
+	}
+	return response, nil
+}
+
+func (c *fakeController) Get(ctx context.Context, _ *connect.Request[holdfastv1.GetRequest]) (*connect.Response[holdfastv1.GetResponse], error) {
+	if behavior := c.behavior.Load(); behavior != nil {
+		return nil, (*behavior)(ctx)
+	}
+	return connect.NewResponse(&holdfastv1.GetResponse{Version: 7}), nil
+}
+
+func (c *fakeController) GetLocalStatus(ctx context.Context, _ *connect.Request[holdfastv1.GetLocalStatusRequest]) (*connect.Response[holdfastv1.LocalStatus], error) {
+	status := &holdfastv1.LocalStatus{Name: c.member.Name, Leader: "controller-0", Ready: true, Current: true}
+	for _, controller := range c.cluster.controllers {
+		status.Members = append(status.Members, controller.member)
+	}
+	return connect.NewResponse(status), c.waitWhilePaused(ctx)
+}
+
+func failWithCode(code connect.Code) applyBehavior {
+	return func(context.Context) error { return connect.NewError(code, errors.New("scripted failure")) }
+}
+
+func refuseWithReason(reason string) applyBehavior {
+	return func(context.Context) error {
+		detail, err := connect.NewErrorDetail(&holdfastv1.Refused{Reason: reason})
+		if err != nil {
+			return err
+		}
+		refusal := connect.NewError(connect.CodeUnavailable, errors.New(reason))
+		refusal.AddDetail(detail)
+		return refusal
+	}
+}

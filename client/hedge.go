@@ -1,0 +1,65 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	minimumHedgeDelay = 25 * time.Millisecond
+	maximumHedgeDelay = 50 * time.Millisecond
+	// delayPerOperation extends delays and timeouts for large transactions.
+	delayPerOperation = 200 * time.Microsecond
+	// unhedgedAttemptTimeout ends an attempt when hedging is disabled.
+	unhedgedAttemptTimeout = 2 * time.Second
+	maximumPendingAttempts = 3
+	// The budget bounds speculative hedges; see call.selectHedgeTarget.
+	hedgeBudgetPerSecond = 100
+	hedgeBudgetBurst     = 50
+)
+
+// latencyEstimator is an exponentially weighted mean of attempt latencies.
+// Concurrent updates may lose a sample, which is harmless.
+type latencyEstimator struct{ mean atomic.Int64 }
+
+func (l *latencyEstimator) addSample(latency time.Duration) {
+	mean := l.mean.Load()
+	l.mean.Store(mean + (int64(min(latency, maximumHedgeDelay))-mean)/32)
+}
+
+func (l *latencyEstimator) getHedgeDelay() time.Duration {
+	return min(max(4*time.Duration(l.mean.Load()), minimumHedgeDelay), maximumHedgeDelay)
+}
+
+// selectHedgeTarget runs each time the hedge delay passes without a result. It
+// steers new calls away from silent endpoints, and returns the endpoint for an
+// additional attempt, or nil.
+//
+// A hedge is free if there is evidence that it helps: the call's endpoints
+// complete nothing while another endpoint does. Any other hedge is speculative
+// and needs budget, so an overloaded cluster, where every endpoint is slow but
+// completes calls, receives at most hedgeBudgetPerSecond additional requests.
+func (c *call) selectHedgeTarget() *endpoint {
+	threshold := getMonotonicTime() - c.hedgeDelay
+	areAllSilent := true
+	for _, pending := range c.pending {
+		if pending.getLastCompletion() < threshold {
+			pending.demote(healthSilent)
+		} else {
+			areAllSilent = false
+		}
+	}
+	if areAllSilent {
+		isIdleOrPending := func(e *endpoint) bool { return e.getLastCompletion() < threshold || c.isPending(e) }
+		if target := c.client.pool.selectEndpoint(isIdleOrPending); target != nil {
+			return target
+		}
+	}
+	if len(c.pending) >= maximumPendingAttempts {
+		return nil
+	}
+	if target := c.client.pool.selectEndpoint(c.isPendingOrFailed); target != nil && c.client.hedgeBudget.Allow() {
+		return target
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+var (
+	// ErrRefused means that every attempt of an Apply call was explicitly
+	// refused or never sent. The call can never take effect.
+	ErrRefused = errors.New("transaction refused")
+	// ErrOutcomeUnknown means that the transaction may have been applied, or may
+	// still be. Repeating a request from NewApplyRequest settles it.
+	ErrOutcomeUnknown = errors.New("transaction outcome unknown")
+)
+
+// attemptOutcome classifies the result of one attempt.
+type attemptOutcome int
+
+const (
+	// outcomeFinal is a success or a rejection of the transaction itself. Every
+	// other attempt with the same request_id gets the same result.
+	outcomeFinal attemptOutcome = iota
+	// outcomeDenied is a rejection of the caller, which says nothing about other attempts.
+	outcomeDenied
+	// outcomeExpired means that issued_at is too old for deduplication.
+	outcomeExpired
+	outcomeRefused
+	outcomeOverloaded
+	outcomeNotSent
+	outcomeUnknown
+)
+
+func classifyAttempt(err error) attemptOutcome {
+	if err == nil {
+		return outcomeFinal
+	}
+	if errors.Is(err, errNotSent) {
+		return outcomeNotSent
+	}
+	// Connect also derives codes from local errors; only the server's count.
+	var wireError *connect.Error
+	if !connect.IsWireError(err) || !errors.As(err, &wireError) {
+		return outcomeUnknown
+	}
+	switch wireError.Code() {
+	case connect.CodeInvalidArgument, connect.CodeFailedPrecondition, connect.CodeResourceExhausted:
+		return outcomeFinal
+	case connect.CodePermissionDenied, connect.CodeUnauthenticated:
+		return outcomeDenied
+	case connect.CodeOutOfRange:
+		return outcomeExpired
+	case connect.CodeUnavailable:
+		for _, detail := range wireError.Details() {
+			value, _ := detail.Value() // A detail that does not decode is not a refusal.
+			if refused, ok := value.(*holdfastv1.Refused); ok {
+				if refused.GetReason() == "overloaded" {
+					return outcomeOverloaded
+				}
+				return outcomeRefused
+			}
+		}
+	}
+	return outcomeUnknown
+}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// startupGracePeriod is how long the first call waits for a healthy controller
+// after a degraded one has answered.
+const startupGracePeriod = 250 * time.Millisecond
+
+var errClosed = errors.New("client is closed")
+
+// pool tracks the controllers of a cluster and selects one for each attempt.
+type pool struct {
+	transport *http.Transport
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+
+	// started is closed once the first probes have made selection meaningful.
+	started     chan struct{}
+	markStarted func()
+
+	mutex     sync.Mutex // serializes changes to endpoints
+	endpoints atomic.Pointer[[]*endpoint]
+	leader    atomic.Pointer[endpoint]
+	rotation  atomic.Uint32
+}
+
+func newPool(seeds []string, tlsConfig *tls.Config) *pool {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	p := &pool{
+		transport: &http.Transport{
+			TLSClientConfig:    tlsConfig.Clone(),
+			Protocols:          &protocols,
+			DisableCompression: true,
+			HTTP2:              &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
+		},
+		started: make(chan struct{}),
+	}
+	p.markStarted = sync.OnceFunc(func() { close(p.started) })
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.endpoints.Store(new([]*endpoint))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(seeds))) {
+		seed := newEndpoint(address)
+		seed.isSeed = true
+		p.addEndpoint(seed)
+	}
+	return p
+}
+
+func (p *pool) close() {
+	p.cancel()
+	p.workers.Wait()
+}
+
+func (p *pool) getEndpoints() []*endpoint { return *p.endpoints.Load() }
+
+// addEndpoint requires p.mutex.
+func (p *pool) addEndpoint(added *endpoint) {
+	ctx, stop := context.WithCancel(p.ctx)
+	added.stop = stop
+	endpoints := append(slices.Clone(p.getEndpoints()), added)
+	p.endpoints.Store(&endpoints)
+	p.workers.Go(func() { added.maintain(ctx, p) })
+}
+
+// findEndpoint returns the endpoint of the member that advertises address, or nil.
+func (p *pool) findEndpoint(address string) *endpoint {
+	for _, candidate := range p.getEndpoints() {
+		if candidate.address == address || candidate.member.Load().GetApiAddress() == address {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// recordProbe learns the members and the leader from status, which is nil if the probe failed.
+func (p *pool) recordProbe(probed *endpoint, status *holdfastv1.LocalStatus) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if status != nil {
+		p.updateMembers(probed, status)
+	}
+	isPending := func(e *endpoint) bool { return e.getHealth() == healthDisconnected && e.connectError.Load() == nil }
+	select {
+	case <-p.started:
+	default:
+		if probed.getHealth() == healthGood || !slices.ContainsFunc(p.getEndpoints(), isPending) {
+			p.markStarted()
+		} else if probed.getHealth() == healthDegraded {
+			time.AfterFunc(startupGracePeriod, p.markStarted)
+		}
+	}
+}
+
+// updateMembers requires p.mutex. Any controller can add endpoints, but only a
+// current one can name the leader or remove them. Seeds are never removed.
+func (p *pool) updateMembers(probed *endpoint, status *holdfastv1.LocalStatus) {
+	if index := slices.IndexFunc(status.GetMembers(), func(m *holdfastv1.Member) bool { return m.GetName() == status.GetName() }); index >= 0 {
+		probed.member.Store(status.GetMembers()[index])
+	}
+	var addresses []string
+	for _, member := range status.GetMembers() {
+		address := member.GetApiAddress()
+		addresses = append(addresses, address)
+		if member.GetVoter() && address != "" && p.findEndpoint(address) == nil {
+			p.addEndpoint(newEndpoint(address))
+		}
+		if status.GetCurrent() && member.GetName() == status.GetLeader() {
+			p.leader.Store(p.findEndpoint(address))
+		}
+	}
+	if !status.GetCurrent() || len(addresses) == 0 {
+		return
+	}
+	var retained []*endpoint
+	for _, candidate := range p.getEndpoints() {
+		if candidate.isSeed || slices.Contains(addresses, candidate.address) {
+			retained = append(retained, candidate)
+		} else {
+			candidate.stop()
+		}
+	}
+	p.endpoints.Store(&retained)
+}
+
+// recordLeader takes the Holdfast-Leader header of a successful Apply on source.
+func (p *pool) recordLeader(source *endpoint, leaderAddress string) {
+	leader := source
+	if leaderAddress != "" {
+		leader = p.findEndpoint(leaderAddress)
+	}
+	if p.leader.Load() != leader {
+		p.leader.Store(leader)
+	}
+}
+
+func (p *pool) waitUntilStarted(ctx context.Context) error {
+	select {
+	case <-p.started:
+		return nil
+	default:
+	}
+	select {
+	case <-p.started:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ctx.Err(), p.getConnectError())
+	}
+}
+
+// selectEndpoint returns the leader if it is healthy, which saves the relay,
+// and otherwise rotates among the healthiest connected endpoints. It returns
+// nil if every connected endpoint is excluded.
+func (p *pool) selectEndpoint(isExcluded func(*endpoint) bool) *endpoint {
+	if leader := p.leader.Load(); leader != nil && leader.getHealth() == healthGood && !isExcluded(leader) {
+		return leader
+	}
+	endpoints, offset := p.getEndpoints(), p.rotation.Add(1)
+	var best *endpoint
+	bestHealth := healthDisconnected
+	for index := range uint32(len(endpoints)) {
+		candidate := endpoints[(index+offset)%uint32(len(endpoints))]
+		if level := candidate.getHealth(); level > bestHealth && !isExcluded(candidate) {
+			best, bestHealth = candidate, level
+		}
+	}
+	return best
+}
+
+// getConnectError explains why no endpoint is connected, and asks each to reconnect.
+func (p *pool) getConnectError() error {
+	if p.ctx.Err() != nil {
+		return errClosed
+	}
+	var causes []string
+	for _, candidate := range p.getEndpoints() {
+		candidate.requestProbe()
+		if cause := candidate.connectError.Load(); cause != nil {
+			causes = append(causes, (*cause).Error())
+		} else {
+			causes = append(causes, candidate.address+": no response")
+		}
+	}
+	return fmt.Errorf("no controller is reachable: %s", strings.Join(causes, "; "))
+}
