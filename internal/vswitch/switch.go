@@ -47,7 +47,7 @@ const (
 type Bindings map[entry.NameHash]uint32
 
 // TunnelPort is the OpenFlow port number of the Geneve port. It is above entry.MaxSlot.
-const TunnelPort = 65000
+const TunnelPort = flow.PortTunnel
 
 // Batch is one atomic write. No key occurs twice in it.
 type Batch struct {

@@ -1,0 +1,146 @@
+package flow
+
+// Rule is a flow in OpenFlow's terms.
+type Rule struct {
+	Table    Table
+	Priority uint16
+	// Matches is in ascending order of Field. An OpenFlow encoder must move
+	// FieldEthType to the front, because it is a prerequisite of other fields.
+	Matches []Match
+	// Actions is one apply-actions instruction. An empty list drops the packet.
+	Actions []Action
+}
+
+// Field is a packet header field or a pipeline field.
+type Field uint8
+
+// The fields, in the order in which ovs-ofctl prints them.
+const (
+	FieldConjunctionID Field = iota
+	FieldConntrackState
+	FieldConntrackSourceIP
+	FieldConntrackDestinationIP
+	FieldConntrackProtocol
+	FieldConntrackDestinationPort
+	FieldEthType
+	FieldRegister0
+	FieldRegister1
+	FieldRegister2
+	FieldRegister3
+	FieldRegister4
+	FieldRegister5
+	FieldRegister6
+	FieldRegister7
+	FieldTunnelID
+	FieldTunnelDestination
+	FieldMetadata
+	FieldInPort
+	FieldVLAN // OXM_OF_VLAN_VID, matched only on VLANPresent.
+	FieldEthSource
+	FieldEthDestination
+	FieldSourceIP
+	FieldDestinationIP
+	FieldARPSenderIP
+	FieldARPTargetIP
+	FieldARPOperation
+	FieldARPSenderMAC
+	FieldARPTargetMAC
+	FieldTTL
+
+	// FieldCount is the number of fields.
+	FieldCount
+)
+
+// Values of FieldEthType, FieldVLAN, FieldARPOperation and FieldConntrackProtocol.
+const (
+	EthTypeIPv4 = 0x0800
+	EthTypeARP  = 0x0806
+
+	VLANPresent = 0x1000
+
+	ARPRequest = 1
+	ARPReply   = 2
+
+	ProtocolICMP = 1
+	ProtocolTCP  = 6
+	ProtocolUDP  = 17
+)
+
+// Bits of FieldConntrackState, as Open vSwitch numbers them.
+const (
+	StateNew = 1 << iota
+	StateEstablished
+	StateRelated
+	StateReply
+	StateInvalid
+	StateTracked
+)
+
+// Width returns the size of the field in bits.
+func (f Field) Width() int { return fieldSyntaxes[f].width }
+
+// FullMask returns the mask of an exact match on the field.
+func (f Field) FullMask() uint64 { return ^uint64(0) >> (64 - f.Width()) }
+
+// Match requires that the bits of Field under Mask equal Value. Mask is never
+// zero, and Value has no bit outside it.
+type Match struct {
+	Field       Field
+	Value, Mask uint64
+}
+
+// IsExact reports whether Mask covers the whole field.
+func (m Match) IsExact() bool { return m.Mask == m.Field.FullMask() }
+
+// Action is one of SetField, Move, DecrementTTL, Resubmit, Output, Track,
+// Commit and Conjunction.
+type Action interface {
+	appendText(text []byte) []byte
+}
+
+// SetField sets all of Field to Value.
+type SetField struct {
+	Field Field
+	Value uint64
+}
+
+// Move copies Source to Destination, which has the same width (NXAST_REG_MOVE).
+type Move struct{ Source, Destination Field }
+
+// DecrementTTL decrements the IP TTL.
+type DecrementTTL struct{}
+
+// Resubmit continues in Table (NXAST_RESUBMIT_TABLE, with in_port unchanged).
+// It is always the last action.
+type Resubmit struct{ Table Table }
+
+// Output sends the packet to an OpenFlow port.
+type Output struct{ Port uint32 }
+
+// Reserved values of Output.Port.
+const (
+	// PortTunnel is the Geneve port.
+	PortTunnel = 65000
+	// PortIngress is OFPP_IN_PORT, the only way to output to the packet's in_port.
+	PortIngress = 0xfffffff8
+)
+
+// Track looks the packet up in the conntrack zone given by the low 16 bits of
+// Zone, sets the conntrack fields and continues in Table (NXAST_CT). It is
+// always the last action.
+type Track struct {
+	Zone  Field
+	Table Table
+}
+
+// Commit stores the packet's connection in the conntrack zone given by the low
+// 16 bits of Zone (NXAST_CT with NX_CT_F_COMMIT and no recirculation).
+type Commit struct{ Zone Field }
+
+// Conjunction makes the flow part of a clause of conjunction ID. Clause counts
+// from 1, as in the text form; NXAST_CONJUNCTION counts from 0. It is always
+// the only action.
+type Conjunction struct {
+	ID                  uint32
+	Clause, ClauseCount uint8
+}

@@ -1,0 +1,275 @@
+package flow
+
+import (
+	"fmt"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// shape is a flow without its operands. A Key is the shape in the top 8 bits of
+// its first word, a scope (a slot, network, router, group or tenant) in the
+// rest of that word, and the other match operands in the second word.
+type shape uint8
+
+const (
+	shapeStatic shape = iota + 1
+	shapePortInput
+	shapePortOutput
+	shapePortHairpin
+	shapeSourceIP
+	shapeSourceARP
+	shapeOwnARP
+	shapePortContext
+	shapePortGroup
+	shapeLocalMAC
+	shapeRemoteMAC
+	shapeNeighbor
+	shapeRouterInput
+	shapeRouterOutput
+	shapeRoute
+	shapeRule
+	shapeMember
+	shapeConjunction
+)
+
+const shapeShift = 56
+
+func newFlow(kind shape, scope, operands, value uint64) Flow {
+	return Flow{Key{uint64(kind)<<shapeShift | scope, operands}, value}
+}
+
+// packWords joins two 32-bit operands.
+func packWords(high, low uint32) uint64 { return uint64(high)<<32 | uint64(low) }
+
+func unpackWords(packed uint64) (high, low uint64) { return packed >> 32, packed & (1<<32 - 1) }
+
+// NewPortInput assigns packets from an OpenFlow port to slot.
+func NewPortInput(slot uint16, port uint32) Flow {
+	return newFlow(shapePortInput, 0, uint64(port), uint64(slot))
+}
+
+// NewPortOutput sends packets for slot to an OpenFlow port.
+func NewPortOutput(slot uint16, port uint32) Flow {
+	return newFlow(shapePortOutput, uint64(slot), 0, uint64(port))
+}
+
+// NewPortHairpin returns a routed packet to the OpenFlow port that sent it.
+func NewPortHairpin(slot uint16, port uint32) Flow {
+	return newFlow(shapePortHairpin, uint64(slot), uint64(port), 0)
+}
+
+// NewSourceIP admits IP packets from a port's own addresses.
+func NewSourceIP(source entry.PortIP) Flow {
+	return newFlow(shapeSourceIP, packWords(uint32(source.Slot), uint32(source.IP)), uint64(source.MAC), 0)
+}
+
+// NewSourceARP admits ARP requests from a port's own addresses.
+func NewSourceARP(source entry.PortIP) Flow {
+	return newFlow(shapeSourceARP, packWords(uint32(source.Slot), uint32(source.IP)), uint64(source.MAC), 0)
+}
+
+// NewOwnARP drops a port's ARP requests for its own IP. A guest would take the
+// answer for an address conflict.
+func NewOwnARP(source entry.PortIP) Flow {
+	return newFlow(shapeOwnARP, uint64(source.Slot), uint64(source.IP), 0)
+}
+
+// NewPortContext loads a port's network and tenant.
+func NewPortContext(port entry.PortNetwork) Flow {
+	return newFlow(shapePortContext, uint64(port.Slot), 0, packWords(port.Network, port.Tenant))
+}
+
+// NewPortGroup evaluates the rules of one of a port's groups.
+func NewPortGroup(group entry.PortGroup) Flow {
+	return newFlow(shapePortGroup, uint64(group.Slot), uint64(group.Index), uint64(group.Group))
+}
+
+// NewLocalMAC switches a MAC to a local port.
+func NewLocalMAC(port entry.PortMAC) Flow {
+	return newFlow(shapeLocalMAC, uint64(port.Network), uint64(port.MAC), uint64(port.Slot))
+}
+
+// NewRemoteMAC switches a MAC of network to a tunnel.
+func NewRemoteMAC(network uint32, location entry.MACLocation) Flow {
+	return newFlow(shapeRemoteMAC, uint64(network), uint64(location.MAC), uint64(location.TunnelIP))
+}
+
+// NewNeighbor resolves an IP of network, for the ARP responder and for routing.
+func NewNeighbor(network uint32, neighbor entry.Neighbor) Flow {
+	return newFlow(shapeNeighbor, uint64(network), uint64(neighbor.IP), uint64(neighbor.MAC))
+}
+
+// NewRouterInput passes packets for an interface's MAC to router.
+func NewRouterInput(router uint32, attachment entry.RouterInterface) Flow {
+	return newFlow(shapeRouterInput, uint64(attachment.Network), uint64(attachment.MAC), uint64(router))
+}
+
+// NewRouterOutput gives packets that were routed into a network the interface's source MAC.
+func NewRouterOutput(attachment entry.RouterInterface) Flow {
+	return newFlow(shapeRouterOutput, uint64(attachment.Network), 0, uint64(attachment.MAC))
+}
+
+// NewRoute selects the network and the next hop for a prefix of router.
+func NewRoute(router uint32, route entry.Route) Flow {
+	if route.Connected {
+		route.NextHop = 0
+	}
+	encoded := route.Encode()
+	return newFlow(shapeRoute, uint64(router), encoded.Key, encoded.Value)
+}
+
+// NewRule admits connections for group, or with a remote group is the second
+// clause of that group's conjunction.
+func NewRule(group uint32, rule entry.Rule) Flow {
+	// The remote group is an operand of the action. Only its index, which
+	// determines the priority, belongs in the key.
+	remoteGroup, remoteIndex := rule.RemoteGroup, rule.RemoteGroupIndex
+	rule.RemoteGroup = 0
+	return newFlow(shapeRule, packWords(uint32(remoteIndex), group), rule.Encode().Key, uint64(remoteGroup))
+}
+
+// NewMember is the first clause of group's conjunction, in egress or in ingress rules.
+func NewMember(group uint32, egress bool, member entry.Member) Flow {
+	return newFlow(shapeMember, packWords(uint32(member.GroupIndex), member.Tenant),
+		packWords(uint32(getRuleTable(egress)), uint32(member.IP)), uint64(group))
+}
+
+// NewConjunction admits connections that satisfy both clauses of group's conjunction.
+func NewConjunction(group uint32, egress bool, conjunction entry.Conjunction) Flow {
+	return newFlow(shapeConjunction, packWords(uint32(conjunction.GroupIndex), group), uint64(getRuleTable(egress)), 0)
+}
+
+func getRuleTable(egress bool) Table {
+	if egress {
+		return TableEgressRules
+	}
+	return TableIngressRules
+}
+
+// getRemoteField returns the field of the original tuple that a rule table compares with a rule's remote.
+func getRemoteField(table Table) Field {
+	if table == TableEgressRules {
+		return FieldConntrackDestinationIP
+	}
+	return FieldConntrackSourceIP
+}
+
+// Expand returns the OpenFlow form of a flow that this package constructed. The
+// caller must not modify the result's slices. Flow{Key: key} expands to the
+// table, priority and match of key.
+func (f Flow) Expand() Rule {
+	scope, operands, value := f.Key[0]&(1<<shapeShift-1), f.Key[1], f.Value
+	switch kind := shape(f.Key[0] >> shapeShift); kind {
+	case shapeStatic:
+		return staticRules[operands]
+	case shapePortInput:
+		return Rule{TableClassify, priorityNormal,
+			[]Match{matchExact(FieldInPort, operands)},
+			[]Action{SetField{RegisterSlot, value}, Resubmit{TablePortSecurity}}}
+	case shapePortOutput:
+		return Rule{TableOutput, priorityNormal,
+			[]Match{matchExact(RegisterSlot, scope)},
+			[]Action{Output{uint32(value)}}}
+	case shapePortHairpin:
+		return Rule{TableOutput, priorityOverride,
+			[]Match{matchExact(RegisterSlot, scope), matchRouted, matchExact(FieldInPort, operands)},
+			[]Action{Output{PortIngress}}}
+	case shapeSourceIP:
+		slot, ip := unpackWords(scope)
+		return Rule{TablePortSecurity, priorityNormal,
+			[]Match{matchIPv4, matchExact(RegisterSlot, slot), matchExact(FieldEthSource, operands), matchExact(FieldSourceIP, ip)},
+			[]Action{Resubmit{TablePortContext}}}
+	case shapeSourceARP:
+		slot, ip := unpackWords(scope)
+		return Rule{TablePortSecurity, priorityNormal,
+			[]Match{matchARP, matchExact(RegisterSlot, slot), matchExact(FieldEthSource, operands), matchExact(FieldARPSenderIP, ip),
+				matchExact(FieldARPOperation, ARPRequest), matchExact(FieldARPSenderMAC, operands)},
+			[]Action{Resubmit{TablePortContext}}}
+	case shapeOwnARP:
+		return Rule{TablePortSecurity, priorityOverride,
+			[]Match{matchARP, matchExact(RegisterSlot, scope), matchExact(FieldARPTargetIP, operands)}, nil}
+	case shapePortContext:
+		network, tenant := unpackWords(value)
+		return Rule{TablePortContext, priorityNormal,
+			[]Match{matchExact(RegisterSlot, scope)},
+			[]Action{SetField{RegisterNetwork, network}, SetField{RegisterTenant, tenant}, Resubmit{TableConntrack}}}
+	case shapePortGroup:
+		return Rule{TableGroups, priorityNormal,
+			[]Match{matchExact(RegisterSlot, scope), matchExact(RegisterGroupIndex, operands)},
+			[]Action{SetField{RegisterGroup, value}, SetField{RegisterGroupIndex, operands + 1}, Resubmit{TableDirection}}}
+	case shapeLocalMAC:
+		return Rule{TableLocalSwitch, priorityNormal,
+			[]Match{matchExact(RegisterNetwork, scope), matchExact(FieldEthDestination, operands)},
+			[]Action{SetField{RegisterSlot, value}, SetField{RegisterReceiving, 1}, Resubmit{TablePortContext}}}
+	case shapeRemoteMAC:
+		return Rule{TableRemoteSwitch, priorityNormal,
+			[]Match{matchExact(RegisterNetwork, scope), matchExact(FieldEthDestination, operands)},
+			[]Action{SetField{FieldTunnelID, scope}, SetField{FieldTunnelDestination, value}, Output{PortTunnel}}}
+	case shapeNeighbor:
+		return Rule{TableNeighbors, priorityNormal,
+			[]Match{matchExact(RegisterNeighborIP, operands), matchExact(RegisterNetwork, scope)},
+			[]Action{SetField{FieldEthDestination, value}, Resubmit{TableResolved}}}
+	case shapeRouterInput:
+		return Rule{TableRouterInput, priorityNormal,
+			[]Match{matchExact(RegisterNetwork, scope), matchExact(FieldEthDestination, operands)},
+			[]Action{SetField{RegisterRouter, value}, Resubmit{TableRoutes}}}
+	case shapeRouterOutput:
+		return Rule{TableResolved, priorityNormal,
+			[]Match{matchIPv4, matchExact(RegisterNetwork, scope)},
+			[]Action{SetField{FieldEthSource, value}, SetField{RegisterRouted, 1}, Resubmit{TableLocalSwitch}}}
+	case shapeRoute:
+		return expandRoute(scope, entry.Entry{Key: operands, Value: value}.Route())
+	case shapeRule:
+		remoteIndex, group := unpackWords(scope)
+		rule := entry.Entry{Key: operands, Value: remoteIndex}.Rule()
+		rule.RemoteGroup = uint32(value)
+		return expandRule(group, rule)
+	case shapeMember:
+		index, tenant := unpackWords(scope)
+		table, ip := unpackWords(operands)
+		return Rule{Table(table), priorityConjunctionBase + uint16(index),
+			[]Match{matchValid, matchExact(getRemoteField(Table(table)), ip), matchIPv4, matchExact(RegisterTenant, tenant)},
+			[]Action{Conjunction{uint32(value), 1, 2}}}
+	case shapeConjunction:
+		index, group := unpackWords(scope)
+		return Rule{Table(operands), priorityConjunctionBase + uint16(index),
+			[]Match{matchExact(FieldConjunctionID, group)},
+			[]Action{Resubmit{TableCommit}}}
+	default:
+		panic(fmt.Sprintf("flow key %#x has the unknown shape %d", f.Key, kind))
+	}
+}
+
+func expandRoute(router uint64, route entry.Route) Rule {
+	priority := priorityRouteBase + 2*uint16(route.Destination.Length)
+	var loadNextHop Action = SetField{RegisterNeighborIP, uint64(route.NextHop)}
+	if route.Connected {
+		priority++
+		loadNextHop = Move{FieldDestinationIP, RegisterNeighborIP}
+	}
+	return Rule{TableRoutes, priority,
+		appendPrefix([]Match{matchIPv4, matchExact(RegisterRouter, router)},
+			FieldDestinationIP, uint64(route.Destination.IP), route.Destination.Length),
+		[]Action{DecrementTTL{}, SetField{RegisterNetwork, uint64(route.Network)}, loadNextHop, Resubmit{TableNeighbors}}}
+}
+
+var ipProtocols = [...]uint64{
+	entry.ProtocolTCP:  ProtocolTCP,
+	entry.ProtocolUDP:  ProtocolUDP,
+	entry.ProtocolICMP: ProtocolICMP,
+}
+
+func expandRule(group uint64, rule entry.Rule) Rule {
+	table := getRuleTable(rule.Egress)
+	matches := append(make([]Match, 0, 6), matchValid)
+	matches = appendPrefix(matches, getRemoteField(table), uint64(rule.RemoteCIDR.IP), rule.RemoteCIDR.Length)
+	if rule.Protocol != entry.ProtocolAny {
+		matches = append(matches, matchExact(FieldConntrackProtocol, ipProtocols[rule.Protocol]))
+	}
+	matches = appendPrefix(matches, FieldConntrackDestinationPort, uint64(rule.Port), rule.PortPrefixLength)
+	matches = append(matches, matchIPv4, matchExact(RegisterGroup, group))
+	if rule.RemoteGroupIndex == 0 {
+		return Rule{table, priorityCIDRRule, matches, []Action{Resubmit{TableCommit}}}
+	}
+	return Rule{table, priorityConjunctionBase + rule.RemoteGroupIndex, matches, []Action{Conjunction{rule.RemoteGroup, 2, 2}}}
+}

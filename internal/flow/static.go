@@ -1,0 +1,107 @@
+package flow
+
+var (
+	matchIPv4      = matchExact(FieldEthType, EthTypeIPv4)
+	matchARP       = matchExact(FieldEthType, EthTypeARP)
+	matchSending   = matchExact(RegisterReceiving, 0)
+	matchReceiving = matchExact(RegisterReceiving, 1)
+	matchRouted    = matchExact(RegisterRouted, 1)
+	// matchValid is also Open vSwitch's prerequisite for matching the original tuple.
+	matchValid    = matchState(StateTracked, StateInvalid)
+	matchOriginal = matchState(StateTracked, StateInvalid|StateReply)
+	matchReply    = matchState(StateTracked|StateReply, StateInvalid)
+	matchNew      = matchState(StateTracked|StateNew, 0)
+)
+
+// staticRules are the flows that depend on no entry. Every table has a default
+// flow, so that the bridge's table-miss configuration is irrelevant.
+var staticRules = []Rule{
+	// A tunnel packet was routed by its sender, and skips to local switching.
+	{TableClassify, priorityNormal, []Match{matchIPv4, matchExact(FieldInPort, PortTunnel)},
+		[]Action{Move{FieldTunnelID, RegisterNetwork}, Resubmit{TableLocalSwitch}}},
+	{Table: TableClassify},
+
+	// A match on ip or arp ignores a VLAN tag.
+	{TablePortSecurity, priorityOverride, []Match{{FieldVLAN, VLANPresent, VLANPresent}}, nil},
+	{Table: TablePortSecurity},
+
+	{Table: TablePortContext},
+
+	{TableConntrack, priorityNormal, []Match{matchARP},
+		[]Action{Move{FieldARPTargetIP, RegisterNeighborIP}, Resubmit{TableNeighbors}}},
+	{TableConntrack, priorityNormal, []Match{matchIPv4},
+		[]Action{SetField{RegisterGroupIndex, 0}, Track{RegisterSlot, TableGroups}}},
+	{Table: TableConntrack},
+
+	{Table: TableGroups},
+
+	// The rules that apply are those for the direction in which the connection was opened.
+	{TableDirection, priorityNormal, []Match{matchOriginal, matchSending}, []Action{Resubmit{TableEgressRules}}},
+	{TableDirection, priorityNormal, []Match{matchReply, matchSending}, []Action{Resubmit{TableIngressRules}}},
+	{TableDirection, priorityNormal, []Match{matchOriginal, matchReceiving}, []Action{Resubmit{TableIngressRules}}},
+	{TableDirection, priorityNormal, []Match{matchReply, matchReceiving}, []Action{Resubmit{TableEgressRules}}},
+	{Table: TableDirection},
+
+	{TableEgressRules, priorityDefault, nil, []Action{Resubmit{TableGroups}}},
+	{TableIngressRules, priorityDefault, nil, []Action{Resubmit{TableGroups}}},
+
+	{TableCommit, priorityOverride, []Match{matchNew, matchIPv4, matchSending},
+		[]Action{Commit{RegisterSlot}, Resubmit{TableRouterInput}}},
+	{TableCommit, priorityOverride, []Match{matchNew, matchIPv4, matchReceiving},
+		[]Action{Commit{RegisterSlot}, Resubmit{TableOutput}}},
+	{TableCommit, priorityNormal, []Match{matchSending}, []Action{Resubmit{TableRouterInput}}},
+	{TableCommit, priorityNormal, []Match{matchReceiving}, []Action{Resubmit{TableOutput}}},
+	{Table: TableCommit},
+
+	{TableRouterInput, priorityDefault, nil, []Action{Resubmit{TableLocalSwitch}}},
+
+	// dec_ttl would send an expired packet to the OpenFlow controller.
+	{TableRoutes, priorityOverride, []Match{matchIPv4, matchExact(FieldTTL, 0)}, nil},
+	{TableRoutes, priorityOverride, []Match{matchIPv4, matchExact(FieldTTL, 1)}, nil},
+	// A default route must not forward multicast or broadcast.
+	{TableRoutes, priorityOverride, appendPrefix([]Match{matchIPv4}, FieldDestinationIP, 224<<24, 4), nil},
+	{TableRoutes, priorityOverride, []Match{matchIPv4, matchExact(FieldDestinationIP, 1<<32-1)}, nil},
+	{Table: TableRoutes},
+
+	{Table: TableNeighbors},
+
+	// TableNeighbors left the answer in the destination MAC.
+	{TableResolved, priorityNormal, []Match{matchARP}, []Action{
+		Move{FieldEthDestination, FieldEthSource},
+		Move{FieldARPSenderMAC, FieldEthDestination},
+		Move{FieldARPSenderMAC, FieldARPTargetMAC},
+		Move{FieldEthSource, FieldARPSenderMAC},
+		Move{FieldARPSenderIP, FieldARPTargetIP},
+		Move{RegisterNeighborIP, FieldARPSenderIP},
+		SetField{FieldARPOperation, ARPReply},
+		Output{PortIngress},
+	}},
+	{Table: TableResolved},
+
+	{TableLocalSwitch, priorityDefault + 1, []Match{matchExact(FieldInPort, PortTunnel)}, nil},
+	{TableLocalSwitch, priorityDefault, nil, []Action{Resubmit{TableRemoteSwitch}}},
+
+	{Table: TableRemoteSwitch},
+
+	{Table: TableOutput},
+}
+
+// AppendStatic appends the flows that every table contains.
+func AppendStatic(flows []Flow) []Flow {
+	for index := range staticRules {
+		flows = append(flows, newFlow(shapeStatic, 0, uint64(index), 0))
+	}
+	return flows
+}
+
+func matchExact(field Field, value uint64) Match { return Match{field, value, field.FullMask()} }
+
+func matchState(set, unset uint64) Match { return Match{FieldConntrackState, set, set | unset} }
+
+// appendPrefix appends a match on the first length bits of field, unless length is 0.
+func appendPrefix(matches []Match, field Field, value uint64, length uint8) []Match {
+	if length == 0 {
+		return matches
+	}
+	return append(matches, Match{field, value, field.FullMask() &^ (field.FullMask() >> length)})
+}

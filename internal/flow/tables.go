@@ -1,0 +1,86 @@
+package flow
+
+// Table is an OpenFlow table number.
+type Table uint8
+
+// The tables. All numbers but 0 have two digits, so that sorted text is in table order.
+const (
+	TableClassify     Table = 0
+	TablePortSecurity Table = 10
+	TablePortContext  Table = 15
+	TableConntrack    Table = 20
+	TableGroups       Table = 30
+	TableDirection    Table = 31
+	TableEgressRules  Table = 32
+	TableIngressRules Table = 33
+	TableCommit       Table = 35
+	TableRouterInput  Table = 40
+	TableRoutes       Table = 45
+	TableNeighbors    Table = 50
+	TableResolved     Table = 55
+	TableLocalSwitch  Table = 60
+	TableRemoteSwitch Table = 65
+	TableOutput       Table = 70
+)
+
+var tableDescriptions = map[Table]struct{ name, dropReason string }{
+	TableClassify:     {"classify", "the input port is not bound to a port, or the tunnel packet is not IPv4"},
+	TablePortSecurity: {"port security", "the packet is not untagged IPv4 or an ARP request for another address, from the port's MAC and one of its IPs"},
+	TablePortContext:  {"port context", "the port has no network"},
+	TableConntrack:    {"conntrack", "the packet is neither IPv4 nor ARP"},
+	TableGroups:       {"security groups", "no rule of the port's security groups admits the connection"},
+	TableDirection:    {"connection direction", "conntrack found the packet invalid"},
+	TableEgressRules:  {"egress rules", "no egress rule matches"},
+	TableIngressRules: {"ingress rules", "no ingress rule matches"},
+	TableCommit:       {"commit", "the connection was not committed"},
+	TableRouterInput:  {"router input", "the destination MAC is not the router's"},
+	TableRoutes:       {"routes", "no route matches, the TTL expired, or the destination is multicast or broadcast"},
+	TableNeighbors:    {"neighbors", "no port or router interface of the network has the IP"},
+	TableResolved:     {"ARP reply and router output", "the destination network has no router interface"},
+	TableLocalSwitch:  {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
+	TableRemoteSwitch: {"remote switching", "no bound port of the network has the destination MAC"},
+	TableOutput:       {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
+}
+
+// Name returns the table's purpose in a few words.
+func (t Table) Name() string { return tableDescriptions[t].name }
+
+// DropReason says why the table drops a packet.
+func (t Table) DropReason() string { return tableDescriptions[t].dropReason }
+
+// The uses of the pipeline fields.
+const (
+	// RegisterNetwork is the packet's network. Routing changes it.
+	RegisterNetwork = FieldMetadata
+	// RegisterSlot is the local port that is sending or receiving, and its conntrack zone.
+	RegisterSlot = FieldRegister0
+	// RegisterTenant is that port's tenant.
+	RegisterTenant = FieldRegister1
+	// RegisterReceiving is 0 while that port is the sender, and 1 once it is the receiver.
+	RegisterReceiving = FieldRegister2
+	// RegisterGroupIndex is the index of the port's next security group.
+	RegisterGroupIndex = FieldRegister3
+	// RegisterGroup is the security group whose rules are being evaluated.
+	RegisterGroup = FieldRegister4
+	// RegisterRouter is the router that the packet has entered.
+	RegisterRouter = FieldRegister5
+	// RegisterNeighborIP is the next hop, or the target of an ARP request.
+	RegisterNeighborIP = FieldRegister6
+	// RegisterRouted is 1 once the packet has left a router.
+	RegisterRouted = FieldRegister7
+)
+
+const (
+	priorityDefault  = 0
+	priorityNormal   = 100
+	priorityOverride = 200
+	// A route adds 2 for each bit of its prefix, and 1 if it is connected.
+	priorityRouteBase = 100
+	// A conjunction adds its group's index in the tenant. Flows of equal
+	// priority and match would replace each other, and one IP or one rule match
+	// can be part of many conjunctions.
+	priorityConjunctionBase = 1000
+	// A rule with a remote CIDR outranks all conjunctions, so that the switch
+	// need not evaluate them when it matches.
+	priorityCIDRRule = 62000
+)

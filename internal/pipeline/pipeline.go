@@ -1,0 +1,94 @@
+// Package pipeline turns entries into flows, from scratch and incrementally. It
+// performs no I/O.
+//
+// An entry's flows depend only on the entry, its partition and the bindings,
+// and no two entries of one view share a flow key. The pipeline therefore keeps
+// no state per flow.
+package pipeline
+
+import (
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// Pipeline compiles the entries of one hypervisor. Its methods, except
+// SetBindings, are safe for concurrent use.
+type Pipeline struct {
+	bindings vswitch.Bindings
+}
+
+// New returns a pipeline in which each port's OpenFlow number is its slot.
+func New() *Pipeline { return &Pipeline{} }
+
+// SetBindings replaces the bindings, which the caller must not modify
+// afterwards. A table built with other bindings needs Compile before the next Diff.
+func (p *Pipeline) SetBindings(bindings vswitch.Bindings) { p.bindings = bindings }
+
+// compileBuffers spares Compile the garbage of growing a slice of unknown final length.
+var compileBuffers = sync.Pool{New: func() any { return new([]flow.Flow) }}
+
+// Compile returns the whole table for the records of a view, in no particular order.
+func (p *Pipeline) Compile(records iter.Seq[entry.Record]) []flow.Flow {
+	buffer := compileBuffers.Get().(*[]flow.Flow)
+	defer compileBuffers.Put(buffer)
+	*buffer = flow.AppendStatic((*buffer)[:0])
+	for record := range records {
+		*buffer = p.AppendFlows(*buffer, record)
+	}
+	return slices.Clone(*buffer)
+}
+
+// maxFlowsPerRecord bounds the number of flows that AppendFlows appends.
+const maxFlowsPerRecord = 3
+
+// AppendFlows appends the flows of one record. It is the only mapping from
+// entries to flows. An entry of an unknown kind has none.
+func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Flow {
+	number := record.Partition.Number()
+	egress := record.Partition.Kind() == entry.PartitionDestinations
+	switch record.Kind() {
+	case entry.KindMACLocation:
+		return append(flows, flow.NewRemoteMAC(number, record.MACLocation()))
+	case entry.KindNeighbor:
+		return append(flows, flow.NewNeighbor(number, record.Neighbor()))
+	case entry.KindRouterInterface:
+		attachment := record.RouterInterface()
+		return append(flows, flow.NewRouterInput(number, attachment), flow.NewRouterOutput(attachment))
+	case entry.KindRoute:
+		return append(flows, flow.NewRoute(number, record.Route()))
+	case entry.KindRule:
+		return append(flows, flow.NewRule(number, record.Rule()))
+	case entry.KindConjunction:
+		return append(flows, flow.NewConjunction(number, egress, record.Conjunction()))
+	case entry.KindMember:
+		return append(flows, flow.NewMember(number, egress, record.Member()))
+	case entry.KindPortName:
+		return p.appendBindingFlows(flows, record.PortName())
+	case entry.KindPortNetwork:
+		return append(flows, flow.NewPortContext(record.PortNetwork()))
+	case entry.KindPortMAC:
+		return append(flows, flow.NewLocalMAC(record.PortMAC()))
+	case entry.KindPortIP:
+		source := record.PortIP()
+		return append(flows, flow.NewSourceIP(source), flow.NewSourceARP(source), flow.NewOwnARP(source))
+	case entry.KindPortGroup:
+		return append(flows, flow.NewPortGroup(record.PortGroup()))
+	}
+	return flows
+}
+
+func (p *Pipeline) appendBindingFlows(flows []flow.Flow, name entry.PortName) []flow.Flow {
+	port := uint32(name.Slot)
+	if p.bindings != nil {
+		var bound bool
+		if port, bound = p.bindings[name.Name]; !bound {
+			return flows
+		}
+	}
+	return append(flows, flow.NewPortInput(name.Slot, port), flow.NewPortOutput(name.Slot, port), flow.NewPortHairpin(name.Slot, port))
+}

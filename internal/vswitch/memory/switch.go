@@ -1,0 +1,184 @@
+// Package memory implements vswitch.Switch as a hash table of compact flows.
+package memory
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/hashtable"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+type flowTable = hashtable.Table[flow.Key, uint64]
+
+// Switch is an in-memory flow table. It needs about 38 bytes per flow.
+type Switch struct {
+	// tableMutex serializes writes and is acquired before stateMutex.
+	tableMutex sync.Mutex
+	table      flowTable
+
+	// Changing state or digest needs both mutexes; reading needs either.
+	stateMutex sync.Mutex
+	digest     flow.Digest
+	state      vswitch.State
+}
+
+var _ vswitch.Switch = (*Switch)(nil)
+
+var errZeroKey = errors.New("a flow has the zero key")
+
+// New returns an empty switch whose fence is not pinned.
+func New() *Switch { return &Switch{} }
+
+// Apply implements vswitch.Switch.
+func (s *Switch) Apply(batch *vswitch.Batch) error {
+	if hasZeroKey(batch.Puts) {
+		return errZeroKey
+	}
+	s.tableMutex.Lock()
+	defer s.tableMutex.Unlock()
+	if err := s.checkFence(batch.Fence); err != nil {
+		return err
+	}
+
+	var writes vswitch.Difference
+	digest := s.digest
+	for _, key := range batch.Deletes {
+		if previous, found := s.table.Delete(key); found {
+			digest.Remove(flow.Flow{Key: key, Value: previous})
+			writes.Deletes++
+		}
+	}
+	// Any put may be a replacement, so their number is only a lower bound of the final size.
+	s.table.Reserve(len(batch.Puts))
+	for _, put := range batch.Puts {
+		switch previous, found := s.table.Put(put.Key, put.Value); {
+		case !found:
+			digest.Add(put)
+			writes.Adds++
+		case previous != put.Value:
+			digest.Remove(flow.Flow{Key: put.Key, Value: previous})
+			digest.Add(put)
+			writes.Modifies++
+		}
+	}
+	identicalWrites := uint64(len(batch.Puts)+len(batch.Deletes)) - writes.Adds - writes.Modifies - writes.Deletes
+	s.publishState(batch.Fence, digest, writes, identicalWrites)
+	return nil
+}
+
+// Synchronize implements vswitch.Switch. No key may occur twice in desired.
+func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
+	if hasZeroKey(desired) {
+		return vswitch.Difference{}, errZeroKey
+	}
+	s.tableMutex.Lock()
+	defer s.tableMutex.Unlock()
+	if mode == vswitch.Fenced {
+		if err := s.checkFence(fence); err != nil {
+			return vswitch.Difference{}, err
+		}
+	}
+	difference := s.computeDifference(desired)
+	if mode == vswitch.DryRun {
+		return difference, nil
+	}
+
+	// Building a new table takes about as long as finding the flows to delete,
+	// and releases the memory of a table that has shrunk.
+	digest := s.digest
+	if difference != (vswitch.Difference{}) {
+		var table flowTable
+		table.Reserve(len(desired))
+		for _, current := range desired {
+			if _, found := table.Put(current.Key, current.Value); found {
+				return vswitch.Difference{}, fmt.Errorf("desired has two flows with the key of %q", current)
+			}
+		}
+		s.table, digest = table, flow.ComputeDigest(desired)
+	}
+	s.publishState(fence, digest, difference, 0)
+	return difference, nil
+}
+
+func hasZeroKey(flows []flow.Flow) bool {
+	return slices.ContainsFunc(flows, func(f flow.Flow) bool { return f.Key == flow.Key{} })
+}
+
+func (s *Switch) computeDifference(desired []flow.Flow) vswitch.Difference {
+	var difference vswitch.Difference
+	for _, current := range desired {
+		switch value, found := s.table.Get(current.Key); {
+		case !found:
+			difference.Adds++
+		case value != current.Value:
+			difference.Modifies++
+		}
+	}
+	difference.Deletes = uint64(s.table.Len()) + difference.Adds - uint64(len(desired))
+	return difference
+}
+
+// checkFence counts and reports a rejection. The caller holds tableMutex.
+func (s *Switch) checkFence(fence vswitch.Fence) error {
+	err := s.state.Fence.Admit(fence)
+	if err != nil {
+		s.stateMutex.Lock()
+		s.state.RejectedBatches++
+		s.stateMutex.Unlock()
+	}
+	return err
+}
+
+// publishState makes a completed write visible. The caller holds tableMutex.
+func (s *Switch) publishState(fence vswitch.Fence, digest flow.Digest, writes vswitch.Difference, identicalWrites uint64) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	s.digest = digest
+	s.state.Fence = fence
+	s.state.FlowCount = uint64(s.table.Len())
+	s.state.Writes.Adds += writes.Adds
+	s.state.Writes.Modifies += writes.Modifies
+	s.state.Writes.Deletes += writes.Deletes
+	s.state.IdenticalWrites += identicalWrites
+}
+
+// GetState implements vswitch.Switch.
+func (s *Switch) GetState() vswitch.State {
+	_, state := s.GetDigest()
+	return state
+}
+
+// GetDigest returns flow.ComputeDigest of the table, in constant time, and the
+// state that belongs to it.
+func (s *Switch) GetDigest() (flow.Digest, vswitch.State) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return s.digest, s.state
+}
+
+// CopyFlows returns the table in no particular order, and the state that belongs to it.
+func (s *Switch) CopyFlows() ([]flow.Flow, vswitch.State) {
+	s.tableMutex.Lock()
+	defer s.tableMutex.Unlock()
+	flows := make([]flow.Flow, 0, s.table.Len())
+	for key, value := range s.table.All() {
+		flows = append(flows, flow.Flow{Key: key, Value: value})
+	}
+	return flows, s.state
+}
+
+// ListFlows implements vswitch.Switch.
+func (s *Switch) ListFlows() ([]string, error) {
+	flows, _ := s.CopyFlows()
+	return flow.FormatTable(flows), nil
+}
+
+// GetBindings returns nil: every port is bound, and its OpenFlow number is its slot.
+func (*Switch) GetBindings() vswitch.Bindings { return nil }
+
+// Disturbed returns a channel that is never ready: only the agent changes the table.
+func (*Switch) Disturbed() <-chan struct{} { return nil }
