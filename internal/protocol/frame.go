@@ -65,14 +65,37 @@ func appendHeader(buffer []byte, frameType FrameType, size int) []byte {
 	return binary.BigEndian.AppendUint32(append(buffer, byte(frameType)), uint32(size))
 }
 
+// appendFrame appends a frame whose payload the caller fills in.
+func appendFrame(buffer []byte, frameType FrameType, size int) []byte {
+	buffer = appendHeader(buffer, frameType, size)
+	return buffer[:len(buffer)+size]
+}
+
 // AppendMessage appends message to buffer as one frame.
 func AppendMessage(buffer []byte, message Message) []byte {
-	size := message.SizeVT()
-	buffer = appendHeader(buffer, message.getFrameType(), size)
-	buffer = buffer[:len(buffer)+size]
+	buffer = appendFrame(buffer, message.getFrameType(), message.SizeVT())
 	// Encoding these messages into a buffer of their size cannot fail.
 	_, _ = message.MarshalToSizedBufferVT(buffer)
 	return buffer
+}
+
+// AppendDelta appends the Delta that leads to a view with summary. It does not allocate a message.
+func AppendDelta(buffer []byte, baseVersion, version uint64, summary entry.Summary) []byte {
+	delta := Delta{
+		BaseVersion: baseVersion, Version: version,
+		EntryCount: summary.Count, DigestHigh: summary.DigestHigh, DigestLow: summary.DigestLow,
+	}
+	buffer = appendFrame(buffer, TypeDelta, delta.SizeVT())
+	_, _ = delta.MarshalToSizedBufferVT(buffer)
+	return buffer
+}
+
+// AppendSnapshotEnd appends the SnapshotEnd of a view with summary.
+func AppendSnapshotEnd(buffer []byte, begin *SnapshotBegin, version uint64, summary entry.Summary) []byte {
+	return AppendMessage(buffer, &SnapshotEnd{
+		Cluster: begin.Cluster, Epoch: begin.Epoch, Version: version,
+		EntryCount: summary.Count, DigestHigh: summary.DigestHigh, DigestLow: summary.DigestLow,
+	})
 }
 
 // AppendBlocks appends one frame with as many of chunks as fit into about

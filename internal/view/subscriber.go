@@ -61,10 +61,13 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 // Subscribe returns a snapshot of hypervisor's view and queues all later
 // changes. The snapshot accounts for every partition, in the shortest form that
 // inventory allows. Apply calls notify when the queue stops being empty. The
-// hypervisor's previous subscriber must have been removed.
+// subscriber replaces the hypervisor's previous one.
 func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) (*Subscriber, Changes) {
 	subscriber := &Subscriber{hypervisor: hypervisor, notify: notify}
 	subscriber.subscriptions.Reserve(inventory.digests.Len() * 3 / 2)
+	if previous := s.subscribers[hypervisor]; previous != nil {
+		s.Unsubscribe(previous)
+	}
 	s.subscribers[hypervisor] = subscriber
 
 	var kept entry.Encoder
@@ -91,8 +94,11 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 	return subscriber, Changes{chunks, entry.GetSize(chunks), s.version, subscriber.summary}
 }
 
-// Unsubscribe removes subscriber.
+// Unsubscribe removes subscriber, unless it has been replaced.
 func (s *Store) Unsubscribe(subscriber *Subscriber) {
+	if s.subscribers[subscriber.hypervisor] != subscriber {
+		return
+	}
 	for _, removed := range subscriber.subscriptions.All() {
 		removed.detach()
 	}

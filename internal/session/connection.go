@@ -1,0 +1,253 @@
+package session
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// agentTimeout limits a handshake, the time between two frames of an agent, and a blocked write.
+const agentTimeout = 15 * time.Second
+
+type state uint8
+
+const (
+	stateStandby   state = iota // The connection only answers probes.
+	stateAcquiring              // A Hello is open.
+	stateSnapshot               // The epoch is granted; the view is not subscribed yet.
+	stateStreaming
+	stateEnded
+)
+
+// connection is one agent's connection, which carries at most one session.
+type connection struct {
+	hub        *Hub
+	sender     *sender
+	hypervisor string
+	address    string
+	transport  *queuedConn
+	tls        *tls.Conn
+
+	// Hub.mutex guards the following fields.
+	state        state
+	subscriber   *view.Subscriber
+	sentVersion  uint64
+	scheduled    bool // The connection is in sender.scheduled.
+	transferring bool // A goroutine is sending a snapshot or a large delta.
+	leaving      bool
+	// frames holds the encoded control frames that the sender has yet to send.
+	frames     []byte
+	lastStatus time.Time
+	probe      *protocol.Probe // The agent's last one.
+	lastProbe  time.Time
+	waiters    []*waiter
+	// probedVersion is sentVersion as of the last request for a probe.
+	probedVersion uint64
+
+	inventory    *view.Inventory
+	acquireNonce uint64
+	epoch        uint64
+	queries      map[uint64]chan<- *protocol.Reply
+}
+
+func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
+	transport := newQueuedConn(raw)
+	defer transport.Close()
+	defer context.AfterFunc(ctx, func() { transport.Close() })()
+	c := &connection{
+		hub: h, address: raw.RemoteAddr().String(), transport: transport, tls: tls.Server(transport, h.tlsConfig),
+		probe: &protocol.Probe{}, lastProbe: time.Now(),
+	}
+	err := c.register()
+	if err == nil {
+		err = c.readFrames()
+		c.unregister()
+	}
+	// Agents close connections in the normal course of a handover.
+	var networkError net.Error
+	if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.As(err, &networkError) {
+		h.config.Logger.Warn("closed an agent connection", "hypervisor", c.hypervisor, "address", c.address, "error", err)
+	}
+}
+
+// register authenticates the agent and welcomes it.
+func (c *connection) register() error {
+	if err := c.tls.SetReadDeadline(time.Now().Add(agentTimeout)); err != nil {
+		return err
+	}
+	if err := c.tls.Handshake(); err != nil {
+		return err
+	}
+	identity, err := pki.GetPeerIdentity(c.tls.ConnectionState())
+	if err != nil {
+		return err
+	}
+	h := c.hub
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	c.hypervisor = identity.Name
+	if h.revoked[c.hypervisor] {
+		return errors.New("the agent's identity is revoked")
+	}
+	h.acceptedCount++
+	c.sender = h.senders[h.acceptedCount%len(h.senders)]
+	c.sender.connections = append(c.sender.connections, c)
+	c.queueFrames(h.encodeWelcome())
+	return nil
+}
+
+func (c *connection) unregister() {
+	h := c.hub
+	h.subscriptionMutex.Lock()
+	defer h.subscriptionMutex.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	c.end(nil)
+	if c.subscriber != nil {
+		h.store.Unsubscribe(c.subscriber)
+		c.subscriber = nil
+	}
+	index := slices.Index(c.sender.connections, c)
+	c.sender.connections = slices.Delete(c.sender.connections, index, index+1)
+}
+
+func (c *connection) readFrames() error {
+	reader := protocol.NewReader(c.tls, protocol.MaxAgentFrameSize)
+	for {
+		if err := c.tls.SetReadDeadline(time.Now().Add(agentTimeout)); err != nil {
+			return err
+		}
+		frame, err := reader.ReadFrame()
+		if err != nil {
+			return err
+		}
+		if err := c.handleFrame(frame); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *connection) handleFrame(frame protocol.Frame) error {
+	switch frame.Type {
+	case protocol.TypeProbe:
+		probe := &protocol.Probe{}
+		if err := probe.UnmarshalVT(frame.Payload); err != nil {
+			return err
+		}
+		c.handleProbe(probe)
+	case protocol.TypeHello:
+		hello := &protocol.Hello{}
+		if err := hello.UnmarshalVT(frame.Payload); err != nil {
+			return err
+		}
+		return c.hub.handleHello(c, hello)
+	case protocol.TypeReply:
+		reply := &protocol.Reply{}
+		if err := reply.UnmarshalVT(frame.Payload); err != nil {
+			return err
+		}
+		c.handleReply(reply)
+	default:
+		return fmt.Errorf("unexpected frame type %d", frame.Type)
+	}
+	return nil
+}
+
+// handleProbe answers at once on a standby connection. In a session, the next heartbeat answers.
+func (c *connection) handleProbe(probe *protocol.Probe) {
+	h := c.hub
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	previous := c.probe
+	c.probe, c.lastProbe = probe, time.Now()
+	if c.state != stateStandby {
+		h.recordProbe(c, previous)
+		c.releaseWaiters()
+		return
+	}
+	status := h.getStatus()
+	status.Nonce, status.Leaving = probe.Nonce, h.isLeaving()
+	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving &&
+		time.Duration(status.CurrentMs)*time.Millisecond >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
+	c.queueFrames(protocol.AppendMessage(nil, status))
+}
+
+// getStatus returns the fields of a Status that are the same for all agents.
+func (h *Hub) getStatus() *protocol.Status {
+	staleness, currentFor := h.config.GetCurrency()
+	if h.store == nil {
+		staleness, currentFor = time.Hour, 0
+	}
+	return &protocol.Status{
+		StalenessMs: uint32(min(staleness, time.Hour).Milliseconds()),
+		CurrentMs:   uint32(min(currentFor, time.Hour).Milliseconds()),
+	}
+}
+
+// queueFrames has the sender send frames. The caller holds Hub.mutex.
+func (c *connection) queueFrames(frames []byte) {
+	const maxQueuedSize = 1 << 20
+	if len(c.frames) > maxQueuedSize {
+		// The agent sends requests and reads no answers.
+		go c.transport.Close()
+		return
+	}
+	c.frames = append(c.frames, frames...)
+	c.schedule()
+}
+
+// schedule adds the connection to its sender's next round. The caller holds Hub.mutex.
+func (c *connection) schedule() {
+	if !c.scheduled {
+		c.scheduled = true
+		c.sender.scheduled = append(c.sender.scheduled, c)
+		signal(c.sender.signal)
+	}
+}
+
+// refuse rejects the open Hello and makes the connection a standby again. The caller holds Hub.mutex.
+func (c *connection) refuse(refusal *protocol.Refusal) {
+	delete(c.hub.acquiring, c.acquireNonce)
+	c.state, c.inventory = stateStandby, nil
+	c.hub.statistics.HellosRefused++
+	c.queueFrames(protocol.AppendMessage(nil, refusal))
+}
+
+// end stops the session or the open Hello for good, and sends refusal unless
+// it is nil. The agent then closes the connection. The caller holds Hub.mutex.
+func (c *connection) end(refusal *protocol.Refusal) {
+	if c.state == stateEnded {
+		return
+	}
+	c.state = stateEnded
+	delete(c.hub.acquiring, c.acquireNonce)
+	if c.hub.sessions[c.hypervisor] == c {
+		delete(c.hub.sessions, c.hypervisor)
+	}
+	c.releaseWaiters()
+	for _, replies := range c.queries {
+		close(replies)
+	}
+	c.queries = nil
+	if refusal != nil {
+		c.queueFrames(protocol.AppendMessage(nil, refusal))
+	}
+}
+
+// write sends frames without blocking. An error closes the connection, which its reader then notices.
+func (c *connection) write(frames []byte) bool {
+	_, err := c.tls.Write(frames)
+	if err != nil {
+		c.transport.Close()
+	}
+	return err == nil
+}

@@ -1,0 +1,281 @@
+// Package session is the controller's side of the agent protocol: it grants
+// epochs through the replicated log, and streams each mastered agent its view.
+package session
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// DefaultHoldDown is how long a controller must stay current before agents return to it.
+const DefaultHoldDown = 5 * time.Second
+
+// handoverRate is the number of agents per second that return to a controller or leave a drained one.
+const handoverRate = 500
+
+// Config configures a Hub.
+type Config struct {
+	Name        string
+	Credentials *pki.Credentials
+	// GetClusterID returns the cluster incarnation. It is first called by Publish or Reset.
+	GetClusterID func() string
+	// GetCurrency returns the time since the replica was last proved current,
+	// and for how long it has been current without a gap. It must not block.
+	GetCurrency func() (staleness, currentFor time.Duration)
+	// ProposeAcquire commits the requests as one log entry. After an error it is called again.
+	ProposeAcquire func(ctx context.Context, requests []Acquire) error
+	Tuning         Tuning
+	Logger         *slog.Logger
+}
+
+// Tuning holds the settings that trade speed. The zero value is the default.
+type Tuning struct {
+	// HoldDown replaces DefaultHoldDown if it is not zero.
+	HoldDown time.Duration
+	// MessageRate is the number of deltas per second above which changes are
+	// coalesced. Zero means DefaultMessageRate.
+	MessageRate int
+	// DisableCoalescing sends as fast as the CPU allows. It only serves to
+	// measure coalescing: see journal/fan-out.md.
+	DisableCoalescing bool
+	// DisableAcquireBatching commits each Acquire as its own log entry. It only
+	// serves to measure batching: see journal/failover-levers.md.
+	DisableAcquireBatching bool
+}
+
+// Hub serves all agent connections of one controller.
+type Hub struct {
+	config        Config
+	tlsConfig     *tls.Config
+	senders       []*sender
+	transferGate  gate
+	returnLimiter *rate.Limiter
+	leaveLimiter  *rate.Limiter
+	acquireSignal chan struct{}
+	// subscriptionMutex admits one goroutine at a time to mutex for the longer
+	// operations on subscribers, so that Publish waits for at most one of them.
+	subscriptionMutex sync.Mutex
+
+	// mutex guards the following fields, and those of the senders and connections.
+	mutex     sync.Mutex
+	store     *view.Store // nil before the first Publish or Reset.
+	clusterID string
+	placement []protocol.Controller
+	revoked   map[string]bool
+	drained   bool // The placement gives this controller no weight.
+	stopping  bool
+	// sessions holds the connections that have the current epoch of their hypervisor.
+	sessions map[string]*connection
+	// acquiring holds the connections with an open Hello, by nonce.
+	acquiring     map[uint64]*connection
+	acquireQueue  []Acquire
+	statistics    Statistics
+	acceptedCount int
+}
+
+// NewHub returns a hub without state. It refuses agents until Publish or Reset is called.
+func NewHub(config Config) *Hub {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Tuning.HoldDown = cmp.Or(config.Tuning.HoldDown, DefaultHoldDown)
+	config.Tuning.MessageRate = cmp.Or(config.Tuning.MessageRate, DefaultMessageRate)
+	hub := &Hub{
+		config:        config,
+		tlsConfig:     config.Credentials.NewServerConfig(pki.RoleAgent),
+		transferGate:  make(gate, max(1, runtime.GOMAXPROCS(0)/2)),
+		returnLimiter: rate.NewLimiter(handoverRate, handoverRate/50),
+		leaveLimiter:  rate.NewLimiter(handoverRate, handoverRate/50),
+		acquireSignal: make(chan struct{}, 1),
+		sessions:      map[string]*connection{},
+		acquiring:     map[uint64]*connection{},
+	}
+	for range min(maxSenderCount, max(1, runtime.GOMAXPROCS(0)/2)) {
+		hub.senders = append(hub.senders, newSender(hub))
+	}
+	return hub
+}
+
+// Serve accepts agents until ctx ends, then closes listener and all connections.
+func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { listener.Close() })
+
+	group.Go(func() { h.proposeAcquires(ctx) })
+	for _, sender := range h.senders {
+		group.Go(func() { sender.run(ctx) })
+	}
+	// A handshake costs about half a millisecond. The limit keeps a burst of
+	// them from taking more than half of the CPU away from Raft and sessions.
+	handshakeLimiter := rate.NewLimiter(rate.Limit(1000*runtime.GOMAXPROCS(0)), runtime.GOMAXPROCS(0))
+	for handshakeLimiter.Wait(ctx) == nil {
+		raw, err := listener.Accept()
+		switch {
+		case err == nil:
+			group.Go(func() { h.serveConnection(ctx, raw) })
+		case ctx.Err() != nil:
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			h.config.Logger.Warn("cannot accept an agent connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	return nil
+}
+
+// Publish advances the views to version. The update and acquisitions are those
+// of the log entry at that index, and may be empty.
+func (h *Hub) Publish(version uint64, update *view.Update, acquisitions []Acquisition) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.store == nil {
+		h.clusterID = h.config.GetClusterID()
+		h.store = view.NewStore(entry.NewSeed(h.clusterID), version-1, nil)
+	}
+	// A superseded session ends under the same lock that advances the version,
+	// so it never receives a version from the later epoch.
+	for _, acquisition := range acquisitions {
+		h.applyAcquisition(acquisition)
+	}
+	h.store.Apply(version, update, time.Now())
+}
+
+// Reset replaces the views by the whole-state update at version. It ends all
+// sessions, because the skipped log entries may have superseded them.
+func (h *Hub) Reset(version uint64, update *view.Update) {
+	clusterID := h.config.GetClusterID()
+	store := view.NewStore(entry.NewSeed(clusterID), version, update)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for c := range h.getConnections {
+		if c.state != stateStandby {
+			c.end(&protocol.Refusal{Reason: protocol.Refusal_REASON_RESYNCHRONIZE, Detail: "the controller loaded a checkpoint"})
+		}
+		c.subscriber = nil
+	}
+	h.store, h.clusterID = store, clusterID
+}
+
+// getConnections iterates over all connections. The caller holds mutex.
+func (h *Hub) getConnections(yield func(*connection) bool) {
+	for _, sender := range h.senders {
+		for _, c := range sender.connections {
+			if !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// SetPlacement announces the controllers to the agents. If this controller has
+// no weight in it, its agents move to others.
+func (h *Hub) SetPlacement(controllers []protocol.Controller) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if slices.Equal(h.placement, controllers) {
+		return
+	}
+	h.placement = slices.Clone(controllers)
+	h.drained = !slices.ContainsFunc(controllers, func(controller protocol.Controller) bool {
+		return controller.Name == h.config.Name && controller.Weight > 0
+	})
+	welcome := h.encodeWelcome()
+	for c := range h.getConnections {
+		c.leaving = c.leaving && h.isLeaving()
+		c.queueFrames(welcome)
+	}
+}
+
+func (h *Hub) isLeaving() bool { return h.drained || h.stopping }
+
+func (h *Hub) encodeWelcome() []byte {
+	welcome := &protocol.Welcome{ProtocolVersion: protocol.Version, Cluster: h.clusterID}
+	for _, controller := range h.placement {
+		welcome.Controllers = append(welcome.Controllers,
+			&protocol.Placement{Name: controller.Name, Address: controller.Address, Weight: controller.Weight})
+	}
+	return protocol.AppendMessage(nil, welcome)
+}
+
+// SetRevoked disconnects the agents of hypervisors and admits them no more. It replaces the previous list.
+func (h *Hub) SetRevoked(hypervisors []string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.revoked = map[string]bool{}
+	for _, hypervisor := range hypervisors {
+		h.revoked[hypervisor] = true
+	}
+	for c := range h.getConnections {
+		if h.revoked[c.hypervisor] {
+			c.end(nil)
+			go c.transport.Close()
+		}
+	}
+}
+
+// Drain refuses new sessions for good and asks the agents to move, paced. It
+// returns when none is left, or with the error of ctx.
+func (h *Hub) Drain(ctx context.Context) error {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		h.mutex.Lock()
+		h.stopping = true
+		remaining := len(h.sessions) + len(h.acquiring)
+		h.mutex.Unlock()
+		if remaining == 0 {
+			return nil
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// GetAffectedHypervisors is view.Store.GetAffectedHypervisors.
+func (h *Hub) GetAffectedHypervisors(version uint64) (hypervisors []string, known bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.store == nil {
+		return nil, false
+	}
+	return h.store.GetAffectedHypervisors(version)
+}
+
+// GetRecords returns the view of any hypervisor, and its version.
+func (h *Hub) GetRecords(hypervisor string) (version uint64, records []entry.Record) {
+	h.subscriptionMutex.Lock()
+	defer h.subscriptionMutex.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.store == nil {
+		return 0, nil
+	}
+	return h.store.GetVersion(), h.store.GetRecords(hypervisor)
+}
+
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,157 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+const (
+	maxAcquireBatchSize = 1000
+	acquireTimeout      = time.Second
+	acquireRetryDelay   = 2 * time.Millisecond
+)
+
+// Acquire asks for a new epoch of Hypervisor, if ExpectedEpoch is still its current one.
+type Acquire struct {
+	Hypervisor    string
+	ExpectedEpoch uint64
+	// Nonce identifies the Hello, and makes a repeated proposal harmless.
+	Nonce uint64
+}
+
+// Acquisition is the applied outcome of any controller's Acquire.
+type Acquisition struct {
+	Hypervisor string
+	Controller string
+	Nonce      uint64
+	Granted    bool
+	// Epoch is the hypervisor's current epoch: the new one if Granted.
+	Epoch uint64
+}
+
+// handleHello queues an Acquire for c, or refuses at once and proposes nothing.
+func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
+	inventory := view.NewInventory(hello.Partitions, hello.Digests, hello.AcceptsPatches)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if c.state != stateStandby {
+		return fmt.Errorf("received a Hello in state %d", c.state)
+	}
+	if refusal := h.checkHello(c, hello); refusal != nil {
+		c.refuse(refusal)
+		return nil
+	}
+	c.state, c.inventory, c.acquireNonce = stateAcquiring, inventory, rand.Uint64()|1
+	c.lastStatus = time.Now()
+	h.acquiring[c.acquireNonce] = c
+	h.acquireQueue = append(h.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
+	signal(h.acquireSignal)
+	return nil
+}
+
+func (h *Hub) checkHello(c *connection, hello *protocol.Hello) *protocol.Refusal {
+	if hello.ProtocolVersion != protocol.Version {
+		return &protocol.Refusal{
+			Reason: protocol.Refusal_REASON_INVALID,
+			Detail: fmt.Sprintf("protocol version %d is not supported, expected %d", hello.ProtocolVersion, protocol.Version),
+		}
+	}
+	if hello.Hypervisor != c.hypervisor {
+		return &protocol.Refusal{
+			Reason: protocol.Refusal_REASON_INVALID,
+			Detail: fmt.Sprintf("the certificate of %q does not admit hypervisor %q", c.hypervisor, hello.Hypervisor),
+		}
+	}
+	if h.stopping {
+		return &protocol.Refusal{Reason: protocol.Refusal_REASON_UNAVAILABLE, Detail: "the controller is stopping"}
+	}
+	return h.checkLag()
+}
+
+func (h *Hub) checkLag() *protocol.Refusal {
+	if staleness, _ := h.config.GetCurrency(); h.store == nil || staleness > protocol.LagLimit {
+		return &protocol.Refusal{Reason: protocol.Refusal_REASON_UNAVAILABLE, Detail: "the controller's replica is not current"}
+	}
+	return nil
+}
+
+// proposeAcquires commits the queued requests. Those that arrive during one
+// commit form the next batch.
+func (h *Hub) proposeAcquires(ctx context.Context) {
+	for {
+		select {
+		case <-h.acquireSignal:
+		case <-ctx.Done():
+			return
+		}
+		for batch := range slices.Chunk(h.takeOpenAcquires(), maxAcquireBatchSize) {
+			if !h.config.Tuning.DisableAcquireBatching {
+				h.proposeBatch(ctx, batch)
+				continue
+			}
+			for single := range slices.Chunk(batch, 1) {
+				go h.proposeBatch(ctx, single)
+			}
+		}
+	}
+}
+
+// takeOpenAcquires empties the queue. It leaves out abandoned requests, and
+// refuses all if the controller has fallen behind meanwhile.
+func (h *Hub) takeOpenAcquires() []Acquire {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	queue, refusal := h.acquireQueue, h.checkLag()
+	h.acquireQueue = nil
+	return slices.DeleteFunc(queue, func(request Acquire) bool {
+		c := h.acquiring[request.Nonce]
+		if c != nil && refusal != nil {
+			c.refuse(refusal)
+		}
+		return c == nil || refusal != nil
+	})
+}
+
+func (h *Hub) proposeBatch(ctx context.Context, batch []Acquire) {
+	ctx, cancel := context.WithTimeout(ctx, acquireTimeout)
+	defer cancel()
+	if h.config.ProposeAcquire(ctx, batch) == nil {
+		return
+	}
+	time.Sleep(acquireRetryDelay)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.acquireQueue = append(h.acquireQueue, batch...)
+	signal(h.acquireSignal)
+}
+
+// applyAcquisition is the only way into a session. The controller has then
+// applied the entry that granted the epoch, so its snapshot cannot be older.
+func (h *Hub) applyAcquisition(acquisition Acquisition) {
+	if previous := h.sessions[acquisition.Hypervisor]; previous != nil && acquisition.Granted {
+		previous.end(&protocol.Refusal{
+			Reason: protocol.Refusal_REASON_SUPERSEDED,
+			Epoch:  acquisition.Epoch,
+			Detail: fmt.Sprintf("controller %q acquired epoch %d", acquisition.Controller, acquisition.Epoch),
+		})
+	}
+	c := h.acquiring[acquisition.Nonce]
+	if c == nil || c.hypervisor != acquisition.Hypervisor || acquisition.Controller != h.config.Name {
+		return
+	}
+	if !acquisition.Granted {
+		c.refuse(&protocol.Refusal{Reason: protocol.Refusal_REASON_EPOCH, Epoch: acquisition.Epoch})
+		return
+	}
+	delete(h.acquiring, c.acquireNonce)
+	c.state, c.epoch, c.transferring = stateSnapshot, acquisition.Epoch, true
+	h.sessions[c.hypervisor] = c
+	h.statistics.SessionsStarted++
+	go h.sendSnapshot(c)
+}

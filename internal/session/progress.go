@@ -1,0 +1,147 @@
+package session
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+// Info describes one session, partly as its agent last reported it.
+type Info struct {
+	Hypervisor string
+	Address    string
+	Epoch      uint64
+	// SentVersion is the last version sent; Version is the last that the switch is known to hold.
+	SentVersion uint64
+	Version     uint64
+	// ReportAge is the time since the agent's last report. A healthy agent reports twice a second.
+	ReportAge         time.Duration
+	FlowCount         uint64
+	HoldReason        string
+	SwitchError       string
+	DuplicateIdentity bool
+}
+
+// Statistics are a hub's gauges, and its counters since it started.
+type Statistics struct {
+	Sessions    int
+	Connections int
+
+	SessionsStarted uint64
+	HellosRefused   uint64
+	QueueOverflows  uint64
+	MessagesSent    uint64
+	BytesSent       uint64
+	SnapshotBytes   uint64
+	// SwitchWrites counts the adds, modifies and deletes that the agents' switches reported.
+	SwitchWrites uint64
+}
+
+// ListSessions returns the sessions, sorted by hypervisor.
+func (h *Hub) ListSessions() []Info {
+	h.mutex.Lock()
+	now := time.Now()
+	infos := make([]Info, 0, len(h.sessions))
+	for _, c := range h.sessions {
+		infos = append(infos, Info{
+			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch,
+			SentVersion: c.sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
+			FlowCount: c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
+			DuplicateIdentity: c.probe.DuplicateIdentity,
+		})
+	}
+	h.mutex.Unlock()
+	slices.SortFunc(infos, func(a, b Info) int { return strings.Compare(a.Hypervisor, b.Hypervisor) })
+	return infos
+}
+
+// GetStatistics returns the current statistics.
+func (h *Hub) GetStatistics() Statistics {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	statistics := h.statistics
+	statistics.Sessions = len(h.sessions)
+	for _, sender := range h.senders {
+		statistics.Connections += len(sender.connections)
+	}
+	return statistics
+}
+
+// recordProbe counts the switch's writes between previous and c.probe. An agent
+// reports its counters right after its Hello, so a snapshot's writes are included.
+func (h *Hub) recordProbe(c *connection, previous *protocol.Probe) {
+	getTotal := func(writes *protocol.Writes) uint64 {
+		return writes.GetAdds() + writes.GetModifies() + writes.GetDeletes()
+	}
+	if before, after := getTotal(previous.Writes), getTotal(c.probe.Writes); previous.Writes != nil && after > before {
+		h.statistics.SwitchWrites += after - before
+	}
+}
+
+// waiter is one call of WaitForVersion.
+type waiter struct {
+	version   uint64
+	remaining int
+	reached   []string
+	done      chan struct{}
+}
+
+// WaitForVersion returns those of hypervisors that have a session here and
+// whose switch holds version or a later one. It waits until each of these
+// sessions has reached version or ended, or until ctx ends. It costs one
+// message and one answer for each session that had not reported version.
+func (h *Hub) WaitForVersion(ctx context.Context, version uint64, hypervisors []string) (reached []string) {
+	w := &waiter{version: version, done: make(chan struct{})}
+	var pending []*connection
+	h.mutex.Lock()
+	for _, hypervisor := range hypervisors {
+		switch c := h.sessions[hypervisor]; {
+		case c == nil:
+		case c.probe.Version >= version:
+			w.reached = append(w.reached, hypervisor)
+		default:
+			c.waiters, pending = append(c.waiters, w), append(pending, c)
+			c.schedule()
+		}
+	}
+	w.remaining = len(pending)
+	h.mutex.Unlock()
+	if len(pending) == 0 {
+		return w.reached
+	}
+	select {
+	case <-w.done:
+	case <-ctx.Done():
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, c := range pending {
+		c.waiters = slices.DeleteFunc(c.waiters, func(other *waiter) bool { return other == w })
+	}
+	return w.reached
+}
+
+// needsProbe reports whether a waiter needs a report that the agent has not been asked for.
+func (c *connection) needsProbe(storeVersion uint64) bool {
+	return slices.ContainsFunc(c.waiters, func(w *waiter) bool {
+		return c.probedVersion < w.version && w.version <= storeVersion
+	})
+}
+
+// releaseWaiters removes the waiters that have nothing more to expect from c.
+func (c *connection) releaseWaiters() {
+	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
+		if c.probe.Version >= w.version {
+			w.reached = append(w.reached, c.hypervisor)
+		} else if c.state != stateEnded {
+			return false
+		}
+		if w.remaining--; w.remaining == 0 {
+			close(w.done)
+		}
+		return true
+	})
+}

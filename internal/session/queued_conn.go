@@ -1,0 +1,93 @@
+package session
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// queuedConn is a net.Conn whose Write never blocks: what the socket does not
+// take at once is queued and written by a temporary goroutine. It lies below
+// TLS, so that one goroutine can write to thousands of agents although some of
+// them are stuck. Writers bound the queue by checking isCongested.
+type queuedConn struct {
+	net.Conn
+	socket    syscall.RawConn // nil if the connection is not a socket.
+	congested atomic.Bool
+
+	mutex   sync.Mutex
+	queue   []byte
+	drained chan struct{} // Closed when the congestion ends.
+	// unwritten and writeSocket let Write use socket without allocating a closure.
+	unwritten   []byte
+	writeSocket func(descriptor uintptr)
+}
+
+func newQueuedConn(conn net.Conn) *queuedConn {
+	queued := &queuedConn{Conn: conn}
+	if source, isSocket := conn.(syscall.Conn); isSocket {
+		queued.socket, _ = source.SyscallConn()
+	}
+	queued.writeSocket = func(descriptor uintptr) {
+		// After an error, the queue's goroutine meets it again and closes the connection.
+		if count, err := syscall.Write(int(descriptor), queued.unwritten); err == nil {
+			queued.unwritten = queued.unwritten[count:]
+		}
+	}
+	return queued
+}
+
+func (q *queuedConn) Write(data []byte) (int, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.unwritten = data
+	defer func() { q.unwritten = nil }()
+	if !q.congested.Load() && q.socket != nil {
+		if err := q.socket.Control(q.writeSocket); err != nil {
+			return 0, err
+		}
+	}
+	if len(q.unwritten) == 0 {
+		return len(data), nil
+	}
+	q.queue = append(q.queue, q.unwritten...)
+	if !q.congested.Swap(true) {
+		q.drained = make(chan struct{})
+		go q.drainQueue()
+	}
+	return len(data), nil
+}
+
+func (q *queuedConn) drainQueue() {
+	for {
+		q.mutex.Lock()
+		data := q.queue
+		q.queue = nil
+		if len(data) == 0 {
+			q.congested.Store(false)
+			close(q.drained)
+			q.mutex.Unlock()
+			return
+		}
+		q.mutex.Unlock()
+		deadlineErr := q.SetWriteDeadline(time.Now().Add(agentTimeout))
+		if _, err := q.Conn.Write(data); errors.Join(deadlineErr, err) != nil {
+			q.Close()
+		}
+	}
+}
+
+func (q *queuedConn) isCongested() bool { return q.congested.Load() }
+
+// waitUntilDrained returns when the queue is empty or the connection has failed.
+func (q *queuedConn) waitUntilDrained() {
+	q.mutex.Lock()
+	drained := q.drained
+	q.mutex.Unlock()
+	if drained != nil {
+		<-drained
+	}
+}

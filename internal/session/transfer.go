@@ -1,0 +1,80 @@
+package session
+
+import (
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// gate limits how many transfers use the CPU at once, so that a snapshot storm
+// leaves cores to Raft and to the other sessions. A waiting agent still
+// receives heartbeats.
+type gate chan struct{}
+
+func (g gate) enter() { g <- struct{}{} }
+func (g gate) leave() { <-g }
+
+var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// sendSnapshot subscribes c to its view and sends the snapshot. Changes queue up behind it.
+func (h *Hub) sendSnapshot(c *connection) {
+	h.transferGate.enter()
+	defer h.transferGate.leave()
+	begin, snapshot := h.subscribe(c)
+	if begin != nil {
+		h.transfer(c, protocol.AppendMessage(nil, begin), snapshot.Chunks,
+			protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, snapshot.Summary))
+	}
+}
+
+// subscribe returns a nil message if the session has ended.
+func (h *Hub) subscribe(c *connection) (*protocol.SnapshotBegin, view.Changes) {
+	h.subscriptionMutex.Lock()
+	defer h.subscriptionMutex.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if c.state != stateSnapshot {
+		return nil, view.Changes{}
+	}
+	subscriber, snapshot := h.store.Subscribe(c.hypervisor, c.inventory, c.schedule)
+	c.state, c.subscriber, c.sentVersion, c.inventory = stateStreaming, subscriber, snapshot.Version, nil
+	h.statistics.SnapshotBytes += uint64(snapshot.Size)
+	return &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch}, snapshot
+}
+
+func (h *Hub) sendLargeDelta(c *connection, baseVersion uint64, changes view.Changes) {
+	h.transferGate.enter()
+	defer h.transferGate.leave()
+	h.transfer(c, nil, changes.Chunks, protocol.AppendDelta(nil, baseVersion, changes.Version, changes.Summary))
+}
+
+// transfer sends chunks between the frames first and last, and then returns c
+// to its sender. The caller has entered the gate, which transfer leaves while
+// it waits for a slow agent.
+func (h *Hub) transfer(c *connection, first []byte, chunks []entry.Chunk, last []byte) {
+	buffer := transferBuffers.Get().(*[]byte)
+	defer transferBuffers.Put(buffer)
+	size := 0
+	for done := false; !done; first = nil {
+		*buffer, chunks = protocol.AppendBlocks(append((*buffer)[:0], first...), chunks)
+		if done = len(chunks) == 0; done {
+			*buffer = append(*buffer, last...)
+		}
+		if !c.write(*buffer) {
+			return
+		}
+		size += len(*buffer)
+		if c.transport.isCongested() && !done {
+			h.transferGate.leave()
+			c.transport.waitUntilDrained()
+			h.transferGate.enter()
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.statistics.BytesSent += uint64(size)
+	c.transferring = false
+	c.schedule()
+}
