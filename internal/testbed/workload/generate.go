@@ -1,0 +1,212 @@
+package workload
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strconv"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// Options selects a generated workload. Equal options give equal workloads.
+type Options struct {
+	Profile Profile
+	Seed    uint64
+	// Rate is the number of changes per second. 0 means Profile.Rate.
+	Rate     int
+	Duration time.Duration
+	// Fairness adds a tenant with 10,000 ports to the profile, and every 5 s a
+	// Bulk transaction of 10,000 operations that migrates all of them.
+	Fairness bool
+}
+
+const (
+	bulkPortCount = 10_000
+	bulkInterval  = 5 * time.Second
+)
+
+// hotRanks are the positions, by descending size, of the tenants that receive
+// hotShare of the changes. Other changes fall on tenants in proportion to size.
+// The ranks are fixed because a draw would make the fan-out depend on the seed.
+var hotRanks = []int{20, 40, 80, 160, 320, 640}
+
+const hotShare = 0.12
+
+// The cumulative percentages of the change mix. The rest are route changes.
+const (
+	createOrDeletePercent = 45
+	migrationPercent      = createOrDeletePercent + 25
+	membershipPercent     = migrationPercent + 15
+	rulePercent           = membershipPercent + 10
+)
+
+type generator struct {
+	random          *rand.Rand
+	hypervisorCount int
+	tenants         []tenant
+	// cumulativeShares[i] is the fraction of changes that fall on tenants[:i+1].
+	cumulativeShares []float64
+	position         float64
+	lastSerial       uint32
+}
+
+// Generate returns the initial intent and Rate × Duration evenly spaced changes.
+//
+// Each change is valid provided that changes with the same OrderingKey are
+// applied in order. A tenant grows by at most one port, one rule and one group
+// member, so the shape of the load does not drift with the length of the run.
+func Generate(options Options) *Workload {
+	g := newGenerator(options.Profile, options.Seed)
+	result := &Workload{}
+	for index := range g.hypervisorCount {
+		result.Initial = append(result.Initial, newHypervisorPut(index))
+	}
+	for index := range g.tenants {
+		result.Initial = g.tenants[index].appendInitial(result.Initial)
+	}
+	rate := cmp.Or(options.Rate, options.Profile.Rate)
+	for index := range int(math.Round(options.Duration.Seconds() * float64(rate))) {
+		operation, orderingKey := g.generateChange()
+		result.Changes = append(result.Changes, Change{
+			At:          time.Duration(index) * time.Second / time.Duration(rate),
+			Operations:  []*holdfastv1.Operation{operation},
+			OrderingKey: orderingKey,
+		})
+	}
+	if options.Fairness {
+		g.addBulkTenant(result, options.Duration)
+	}
+	return result
+}
+
+func newGenerator(profile Profile, seed uint64) *generator {
+	g := &generator{random: rand.New(rand.NewPCG(seed, 0)), hypervisorCount: profile.Hypervisors}
+	g.position = g.random.Float64()
+	portCount := profile.Ports / profile.Multiple
+	sizes := computeDomainSizes(portCount)
+	networkCounts := apportionNetworks(sizes, profile.Networks/profile.Multiple)
+	var cumulativeShare float64
+	for rank, size := range sizes {
+		hot := slices.Contains(hotRanks, rank)
+		share := (1 - hotShare) * float64(size) / float64(portCount)
+		if hot {
+			share += hotShare / float64(len(hotRanks))
+		}
+		for range profile.Multiple {
+			created := g.newTenant("t"+strconv.Itoa(len(g.tenants)), size, networkCounts[rank])
+			created.hot = hot
+			cumulativeShare += share / float64(profile.Multiple)
+			g.tenants, g.cumulativeShares = append(g.tenants, created), append(g.cumulativeShares, cumulativeShare)
+		}
+	}
+	return g
+}
+
+func (g *generator) newTenant(id string, size, networkCount int) tenant {
+	created := tenant{id: id, networkCount: networkCount, ports: make([]port, size+1), vacantIndex: size, adminIndex: noIndex}
+	for index := range size {
+		created.ports[index] = g.newPort()
+	}
+	return created
+}
+
+func (g *generator) newPort() port {
+	g.lastSerial++
+	return port{g.lastSerial, g.random.Int32N(int32(g.hypervisorCount))}
+}
+
+// selectTenant steps through the shares by the golden ratio. Unlike random
+// draws, that gives the largest tenants their exact share even in a short run,
+// and they decide the mean and p99 fan-out.
+func (g *generator) selectTenant() *tenant {
+	_, g.position = math.Modf(g.position + math.Phi)
+	return &g.tenants[min(sort.SearchFloat64s(g.cumulativeShares, g.position), len(g.tenants)-1)]
+}
+
+// selectPort returns the index of an existing port. Port 0 of a hot tenant is hot too.
+func (g *generator) selectPort(t *tenant) int {
+	const hotPortShare = 0.15
+	for {
+		index := g.random.IntN(len(t.ports))
+		if t.hot && g.random.Float64() < hotPortShare {
+			index = 0
+		}
+		if index != t.vacantIndex {
+			return index
+		}
+	}
+}
+
+func (g *generator) generateChange() (operation *holdfastv1.Operation, orderingKey string) {
+	t := g.selectTenant()
+	var index int
+	switch percent := g.random.IntN(100); {
+	case percent < createOrDeletePercent && t.vacantIndex == noIndex:
+		index = g.selectPort(t)
+		t.vacantIndex = index
+		if t.adminIndex == index {
+			t.adminIndex = noIndex
+		}
+		return newDelete("port", t.getPortID(index)), t.formatID("port", index)
+	case percent < createOrDeletePercent:
+		index, t.vacantIndex = t.vacantIndex, noIndex
+		t.ports[index] = g.newPort()
+	case percent < migrationPercent:
+		index = g.selectPort(t)
+		g.migratePort(&t.ports[index])
+	case percent < membershipPercent && t.adminIndex == noIndex:
+		index = g.selectPort(t)
+		t.adminIndex = index
+	case percent < membershipPercent:
+		index, t.adminIndex = t.adminIndex, noIndex
+	case percent < rulePercent || t.networkCount == 1:
+		return g.generateRuleChange(t)
+	default:
+		t.routeChangeCount++
+		return t.newRouterPut(), t.formatID("router", 0)
+	}
+	return t.newPortPut(index), t.formatID("port", index)
+}
+
+func (g *generator) migratePort(p *port) {
+	count := int32(g.hypervisorCount)
+	p.hypervisor = (p.hypervisor + 1 + g.random.Int32N(count-1)) % count
+}
+
+// generateRuleChange alternately adds a rule and deletes it.
+func (g *generator) generateRuleChange(t *tenant) (operation *holdfastv1.Operation, orderingKey string) {
+	id := t.formatID("rule", t.ruleChangeCount/2)
+	t.ruleChangeCount++
+	if t.ruleChangeCount%2 == 0 {
+		return newDelete("security_rule", id), id
+	}
+	firstPort := 1024 + g.random.Uint32N(60_000)
+	return newRulePut(&holdfastv1.SecurityRule{
+		Id: id, SecurityGroup: t.getDefaultGroup(), Direction: "ingress", Protocol: "udp",
+		PortMin: firstPort, PortMax: firstPort + g.random.Uint32N(4),
+		RemoteCidr: formatAddress(g.random.IntN(t.networkCount), 0) + "/16",
+	}), id
+}
+
+func (g *generator) addBulkTenant(result *Workload, duration time.Duration) {
+	const networkCount = 4
+	bulk := g.newTenant("bulk", bulkPortCount, networkCount)
+	result.Initial = bulk.appendInitial(result.Initial)
+	for at := bulkInterval / 2; at < duration; at += bulkInterval {
+		change := Change{At: at, OrderingKey: bulk.id, Bulk: true}
+		for index := range bulkPortCount {
+			g.migratePort(&bulk.ports[index])
+			change.Operations = append(change.Operations, bulk.newPortPut(index))
+		}
+		result.Changes = append(result.Changes, change)
+	}
+	sortChanges(result.Changes)
+}
+
+func sortChanges(changes []Change) {
+	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.At, b.At) })
+}
