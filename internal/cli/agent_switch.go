@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/pflag"
+
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs"
+)
+
+// switchOptions are the flags that select an agent's switch.
+type switchOptions struct {
+	kind string
+	ovs  ovs.Config
+}
+
+func addSwitchFlags(flags *pflag.FlagSet) *switchOptions {
+	options := &switchOptions{}
+	flags.StringVar(&options.kind, "switch", "ovs", "switch to program: ovs, or memory for a simulation")
+	flags.StringVar(&options.ovs.Bridge, "bridge", "br-int", "Open vSwitch bridge, created if absent")
+	flags.StringVar(&options.ovs.RunDirectory, "ovs-run-directory", ovs.DefaultRunDirectory, "directory of the Open vSwitch sockets")
+	flags.StringVar(&options.ovs.DatapathType, "datapath-type", "system", "datapath of a bridge that the agent creates: system (kernel) or netdev")
+	return options
+}
+
+// openSwitch waits for Open vSwitch until ctx ends. closeSwitch leaves the flows in place.
+func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory string) (opened vswitch.Switch, closeSwitch func() error, err error) {
+	switch o.kind {
+	case "memory":
+		return memory.New(), func() error { return nil }, nil
+	case "ovs":
+		if runtimeDirectory == "" {
+			return nil, nil, errors.New("--switch ovs needs --runtime-directory, which keeps the epoch and version across agent restarts")
+		}
+		config := o.ovs
+		config.RuntimeDirectory = runtimeDirectory
+		bridge, err := ovs.Open(ctx, config)
+		if err != nil {
+			return nil, nil, err
+		}
+		return bridge, bridge.Close, nil
+	}
+	return nil, nil, fmt.Errorf("--switch %q is neither ovs nor memory", o.kind)
+}

@@ -1,0 +1,191 @@
+package openflow
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+// fieldCode is the class and field number of an OXM header, without its mask bit and length.
+type fieldCode uint32
+
+const (
+	classLegacy fieldCode = 0x0000 << 7 // NXM_OF_*
+	classNicira fieldCode = 0x0001 << 7 // NXM_NX_*
+	classBasic  fieldCode = 0x8000 << 7 // OXM_OF_*
+
+	hasMaskBit = 1 << 8
+)
+
+// fieldCodes holds the codes that Open vSwitch itself uses in an OpenFlow 1.4
+// dump, so that an installed flow compares equal to its encoding. In move and
+// ct actions it prefers the NXM code, where there is one.
+var fieldCodes = [flow.FieldCount]struct{ standard, nxm fieldCode }{
+	flow.FieldConjunctionID:            {standard: classNicira | 37},
+	flow.FieldConntrackState:           {standard: classNicira | 105},
+	flow.FieldConntrackProtocol:        {standard: classNicira | 119},
+	flow.FieldConntrackSourceIP:        {standard: classNicira | 120},
+	flow.FieldConntrackDestinationIP:   {standard: classNicira | 121},
+	flow.FieldConntrackDestinationPort: {standard: classNicira | 125},
+	flow.FieldEthType:                  {classBasic | 5, classLegacy | 3},
+	flow.FieldRegister0:                {standard: classNicira | 0},
+	flow.FieldRegister1:                {standard: classNicira | 1},
+	flow.FieldRegister2:                {standard: classNicira | 2},
+	flow.FieldRegister3:                {standard: classNicira | 3},
+	flow.FieldRegister4:                {standard: classNicira | 4},
+	flow.FieldRegister5:                {standard: classNicira | 5},
+	flow.FieldRegister6:                {standard: classNicira | 6},
+	flow.FieldRegister7:                {standard: classNicira | 7},
+	flow.FieldTunnelID:                 {classBasic | 38, classNicira | 16},
+	flow.FieldTunnelDestination:        {standard: classNicira | 32},
+	flow.FieldMetadata:                 {standard: classBasic | 2},
+	flow.FieldInPort:                   {standard: classBasic | 0},
+	flow.FieldVLAN:                     {standard: classBasic | 6},
+	flow.FieldEthDestination:           {classBasic | 3, classLegacy | 1},
+	flow.FieldEthSource:                {classBasic | 4, classLegacy | 2},
+	flow.FieldSourceIP:                 {classBasic | 11, classLegacy | 7},
+	flow.FieldDestinationIP:            {classBasic | 12, classLegacy | 8},
+	flow.FieldARPOperation:             {classBasic | 21, classLegacy | 15},
+	flow.FieldARPSenderIP:              {classBasic | 22, classLegacy | 16},
+	flow.FieldARPTargetIP:              {classBasic | 23, classLegacy | 17},
+	flow.FieldARPSenderMAC:             {classBasic | 24, classNicira | 17},
+	flow.FieldARPTargetMAC:             {classBasic | 25, classNicira | 18},
+	flow.FieldTTL:                      {standard: classNicira | 29},
+}
+
+const (
+	instructionApplyActions = 4
+
+	actionOutput       = 0
+	actionDecrementTTL = 24
+	actionSetField     = 25
+	actionExperimenter = 0xffff
+
+	experimenterNicira  = 0x2320
+	niciraMove          = 6
+	niciraResubmitTable = 14
+	niciraConjunction   = 34
+	niciraConntrack     = 35
+
+	conntrackCommit = 1
+	noRecirculation = 0xff
+	legacyInPort    = 0xfff8
+)
+
+// FlowID is a hash of a flow's table, priority and match.
+type FlowID = xxh3.Uint128
+
+// ComputeID returns the FlowID of f, which does not depend on the order of the match fields.
+func (f Flow) ComputeID() FlowID {
+	seed := uint64(f.Table)<<16 | uint64(f.Priority)
+	id := FlowID{Hi: seed}
+	for field := range splitFields(f.Match) {
+		hash := xxh3.Hash128Seed(field, seed)
+		id.Hi += hash.Hi
+		id.Lo += hash.Lo
+	}
+	return id
+}
+
+// splitFields yields each OXM field with its header. A truncated last field is yielded as it is.
+func splitFields(match []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for len(match) >= 4 {
+			length := min(len(match), 4+int(match[3]))
+			if !yield(match[:length]) {
+				return
+			}
+			match = match[length:]
+		}
+	}
+}
+
+// EncodeRule returns the wire format of rule, with cookie 0.
+func EncodeRule(rule flow.Rule) Flow {
+	buffer := make([]byte, 0, 160)
+	// A prerequisite must precede the fields that depend on it.
+	for _, isEthType := range []bool{true, false} {
+		for _, match := range rule.Matches {
+			if (match.Field == flow.FieldEthType) == isEthType {
+				buffer = appendField(buffer, match)
+			}
+		}
+	}
+	matchLength := len(buffer)
+	// Open vSwitch omits an empty apply-actions instruction from a dump.
+	if len(rule.Actions) > 0 {
+		buffer = wire.AppendUint64(buffer, instructionApplyActions<<48)
+		for _, action := range rule.Actions {
+			start := len(buffer)
+			buffer = appendAction(buffer, action)
+			length := getPaddedLength(len(buffer) - start)
+			buffer = append(buffer, make([]byte, start+length-len(buffer))...)
+			wire.PutUint16(buffer[start+2:], uint16(length))
+		}
+		wire.PutUint16(buffer[matchLength+2:], uint16(len(buffer)-matchLength))
+	}
+	return Flow{Table: uint8(rule.Table), Priority: rule.Priority, Match: buffer[:matchLength:matchLength], Instructions: buffer[matchLength:]}
+}
+
+func appendField(buffer []byte, match flow.Match) []byte {
+	size := match.Field.Width() / 8
+	header := uint32(fieldCodes[match.Field].standard) << 9
+	if match.IsExact() {
+		return appendInteger(wire.AppendUint32(buffer, header|uint32(size)), match.Value, size)
+	}
+	buffer = wire.AppendUint32(buffer, header|hasMaskBit|uint32(2*size))
+	return appendInteger(appendInteger(buffer, match.Value, size), match.Mask, size)
+}
+
+func appendInteger(buffer []byte, value uint64, size int) []byte {
+	var bytes [8]byte
+	wire.PutUint64(bytes[:], value)
+	return append(buffer, bytes[8-size:]...)
+}
+
+func appendNXMHeader(buffer []byte, field flow.Field) []byte {
+	code := fieldCodes[field].nxm
+	if code == 0 {
+		code = fieldCodes[field].standard
+	}
+	return wire.AppendUint32(buffer, uint32(code)<<9|uint32(field.Width()/8))
+}
+
+// appendAction leaves the length field and the padding to the caller.
+func appendAction(buffer []byte, action flow.Action) []byte {
+	switch action := action.(type) {
+	case flow.Output:
+		return wire.AppendUint16(wire.AppendUint32(wire.AppendUint32(buffer, actionOutput<<16), action.Port), 0)
+	case flow.DecrementTTL:
+		return wire.AppendUint32(buffer, actionDecrementTTL<<16)
+	case flow.SetField:
+		return appendField(wire.AppendUint32(buffer, actionSetField<<16), flow.Match{Field: action.Field, Value: action.Value, Mask: action.Field.FullMask()})
+	case flow.Move:
+		bitCount := min(action.Source.Width(), action.Destination.Width())
+		buffer = wire.AppendUint16(appendNiciraHeader(buffer, niciraMove), uint16(bitCount))
+		buffer = wire.AppendUint32(buffer, 0) // Source and destination offsets.
+		return appendNXMHeader(appendNXMHeader(buffer, action.Source), action.Destination)
+	case flow.Resubmit:
+		return append(wire.AppendUint16(appendNiciraHeader(buffer, niciraResubmitTable), legacyInPort), uint8(action.Table))
+	case flow.Conjunction:
+		return wire.AppendUint32(append(appendNiciraHeader(buffer, niciraConjunction), action.Clause-1, action.ClauseCount), action.ID)
+	case flow.Track:
+		return appendConntrack(buffer, 0, action.Zone, uint8(action.Table))
+	case flow.Commit:
+		return appendConntrack(buffer, conntrackCommit, action.Zone, noRecirculation)
+	}
+	panic(fmt.Sprintf("action type %T has no OpenFlow encoding", action))
+}
+
+func appendNiciraHeader(buffer []byte, subtype uint16) []byte {
+	return wire.AppendUint16(wire.AppendUint32(wire.AppendUint32(buffer, actionExperimenter<<16), experimenterNicira), subtype)
+}
+
+func appendConntrack(buffer []byte, flags uint16, zone flow.Field, table uint8) []byte {
+	const low16Bits = 15 // Offset 0 above six bits of length minus 1.
+	buffer = appendNXMHeader(wire.AppendUint16(appendNiciraHeader(buffer, niciraConntrack), flags), zone)
+	return append(wire.AppendUint16(buffer, low16Bits), table)
+}

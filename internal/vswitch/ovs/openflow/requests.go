@@ -1,0 +1,235 @@
+package openflow
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+const (
+	multipartHeaderLength = 8
+	multipartMore         = 1
+
+	multipartFlow        = 1
+	multipartAggregate   = 2
+	multipartFlowMonitor = 16
+
+	allTables      = 0xff
+	anyPortOrGroup = 0xffffffff
+	noBuffer       = 0xffffffff
+
+	commandAdd          = 0
+	commandDeleteStrict = 4
+
+	bundleCommit        = 4
+	bundleDiscard       = 6
+	bundleAtomicOrdered = 3
+
+	roleNoChange = 0
+	roleMaster   = 2
+)
+
+var errTruncated = errors.New("truncated OpenFlow reply")
+
+// Flow is a flow in wire format. Table, Priority and Match identify it.
+type Flow struct {
+	Table    uint8
+	Priority uint16
+	// Match holds OXM fields. The switch may report them in another order.
+	Match []byte
+
+	Cookie                   uint64
+	IdleTimeout, HardTimeout uint16
+	Instructions             []byte
+}
+
+// FlowError reports the flow that made the switch reject a bundle.
+type FlowError struct {
+	Flow  Flow
+	Cause *Error
+}
+
+func (e *FlowError) Error() string {
+	return fmt.Sprintf("the switch rejected flow %q: %s", e.Flow, e.Cause)
+}
+
+func (e *FlowError) Unwrap() error { return e.Cause }
+
+// ClaimMaster takes the master role, which demotes any other master. The
+// switch refuses a generation below the highest that it has seen.
+func (c *Connection) ClaimMaster(generation uint64) error {
+	// Set first, so that a demotion that follows the reply is not overwritten.
+	c.isMaster.Store(true)
+	_, err := c.requestRole(roleMaster, generation)
+	if err != nil {
+		c.isMaster.Store(false)
+	}
+	return err
+}
+
+// IsMaster reports whether the last ClaimMaster succeeded and no demotion has arrived since.
+func (c *Connection) IsMaster() bool { return c.isMaster.Load() }
+
+// GetGeneration returns the highest generation claimed since ovs-vswitchd started.
+func (c *Connection) GetGeneration() (generation uint64, isDefined bool, err error) {
+	generation, err = c.requestRole(roleNoChange, 0)
+	return generation, generation != math.MaxUint64, err
+}
+
+func (c *Connection) requestRole(role uint32, generation uint64) (uint64, error) {
+	replies, err := c.call(typeRoleRequest, wire.AppendUint64(wire.AppendUint64(nil, uint64(role)<<32), generation))
+	if err != nil {
+		return 0, err
+	}
+	if len(replies[0]) < 16 {
+		return 0, errTruncated
+	}
+	return wire.Uint64(replies[0][8:]), nil
+}
+
+// StageBundle sends deletes, then puts, as a bundle for CommitBundle. If the
+// switch rejects a flow, StageBundle discards the bundle and returns a
+// *FlowError, because Open vSwitch would commit the remaining flows.
+func (c *Connection) StageBundle(deletes, puts []Flow) error {
+	c.bundleID++
+	request := c.newExchange()
+	flows := slices.Concat(deletes, puts)
+	var flowMod, body []byte
+	for index, flow := range flows {
+		command := uint8(commandAdd)
+		if index < len(deletes) {
+			command, flow = commandDeleteStrict, Flow{Table: flow.Table, Priority: flow.Priority, Match: flow.Match}
+		}
+		flowMod = appendFlowMod(flowMod[:0], command, flow)
+		body = appendHeader(c.appendBundleHeader(body[:0], 0), typeFlowMod, len(flowMod), request.getNextXID())
+		body = append(body, flowMod...)
+		request.add(typeBundleAdd, body)
+	}
+	request.add(typeBarrierRequest, nil)
+	_, err := c.runExchange(request)
+	if rejection, ok := errors.AsType[*Error](err); ok && rejection.index < uint32(len(flows)) {
+		c.DiscardBundle()
+		return &FlowError{flows[rejection.index], rejection}
+	}
+	return err
+}
+
+// CommitBundle applies the staged bundle atomically. After an *Error nothing
+// was applied; after any other error the outcome is unknown.
+func (c *Connection) CommitBundle() error {
+	_, err := c.call(typeBundleControl, c.appendBundleHeader(nil, bundleCommit))
+	return err
+}
+
+// DiscardBundle releases the staged bundle. A failure is harmless: its ID is not used again.
+func (c *Connection) DiscardBundle() {
+	_, _ = c.call(typeBundleControl, c.appendBundleHeader(nil, bundleDiscard))
+}
+
+func (c *Connection) appendBundleHeader(buffer []byte, controlType uint16) []byte {
+	return wire.AppendUint16(wire.AppendUint16(wire.AppendUint32(buffer, c.bundleID), controlType), bundleAtomicOrdered)
+}
+
+func appendFlowMod(buffer []byte, command uint8, flow Flow) []byte {
+	buffer = wire.AppendUint64(buffer, flow.Cookie)
+	buffer = wire.AppendUint64(buffer, 0) // Cookie mask.
+	buffer = append(buffer, flow.Table, command)
+	buffer = wire.AppendUint16(buffer, flow.IdleTimeout)
+	buffer = wire.AppendUint16(buffer, flow.HardTimeout)
+	buffer = wire.AppendUint16(buffer, flow.Priority)
+	buffer = wire.AppendUint32(buffer, noBuffer)
+	buffer = appendAnyOutput(buffer)
+	buffer = wire.AppendUint32(buffer, 0) // Flags and importance.
+	return append(appendMatch(buffer, flow.Match), flow.Instructions...)
+}
+
+func appendAnyOutput(buffer []byte) []byte {
+	return wire.AppendUint32(wire.AppendUint32(buffer, anyPortOrGroup), anyPortOrGroup)
+}
+
+func appendMatch(buffer, fields []byte) []byte {
+	const matchTypeOXM = 1
+	length := 4 + len(fields)
+	buffer = append(wire.AppendUint16(wire.AppendUint16(buffer, matchTypeOXM), uint16(length)), fields...)
+	return append(buffer, make([]byte, getPaddedLength(length)-length)...)
+}
+
+func getPaddedLength(length int) int { return (length + 7) &^ 7 }
+
+func newMultipartHeader(multipartType uint16) []byte {
+	return wire.AppendUint64(nil, uint64(multipartType)<<48)
+}
+
+func newFlowQuery(multipartType uint16, cookie, cookieMask uint64) []byte {
+	body := appendAnyOutput(append(newMultipartHeader(multipartType), allTables, 0, 0, 0))
+	body = wire.AppendUint32(body, 0) // Padding.
+	return appendMatch(wire.AppendUint64(wire.AppendUint64(body, cookie), cookieMask), nil)
+}
+
+// CountFlows returns the number of flows in all tables.
+func (c *Connection) CountFlows() (uint64, error) {
+	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartAggregate, 0, 0))
+	if err != nil {
+		return 0, err
+	}
+	if len(replies[0]) < 20 {
+		return 0, errTruncated
+	}
+	return uint64(wire.Uint32(replies[0][16:])), nil
+}
+
+// DumpFlows returns the flows whose cookie equals cookie in the bits of cookieMask.
+func (c *Connection) DumpFlows(cookie, cookieMask uint64) ([]Flow, error) {
+	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartFlow, cookie, cookieMask))
+	if err != nil {
+		return nil, err
+	}
+	var flows []Flow
+	for _, body := range replies {
+		if flows, err = appendFlowStatistics(flows, body); err != nil {
+			return nil, err
+		}
+	}
+	return flows, nil
+}
+
+// appendFlowStatistics parses a sequence of struct ofp_flow_stats.
+func appendFlowStatistics(flows []Flow, body []byte) ([]Flow, error) {
+	const matchOffset = 48
+	for len(body) > 0 {
+		if len(body) < matchOffset+8 {
+			return nil, errTruncated
+		}
+		length, matchLength := int(wire.Uint16(body)), int(wire.Uint16(body[matchOffset+2:]))
+		instructionOffset := matchOffset + getPaddedLength(matchLength)
+		if matchLength < 4 || length < instructionOffset || length > len(body) {
+			return nil, errTruncated
+		}
+		match := body[matchOffset+4 : matchOffset+matchLength]
+		flows = append(flows, Flow{
+			Table: body[2], Priority: wire.Uint16(body[12:]), Match: match, Cookie: wire.Uint64(body[24:]),
+			IdleTimeout: wire.Uint16(body[14:]), HardTimeout: wire.Uint16(body[16:]), Instructions: body[instructionOffset:length],
+		})
+		body = body[length:]
+	}
+	return flows, nil
+}
+
+func newMonitorRequest() []byte {
+	const monitorID, addRemoveModify, commandAddMonitor = 1, 2 | 4 | 8, 0
+	body := appendAnyOutput(wire.AppendUint32(newMultipartHeader(multipartFlowMonitor), monitorID))
+	return appendMatch(append(wire.AppendUint16(body, addRemoveModify), allTables, commandAddMonitor), nil)
+}
+
+// hasOtherWriter inspects flow monitor updates. The switch abbreviates those
+// that this connection caused; a pause, too, means that updates may be missing.
+func hasOtherWriter(updates []byte) bool {
+	const eventAbbreviated, abbreviatedLength = 4, 8
+	for ; len(updates) >= abbreviatedLength; updates = updates[abbreviatedLength:] {
+		if wire.Uint16(updates[2:]) != eventAbbreviated {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,148 @@
+// Package ovs implements vswitch.Switch on an Open vSwitch bridge. It writes
+// flows over the bridge's management socket and configures no controller, so
+// nothing that it does flushes the table.
+package ovs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
+)
+
+// DefaultRunDirectory is where distributions put the sockets of Open vSwitch.
+const DefaultRunDirectory = "/run/openvswitch"
+
+const (
+	requestTimeout    = 30 * time.Second
+	reconnectInterval = 20 * time.Millisecond
+)
+
+// Config names a bridge.
+type Config struct {
+	// Bridge is created if it does not exist.
+	Bridge string
+	// DatapathType applies to a bridge that Open creates. Empty means the kernel datapath.
+	DatapathType string
+	// RunDirectory holds db.sock and the bridge's management socket.
+	RunDirectory string
+	// RuntimeDirectory holds the fence and the counters across agent restarts.
+	RuntimeDirectory string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Switch is an Open vSwitch bridge. It reconnects to both daemons by itself.
+type Switch struct {
+	config    Config
+	logger    *slog.Logger
+	file      stateFile
+	disturbed chan struct{}
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+
+	state    atomic.Pointer[storedState]
+	bindings atomic.Pointer[vswitch.Bindings]
+	database atomic.Pointer[database]
+
+	// mutex serializes the use of link and the changes of state.
+	mutex sync.Mutex
+	link  *link
+}
+
+// link is one OpenFlow connection and what is known only while it lasts.
+type link struct {
+	*openflow.Connection
+	generation uint64
+	pinned     pin
+	// installed is nil until the table has been read.
+	installed tableDigest
+	// needsSynchronize is set when the table may have lost the flows that a batch builds on.
+	needsSynchronize bool
+}
+
+var _ vswitch.Switch = (*Switch)(nil)
+
+// Open sets up the bridge and its Geneve port and returns once the bindings
+// are complete. It waits for Open vSwitch to start until ctx ends, and writes no flow.
+func Open(ctx context.Context, config Config) (*Switch, error) {
+	if config.Bridge == "" || config.RunDirectory == "" || config.RuntimeDirectory == "" {
+		return nil, fmt.Errorf("bridge %q, Open vSwitch run directory %q and runtime directory %q must not be empty",
+			config.Bridge, config.RunDirectory, config.RuntimeDirectory)
+	}
+	file, err := openStateFile(config)
+	if err != nil {
+		return nil, err
+	}
+	logger := cmp.Or(config.Logger, slog.Default()).With("bridge", config.Bridge)
+	s := &Switch{config: config, logger: logger, file: file, disturbed: make(chan struct{}, 1)}
+	state, err := file.loadState()
+	if err != nil {
+		logger.Warn("discarding the switch state; the bridge's pin and role generation still fence writes", "error", err)
+	}
+	s.state.Store(&state)
+
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	s.cancel = cancel
+	for _, follow := range []func(context.Context, func(error)) error{s.followDatabase, s.followSwitch} {
+		if err := s.startWorker(ctx, lifetime, follow); err != nil {
+			return nil, errors.Join(fmt.Errorf("open bridge %s: %w", config.Bridge, err), s.Close())
+		}
+	}
+	select {
+	case <-s.disturbed: // The caller's first Synchronize covers it.
+	default:
+	}
+	return s, nil
+}
+
+// startWorker repeats follow until lifetime ends, and waits until it first calls ready.
+func (s *Switch) startWorker(ctx, lifetime context.Context, follow func(ctx context.Context, ready func(error)) error) error {
+	firstResult := make(chan error, 1)
+	s.workers.Go(func() {
+		lastMessage := ""
+		ready := func(err error) {
+			lastMessage = ""
+			select {
+			case firstResult <- err:
+			default:
+			}
+		}
+		for lifetime.Err() == nil {
+			if err := follow(lifetime, ready); lifetime.Err() == nil && err.Error() != lastMessage {
+				lastMessage = err.Error()
+				s.logger.Warn("waiting for Open vSwitch", "error", err)
+			}
+			time.Sleep(reconnectInterval)
+		}
+	})
+	select {
+	case err := <-firstResult:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Close ends the connections and leaves the flows in place.
+func (s *Switch) Close() error {
+	s.cancel()
+	s.workers.Wait()
+	return s.file.Close()
+}
+
+// GetState implements vswitch.Switch.
+func (s *Switch) GetState() vswitch.State { return s.state.Load().State }
+
+// GetBindings implements vswitch.Switch. While ovsdb-server is down it returns the last complete set.
+func (s *Switch) GetBindings() vswitch.Bindings { return *s.bindings.Load() }
+
+// Disturbed implements vswitch.Switch.
+func (s *Switch) Disturbed() <-chan struct{} { return s.disturbed }

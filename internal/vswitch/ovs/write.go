@@ -1,0 +1,188 @@
+package ovs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
+)
+
+var (
+	errDisconnected     = errors.New("not connected to ovs-vswitchd")
+	errNeedsSynchronize = errors.New("the table may have lost flows and must be synchronized first")
+)
+
+// Apply implements vswitch.Switch. After a restart of ovs-vswitchd it fails
+// until Synchronize has restored the table that batch builds on.
+func (s *Switch) Apply(batch *vswitch.Batch) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkWrite(batch.Fence, vswitch.Fenced); err != nil {
+		return err
+	}
+	if s.link.needsSynchronize {
+		return errNeedsSynchronize
+	}
+	if s.link.installed == nil && len(batch.Puts)+len(batch.Deletes) > 0 {
+		if _, err := s.link.readTable(); err != nil {
+			return err
+		}
+	}
+	change := planBatch(s.link.installed, batch)
+	return s.countRejection(s.writeChange(batch.Fence, vswitch.Fenced, &change))
+}
+
+// Synchronize implements vswitch.Switch.
+func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkWrite(fence, mode); err != nil {
+		return vswitch.Difference{}, err
+	}
+	current, err := s.readTable()
+	if err != nil {
+		return vswitch.Difference{}, err
+	}
+	change := planDifference(s.link.installed, current, desired)
+	if mode != vswitch.DryRun {
+		if err := s.countRejection(s.writeChange(fence, mode, &change)); err != nil {
+			return vswitch.Difference{}, err
+		}
+		s.link.needsSynchronize = false
+	}
+	return change.difference, nil
+}
+
+// ListFlows implements vswitch.Switch.
+func (s *Switch) ListFlows() ([]string, error) {
+	s.mutex.Lock()
+	flows, err := s.readTable()
+	s.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	lines := make([]string, len(flows))
+	for index, installed := range flows {
+		lines[index] = installed.String()
+	}
+	slices.Sort(lines)
+	return lines, nil
+}
+
+func (s *Switch) readTable() ([]openflow.Flow, error) {
+	flows, err := s.link.readTable()
+	if err == nil {
+		state := *s.state.Load()
+		state.FlowCount = uint64(len(flows))
+		s.state.Store(&state)
+	}
+	return flows, err
+}
+
+func (s *Switch) checkWrite(fence vswitch.Fence, mode vswitch.SynchronizeMode) error {
+	select {
+	case <-s.link.Done():
+		return errDisconnected
+	default:
+	}
+	if mode != vswitch.Fenced {
+		return nil
+	}
+	return s.countRejection(s.state.Load().Fence.Admit(fence))
+}
+
+// countRejection counts err if it is a refusal by the fence or by the switch.
+func (s *Switch) countRejection(err error) error {
+	if openflow.IsSuperseded(err) {
+		err = fmt.Errorf("%w: another agent has claimed the bridge with a later role generation: %w", vswitch.ErrFenced, err)
+	}
+	if _, isRejection := errors.AsType[*openflow.Error](err); !isRejection && !errors.Is(err, vswitch.ErrFenced) {
+		return err
+	}
+	state := *s.state.Load()
+	state.RejectedBatches++
+	return errors.Join(err, s.storeState(state))
+}
+
+func (s *Switch) storeState(state storedState) error {
+	s.state.Store(&state)
+	return s.file.saveState(state)
+}
+
+// writeChange saves the new fence before it commits, so that no crash leaves
+// the table ahead of its fence.
+func (s *Switch) writeChange(fence vswitch.Fence, mode vswitch.SynchronizeMode, change *tableChange) error {
+	previous := *s.state.Load()
+	next := previous
+	next.Fence = fence
+	if err := s.claimRole(&next, mode == vswitch.Adopt || !previous.Fence.IsPinned()); err != nil {
+		return err
+	}
+	if change.isEmpty() {
+		if err := s.pinBridge(next.getPin()); err != nil {
+			return err
+		}
+		return s.storeState(next)
+	}
+	if err := s.link.StageBundle(change.deletes, change.puts); err != nil {
+		return err
+	}
+	next.FlowCount = uint64(len(s.link.installed)) + change.difference.Adds - change.difference.Deletes
+	next.Writes.Adds += change.difference.Adds
+	next.Writes.Modifies += change.difference.Modifies
+	next.Writes.Deletes += change.difference.Deletes
+	next.IdenticalWrites += change.identicalWrites
+	err := s.pinBridge(next.getPin())
+	if err == nil {
+		err = s.file.saveState(next)
+	}
+	if err != nil {
+		s.link.DiscardBundle()
+		return err
+	}
+	err = s.link.CommitBundle()
+	if _, isRejection := errors.AsType[*openflow.Error](err); isRejection {
+		return errors.Join(err, s.pinBridge(previous.getPin()))
+	}
+	// After a lost connection the commit may have taken effect, so the fence stays raised.
+	s.link.installed.applyChange(change)
+	s.state.Store(&next)
+	return err
+}
+
+// claimRole makes the connection the master at the generation of next. A
+// takeover first chooses an offset that exceeds the bridge's current generation.
+func (s *Switch) claimRole(next *storedState, isTakeover bool) error {
+	if isTakeover {
+		current, isDefined, err := s.link.GetGeneration()
+		if err != nil {
+			return err
+		}
+		// Generations compare modulo 2^64.
+		if next.GenerationOffset = 0; isDefined && int64(current-next.Fence.Epoch) >= 0 {
+			next.GenerationOffset = current - next.Fence.Epoch + 1
+		}
+	}
+	generation := next.Fence.Epoch + next.GenerationOffset
+	if s.link.IsMaster() && s.link.generation == generation {
+		return nil
+	}
+	s.link.generation = generation
+	return s.link.ClaimMaster(generation)
+}
+
+// pinBridge writes next to the bridge's external_ids unless they are known to hold it.
+func (s *Switch) pinBridge(next pin) error {
+	if s.link.pinned == next {
+		return nil
+	}
+	if err := s.database.Load().setExternalIDs(context.Background(), next.getExternalIDs()); err != nil {
+		return fmt.Errorf("pin cluster %q in the bridge's external_ids: %w", next.cluster, err)
+	}
+	s.link.pinned = next
+	return nil
+}
