@@ -1,0 +1,62 @@
+package trace
+
+import "github.com/nalora-cloud/holdfast/internal/flow"
+
+type connectionKey struct {
+	zone     uint16
+	original Tuple
+}
+
+// conntrack maps each committed connection to whether it has seen a reply. It
+// models neither timeouts nor TCP flags: any packet of an unknown TCP
+// connection opens it.
+type conntrack map[connectionKey]bool
+
+// findConnection returns the connection that a packet with tuple belongs to.
+func (c conntrack) findConnection(zone uint16, tuple Tuple, icmp ICMPKind) (key connectionKey, reply, found bool) {
+	isICMP := tuple.Protocol == flow.ProtocolICMP
+	forward, backward := connectionKey{zone, tuple}, connectionKey{zone, tuple.reverse()}
+	if _, found := c[forward]; found && (!isICMP || icmp != EchoReply) {
+		return forward, false, true
+	}
+	if _, found := c[backward]; found && (!isICMP || icmp != EchoRequest) {
+		return backward, true, true
+	}
+	return forward, false, false
+}
+
+// trackPacket returns the ct_state of packet and its connection's original tuple.
+func (c conntrack) trackPacket(zone uint16, packet Packet) (state uint64, original Tuple) {
+	isICMP := packet.Protocol == flow.ProtocolICMP
+	isError := isICMP && packet.ICMP == ICMPError
+	tuple := packet.Tuple
+	if isError {
+		// An error travels against the packet that it quotes, to that packet's source.
+		if tuple = packet.Quoted.reverse(); tuple.DestinationIP != packet.DestinationIP {
+			return flow.StateTracked | flow.StateInvalid, Tuple{}
+		}
+	}
+	key, reply, found := c.findConnection(zone, tuple, packet.ICMP)
+	state = flow.StateTracked
+	if reply {
+		state |= flow.StateReply
+	}
+	switch {
+	case !found && isICMP && packet.ICMP != EchoRequest:
+		return state | flow.StateInvalid, Tuple{}
+	case isError:
+		state |= flow.StateRelated
+	case reply || c[key]:
+		c[key] = true
+		state |= flow.StateEstablished
+	default:
+		state |= flow.StateNew
+	}
+	return state, key.original
+}
+
+func (c conntrack) commitPacket(zone uint16, packet Packet) {
+	if key, _, found := c.findConnection(zone, packet.Tuple, packet.ICMP); !found {
+		c[key] = false
+	}
+}

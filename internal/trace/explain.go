@@ -1,0 +1,128 @@
+package trace
+
+import (
+	"fmt"
+	"iter"
+	"strconv"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
+)
+
+// NameFunc returns the ID of the resource with number, or "" if it is unknown.
+// The kind is "network", "router", "security_group" or "port"; a port's number
+// is its slot on the hypervisor.
+type NameFunc func(kind string, number uint32) string
+
+// Explainer maps the flows of one hypervisor back to the entries that produced them.
+type Explainer struct {
+	origins map[flow.Key]entry.Record
+	getName NameFunc
+}
+
+// NewExplainer indexes the view from which compiler built the table. With a nil
+// getName, descriptions show numbers.
+func NewExplainer(compiler *pipeline.Pipeline, records iter.Seq[entry.Record], getName NameFunc) *Explainer {
+	explainer := &Explainer{map[flow.Key]entry.Record{}, getName}
+	var flows []flow.Flow
+	for record := range records {
+		flows = compiler.AppendFlows(flows[:0], record)
+		for _, current := range flows {
+			explainer.origins[current.Key] = record
+		}
+	}
+	return explainer
+}
+
+// Cause is an entry behind a step.
+type Cause struct {
+	Flow        flow.Flow
+	Record      entry.Record
+	Description string
+}
+
+// ExplainStep returns the entries behind the clauses and the flow of step. A
+// static flow has none; step.Table.Name describes it.
+func (e *Explainer) ExplainStep(step Step) []Cause {
+	var causes []Cause
+	for _, current := range append(append([]flow.Flow(nil), step.Clauses...), step.Flow) {
+		if record, found := e.origins[current.Key]; found {
+			causes = append(causes, Cause{current, record, e.describeRecord(record)})
+		}
+	}
+	return causes
+}
+
+func (e *Explainer) formatResource(kind string, number uint32) string {
+	if e.getName != nil {
+		if name := e.getName(kind, number); name != "" {
+			return kind + " " + name
+		}
+	}
+	return fmt.Sprintf("%s #%d", kind, number)
+}
+
+func (e *Explainer) describeRecord(record entry.Record) string {
+	network := func(number uint32) string { return e.formatResource("network", number) }
+	group := func(number uint32) string { return e.formatResource("security_group", number) }
+	port := func(slot uint16) string { return e.formatResource("port", uint32(slot)) }
+	number := record.Partition.Number()
+	switch record.Kind() {
+	case entry.KindMACLocation:
+		location := record.MACLocation()
+		return fmt.Sprintf("%s: %s is on the hypervisor with tunnel IP %s", network(number), location.MAC, location.TunnelIP)
+	case entry.KindNeighbor:
+		neighbor := record.Neighbor()
+		return fmt.Sprintf("%s: %s is at %s", network(number), neighbor.IP, neighbor.MAC)
+	case entry.KindRouterInterface:
+		attachment := record.RouterInterface()
+		return fmt.Sprintf("%s: interface %s in %s", e.formatResource("router", number), attachment.MAC, network(attachment.Network))
+	case entry.KindRoute:
+		route, nextHop := record.Route(), "connected"
+		if !route.Connected {
+			nextHop = "via " + route.NextHop.String()
+		}
+		return fmt.Sprintf("%s: route %s %s in %s", e.formatResource("router", number), route.Destination, nextHop, network(route.Network))
+	case entry.KindRule:
+		return fmt.Sprintf("%s: %s", group(number), e.describeRule(record.Rule()))
+	case entry.KindConjunction:
+		return group(number) + ": a rule names it as remote_group, and the remote IP is a member"
+	case entry.KindMember:
+		return fmt.Sprintf("%s: %s is a member", group(number), record.Member().IP)
+	case entry.KindPortName:
+		return port(record.PortName().Slot) + ": bound to a local interface"
+	case entry.KindPortNetwork:
+		return fmt.Sprintf("%s: in %s", port(record.PortNetwork().Slot), network(record.PortNetwork().Network))
+	case entry.KindPortMAC:
+		local := record.PortMAC()
+		return fmt.Sprintf("%s: has %s in %s", port(local.Slot), local.MAC, network(local.Network))
+	case entry.KindPortIP:
+		source := record.PortIP()
+		return fmt.Sprintf("%s: has %s and %s", port(source.Slot), source.MAC, source.IP)
+	case entry.KindPortGroup:
+		return fmt.Sprintf("%s: in %s", port(record.PortGroup().Slot), group(record.PortGroup().Group))
+	}
+	return fmt.Sprintf("entry of the unknown kind %d", record.Kind())
+}
+
+func (e *Explainer) describeRule(rule entry.Rule) string {
+	direction, preposition := "ingress", "from"
+	if rule.Egress {
+		direction, preposition = "egress", "to"
+	}
+	service := [...]string{
+		entry.ProtocolAny: "any", entry.ProtocolTCP: "tcp", entry.ProtocolUDP: "udp", entry.ProtocolICMP: "icmp",
+	}[rule.Protocol]
+	if rule.PortPrefixLength > 0 {
+		service += " port " + strconv.Itoa(int(rule.Port))
+		if last := rule.Port | 0xffff>>rule.PortPrefixLength; last != rule.Port {
+			service += "-" + strconv.Itoa(int(last))
+		}
+	}
+	remote := rule.RemoteCIDR.String()
+	if rule.RemoteGroup != 0 {
+		remote = e.formatResource("security_group", rule.RemoteGroup)
+	}
+	return fmt.Sprintf("allow %s %s %s %s", direction, service, preposition, remote)
+}

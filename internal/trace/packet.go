@@ -1,0 +1,148 @@
+package trace
+
+import (
+	"fmt"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+// Tuple identifies a connection in one direction. ICMP has no ports.
+type Tuple struct {
+	SourceIP, DestinationIP     entry.IP
+	Protocol                    uint8
+	SourcePort, DestinationPort uint16
+}
+
+func (t Tuple) reverse() Tuple {
+	return Tuple{t.DestinationIP, t.SourceIP, t.Protocol, t.DestinationPort, t.SourcePort}
+}
+
+// ICMPKind is the role of an ICMP packet in connection tracking.
+type ICMPKind uint8
+
+// The ICMP kinds.
+const (
+	EchoRequest ICMPKind = iota
+	EchoReply
+	// ICMPError is a message about the packet that Packet.Quoted identifies.
+	ICMPError
+)
+
+// Packet is the headers of an Ethernet frame.
+type Packet struct {
+	SourceMAC, DestinationMAC entry.MAC
+	HasVLAN                   bool
+	EthType                   uint16
+	// In ARP, SourceIP is the sender's IP and DestinationIP is the target's.
+	Tuple
+	TTL uint8
+
+	ICMP   ICMPKind
+	Quoted Tuple
+
+	ARPOperation               uint16
+	ARPSenderMAC, ARPTargetMAC entry.MAC
+}
+
+const (
+	defaultTTL   = 64
+	broadcastMAC = 1<<48 - 1
+)
+
+// NewIPPacket returns an IPv4 packet with TTL 64. An ICMP packet is an echo request.
+func NewIPPacket(sourceMAC, destinationMAC entry.MAC, tuple Tuple) Packet {
+	return Packet{SourceMAC: sourceMAC, DestinationMAC: destinationMAC, EthType: flow.EthTypeIPv4, Tuple: tuple, TTL: defaultTTL}
+}
+
+// NewARPRequest returns a broadcast ARP request for targetIP.
+func NewARPRequest(senderMAC entry.MAC, senderIP, targetIP entry.IP) Packet {
+	return Packet{
+		SourceMAC: senderMAC, DestinationMAC: broadcastMAC, EthType: flow.EthTypeARP,
+		Tuple:        Tuple{SourceIP: senderIP, DestinationIP: targetIP},
+		ARPOperation: flow.ARPRequest, ARPSenderMAC: senderMAC,
+	}
+}
+
+// NewReply returns the answer of the receiver of the delivered IPv4 packet p.
+func (p Packet) NewReply() Packet {
+	reply := NewIPPacket(p.DestinationMAC, p.SourceMAC, p.reverse())
+	if p.Protocol == flow.ProtocolICMP {
+		reply.ICMP = EchoReply
+	}
+	return reply
+}
+
+func (p Packet) String() string {
+	frame := fmt.Sprintf("%s > %s", p.SourceMAC, p.DestinationMAC)
+	switch {
+	case p.EthType == flow.EthTypeARP && p.ARPOperation == flow.ARPReply:
+		return fmt.Sprintf("%s, ARP reply: %s is at %s", frame, p.SourceIP, p.ARPSenderMAC)
+	case p.EthType == flow.EthTypeARP:
+		return fmt.Sprintf("%s, ARP request for %s from %s", frame, p.DestinationIP, p.SourceIP)
+	case p.EthType != flow.EthTypeIPv4:
+		return fmt.Sprintf("%s, EtherType %#04x", frame, p.EthType)
+	case p.Protocol == flow.ProtocolTCP || p.Protocol == flow.ProtocolUDP:
+		return fmt.Sprintf("%s, %s %s:%d > %s:%d, TTL %d", frame, formatProtocol(p.Protocol),
+			p.SourceIP, p.SourcePort, p.DestinationIP, p.DestinationPort, p.TTL)
+	}
+	return fmt.Sprintf("%s, %s %s > %s, TTL %d", frame, formatProtocol(p.Protocol), p.SourceIP, p.DestinationIP, p.TTL)
+}
+
+func formatProtocol(protocol uint8) string {
+	switch protocol {
+	case flow.ProtocolTCP:
+		return "tcp"
+	case flow.ProtocolUDP:
+		return "udp"
+	case flow.ProtocolICMP:
+		return "icmp"
+	}
+	return fmt.Sprintf("protocol %d", protocol)
+}
+
+// fieldValues holds one value, or one mask, for each field.
+type fieldValues [flow.FieldCount]uint64
+
+// parseFields returns the header fields of p. Pipeline fields are zero.
+func (p Packet) parseFields() fieldValues {
+	var fields fieldValues
+	fields[flow.FieldEthSource] = uint64(p.SourceMAC)
+	fields[flow.FieldEthDestination] = uint64(p.DestinationMAC)
+	fields[flow.FieldEthType] = uint64(p.EthType)
+	if p.HasVLAN {
+		fields[flow.FieldVLAN] = flow.VLANPresent
+	}
+	switch p.EthType {
+	case flow.EthTypeIPv4:
+		fields[flow.FieldSourceIP] = uint64(p.SourceIP)
+		fields[flow.FieldDestinationIP] = uint64(p.DestinationIP)
+		fields[flow.FieldTTL] = uint64(p.TTL)
+	case flow.EthTypeARP:
+		fields[flow.FieldARPOperation] = uint64(p.ARPOperation)
+		fields[flow.FieldARPSenderIP] = uint64(p.SourceIP)
+		fields[flow.FieldARPTargetIP] = uint64(p.DestinationIP)
+		fields[flow.FieldARPSenderMAC] = uint64(p.ARPSenderMAC)
+		fields[flow.FieldARPTargetMAC] = uint64(p.ARPTargetMAC)
+	}
+	return fields
+}
+
+// applyFields returns p with the header fields of fields.
+func (p Packet) applyFields(fields *fieldValues) Packet {
+	p.SourceMAC = entry.MAC(fields[flow.FieldEthSource])
+	p.DestinationMAC = entry.MAC(fields[flow.FieldEthDestination])
+	switch p.EthType {
+	case flow.EthTypeIPv4:
+		p.SourceIP = entry.IP(fields[flow.FieldSourceIP])
+		p.DestinationIP = entry.IP(fields[flow.FieldDestinationIP])
+		p.TTL = uint8(fields[flow.FieldTTL])
+	case flow.EthTypeARP:
+		p.ARPOperation = uint16(fields[flow.FieldARPOperation])
+		p.SourceIP = entry.IP(fields[flow.FieldARPSenderIP])
+		p.DestinationIP = entry.IP(fields[flow.FieldARPTargetIP])
+		p.ARPSenderMAC = entry.MAC(fields[flow.FieldARPSenderMAC])
+		p.ARPTargetMAC = entry.MAC(fields[flow.FieldARPTargetMAC])
+	}
+	return p
+}

@@ -1,0 +1,184 @@
+// Package trace looks packets up in flow tables, follows them across
+// hypervisors and names the entries behind each step. It performs no I/O.
+//
+// It interprets flow.Rule as Open vSwitch does and takes nothing about the
+// layout of the pipeline for granted, so it also serves to test the pipeline.
+package trace
+
+import (
+	"fmt"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+// Verdict is what a switch did with a packet.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Dropped means that Result.Table dropped the packet.
+	Dropped Verdict = iota
+	// Delivered means that the packet left through the local Result.Port.
+	Delivered
+	// Tunneled means that the packet left for Result.TunnelIP with Result.VNI.
+	Tunneled
+	// Answered means that the switch returned an ARP reply through Result.Port.
+	Answered
+)
+
+func (v Verdict) String() string {
+	return [...]string{"dropped", "delivered", "tunneled", "answered"}[v]
+}
+
+// Step is one flow that a packet matched.
+type Step struct {
+	Table flow.Table
+	Flow  flow.Flow
+	// Clauses are the flows of the conjunction that selected Flow, if one did.
+	Clauses []flow.Flow
+}
+
+// Result is a packet's passage through one switch.
+type Result struct {
+	Verdict Verdict
+	Steps   []Step
+	// Packet has the headers as they were after the last step.
+	Packet Packet
+	// Table is the last table that the packet reached.
+	Table flow.Table
+	// Port is an OpenFlow port number. Without bindings, it is the port's slot.
+	Port     uint32
+	TunnelIP entry.IP
+	VNI      uint32
+}
+
+func (r Result) String() string {
+	switch r.Verdict {
+	case Dropped:
+		return fmt.Sprintf("dropped in table %d (%s): %s", r.Table, r.Table.Name(), r.Table.DropReason())
+	case Tunneled:
+		return fmt.Sprintf("tunneled to %s with VNI %d", r.TunnelIP, r.VNI)
+	}
+	return fmt.Sprintf("%s on OpenFlow port %d", r.Verdict, r.Port)
+}
+
+// Switch is an indexed flow table and the connections that packets have opened
+// through it. It is not safe for concurrent use.
+type Switch struct {
+	classifier  *classifier
+	connections conntrack
+}
+
+// NewSwitch indexes a copy of flows.
+func NewSwitch(flows []flow.Flow) *Switch { return &Switch{newClassifier(flows), conntrack{}} }
+
+// SetFlows replaces the table and keeps the connections.
+func (s *Switch) SetFlows(flows []flow.Flow) { s.classifier = newClassifier(flows) }
+
+// ClearConnections forgets all connections.
+func (s *Switch) ClearConnections() { clear(s.connections) }
+
+// Receive processes a packet from a local OpenFlow port.
+func (s *Switch) Receive(port uint32, packet Packet) Result { return s.processPacket(port, 0, packet) }
+
+// ReceiveFromTunnel processes a packet that arrived with vni.
+func (s *Switch) ReceiveFromTunnel(vni uint32, packet Packet) Result {
+	return s.processPacket(flow.PortTunnel, vni, packet)
+}
+
+// maxSteps is Open vSwitch's limit of resubmit actions for one packet.
+const maxSteps = 4096
+
+func (s *Switch) processPacket(port, vni uint32, packet Packet) Result {
+	fields := packet.parseFields()
+	fields[flow.FieldInPort], fields[flow.FieldTunnelID] = uint64(port), uint64(vni)
+	result := Result{Packet: packet}
+	for resubmitted := true; resubmitted && len(result.Steps) < maxSteps; {
+		match, clauses, found := s.classifier.findMatch(result.Table, &fields)
+		if !found {
+			break
+		}
+		result.Steps = append(result.Steps, Step{result.Table, match.flow, clauses})
+		resubmitted = s.executeActions(match.rule.Actions, &fields, &result)
+		result.Packet = packet.applyFields(&fields)
+	}
+	return result
+}
+
+// executeActions reports whether the packet continues in result.Table.
+func (s *Switch) executeActions(actions []flow.Action, fields *fieldValues, result *Result) (resubmitted bool) {
+	for _, action := range actions {
+		switch action := action.(type) {
+		case flow.SetField:
+			fields[action.Field] = action.Value
+		case flow.Move:
+			fields[action.Destination] = fields[action.Source]
+		case flow.DecrementTTL:
+			if fields[flow.FieldTTL] <= 1 {
+				return false
+			}
+			fields[flow.FieldTTL]--
+		case flow.Output:
+			recordOutput(action.Port, fields, result)
+		case flow.Commit:
+			s.connections.commitPacket(uint16(fields[action.Zone]), result.Packet)
+			fields.setConntrack(0, Tuple{})
+		case flow.Track:
+			fields.setConntrack(s.connections.trackPacket(uint16(fields[action.Zone]), result.Packet))
+			result.Table = action.Table
+			return true
+		case flow.Resubmit:
+			result.Table = action.Table
+			return true
+		}
+	}
+	return false
+}
+
+func (f *fieldValues) setConntrack(state uint64, original Tuple) {
+	f[flow.FieldConntrackState] = state
+	f[flow.FieldConntrackSourceIP] = uint64(original.SourceIP)
+	f[flow.FieldConntrackDestinationIP] = uint64(original.DestinationIP)
+	f[flow.FieldConntrackProtocol] = uint64(original.Protocol)
+	f[flow.FieldConntrackDestinationPort] = uint64(original.DestinationPort)
+}
+
+func recordOutput(port uint32, fields *fieldValues, result *Result) {
+	switch inPort := uint32(fields[flow.FieldInPort]); port {
+	case inPort:
+		return // OpenFlow ignores an output to the input port's own number.
+	case flow.PortIngress:
+		port = inPort
+	}
+	result.Verdict, result.Port = Delivered, port
+	switch {
+	case port == flow.PortTunnel:
+		result.Verdict = Tunneled
+		result.TunnelIP, result.VNI = entry.IP(fields[flow.FieldTunnelDestination]), uint32(fields[flow.FieldTunnelID])
+	case fields[flow.FieldARPOperation] == flow.ARPReply:
+		result.Verdict = Answered
+	}
+}
+
+// Path is a packet's passage through the source switch and, if it took a
+// tunnel, through the destination switch.
+type Path []Result
+
+// GetLast returns the final result.
+func (p Path) GetLast() Result { return p[len(p)-1] }
+
+// FollowPacket injects packet into a local port of source and follows it through
+// a tunnel to the switch that findSwitch returns. If findSwitch fails, the path
+// so far is returned with the error.
+func FollowPacket(source *Switch, port uint32, packet Packet, findSwitch func(tunnelIP entry.IP) (*Switch, error)) (Path, error) {
+	first := source.Receive(port, packet)
+	if first.Verdict != Tunneled {
+		return Path{first}, nil
+	}
+	destination, err := findSwitch(first.TunnelIP)
+	if err != nil {
+		return Path{first}, fmt.Errorf("find the switch with tunnel IP %s: %w", first.TunnelIP, err)
+	}
+	return Path{first, destination.ReceiveFromTunnel(first.VNI, first.Packet)}, nil
+}

@@ -1,0 +1,70 @@
+package vswitchtest
+
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+// NewSampleTable returns the static flows and every variant of every other
+// shape, with small and with maximal operands. It is valid for any switch, but
+// is not the table of a view.
+func NewSampleTable() []flow.Flow {
+	return slices.Concat(
+		flow.AppendStatic(nil),
+		newShapeSamples(1, 5, 7, 0x0a000102, 0x020000000102),
+		newShapeSamples(entry.MaxSlot, entry.MaxNetwork, 1<<32-1, 0xdfffffff, 0xfeffffffffff),
+	)
+}
+
+// newShapeSamples uses slot also as a group index, and number as a router, group and tenant.
+func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry.MAC) []flow.Flow {
+	source := entry.PortIP{Slot: slot, IP: ip, MAC: mac}
+	attachment := entry.RouterInterface{Network: network, MAC: mac}
+	subnet, host := entry.Prefix{IP: ip &^ 0xff, Length: 24}, entry.Prefix{IP: ip, Length: 32}
+	flows := []flow.Flow{
+		flow.NewPortInput(slot, uint32(slot)+1),
+		flow.NewPortOutput(slot, uint32(slot)+1),
+		flow.NewPortHairpin(slot, uint32(slot)+1),
+		flow.NewSourceIP(source),
+		flow.NewSourceARP(source),
+		flow.NewOwnARP(source),
+		flow.NewPortContext(entry.PortNetwork{Slot: slot, Network: network, Tenant: number}),
+		flow.NewPortGroup(entry.PortGroup{Slot: slot, Index: 0, Group: number}),
+		flow.NewPortGroup(entry.PortGroup{Slot: slot, Index: entry.MaxGroupsPerPort - 1, Group: number}),
+		flow.NewLocalMAC(entry.PortMAC{Slot: slot, Network: network, MAC: mac}),
+		flow.NewRemoteMAC(network, entry.MACLocation{MAC: mac, TunnelIP: ip}),
+		flow.NewNeighbor(network, entry.Neighbor{IP: ip, MAC: mac}),
+		flow.NewRouterInput(number, attachment),
+		flow.NewRouterOutput(attachment),
+		flow.NewRoute(number, entry.Route{Destination: subnet, Connected: true, Network: network}),
+		flow.NewRoute(number, entry.Route{Destination: subnet, Network: network, NextHop: ip}),
+		flow.NewRoute(number, entry.Route{Destination: host, Network: network, NextHop: ip}),
+		flow.NewRoute(number, entry.Route{Network: network, NextHop: ip}),
+	}
+	for _, egress := range []bool{false, true} {
+		flows = append(flows,
+			flow.NewMember(number, egress, entry.Member{IP: ip, Tenant: number, GroupIndex: slot}),
+			flow.NewConjunction(number, egress, entry.Conjunction{Tenant: number, GroupIndex: slot}))
+		for _, rule := range []entry.Rule{
+			{},
+			{Protocol: entry.ProtocolICMP, RemoteCIDR: subnet},
+			{Protocol: entry.ProtocolTCP, Port: 443, PortPrefixLength: 16, RemoteCIDR: host},
+			{Protocol: entry.ProtocolUDP, Port: 1024, PortPrefixLength: 6},
+			{Protocol: entry.ProtocolUDP, Port: 0, PortPrefixLength: 6},
+			{RemoteGroup: number, RemoteGroupIndex: slot},
+			{Protocol: entry.ProtocolTCP, Port: 65535, PortPrefixLength: 16, RemoteGroup: number, RemoteGroupIndex: slot},
+		} {
+			rule.Egress = egress
+			flows = append(flows, flow.NewRule(number, rule))
+		}
+	}
+	return flows
+}
+
+// NewNeighborFlow returns a flow whose key depends only on index and whose
+// actions depend only on mac.
+func NewNeighborFlow(index int, mac entry.MAC) flow.Flow {
+	return flow.NewNeighbor(1, entry.Neighbor{IP: entry.IP(10<<24 + index), MAC: mac})
+}
