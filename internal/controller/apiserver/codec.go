@@ -1,0 +1,67 @@
+package apiserver
+
+import (
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// MaxRequestBytes is the size limit of one request message, in either encoding.
+const MaxRequestBytes = 16 << 20
+
+// HandlerOptions configures every handler of a Server. Compression is off: on
+// a data center network it costs more than it saves, and a compressed request
+// would evade the accounting of request bytes.
+var HandlerOptions = connect.WithHandlerOptions(
+	connect.WithCodec(BinaryCodec{}),
+	connect.WithCodec(jsonCodec{"json"}),
+	connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+	connect.WithCompression("gzip", nil, nil),
+	connect.WithReadMaxBytes(MaxRequestBytes),
+)
+
+type generatedMessage interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// BinaryCodec is the protobuf codec without reflection.
+type BinaryCodec struct{}
+
+// Name implements connect.Codec.
+func (BinaryCodec) Name() string { return "proto" }
+
+// Marshal implements connect.Codec.
+func (BinaryCodec) Marshal(message any) ([]byte, error) {
+	if generated, ok := message.(generatedMessage); ok {
+		return generated.MarshalVT()
+	}
+	return proto.Marshal(message.(proto.Message)) // The status message of a gRPC error.
+}
+
+// Unmarshal implements connect.Codec.
+func (BinaryCodec) Unmarshal(data []byte, message any) error {
+	if generated, ok := message.(generatedMessage); ok {
+		return generated.UnmarshalVT(data)
+	}
+	return proto.Unmarshal(data, message.(proto.Message))
+}
+
+// jsonCodec writes the field names of the .proto files. Unlike Connect's own
+// codec, it rejects unknown fields: a misspelled field must not be ignored.
+type jsonCodec struct{ name string }
+
+func (c jsonCodec) Name() string { return c.name }
+
+func (jsonCodec) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(message.(proto.Message))
+}
+
+func (jsonCodec) Unmarshal(data []byte, message any) error {
+	if len(data) == 0 {
+		return fmt.Errorf("request body is empty: expected a JSON object for %s", proto.MessageName(message.(proto.Message)))
+	}
+	return protojson.Unmarshal(data, message.(proto.Message))
+}
