@@ -107,7 +107,7 @@ func (m Match) appendText(text []byte) []byte {
 	case syntax.notation == dottedIP:
 		return decimal.appendValue(append(dottedIP.appendValue(text, m.Value), '/'), uint64(bits.OnesCount64(m.Mask)))
 	}
-	return hexadecimal.appendValue(append(hexadecimal.appendValue(text, m.Value), '/'), m.Mask)
+	return fmt.Appendf(text, "%#x/%#x", m.Value, m.Mask)
 }
 
 func (m Match) appendStateFlags(text []byte) []byte {

@@ -116,7 +116,7 @@ func (h *Host) StartDatabase() (err error) {
 func (h *Host) StartSwitch() (err error) {
 	arguments := []string{"--disable-system"}
 	if h.Namespace == nil {
-		arguments = append(arguments, "--enable-dummy=override", "--disable-system-route")
+		arguments = append(arguments, "--enable-dummy=system", "--disable-system-route")
 	}
 	if h.vswitchd, err = h.startDaemon("ovs-vswitchd", arguments...); err != nil {
 		return err

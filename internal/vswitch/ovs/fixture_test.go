@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/vswitchtest"
 )
 
 // fixture is a Switch on a private Open vSwitch with the dummy datapath.
@@ -101,37 +101,7 @@ func newFence(epoch, version uint64) vswitch.Fence {
 
 func newNeighbors(count int) (flows []flow.Flow) {
 	for index := range count {
-		flows = append(flows, flow.NewNeighbor(1, entry.Neighbor{IP: entry.IP(10<<24 + index), MAC: entry.MAC(2<<40 + index)}))
-	}
-	return flows
-}
-
-// newEveryShape returns at least one flow of each shape.
-func newEveryShape() []flow.Flow {
-	const ip, mac = 0x0a000001, 0x020000000001
-	source := entry.PortIP{Slot: 7, IP: ip, MAC: mac}
-	attachment := entry.RouterInterface{Network: 5, MAC: mac}
-	flows := append(flow.AppendStatic(newNeighbors(1)),
-		flow.NewPortInput(7, 3), flow.NewPortOutput(7, 3), flow.NewPortHairpin(7, 3),
-		flow.NewSourceIP(source), flow.NewSourceARP(source), flow.NewOwnARP(source),
-		flow.NewPortContext(entry.PortNetwork{Slot: 7, Network: entry.MaxNetwork, Tenant: 9}),
-		flow.NewPortGroup(entry.PortGroup{Slot: 7, Group: 4}),
-		flow.NewLocalMAC(entry.PortMAC{Slot: 7, Network: 5, MAC: mac}),
-		flow.NewRemoteMAC(5, entry.MACLocation{MAC: mac, TunnelIP: ip}),
-		flow.NewRouterInput(2, attachment), flow.NewRouterOutput(attachment))
-	for _, prefix := range []entry.Prefix{{}, {IP: 10 << 24, Length: 8}, {IP: ip, Length: 32}} {
-		flows = append(flows,
-			flow.NewRoute(2, entry.Route{Destination: prefix, Network: 5, NextHop: ip}),
-			flow.NewRoute(2, entry.Route{Destination: prefix, Network: 5, Connected: true}),
-			flow.NewRule(4, entry.Rule{RemoteCIDR: prefix}),
-			flow.NewRule(4, entry.Rule{RemoteCIDR: prefix, Egress: true, Protocol: entry.ProtocolICMP}),
-			flow.NewRule(4, entry.Rule{RemoteCIDR: prefix, Protocol: entry.ProtocolUDP, Port: 0x1000, PortPrefixLength: 4}))
-	}
-	for _, egress := range []bool{false, true} {
-		flows = append(flows,
-			flow.NewRule(4, entry.Rule{Egress: egress, Protocol: entry.ProtocolTCP, Port: 80, PortPrefixLength: 16, RemoteGroup: 6, RemoteGroupIndex: 2}),
-			flow.NewMember(6, egress, entry.Member{IP: ip, Tenant: 9, GroupIndex: 2}),
-			flow.NewConjunction(6, egress, entry.Conjunction{Tenant: 9, GroupIndex: 2}))
+		flows = append(flows, vswitchtest.NewNeighborFlow(index, 1))
 	}
 	return flows
 }

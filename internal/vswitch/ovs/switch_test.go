@@ -17,23 +17,17 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/vswitchtest"
 )
 
-func TestEveryShapeReadsBackUnchanged(t *testing.T) {
-	f, flows := newFixture(t), newEveryShape()
+func TestConformance(t *testing.T) {
+	vswitchtest.RunSuite(t, func(t *testing.T) vswitch.Switch { return newFixture(t).Switch })
+}
+
+func TestEncodingMatchesOfctlText(t *testing.T) {
+	f, flows := newFixture(t), vswitchtest.NewSampleTable()
 	f.synchronizeTable(newFence(1, 1), flows)
 	f.requireTable(flows)
-	listed, err := f.ListFlows()
-	require.NoError(t, err)
-	require.Equal(t, flow.FormatTable(flows), listed)
-	require.Zero(t, f.synchronizeTable(newFence(1, 1), flows))
-
-	batch := vswitch.Batch{Fence: newFence(1, 2)}
-	for _, installed := range flows {
-		batch.Deletes = append(batch.Deletes, installed.Key)
-	}
-	require.NoError(t, f.Apply(&batch))
-	f.requireTable(nil)
 }
 
 func TestAgentRestartKeepsStateAndWritesNothing(t *testing.T) {
