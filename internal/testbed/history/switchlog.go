@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -20,7 +21,7 @@ type Batch struct {
 	Writes          vswitch.Difference
 	IdenticalWrites uint64
 	// Digest is that of the whole table after the write.
-	Digest uint64
+	Digest flow.Digest
 }
 
 // SwitchLog is the record of one switch, from its empty table onward.
@@ -32,7 +33,7 @@ type SwitchLog struct {
 	// Final is the switch's state after the last batch, and FinalDigest is
 	// computed from the flows that were then read back.
 	Final       vswitch.State
-	FinalDigest uint64
+	FinalDigest flow.Digest
 	// ClockOffset is added to the time of each batch. It converts the clock of
 	// the switch's machine to that of the client's.
 	ClockOffset time.Duration
@@ -69,7 +70,7 @@ func (e *BatchEncoder) Append(batch Batch) {
 		for _, count := range [...]uint64{batch.Writes.Adds, batch.Writes.Modifies, batch.Writes.Deletes, batch.IdenticalWrites} {
 			encoded = binary.AppendUvarint(encoded, count)
 		}
-		encoded = binary.LittleEndian.AppendUint64(encoded, batch.Digest)
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(batch.Digest))
 	}
 	e.encoded, e.previous = encoded, batch
 }
@@ -99,7 +100,7 @@ func (l *SwitchLog) AppendBatches(batches []Batch) ([]Batch, error) {
 			batch.Writes = vswitch.Difference{Adds: readUvarint(), Modifies: readUvarint(), Deletes: readUvarint()}
 			batch.IdenticalWrites = readUvarint()
 			if truncated = truncated || len(remaining) < 8; !truncated {
-				batch.Digest, remaining = binary.LittleEndian.Uint64(remaining), remaining[8:]
+				batch.Digest, remaining = flow.Digest(binary.LittleEndian.Uint64(remaining)), remaining[8:]
 			}
 		}
 		if truncated {

@@ -1,0 +1,74 @@
+package history
+
+import (
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
+)
+
+// Recorder is a switch that logs each batch that it accepts. The log holds what
+// the wrapped switch reports about itself, never what the agent asked for.
+type Recorder struct {
+	*memory.Switch
+	hypervisor string
+
+	// mutex spans a write and its log entry.
+	mutex    sync.Mutex
+	previous vswitch.State
+	encoder  BatchEncoder
+}
+
+var _ vswitch.Switch = (*Recorder)(nil)
+
+// NewRecorder wraps the empty switch of hypervisor. All writes must go through the Recorder.
+func NewRecorder(hypervisor string, recorded *memory.Switch) *Recorder {
+	return &Recorder{Switch: recorded, hypervisor: hypervisor}
+}
+
+// Apply implements vswitch.Switch.
+func (r *Recorder) Apply(batch *vswitch.Batch) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	err := r.Switch.Apply(batch)
+	if err == nil {
+		r.recordBatch()
+	}
+	return err
+}
+
+// Synchronize implements vswitch.Switch.
+func (r *Recorder) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	difference, err := r.Switch.Synchronize(fence, desired, mode)
+	if err == nil && mode != vswitch.DryRun {
+		r.recordBatch()
+	}
+	return difference, err
+}
+
+func (r *Recorder) recordBatch() {
+	digest, state := r.GetDigest()
+	r.encoder.Append(Batch{
+		Time: Now(), Epoch: state.Fence.Epoch, Version: state.Fence.Version,
+		Writes: vswitch.Difference{
+			Adds:     state.Writes.Adds - r.previous.Writes.Adds,
+			Modifies: state.Writes.Modifies - r.previous.Writes.Modifies,
+			Deletes:  state.Writes.Deletes - r.previous.Writes.Deletes,
+		},
+		IdenticalWrites: state.IdenticalWrites - r.previous.IdenticalWrites,
+		Digest:          digest,
+	})
+	r.previous = state
+}
+
+// GetLog reads the table back and returns the log so far. Recording continues.
+func (r *Recorder) GetLog() SwitchLog {
+	r.mutex.Lock()
+	flows, state := r.CopyFlows()
+	encoded := r.encoder.Bytes()
+	r.mutex.Unlock()
+	return SwitchLog{Hypervisor: r.hypervisor, Encoded: encoded, Final: state, FinalDigest: flow.ComputeDigest(flows)}
+}
