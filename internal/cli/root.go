@@ -19,6 +19,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	addCommandGroup(root, "Servers and testing:",
+		newAgentCommand(),
+		newFleetCommand(),
 		newDevCommand(),
 	)
 	addCommandGroup(root, "Administration:",

@@ -152,8 +152,7 @@ func (Query_Kind) EnumDescriptor() ([]byte, []int) {
 type Welcome struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	Cluster         string                 `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Controllers     []*Placement           `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	Controllers     []*Placement           `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -193,13 +192,6 @@ func (x *Welcome) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
-}
-
-func (x *Welcome) GetCluster() string {
-	if x != nil {
-		return x.Cluster
-	}
-	return ""
 }
 
 func (x *Welcome) GetControllers() []*Placement {
@@ -1049,11 +1041,10 @@ var File_internal_protocol_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/protocol.proto\x12\x14holdfast.protocol.v1\"\x91\x01\n" +
+	" internal/protocol/protocol.proto\x12\x14holdfast.protocol.v1\"w\n" +
 	"\aWelcome\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\tR\acluster\x12A\n" +
-	"\vcontrollers\x18\x03 \x03(\v2\x1f.holdfast.protocol.v1.PlacementR\vcontrollers\"Q\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12A\n" +
+	"\vcontrollers\x18\x02 \x03(\v2\x1f.holdfast.protocol.v1.PlacementR\vcontrollers\"Q\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +

@@ -27,7 +27,6 @@ func (m *Welcome) CloneVT() *Welcome {
 	}
 	r := new(Welcome)
 	r.ProtocolVersion = m.ProtocolVersion
-	r.Cluster = m.Cluster
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]*Placement, len(rhs))
 		for k, v := range rhs {
@@ -293,9 +292,6 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if this.ProtocolVersion != that.ProtocolVersion {
-		return false
-	}
-	if this.Cluster != that.Cluster {
 		return false
 	}
 	if len(this.Controllers) != len(that.Controllers) {
@@ -714,15 +710,8 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x1a
+			dAtA[i] = 0x12
 		}
-	}
-	if len(m.Cluster) > 0 {
-		i -= len(m.Cluster)
-		copy(dAtA[i:], m.Cluster)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cluster)))
-		i--
-		dAtA[i] = 0x12
 	}
 	if m.ProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
@@ -1454,10 +1443,6 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.ProtocolVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
 	}
-	l = len(m.Cluster)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if len(m.Controllers) > 0 {
 		for _, e := range m.Controllers {
 			l = e.SizeVT()
@@ -1803,38 +1788,6 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Cluster = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Controllers", wireType)
 			}

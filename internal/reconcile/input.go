@@ -88,6 +88,20 @@ func (in *Input) All() iter.Seq[entry.Record] {
 	}
 }
 
+// Encode returns the blocks of a full snapshot of the input.
+func (in *Input) Encode() []entry.Chunk {
+	var encoder entry.Encoder
+	var entries []entry.Entry
+	for id, p := range in.partitions.All() {
+		entries = entries[:0]
+		for entryKey, value := range p.entries.All() {
+			entries = append(entries, entry.Entry{Key: entryKey[0], Value: value})
+		}
+		encoder.Replace(entry.PartitionID(id[0]), entries)
+	}
+	return encoder.Finish()
+}
+
 // GetInventory returns the partitions and the low halves of their digests, for a protocol.Hello.
 func (in *Input) GetInventory() (partitions, digests []uint64) {
 	partitions, digests = make([]uint64, 0, in.partitions.Len()), make([]uint64, 0, in.partitions.Len())

@@ -206,7 +206,7 @@ func (h *Hub) SetPlacement(controllers []protocol.Controller) {
 func (h *Hub) isLeaving() bool { return h.drained || h.stopping }
 
 func (h *Hub) encodeWelcome() []byte {
-	welcome := &protocol.Welcome{ProtocolVersion: protocol.Version, Cluster: h.clusterID}
+	welcome := &protocol.Welcome{ProtocolVersion: protocol.Version}
 	for _, controller := range h.placement {
 		welcome.Controllers = append(welcome.Controllers,
 			&protocol.Placement{Name: controller.Name, Address: controller.Address, Weight: controller.Weight})

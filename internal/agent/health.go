@@ -1,0 +1,142 @@
+package agent
+
+import (
+	"errors"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+// The reasons for which an agent leaves a master whose connection is still open.
+var (
+	errSilent     = errors.New("the master is silent")
+	errStale      = errors.New("the master's replica is not current")
+	errLate       = errors.New("the master's stream is late")
+	errStalled    = errors.New("the snapshot is making no progress")
+	errLeaving    = errors.New("the master is drained or stopping")
+	errReturning  = errors.New("a preferred controller has returned")
+	errSuperseded = errors.New("the session was superseded")
+)
+
+const (
+	// troubledReadTimeout is the read timeout while the agent looks for another master.
+	troubledReadTimeout = 10 * time.Millisecond
+	// minSuspicion lets a master that was stalled together with the agent resume.
+	minSuspicion = 40 * time.Millisecond
+	// abandonTimeout is the silence after which the agent reconnects although no other controller answers.
+	abandonTimeout = 3 * time.Second
+	echoTimeout    = time.Second
+	// A snapshot must arrive within snapshotTimeout plus its size at minSnapshotRate bytes per second.
+	snapshotTimeout = 10 * time.Second
+	minSnapshotRate = 64 << 10
+	// minCurrentMs is two of a controller's ReadIndex rounds. After an election,
+	// all healthy controllers become current within one.
+	minCurrentMs = 50
+)
+
+// offer is another controller's answer that it can serve.
+type offer struct {
+	status *protocol.Status
+	// requested precedes the probe and answered follows its answer.
+	requested, answered time.Time
+}
+
+// health decides when to leave a master. It performs no I/O and reads no clock.
+//
+// A trouble alone only starts the search for another controller. The agent
+// moves once one has answered, so that a stall or an overload of the agent's
+// own host, or an election, moves nobody.
+type health struct {
+	masterTimeout time.Duration
+	helloSent     time.Time
+	snapshotSize  int
+	swept         bool
+
+	lastHeard time.Time
+	// timedOut is set while reads time out. silence is then the time from
+	// lastHeard to the start of the last read. Only a read that starts late
+	// proves silence: one that ends late may have been stalled.
+	timedOut bool
+	silence  time.Duration
+
+	stale, leaving bool
+	lastStatus     time.Time
+	// echoWait is the time spent in reads since a probe that has not been echoed.
+	// The time that the agent spends on its own backlog is not the master's fault.
+	echoWait    time.Duration
+	echoPending bool
+
+	troubleStart time.Time
+}
+
+func (h *health) getReadDeadline(now time.Time) time.Time {
+	deadline, earliest := h.lastHeard.Add(h.masterTimeout-minSuspicion), now.Add(troubledReadTimeout)
+	if !h.troubleStart.IsZero() || deadline.Before(earliest) {
+		return earliest
+	}
+	return deadline
+}
+
+func (h *health) recordRead(start, end time.Time, timedOut bool) {
+	if h.echoPending {
+		h.echoWait += min(end.Sub(start), h.masterTimeout)
+	}
+	if !timedOut {
+		h.lastHeard, h.timedOut, h.silence = end, false, 0
+		return
+	}
+	h.silence = start.Sub(h.lastHeard)
+	h.timedOut = end.Sub(h.lastHeard) >= h.masterTimeout-minSuspicion
+}
+
+func (h *health) recordStatus(status *protocol.Status, isEcho bool) {
+	h.stale, h.leaving, h.lastStatus = status.GetStaleness() > h.masterTimeout, status.Leaving, h.lastHeard
+	if isEcho {
+		h.echoPending, h.echoWait = false, 0
+	}
+}
+
+func (h *health) getTrouble(now time.Time) error {
+	switch {
+	case h.timedOut:
+		return errSilent
+	case h.leaving:
+		return errLeaving
+	case h.echoWait > echoTimeout:
+		return errLate
+	case !h.swept && now.Sub(h.helloSent) > snapshotTimeout+time.Duration(h.snapshotSize)*time.Second/minSnapshotRate:
+		return errStalled
+	case h.stale:
+		return errStale
+	}
+	return nil
+}
+
+// decide returns whether the agent should look for another controller, and the
+// reason to leave now, if any. alternative is the latest offer, or nil.
+func (h *health) decide(now time.Time, alternative *offer) (troubled bool, reason error) {
+	trouble := h.getTrouble(now)
+	if trouble == nil {
+		h.troubleStart = time.Time{}
+		if h.swept && alternative != nil && alternative.status.AcceptsReturn {
+			return false, errReturning
+		}
+		return false, nil
+	}
+	if h.troubleStart.IsZero() {
+		h.troubleStart = now
+	}
+	shouldLeave := alternative != nil && !alternative.requested.Before(h.troubleStart)
+	switch trouble { //nolint:errorlint // getTrouble wraps nothing.
+	case errSilent:
+		shouldLeave = (shouldLeave && h.silence >= h.masterTimeout || h.silence >= abandonTimeout) && now.Sub(h.troubleStart) >= minSuspicion
+	case errStale:
+		shouldLeave = shouldLeave && alternative.status.CurrentMs >= minCurrentMs && h.lastStatus.After(alternative.answered)
+	case errStalled:
+		shouldLeave = true
+	}
+	if !shouldLeave {
+		return true, nil
+	}
+	return true, trouble
+}

@@ -1,0 +1,123 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+// linkTimeout limits a dial with its handshake, the answer to a probe, and a write.
+const linkTimeout = 5 * time.Second
+
+// link is a connection to a controller: a standby, or the carrier of one session.
+type link struct {
+	controller Controller
+	transport  net.Conn
+	tls        *tls.Conn
+	reader     *protocol.Reader
+	// onWelcome receives the placement.
+	onWelcome func(*protocol.Welcome)
+	nonce     uint64
+
+	writeMutex sync.Mutex
+}
+
+// dialLink connects to controller, whose name it takes from the certificate.
+func dialLink(ctx context.Context, config *Config, controller Controller, onWelcome func(*protocol.Welcome)) (*link, error) {
+	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	var transport net.Conn
+	var err error
+	if config.Dial != nil {
+		transport, err = config.Dial(ctx, controller)
+	} else {
+		transport, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", controller.Address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(transport, config.Credentials.NewClientConfig(controller.Name))
+	var identity pki.Identity
+	if err = conn.HandshakeContext(ctx); err == nil {
+		identity, err = pki.GetPeerIdentity(conn.ConnectionState())
+	}
+	if err != nil {
+		transport.Close()
+		return nil, err
+	}
+	controller.Name = identity.Name
+	return &link{
+		controller: controller, transport: transport, tls: conn,
+		reader: protocol.NewReader(conn, protocol.MaxControllerFrameSize), onWelcome: onWelcome,
+	}, nil
+}
+
+// close skips the TLS closure alert, which could block on a stuck controller.
+func (l *link) close() { l.transport.Close() }
+
+func (l *link) send(frames []byte) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if err := l.tls.SetWriteDeadline(time.Now().Add(linkTimeout)); err != nil {
+		return err
+	}
+	_, err := l.tls.Write(frames)
+	return err
+}
+
+func (l *link) handleWelcome(payload []byte) error {
+	welcome := &protocol.Welcome{}
+	if err := welcome.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	if welcome.ProtocolVersion < protocol.Version {
+		return fmt.Errorf("the controller has protocol version %d, expected at least %d", welcome.ProtocolVersion, protocol.Version)
+	}
+	l.onWelcome(welcome)
+	return nil
+}
+
+// probe asks a standby for its status. If ctx ends first, the link stays usable.
+func (l *link) probe(ctx context.Context, requestsReturn bool) (*protocol.Status, error) {
+	l.nonce++
+	if err := l.send(protocol.AppendMessage(nil, &protocol.Probe{Nonce: l.nonce, RequestsReturn: requestsReturn})); err != nil {
+		return nil, err
+	}
+	if err := l.tls.SetReadDeadline(time.Now().Add(linkTimeout)); err != nil {
+		return nil, err
+	}
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(interrupted)
+		_ = l.tls.SetReadDeadline(time.Now()) // It fails only on a closed connection.
+	})
+	defer func() {
+		if !stop() {
+			<-interrupted
+		}
+	}()
+	for {
+		frame, err := l.reader.ReadFrame()
+		if err != nil {
+			return nil, err
+		}
+		status := &protocol.Status{}
+		switch frame.Type {
+		case protocol.TypeWelcome:
+			err = l.handleWelcome(frame.Payload)
+		case protocol.TypeStatus:
+			err = status.UnmarshalVT(frame.Payload)
+		default:
+			err = fmt.Errorf("unexpected frame type %d on a standby connection", frame.Type)
+		}
+		if err != nil || status.Nonce == l.nonce {
+			return status, err
+		}
+	}
+}

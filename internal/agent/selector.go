@@ -1,0 +1,239 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+const (
+	// penaltyDuration is how long a controller that failed or lagged is tried after the others.
+	penaltyDuration = 4 * time.Second
+	// The delays after which a search also tries the next controller.
+	urgentStagger  = 100 * time.Millisecond
+	routineStagger = 2 * time.Second
+	// unreachableLogInterval spaces the warnings of an agent that reaches no controller.
+	unreachableLogInterval = 30 * time.Second
+)
+
+// selector ranks the controllers and keeps a standby connection to the best
+// one besides the master. One goroutine at a time uses it, except for setPlacement.
+type selector struct {
+	config  Config
+	standby *link
+	// penalties gives the end of a penalty, by address.
+	penalties       map[string]time.Time
+	hadMaster       bool
+	lastUnreachable time.Time
+
+	mutex sync.Mutex
+	// ranked holds the controllers in the order of preference.
+	ranked []Controller
+}
+
+func newSelector(config Config) *selector {
+	ranked := slices.Clone(config.Controllers)
+	for index := range ranked {
+		ranked[index].Weight = 1
+	}
+	protocol.RankControllers(config.Hypervisor, ranked)
+	return &selector{config: config, penalties: map[string]time.Time{}, ranked: ranked}
+}
+
+// setPlacement ranks the announced controllers. Seeds with other addresses remain as last choices.
+func (s *selector) setPlacement(welcome *protocol.Welcome) {
+	var ranked []Controller
+	for _, placed := range welcome.Controllers {
+		ranked = append(ranked, Controller{Name: placed.Name, Address: placed.Address, Weight: placed.Weight})
+	}
+	for _, seed := range s.config.Controllers {
+		if !slices.ContainsFunc(ranked, func(placed Controller) bool { return placed.Address == seed.Address }) {
+			ranked = append(ranked, Controller{Name: seed.Name, Address: seed.Address})
+		}
+	}
+	protocol.RankControllers(s.config.Hypervisor, ranked)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ranked = ranked
+}
+
+func (s *selector) getRanked() []Controller {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.ranked
+}
+
+// isPreferred reports whether the controller named candidate ranks above master.
+func (s *selector) isPreferred(candidate, master string) bool {
+	for _, controller := range s.getRanked() {
+		if controller.Name == master || controller.Name == candidate {
+			return controller.Name != master && controller.Weight > 0
+		}
+	}
+	return false
+}
+
+func (s *selector) isFirstChoice(name string) bool { return s.getRanked()[0].Name == name }
+
+func (s *selector) penalize(controller Controller) {
+	s.penalties[controller.Address] = time.Now().Add(penaltyDuration)
+}
+
+func (s *selector) isPenalized(controller Controller) bool {
+	return time.Now().Before(s.penalties[controller.Address])
+}
+
+func (s *selector) closeStandby() {
+	if s.standby != nil {
+		s.standby.close()
+		s.standby = nil
+	}
+}
+
+// takeLink returns the connection for the next Hello: the standby, without
+// waiting for any answer, or else a new one. It returns nil if the first
+// controller that answers cannot serve, or if none answers.
+func (s *selector) takeLink(ctx context.Context) *link {
+	switch {
+	case s.standby != nil && !s.isPenalized(s.standby.controller):
+	case s.hadMaster:
+		s.search(ctx, "", true)
+	// The first answer brings the placement, which may name a better first choice than the seeds did.
+	case s.search(ctx, "", false) != nil && !s.isFirstChoice(s.standby.controller.Name):
+		s.search(ctx, "", false)
+	}
+	taken := s.standby
+	if taken == nil || s.isPenalized(taken.controller) {
+		return nil
+	}
+	s.standby, s.hadMaster = nil, true
+	return taken
+}
+
+// getCandidates orders the controllers other than master for a search.
+func (s *selector) getCandidates(master string, urgent bool) []Controller {
+	candidates := slices.DeleteFunc(slices.Clone(s.getRanked()), func(controller Controller) bool {
+		return master != "" && controller.Name == master
+	})
+	now := time.Now()
+	getPriority := func(controller Controller) time.Duration {
+		penalty := max(0, s.penalties[controller.Address].Sub(now))
+		if penalty == 0 && urgent && s.isStandby(controller) {
+			return -1
+		}
+		return penalty
+	}
+	slices.SortStableFunc(candidates, func(a, b Controller) int { return int(getPriority(a) - getPriority(b)) })
+	return candidates
+}
+
+func (s *selector) isStandby(controller Controller) bool {
+	return s.standby != nil && s.standby.controller.Address == controller.Address
+}
+
+// answer is the outcome of contacting one candidate. Its link may be set despite an error.
+type answer struct {
+	candidate Controller
+	link      *link
+	status    *protocol.Status
+	err       error
+}
+
+var errIsMaster = errors.New("the address leads to the master")
+
+// search contacts the candidates in order, each when the previous ones have
+// failed or been silent for a while, until one answers. If that one can serve,
+// it becomes the standby and search returns its status.
+func (s *selector) search(ctx context.Context, master string, urgent bool) *protocol.Status {
+	stagger := routineStagger
+	if urgent {
+		stagger = urgentStagger
+	}
+	candidates := s.getCandidates(master, urgent)
+	searchCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer)
+	var first *answer
+	var failures []error
+	for runningCount := 0; ; {
+		var nextStart <-chan time.Time
+		if len(candidates) > 0 && searchCtx.Err() == nil {
+			contacted := answer{candidate: candidates[0]}
+			if s.isStandby(contacted.candidate) {
+				contacted.link = s.standby
+			}
+			go func() { answers <- s.contact(searchCtx, contacted, master) }()
+			candidates, runningCount, nextStart = candidates[1:], runningCount+1, time.After(stagger)
+		}
+		if runningCount == 0 {
+			break
+		}
+		select {
+		case <-nextStart:
+		case received := <-answers:
+			runningCount--
+			if received.err == nil && first == nil {
+				first = &received
+				cancel()
+			} else if ctx.Err() == nil || received.link != s.standby {
+				failures = append(failures, received.err)
+				s.discard(received, ctx.Err() == nil)
+			}
+		}
+	}
+	if first == nil {
+		if master == "" && ctx.Err() == nil && time.Since(s.lastUnreachable) > unreachableLogInterval {
+			s.lastUnreachable = time.Now()
+			s.config.Logger.Warn("no controller is reachable; keeping the table", "error", errors.Join(failures...))
+		}
+		return nil
+	}
+	return s.accept(*first)
+}
+
+// contact dials the candidate unless it has a link, and probes it.
+func (s *selector) contact(ctx context.Context, contacted answer, master string) answer {
+	if contacted.link == nil {
+		contacted.link, contacted.err = dialLink(ctx, &s.config, contacted.candidate, s.setPlacement)
+	}
+	if contacted.err == nil && contacted.link.controller.Name == master {
+		contacted.err = errIsMaster
+	}
+	if contacted.err == nil {
+		requestsReturn := master != "" && s.isPreferred(contacted.link.controller.Name, master)
+		contacted.status, contacted.err = contacted.link.probe(ctx, requestsReturn)
+	}
+	return contacted
+}
+
+func (s *selector) discard(received answer, penalize bool) {
+	if penalize && received.err != nil {
+		s.penalize(received.candidate)
+	}
+	if received.link == s.standby {
+		s.closeStandby()
+	} else if received.link != nil {
+		received.link.close()
+	}
+}
+
+// accept makes the first answer the standby, unless it cannot serve and there is another.
+func (s *selector) accept(first answer) *protocol.Status {
+	canServe := first.status.GetStaleness() <= protocol.LagLimit && !first.status.Leaving
+	if first.link != s.standby && (canServe || s.standby == nil) {
+		s.closeStandby()
+		s.standby = first.link
+	} else if first.link != s.standby {
+		first.link.close()
+	}
+	if !canServe {
+		s.penalize(first.candidate)
+		return nil
+	}
+	delete(s.penalties, first.candidate.Address)
+	return first.status
+}

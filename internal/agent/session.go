@@ -1,0 +1,273 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+const (
+	probeInterval = 500 * time.Millisecond
+	// The periods of the search for an alternative, normally and while the master has trouble.
+	routineSearchInterval = time.Second
+	urgentSearchInterval  = 25 * time.Millisecond
+	// duplicateAlarmDuration is how long an agent reports that it was superseded.
+	duplicateAlarmDuration = time.Minute
+)
+
+// session is one Hello and what follows it, on one link.
+type session struct {
+	agent  *Agent
+	link   *link
+	health health
+	// granted is set once the snapshot has begun.
+	granted   bool
+	sweepTime time.Time
+	nextProbe time.Time
+	// snapshotEntries counts the entries of the snapshot.
+	snapshotEntries int
+	background      sync.WaitGroup
+
+	// These fields connect the read loop and searchAlternatives.
+	troubled      atomic.Bool
+	troubleSignal chan struct{}
+	alternative   atomic.Pointer[offer]
+}
+
+// runSession returns why the session ended, and for how long it streamed. By
+// then the link is closed and nothing that it delivered can be applied any more.
+func (a *Agent) runSession(ctx context.Context, link *link) (time.Duration, error) {
+	s := &session{agent: a, link: link, troubleSignal: make(chan struct{}, 1)}
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, link.close)
+	err := s.sendHello()
+	if err == nil {
+		s.background.Go(func() { s.searchAlternatives(ctx) })
+		err = s.readFrames()
+	}
+	link.close()
+	cancel()
+	a.table.detach()
+	s.background.Wait()
+	if !s.health.swept {
+		s.countSnapshot()
+		return 0, err
+	}
+	a.updateStatus(func(status *Status) { status.Master = "" })
+	return time.Since(s.sweepTime), err
+}
+
+func (s *session) sendHello() error {
+	a := s.agent
+	encoding := a.config.Tuning.SnapshotEncoding
+	hello := &protocol.Hello{
+		ProtocolVersion: protocol.Version, Hypervisor: a.config.Hypervisor,
+		ExpectedEpoch: a.expectedEpoch, AcceptsPatches: encoding == SnapshotPatch,
+	}
+	if encoding != SnapshotFull && !a.needsFullSnapshot {
+		hello.Partitions, hello.Digests = a.table.getInventory()
+	}
+	now := time.Now()
+	s.health = health{masterTimeout: a.config.Tuning.MasterTimeout, helloSent: now, lastHeard: now}
+	return s.link.send(s.appendProbe(protocol.AppendMessage(nil, hello), now))
+}
+
+func (s *session) appendProbe(frames []byte, now time.Time) []byte {
+	if !s.health.echoPending {
+		s.link.nonce++
+		s.health.echoPending = s.health.swept
+	}
+	s.nextProbe = now.Add(addJitter(probeInterval))
+	state := s.agent.config.Switch.GetState()
+	probe := &protocol.Probe{
+		Nonce: s.link.nonce, Writes: convertWrites(state.Writes), FlowCount: state.FlowCount,
+		DuplicateIdentity: !s.agent.lastSuperseded.IsZero() && now.Sub(s.agent.lastSuperseded) < duplicateAlarmDuration,
+	}
+	probe.HoldReason, probe.SwitchError = s.agent.table.getAlarms()
+	if s.health.swept && probe.HoldReason == "" && probe.SwitchError == "" {
+		probe.Version = state.Fence.Version
+	}
+	return protocol.AppendMessage(frames, probe)
+}
+
+func (s *session) readFrames() error {
+	for {
+		if err := s.handleBufferedFrames(); err != nil {
+			return err
+		}
+		now := time.Now()
+		troubled, reason := s.health.decide(now, s.alternative.Load())
+		if reason != nil {
+			return reason
+		}
+		if wasTroubled := s.troubled.Swap(troubled); troubled && !wasTroubled {
+			select {
+			case s.troubleSignal <- struct{}{}:
+			default:
+			}
+		}
+		if !now.Before(s.nextProbe) {
+			if err := s.link.send(s.appendProbe(nil, now)); err != nil {
+				return err
+			}
+			now = time.Now()
+		}
+		if err := s.link.tls.SetReadDeadline(s.health.getReadDeadline(now)); err != nil {
+			return err
+		}
+		err := s.link.reader.Fill()
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		s.health.recordRead(now, time.Now(), err != nil)
+	}
+}
+
+func (s *session) handleBufferedFrames() error {
+	for {
+		frame, found, err := s.link.reader.GetBufferedFrame()
+		if !found {
+			return err
+		}
+		switch frame.Type {
+		case protocol.TypeStatus:
+			err = s.handleStatus(frame.Payload)
+		case protocol.TypeWelcome:
+			err = s.link.handleWelcome(frame.Payload)
+		case protocol.TypeRefusal:
+			err = s.handleRefusal(frame.Payload)
+		case protocol.TypeQuery:
+			err = s.handleQuery(frame.Payload)
+		default:
+			err = s.handleView(frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) handleStatus(payload []byte) error {
+	var status protocol.Status
+	if err := status.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	s.health.recordStatus(&status, status.Nonce == s.link.nonce)
+	if status.RequestsProbe {
+		s.nextProbe = time.Time{}
+	}
+	return nil
+}
+
+func (s *session) handleRefusal(payload []byte) error {
+	var refusal protocol.Refusal
+	if err := refusal.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	switch {
+	case refusal.Reason == protocol.Refusal_REASON_EPOCH && !s.granted:
+		s.agent.expectedEpoch = refusal.Epoch
+		return s.sendHello()
+	case refusal.Reason == protocol.Refusal_REASON_SUPERSEDED:
+		return fmt.Errorf("%w: %s", errSuperseded, refusal.Detail)
+	case refusal.Reason == protocol.Refusal_REASON_INVALID:
+		s.agent.config.Logger.Error("the controller rejects this agent", "controller", s.link.controller.Name, "detail", refusal.Detail)
+	}
+	return fmt.Errorf("refused: %s", refusal.Detail)
+}
+
+// handleView passes a frame of a snapshot or a delta to the table.
+func (s *session) handleView(frame protocol.Frame) error {
+	a := s.agent
+	if frame.Type == protocol.TypeSnapshotBegin && !s.granted {
+		var begin protocol.SnapshotBegin
+		if err := begin.UnmarshalVT(frame.Payload); err != nil {
+			return err
+		}
+		s.granted, a.expectedEpoch = true, begin.Epoch
+		a.table.prepareSnapshot(&begin)
+	}
+	entryCount, err := a.table.receive(frame)
+	if err != nil || s.health.swept {
+		return err
+	}
+	s.snapshotEntries += entryCount
+	s.health.snapshotSize += frame.GetSize()
+	if frame.Type == protocol.TypeSnapshotEnd {
+		s.recordSweep()
+	}
+	return nil
+}
+
+func (s *session) recordSweep() {
+	a, master := s.agent, s.link.controller.Name
+	s.health.swept, s.sweepTime, a.needsFullSnapshot = true, time.Now(), false
+	s.countSnapshot()
+	a.updateStatus(func(status *Status) {
+		status.Master, status.LastSweep = master, s.sweepTime
+		status.Snapshots++
+		if a.lastMaster != "" && a.lastMaster != master {
+			status.Moves++
+		}
+	})
+	a.lastMaster = master
+	a.config.Logger.Info("verified a snapshot", "controller", master, "epoch", a.expectedEpoch,
+		"entries", s.snapshotEntries, "bytes", s.health.snapshotSize, "duration", s.sweepTime.Sub(s.health.helloSent))
+}
+
+func (s *session) countSnapshot() {
+	s.agent.updateStatus(func(status *Status) {
+		status.SnapshotEntries += uint64(s.snapshotEntries)
+		status.SnapshotBytes += uint64(s.health.snapshotSize)
+	})
+}
+
+// handleQuery answers in the background, since reading a table back takes time.
+func (s *session) handleQuery(payload []byte) error {
+	query := &protocol.Query{}
+	if err := query.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	s.background.Go(func() {
+		if s.link.send(protocol.AppendMessage(nil, s.agent.table.answerQuery(query))) != nil {
+			s.link.close()
+		}
+	})
+	return nil
+}
+
+// searchAlternatives keeps the standby connection, and publishes the offers of other controllers.
+func (s *session) searchAlternatives(ctx context.Context) {
+	selector, master := s.agent.selector, s.link.controller.Name
+	failureCount := 0
+	for delay := addJitter(routineSearchInterval); sleep(ctx, delay, s.troubleSignal); {
+		urgent := s.troubled.Load()
+		delay = addJitter(routineSearchInterval)
+		if !urgent && s.agent.config.Tuning.DisableStandby && selector.isFirstChoice(master) {
+			selector.closeStandby()
+			continue
+		}
+		requested := time.Now()
+		status := selector.search(ctx, master, urgent)
+		if status == nil {
+			s.alternative.Store(nil)
+			// Without a majority no controller can serve, and all agents search.
+			// Only the first failures are followed by another search at once.
+			if failureCount++; urgent && failureCount <= 2 {
+				delay = 0
+			}
+			continue
+		}
+		failureCount = 0
+		s.alternative.Store(&offer{status, requested, time.Now()})
+		if urgent {
+			delay = urgentSearchInterval
+		}
+	}
+}

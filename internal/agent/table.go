@@ -1,0 +1,296 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/reconcile"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// repairInterval is the time between two attempts to write to a failing switch.
+const repairInterval = 500 * time.Millisecond
+
+var batchPool = sync.Pool{New: func() any { return new(vswitch.Batch) }}
+
+// table makes every write to the switch. It keeps the switch equal to the compiled input.
+type table struct {
+	mutex sync.Mutex
+	input *reconcile.Input
+	// synchronized means that the switch holds exactly the compiled input, so a change needs only its difference.
+	synchronized bool
+	// preview follows the master instead of input while the table is held.
+	preview  *reconcile.Input
+	target   vswitch.Switch
+	pipeline *pipeline.Pipeline
+	retained *retainedInput // nil without a runtime directory.
+	// rolledBack stays set until adoption: the cluster's index will pass the
+	// switch's version again, but with another history.
+	rolledBack bool
+	// failureSignal wakes repairContinuously.
+	failureSignal chan struct{}
+	logger        *slog.Logger
+
+	holdReason, switchError atomic.Pointer[string]
+}
+
+func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logger) (*table, error) {
+	t := &table{input: &reconcile.Input{}, target: target, pipeline: pipeline.New(), failureSignal: make(chan struct{}, 1), logger: logger}
+	if runtimeDirectory == "" {
+		return t, nil
+	}
+	var err error
+	if t.retained, err = openRetainedInput(runtimeDirectory); err != nil {
+		return nil, err
+	}
+	t.rolledBack = t.retained.isRolledBack()
+	loaded, err := t.retained.load()
+	if err == nil && loaded.GetFence().IsPinned() {
+		if err = target.GetState().Fence.Admit(loaded.GetFence()); err == nil {
+			t.input = loaded
+		}
+	}
+	if err != nil {
+		logger.Warn("ignoring the retained input; the table stays as it is until a snapshot arrives", "error", err)
+	}
+	return t, nil
+}
+
+func (t *table) close() {
+	if t.retained != nil {
+		t.retained.close()
+	}
+}
+
+func (t *table) getAlarms() (holdReason, switchError string) {
+	if reason := t.holdReason.Load(); reason != nil {
+		holdReason = *reason
+	}
+	if message := t.switchError.Load(); message != nil {
+		switchError = *message
+	}
+	return holdReason, switchError
+}
+
+// getFollower returns the input that receives the master's frames. The caller holds mutex.
+func (t *table) getFollower() *reconcile.Input {
+	if t.preview != nil {
+		return t.preview
+	}
+	return t.input
+}
+
+func (t *table) getInventory() (partitions, digests []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getFollower().GetInventory()
+}
+
+// detach discards an incomplete snapshot or delta.
+func (t *table) detach() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.getFollower().Detach()
+}
+
+// prepareSnapshot decides whether the snapshot may change the table, or only a preview.
+func (t *table) prepareSnapshot(begin *protocol.SnapshotBegin) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	reason := t.findHoldReason(begin)
+	if reason == "" {
+		t.preview = nil
+		t.holdReason.Store(nil)
+		return
+	}
+	t.logger.Error("holding the table until an operator runs adopt", "reason", reason)
+	t.holdReason.Store(&reason)
+	if t.preview == nil || t.preview.GetFence().Cluster != begin.Cluster || t.preview.GetFence().Version >= begin.Epoch {
+		t.preview = &reconcile.Input{}
+	}
+}
+
+func (t *table) findHoldReason(begin *protocol.SnapshotBegin) string {
+	state := t.target.GetState()
+	fence := state.Fence
+	if t.input.GetFence().IsPinned() {
+		fence = t.input.GetFence()
+	}
+	switch {
+	case !fence.IsPinned() && state.FlowCount > 0:
+		return fmt.Sprintf("the switch holds %d flows of another origin", state.FlowCount)
+	case !fence.IsPinned():
+		return ""
+	case fence.Cluster != begin.Cluster:
+		return fmt.Sprintf("the switch belongs to cluster %q, not %q", fence.Cluster, begin.Cluster)
+	case fence.Hypervisor != begin.Hypervisor:
+		return fmt.Sprintf("the switch belongs to hypervisor %q, not %q", fence.Hypervisor, begin.Hypervisor)
+	case t.rolledBack || begin.Epoch <= fence.Version:
+		t.setRolledBack(true)
+		return fmt.Sprintf("the cluster went back behind the switch's version %d", fence.Version)
+	}
+	return ""
+}
+
+func (t *table) setRolledBack(rolledBack bool) {
+	t.rolledBack = rolledBack
+	if t.retained == nil {
+		return
+	}
+	if err := t.retained.setRolledBack(rolledBack); err != nil {
+		t.logger.Error("cannot record the hold in the runtime directory", "error", err)
+	}
+}
+
+// receive processes one frame of a snapshot or a delta, and returns its number of entries.
+func (t *table) receive(frame protocol.Frame) (int, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.preview != nil {
+		return t.preview.Receive(frame, func(*reconcile.Change) {})
+	}
+	return t.input.Receive(frame, t.commit)
+}
+
+// commit writes a verified change of the input as one batch.
+func (t *table) commit(change *reconcile.Change) {
+	t.retain(change)
+	if !t.synchronized {
+		// After a failure, repairContinuously paces the attempts.
+		if change.IsSnapshot || t.switchError.Load() == nil {
+			_, _ = t.synchronize(vswitch.Fenced)
+		}
+		return
+	}
+	batch := batchPool.Get().(*vswitch.Batch)
+	defer batchPool.Put(batch)
+	*batch = vswitch.Batch{Fence: t.input.GetFence(), Puts: batch.Puts[:0], Deletes: batch.Deletes[:0]}
+	t.pipeline.Diff(change.Removed, change.Added, batch)
+	if err := t.target.Apply(batch); err != nil {
+		t.recordResult(err)
+	}
+}
+
+// retain saves the input before the switch is written, so that the saved input
+// is never older than the table. A nil change saves all of it.
+func (t *table) retain(change *reconcile.Change) {
+	if t.retained == nil {
+		return
+	}
+	if err := t.retained.save(t.input, change); err != nil {
+		t.logger.Error("cannot retain the input; a restart will need a controller", "error", err)
+	}
+}
+
+// synchronize reads the table back and writes its difference from the input. The caller holds mutex.
+func (t *table) synchronize(mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
+	t.pipeline.SetBindings(t.target.GetBindings())
+	difference, err := t.target.Synchronize(t.input.GetFence(), t.pipeline.Compile(t.input.All()), mode)
+	t.recordResult(err)
+	return difference, err
+}
+
+func (t *table) recordResult(err error) {
+	if t.synchronized = err == nil; t.synchronized {
+		t.switchError.Store(nil)
+		return
+	}
+	message := err.Error()
+	if previous := t.switchError.Swap(&message); previous == nil || *previous != message {
+		t.logger.Error("cannot write to the switch", "error", err)
+	}
+	select {
+	case t.failureSignal <- struct{}{}:
+	default:
+	}
+}
+
+// repair makes the table equal to the input, with or without a controller. Without input it does nothing.
+func (t *table) repair() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.input.GetFence().IsPinned() {
+		return
+	}
+	if difference, err := t.synchronize(vswitch.Fenced); err == nil && difference != (vswitch.Difference{}) {
+		t.logger.Info("repaired the table", "adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
+	}
+}
+
+func (t *table) repairContinuously(ctx context.Context) {
+	for {
+		select {
+		case <-t.target.Disturbed():
+			t.repair()
+		case <-t.failureSignal:
+			if sleep(ctx, repairInterval, t.target.Disturbed()) {
+				t.repair()
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+var errNoSnapshot = errors.New("the agent has no verified snapshot of this session yet")
+
+func (t *table) answerQuery(query *protocol.Query) *protocol.Reply {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	reply := &protocol.Reply{Id: query.Id, Version: t.getFollower().GetFence().Version}
+	var difference vswitch.Difference
+	var err error
+	switch {
+	case query.Kind == protocol.Query_KIND_LIST_FLOWS:
+		reply.Version = t.target.GetState().Fence.Version
+		reply.Flows, err = t.target.ListFlows()
+	case !t.getFollower().IsStreaming():
+		err = errNoSnapshot
+	case query.Kind == protocol.Query_KIND_VERIFY:
+		compiler := pipeline.New()
+		compiler.SetBindings(t.target.GetBindings())
+		difference, err = t.target.Synchronize(vswitch.Fence{}, compiler.Compile(t.getFollower().All()), vswitch.DryRun)
+	case query.Kind == protocol.Query_KIND_ADOPT:
+		difference, err = t.adopt()
+	default:
+		err = fmt.Errorf("query kind %d is not supported", query.Kind)
+	}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	reply.Writes, reply.FlowCount = convertWrites(difference), t.target.GetState().FlowCount
+	reply.HoldReason, _ = t.getAlarms()
+	return reply
+}
+
+// adopt makes the preview the input and writes the difference. If that fails, the hold continues.
+func (t *table) adopt() (vswitch.Difference, error) {
+	if t.preview == nil {
+		return vswitch.Difference{}, nil
+	}
+	held := t.input
+	t.input = t.preview
+	difference, err := t.synchronize(vswitch.Adopt)
+	if err != nil {
+		t.input = held
+		return difference, err
+	}
+	t.preview = nil
+	t.retain(nil)
+	t.setRolledBack(false)
+	t.holdReason.Store(nil)
+	t.logger.Warn("adopted", "cluster", t.input.GetFence().Cluster,
+		"adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
+	return difference, nil
+}
+
+func convertWrites(writes vswitch.Difference) *protocol.Writes {
+	return &protocol.Writes{Adds: writes.Adds, Modifies: writes.Modifies, Deletes: writes.Deletes}
+}

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+)
+
+// agentOptions are the flags that agent and fleet share.
+type agentOptions struct {
+	seeds  []string
+	listen string
+	tuning agent.Tuning
+}
+
+func addAgentFlags(flags *pflag.FlagSet) *agentOptions {
+	options := &agentOptions{}
+	flags.StringSliceVar(&options.seeds, "controllers", nil, "agent `addresses` of some controllers, each host:port or name=host:port; the others are learned")
+	flags.StringVar(&options.listen, "listen", "127.0.0.1:7404", "`address` of the read-only, unauthenticated switch inspection; empty disables it")
+	flags.DurationVar(&options.tuning.MasterTimeout, "master-timeout", agent.DefaultMasterTimeout, "silence after which an agent moves to another controller")
+	flags.StringVar((*string)(&options.tuning.SnapshotEncoding), "snapshot-encoding", string(agent.DefaultSnapshotEncoding), "shortest snapshot `form` to ask for: full, digest or patch")
+	flags.BoolVar(&options.tuning.DisableStandby, "disable-standby", false, "keep no second connection; a failover then includes a TLS handshake")
+	return options
+}
+
+func (o *agentOptions) parseSeeds() ([]agent.Controller, error) {
+	if len(o.seeds) == 0 {
+		return nil, errors.New("--controllers is required")
+	}
+	var controllers []agent.Controller
+	for _, seed := range o.seeds {
+		name, address, isNamed := strings.Cut(strings.TrimSpace(seed), "=")
+		if !isNamed {
+			name, address = "", name
+		}
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("--controllers %q: %w", seed, err)
+		}
+		controllers = append(controllers, agent.Controller{Name: name, Address: address})
+	}
+	return controllers, nil
+}
+
+// runAgents runs agents and their inspection endpoint until ctx ends.
+func (o *agentOptions) runAgents(ctx context.Context, agents []*agent.Agent) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if o.listen != "" {
+		listener, err := net.Listen("tcp", o.listen)
+		if err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		server := &http.Server{Handler: agent.NewInspectionHandler(func() []*agent.Agent { return agents }), ReadHeaderTimeout: 10 * time.Second}
+		context.AfterFunc(ctx, func() { server.Close() })
+		group.Go(func() error {
+			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+				return err
+			}
+			return nil
+		})
+	}
+	for _, running := range agents {
+		group.Go(func() error { return running.Run(ctx) })
+	}
+	notifyReady()
+	return group.Wait()
+}
+
+func newAgentCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "agent",
+		Short: "Run one hypervisor's agent",
+		Long:  "Run one hypervisor's agent. It leaves the switch's flows in place when it stops.",
+		Args:  cobra.NoArgs,
+	}
+	var config agent.Config
+	var files pki.Files
+	flags := command.Flags()
+	flags.StringVar(&config.Hypervisor, "hypervisor", "", "`ID` of this hypervisor (default: the name in the certificate)")
+	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", "", "`directory` that survives restarts but not reboots, such as /run/holdfast-agent")
+	addCredentialFlags(flags, &files)
+	options, switchOptions := addAgentFlags(flags), addSwitchFlags(flags)
+	addDaemonFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if config.Controllers, err = options.parseSeeds(); err != nil {
+			return err
+		}
+		if config.Credentials, err = pki.LoadCredentials(files); err != nil {
+			return err
+		}
+		if config.Hypervisor == "" {
+			config.Hypervisor = config.Credentials.GetIdentity().Name
+		}
+		target, closeSwitch, err := switchOptions.openSwitch(command.Context(), config.RuntimeDirectory)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, closeSwitch()) }()
+		config.Switch, config.Tuning = target, options.tuning
+		created, err := agent.New(config)
+		if err != nil {
+			return err
+		}
+		return options.runAgents(command.Context(), []*agent.Agent{created})
+	}
+	return command
+}
