@@ -1,0 +1,291 @@
+package intentfile
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"go.yaml.in/yaml/v3"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+const (
+	nullTag  = "!!null"
+	mergeTag = "!!merge"
+	// YAML aliases can expand exponentially or refer to themselves. These bound the expansion.
+	maximumNodesPerByte = 16
+	maximumMergeDepth   = 16
+)
+
+// nodeDecoder converts nodes to API messages by their protobuf descriptors. It
+// reads each scalar's text by the type of its field, never by YAML's implicit
+// types, so an ID such as 007, 1e3 or no keeps its spelling.
+type nodeDecoder struct {
+	file       string
+	lineOffset int
+	nodeBudget int
+	content    Content
+}
+
+func newNodeDecoder(file string, lineOffset, byteCount int) *nodeDecoder {
+	return &nodeDecoder{file: file, lineOffset: lineOffset, nodeBudget: 100_000 + maximumNodesPerByte*byteCount}
+}
+
+// schemaError names the file, line, resource and field of an invalid node.
+type schemaError struct {
+	location Location
+	resource string
+	field    string
+	message  string
+}
+
+func (e *schemaError) Error() string {
+	parts := []string{e.location.String(), e.resource, "", e.message}
+	if e.field != "" {
+		parts[2] = "field " + strings.TrimPrefix(e.field, ".")
+	}
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ": ")
+}
+
+// prependField extends the field path, which starts at the resource if there is one.
+func (e *schemaError) prependField(segment string) *schemaError {
+	if e.resource == "" {
+		e.field = segment + e.field
+	}
+	return e
+}
+
+func (d *nodeDecoder) getLocation(node *yaml.Node) Location {
+	return Location{d.file, d.lineOffset + node.Line}
+}
+
+func (d *nodeDecoder) newError(node *yaml.Node, format string, arguments ...any) *schemaError {
+	return &schemaError{location: d.getLocation(node), message: fmt.Sprintf(format, arguments...)}
+}
+
+func (d *nodeDecoder) newTypeError(node *yaml.Node, expected string) *schemaError {
+	found := fmt.Sprintf("%.80q", node.Value)
+	switch {
+	case node.Kind == yaml.MappingNode:
+		found = "a mapping"
+	case node.Kind == yaml.SequenceNode:
+		found = "a list"
+	case node.Tag == nullTag:
+		found = "null"
+	}
+	return d.newError(node, "expected %s, found %s", expected, found)
+}
+
+func resolveAlias(node *yaml.Node) *yaml.Node {
+	if node.Kind == yaml.AliasNode {
+		return node.Alias
+	}
+	return node
+}
+
+// decodeDocument accepts an item, a list of items or an empty document.
+func (d *nodeDecoder) decodeDocument(node *yaml.Node) error {
+	if node.Tag == nullTag {
+		return nil
+	}
+	if node.Kind != yaml.SequenceNode {
+		return d.decodeItem(node)
+	}
+	for _, element := range node.Content {
+		if err := d.decodeItem(resolveAlias(element)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeItem accepts a resource, an operation or an API request.
+func (d *nodeDecoder) decodeItem(node *yaml.Node) error {
+	if node.Kind != yaml.MappingNode {
+		return d.newTypeError(node, "a resource, an operation or a request")
+	}
+	var operations []*holdfastv1.Operation
+	var err *schemaError
+	operationNodes := []*yaml.Node{node}
+	if list := findValue(node, "operations"); list != nil {
+		request := new(holdfastv1.ApplyRequest)
+		err = d.decodeMessage(node, request.ProtoReflect(), 0)
+		operations, operationNodes, request.Operations = request.Operations, list.Content, nil
+		if request.SizeVT() > 0 {
+			d.content.Requests = append(d.content.Requests, request)
+		}
+	} else if findValue(node, "put") != nil || findValue(node, "delete") != nil {
+		operations = []*holdfastv1.Operation{{}}
+		err = d.decodeMessage(node, operations[0].ProtoReflect(), 0)
+	} else {
+		resource := new(holdfastv1.Resource)
+		operations = []*holdfastv1.Operation{{Action: &holdfastv1.Operation_Put{Put: resource}}}
+		err = d.decodeMessage(node, resource.ProtoReflect(), 0)
+	}
+	if err != nil {
+		return err
+	}
+	for index, operation := range operations {
+		if operation.GetDelete() == nil && operation.GetPut().GetKind() == nil {
+			return d.newError(operationNodes[index], "no resource: expected one of %s, or delete", strings.Join(Kinds, ", "))
+		}
+		d.content.Items = append(d.content.Items, Item{operation, d.getLocation(operationNodes[index])})
+	}
+	return nil
+}
+
+// findValue returns the value of key in a mapping node, or nil.
+func findValue(mapping *yaml.Node, key string) *yaml.Node {
+	for index := 0; index < len(mapping.Content) && mapping.Kind == yaml.MappingNode; index += 2 {
+		if mapping.Content[index].Value == key {
+			return resolveAlias(mapping.Content[index+1])
+		}
+	}
+	return nil
+}
+
+// decodeMessage sets the fields of message. Merged mappings ("<<") are decoded
+// first and in reverse, because earlier ones and explicit keys take precedence.
+func (d *nodeDecoder) decodeMessage(node *yaml.Node, message protoreflect.Message, mergeDepth int) *schemaError {
+	if node.Kind != yaml.MappingNode {
+		return d.newTypeError(node, "a mapping")
+	}
+	if d.nodeBudget -= 1 + len(node.Content); d.nodeBudget < 0 || mergeDepth > maximumMergeDepth {
+		return d.newError(node, "aliases expand to too many nodes")
+	}
+	for index := 0; index < len(node.Content); index += 2 {
+		if node.Content[index].Tag != mergeTag {
+			continue
+		}
+		sources := []*yaml.Node{resolveAlias(node.Content[index+1])}
+		if sources[0].Kind == yaml.SequenceNode {
+			sources = sources[0].Content
+		}
+		for _, source := range slices.Backward(sources) {
+			if err := d.decodeMessage(resolveAlias(source), message, mergeDepth+1); err != nil {
+				return err
+			}
+		}
+	}
+	var seenFields uint64 // by field index
+	for index := 0; index < len(node.Content); index += 2 {
+		key, value := resolveAlias(node.Content[index]), resolveAlias(node.Content[index+1])
+		if key.Tag == mergeTag {
+			continue
+		}
+		field, err := d.findField(key, message.Descriptor())
+		if err != nil {
+			return err
+		}
+		if seenFields&(1<<field.Index()) != 0 {
+			return d.newError(key, "field %q appears twice; separate resources with \"---\" or make them a list", key.Value)
+		}
+		seenFields |= 1 << field.Index()
+		if oneof := field.ContainingOneof(); oneof != nil {
+			if other := message.WhichOneof(oneof); other != nil && other != field {
+				return d.newError(key, "%q and %q are in one mapping; separate them with \"---\" or make them a list", other.Name(), key.Value)
+			}
+		}
+		if err := d.decodeField(value, message, field); err != nil {
+			if field.ContainingOneof() != resourceKinds {
+				return err.prependField("." + key.Value)
+			}
+			if err.resource = string(field.Name()); findValue(value, "id") != nil {
+				err.resource = Name{err.resource, findValue(value, "id").Value}.String()
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// findField accepts a field's protobuf name or its lowerCamelCase JSON name, as the API does.
+func (d *nodeDecoder) findField(key *yaml.Node, descriptor protoreflect.MessageDescriptor) (protoreflect.FieldDescriptor, *schemaError) {
+	fields := descriptor.Fields()
+	if field := fields.ByTextName(key.Value); field != nil {
+		return field, nil
+	}
+	if field := fields.ByJSONName(key.Value); field != nil {
+		return field, nil
+	}
+	names := make([]string, fields.Len())
+	for index := range names {
+		names[index] = fields.Get(index).TextName()
+	}
+	return nil, d.newError(key, "unknown field %.80q: expected one of %s", key.Value, strings.Join(names, ", "))
+}
+
+func (d *nodeDecoder) decodeField(node *yaml.Node, message protoreflect.Message, field protoreflect.FieldDescriptor) *schemaError {
+	if node.Tag == nullTag {
+		message.Clear(field)
+		return nil
+	}
+	value := message.NewField(field)
+	var err *schemaError
+	if field.IsList() {
+		err = d.decodeList(node, field, value.List())
+	} else {
+		value, err = d.decodeValue(node, field, value)
+	}
+	if err == nil {
+		message.Set(field, value)
+	}
+	return err
+}
+
+func (d *nodeDecoder) decodeList(node *yaml.Node, field protoreflect.FieldDescriptor, list protoreflect.List) *schemaError {
+	if node.Kind != yaml.SequenceNode {
+		return d.newTypeError(node, "a list")
+	}
+	d.nodeBudget -= len(node.Content)
+	for index, element := range node.Content {
+		value, err := d.decodeValue(resolveAlias(element), field, list.NewElement())
+		if err != nil {
+			return err.prependField(fmt.Sprintf("[%d]", index))
+		}
+		list.Append(value)
+	}
+	return nil
+}
+
+// decodeValue converts a singular value. For a message field it fills in empty.
+func (d *nodeDecoder) decodeValue(node *yaml.Node, field protoreflect.FieldDescriptor, empty protoreflect.Value) (protoreflect.Value, *schemaError) {
+	isScalar := node.Kind == yaml.ScalarNode && node.Tag != nullTag
+	var expected string
+	switch field.Kind() {
+	case protoreflect.StringKind:
+		if expected = "a string"; isScalar && utf8.ValidString(node.Value) {
+			return protoreflect.ValueOfString(node.Value), nil
+		}
+	case protoreflect.Uint32Kind:
+		if number, err := strconv.ParseUint(node.Value, 10, 32); err == nil {
+			return protoreflect.ValueOfUint32(uint32(number)), nil
+		}
+		expected = "a decimal integer from 0 to 4294967295"
+	case protoreflect.Uint64Kind:
+		if number, err := strconv.ParseUint(node.Value, 10, 64); err == nil {
+			return protoreflect.ValueOfUint64(number), nil
+		}
+		expected = "a non-negative decimal integer"
+	case protoreflect.BoolKind:
+		if flag, err := strconv.ParseBool(node.Value); err == nil {
+			return protoreflect.ValueOfBool(flag), nil
+		}
+		expected = "true or false"
+	default:
+		if _, isTimestamp := empty.Message().Interface().(*timestamppb.Timestamp); !isTimestamp {
+			return empty, d.decodeMessage(node, empty.Message(), 0)
+		}
+		if instant, err := time.Parse(time.RFC3339, node.Value); err == nil {
+			return protoreflect.ValueOfMessage(timestamppb.New(instant).ProtoReflect()), nil
+		}
+		expected = "an RFC 3339 time"
+	}
+	return empty, d.newTypeError(node, expected)
+}
