@@ -3,27 +3,49 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/nalora-cloud/holdfast/internal/buildinfo"
 )
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "holdfast",
 		Short:         "A replicated network controller whose failovers rewrite no flows",
+		Long:          "Holdfast is a replicated network controller whose failovers rewrite no flows.\n\n" + exitCodeHelp,
+		Version:       buildinfo.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	addCommandGroup(root, "Intent:",
+		newApplyCommand(),
+		newImportCommand(),
+		newGetCommand(),
+		newDeleteCommand(),
+	)
+	addCommandGroup(root, "Inspection:",
+		newStatusCommand(),
+		newFlowsCommand(),
+		newTraceCommand(),
+		newVerifyCommand(),
+	)
 	addCommandGroup(root, "Servers and testing:",
 		newAgentCommand(),
 		newFleetCommand(),
 		newDevCommand(),
 	)
 	addCommandGroup(root, "Administration:",
+		newPKICommand(),
+		newMemberCommand(),
+		newDrainCommand(),
+		newUndrainCommand(),
+		newBackupCommand(),
+		newAdoptCommand(),
 		newVersionCommand(),
 	)
 	return root
@@ -37,6 +59,16 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 	}
 }
 
+// newParentCommand returns a command that prints its help, and rejects an unknown subcommand.
+func newParentCommand(name, description string, children ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(children...)
+	return parent
+}
+
 // Main runs the command that os.Args names and returns its exit code. The
 // first SIGINT or SIGTERM cancels the command's context; a second one
 // terminates the process.
@@ -44,9 +76,32 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "holdfast:", err)
-		return 1
+	root, hasStarted := newRootCommand(), false
+	observeRun(root, func() { hasStarted = true })
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
 	}
-	return 0
+	for line := range strings.Lines("holdfast: " + err.Error()) {
+		printLine(os.Stderr, "%s", strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  "))
+	}
+	if !hasStarted {
+		printLine(os.Stderr, "Run '%s --help' for usage.", command.CommandPath())
+		return exitInvalid
+	}
+	return getExitCode(err)
+}
+
+// observeRun calls onRun before the RunE of command or of any descendant. An
+// error without it comes from the arguments, the flags or the configuration file.
+func observeRun(command *cobra.Command, onRun func()) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			onRun()
+			return run(command, arguments)
+		}
+	}
+	for _, child := range command.Commands() {
+		observeRun(child, onRun)
+	}
 }

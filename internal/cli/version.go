@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -10,13 +9,15 @@ import (
 )
 
 func newVersionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version of this binary",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(command.OutOrStdout(), "holdfast %s %s %s/%s\n", buildinfo.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-			return err
-		},
+	command := &cobra.Command{Use: "version", Short: "Print the version of this binary", Args: cobra.NoArgs}
+	format := addFormatFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		platform := runtime.GOOS + "/" + runtime.GOARCH
+		if format.value == formatJSON {
+			return printJSON(command.OutOrStdout(), map[string]string{"version": buildinfo.GetVersion(), "go_version": runtime.Version(), "platform": platform})
+		}
+		printLine(command.OutOrStdout(), "holdfast %s %s %s", buildinfo.GetVersion(), runtime.Version(), platform)
+		return nil
 	}
+	return command
 }

@@ -1,0 +1,25 @@
+package cli
+
+import "github.com/spf13/cobra"
+
+func newApplyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "apply -f FILE",
+		Short: "Apply intent files as one atomic transaction",
+		Long: `Apply intent files as one atomic transaction. Resources may be in any order.
+A document is a resource, a put or delete operation, an API request, or a list
+of those. For more operations than one transaction admits, use import.`,
+		Example: "  holdfast apply -f intent.yaml --wait\n  holdfast apply -f tenants/ --dry-run",
+		Args:    cobra.NoArgs,
+	}
+	paths := addFileFlag(command.Flags())
+	var options transactionOptions
+	options.addFlags(command.Flags())
+	return defineOperatorCommand(command, operatorOptions{}, func(o *operator, _ []string) error {
+		content, err := o.readIntentFiles(*paths)
+		if err != nil {
+			return err
+		}
+		return o.runTransaction(content, options)
+	})
+}

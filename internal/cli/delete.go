@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intentfile"
+)
+
+func newDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "delete (KIND ID... | -f FILE)",
+		Short:             "Delete resources in one atomic transaction",
+		Long:              "Delete resources in one atomic transaction. Deleting a resource that does not exist succeeds.",
+		Example:           "  holdfast delete port web-1 web-2 --wait\n  holdfast delete -f intent.yaml",
+		ValidArgsFunction: completeKind,
+	}
+	paths := addFileFlag(command.Flags())
+	var options transactionOptions
+	options.addFlags(command.Flags())
+	return defineOperatorCommand(command, operatorOptions{}, func(o *operator, arguments []string) (err error) {
+		var content intentfile.Content
+		switch {
+		case len(*paths) > 0 && len(arguments) == 0:
+			if content, err = o.readIntentFiles(*paths); err != nil {
+				return err
+			}
+			for index, item := range content.Items {
+				content.Items[index].Operation = newDeleteOperation(intentfile.GetTargetName(item.Operation))
+			}
+			for _, request := range content.Requests {
+				request.RequestId, request.IssuedAt = "", nil // They identify the transaction that created the resources.
+			}
+		case len(*paths) == 0 && len(arguments) >= 2:
+			kind, err := parseKind(arguments[0])
+			if err != nil {
+				return err
+			}
+			for _, id := range arguments[1:] {
+				content.Items = append(content.Items, intentfile.Item{Operation: newDeleteOperation(intentfile.Name{Kind: kind, ID: id})})
+			}
+		default:
+			return newExitError(exitInvalid, "expected either KIND ID... or -f FILE")
+		}
+		return o.runTransaction(content, options)
+	})
+}
+
+func newDeleteOperation(name intentfile.Name) *holdfastv1.Operation {
+	return &holdfastv1.Operation{Action: &holdfastv1.Operation_Delete{Delete: &holdfastv1.ResourceReference{Kind: name.Kind, Id: name.ID}}}
+}

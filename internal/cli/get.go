@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intentfile"
+)
+
+// listPageSize is the API's largest page.
+const listPageSize = 10_000
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get (KIND [ID...] | all)",
+		Short: "Print resources",
+		Long: `Print resources. KIND is one of ` + strings.Join(intentfile.Kinds, ", ") + `.
+apply and import read the YAML and JSON output. JSON output is one object for
+a single ID and an array otherwise.`,
+		Example:           "  holdfast get ports --hypervisor hv-7\n  holdfast get port web-1 -o yaml\n  holdfast get all --tenant acme -o yaml",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeKind,
+	}
+	var filter holdfastv1.ListRequest
+	flags := command.Flags()
+	flags.StringVar(&filter.Tenant, "tenant", "", "list only resources of this tenant")
+	flags.StringVar(&filter.Network, "network", "", "list only resources in this network")
+	flags.StringVar(&filter.Hypervisor, "hypervisor", "", "list only ports bound to this hypervisor")
+	flags.StringVar(&filter.SecurityGroup, "security-group", "", "list only ports or rules of this security group")
+	flags.StringVar(&filter.PageToken, "page-token", "", "continue a listing that --limit ended")
+	limit := flags.Uint32("limit", 0, "list at most this many resources, and print the next --page-token to standard error (default: all)")
+	return defineOperatorCommand(command, operatorOptions{extraFormats: []string{formatYAML}}, func(o *operator, arguments []string) error {
+		kinds, ids := intentfile.Kinds, arguments[1:]
+		if arguments[0] != "all" {
+			kind, err := parseKind(arguments[0])
+			if err != nil {
+				return err
+			}
+			kinds = []string{kind}
+		} else if len(ids) > 0 || *limit > 0 || filter.PageToken != "" {
+			return newExitError(exitInvalid, "IDs, --limit and --page-token need one KIND, not all")
+		}
+		if len(ids) == 0 {
+			return o.listResources(kinds, &filter, *limit)
+		}
+		if filter.SizeVT() > 0 || *limit > 0 {
+			return newExitError(exitInvalid, "filters, --limit and --page-token cannot be combined with IDs")
+		}
+		return o.getResources(kinds[0], ids)
+	})
+}
+
+// parseKind also accepts plurals, hyphens and any letter case.
+func parseKind(text string) (string, error) {
+	kind := strings.TrimSuffix(strings.ReplaceAll(strings.ToLower(text), "-", "_"), "s")
+	if !slices.Contains(intentfile.Kinds, kind) {
+		return "", newExitError(exitInvalid, "unknown kind %q: expected one of %s", text, strings.Join(intentfile.Kinds, ", "))
+	}
+	return kind, nil
+}
+
+func completeKind(_ *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
+	if len(arguments) > 0 {
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
+	return intentfile.Kinds, cobra.ShellCompDirectiveNoFileComp
+}
+
+func (o *operator) getResources(kind string, ids []string) error {
+	var resources []*holdfastv1.Resource
+	for _, id := range ids {
+		response, err := callAPI(o, o.client.Intent().Get, &holdfastv1.GetRequest{Kind: kind, Id: id})
+		if err != nil {
+			return err
+		}
+		resources = append(resources, response.GetResource())
+	}
+	if len(ids) == 1 && o.format == formatJSON {
+		return printJSON(o.output, resources[0])
+	}
+	printer := resourcePrinter{output: o.output, format: o.format}
+	if err := printer.printPage(resources); err != nil {
+		return err
+	}
+	printer.finish()
+	return nil
+}
+
+// listResources prints at most limit resources of each kind; 0 means all.
+func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest, limit uint32) error {
+	printer := resourcePrinter{output: o.output, format: o.format}
+	var nextPageToken string
+	for _, kind := range kinds {
+		request := filter.CloneVT()
+		request.Kind, request.PageSize = kind, listPageSize
+		for {
+			if limit > 0 {
+				request.PageSize = min(listPageSize, limit-printer.resourceCount)
+			}
+			page, err := callAPI(o, o.client.Intent().List, request)
+			if err != nil {
+				return err
+			}
+			if err := printer.printPage(page.GetResources()); err != nil {
+				return err
+			}
+			nextPageToken = page.GetNextPageToken()
+			if nextPageToken == "" || limit > 0 && printer.resourceCount >= limit {
+				break
+			}
+			request.PageToken = nextPageToken
+		}
+	}
+	printer.finish()
+	if nextPageToken != "" {
+		o.printNotice("next page: --page-token %s", nextPageToken)
+	} else if printer.resourceCount == 0 && o.format == formatTable {
+		o.printNotice("no resources found")
+	}
+	return nil
+}

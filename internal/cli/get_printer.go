@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intentfile"
+)
+
+// resourcePrinter streams pages of resources. Write errors surface when output is flushed.
+type resourcePrinter struct {
+	output        *bufio.Writer
+	format        string
+	resourceCount uint32
+	// table holds the rows of tableKind, the kind being printed.
+	table     table
+	tableKind string
+}
+
+func (p *resourcePrinter) printPage(resources []*holdfastv1.Resource) error {
+	var compacted bytes.Buffer
+	for _, resource := range resources {
+		switch p.format {
+		case formatYAML:
+			_, _ = p.output.Write(intentfile.AppendYAML(p.output.AvailableBuffer(), resource))
+		case formatJSON:
+			encoded, err := jsonOptions.Marshal(resource)
+			if err != nil {
+				return err
+			}
+			compacted.Reset()
+			if p.resourceCount == 0 {
+				compacted.WriteString("[\n  ")
+			} else {
+				compacted.WriteString(",\n  ")
+			}
+			if err := json.Compact(&compacted, encoded); err != nil {
+				return err
+			}
+			_, _ = p.output.Write(compacted.Bytes())
+		default:
+			p.addTableRow(resource)
+		}
+		p.resourceCount++
+	}
+	return nil
+}
+
+func (p *resourcePrinter) finish() {
+	switch {
+	case p.format == formatJSON && p.resourceCount == 0:
+		fmt.Fprintln(p.output, "[]")
+	case p.format == formatJSON:
+		fmt.Fprintln(p.output, "\n]")
+	case p.tableKind != "":
+		p.table.Flush()
+	}
+}
+
+var resourceHeadings = map[string][]any{
+	"hypervisor":     {"TUNNEL_IP"},
+	"network":        {"TENANT", "CIDRS"},
+	"port":           {"NETWORK", "MAC", "IPS", "HYPERVISOR", "SECURITY_GROUPS"},
+	"security_group": {"TENANT"},
+	"security_rule":  {"SECURITY_GROUP", "DIRECTION", "PROTOCOL", "PORTS", "REMOTE"},
+	"router":         {"TENANT", "INTERFACES", "ROUTES"},
+}
+
+func (p *resourcePrinter) addTableRow(resource *holdfastv1.Resource) {
+	name := intentfile.GetResourceName(resource)
+	if name.Kind != p.tableKind {
+		if p.tableKind != "" {
+			p.table.Flush()
+			fmt.Fprintln(p.output)
+		}
+		headings := append([]any{strings.ToUpper(name.Kind)}, resourceHeadings[name.Kind]...)
+		p.table, p.tableKind = newTable(p.output, append(headings, "VERSION")...), name.Kind
+	}
+	p.table.addRow(append(append([]any{name.ID}, getResourceCells(resource)...), resource.GetVersion())...)
+}
+
+func getResourceCells(resource *holdfastv1.Resource) []any {
+	switch kind := resource.GetKind().(type) {
+	case *holdfastv1.Resource_Hypervisor:
+		return []any{kind.Hypervisor.GetTunnelIp()}
+	case *holdfastv1.Resource_Network:
+		return []any{kind.Network.GetTenant(), kind.Network.GetCidrs()}
+	case *holdfastv1.Resource_Port:
+		return []any{kind.Port.GetNetwork(), kind.Port.GetMac(), kind.Port.GetIps(), kind.Port.GetHypervisor(), kind.Port.GetSecurityGroups()}
+	case *holdfastv1.Resource_SecurityGroup:
+		return []any{kind.SecurityGroup.GetTenant()}
+	case *holdfastv1.Resource_SecurityRule:
+		rule := kind.SecurityRule
+		ports := fmt.Sprintf("%d-%d", rule.GetPortMin(), rule.GetPortMax())
+		if rule.GetPortMax() == 0 {
+			ports = "all"
+		} else if rule.GetPortMin() == rule.GetPortMax() {
+			ports = fmt.Sprint(rule.GetPortMin())
+		}
+		return []any{rule.GetSecurityGroup(), rule.GetDirection(), rule.GetProtocol(), ports, cmp.Or(rule.GetRemoteGroup(), rule.GetRemoteCidr(), "any")}
+	case *holdfastv1.Resource_Router:
+		return []any{kind.Router.GetTenant(), len(kind.Router.GetInterfaces()), len(kind.Router.GetRoutes())}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/term"
+
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/intentfile"
+)
+
+// importConcurrency is the number of transactions in flight.
+const importConcurrency = 4
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import -f FILE",
+		Short: "Load intent of any size, in many transactions",
+		Long: `Load intent of any size. import checks the syntax and the values of every
+resource first, then sends transactions in dependency order. It is not atomic:
+a missing reference or an address conflict stops it and leaves the earlier
+transactions applied. Repeating an import is safe.`,
+		Example: "  holdfast get all -o yaml > intent.yaml\n  holdfast import -f intent.yaml",
+		Args:    cobra.NoArgs,
+	}
+	paths := addFileFlag(command.Flags())
+	batchSize := command.Flags().Int("batch-size", 1000, "operations per transaction")
+	var wait waitOptions
+	wait.addFlags(command.Flags(), time.Minute)
+	return defineOperatorCommand(command, operatorOptions{disableHedging: true}, func(o *operator, _ []string) error {
+		if *batchSize < 1 {
+			return newExitError(exitInvalid, "--batch-size %d is not positive", *batchSize)
+		}
+		if err := wait.validate(); err != nil {
+			return err
+		}
+		content, err := o.readIntentFiles(*paths)
+		if err != nil {
+			return err
+		}
+		stages, err := planImport(content)
+		if err != nil {
+			return exitError{exitInvalid, err}
+		}
+		progress := newProgressBar(o.command.ErrOrStderr(), len(content.Items))
+		result, err := o.importStages(stages, *batchSize, progress)
+		_ = progress.Clear() // Progress output is best effort.
+		if err != nil {
+			return fmt.Errorf("%w\nimport stopped with %d of %d operations applied", err, result.OperationCount, len(content.Items))
+		}
+		return o.finishWrite(result, wait, true)
+	})
+}
+
+// The stages of an import. Operations within one stage do not refer to each
+// other. Deletes of dependents come first, to free their addresses.
+const (
+	stageDeleteDependents = iota
+	stagePutReferents
+	stagePutDependents
+	stageDeleteReferents
+	stageCount
+)
+
+// planImport validates each operation by itself and sorts it into its stage.
+func planImport(content intentfile.Content) (stages [stageCount][]intentfile.Item, err error) {
+	for _, request := range content.Requests {
+		if request.GetDryRun() {
+			return stages, fmt.Errorf("a document sets dry_run, which import does not support; use apply")
+		}
+	}
+	indexes := make(map[intentfile.Name]int, len(content.Items))
+	for index, item := range content.Items {
+		name := intentfile.GetTargetName(item.Operation)
+		if earlier, found := indexes[name]; found {
+			return stages, fmt.Errorf("%s: %s is also at %s", item.Location, name, content.Items[earlier].Location)
+		}
+		indexes[name] = index
+		isReferent := name.Kind == "hypervisor" || name.Kind == "network" || name.Kind == "security_group"
+		stage := stageDeleteDependents
+		switch isPut := item.Operation.GetPut() != nil; {
+		case isPut && isReferent:
+			stage = stagePutReferents
+		case isPut:
+			stage = stagePutDependents
+		case isReferent:
+			stage = stageDeleteReferents
+		}
+		stages[stage] = append(stages[stage], item)
+	}
+	return stages, nil
+}
+
+// importStages stops at the first error, but lets the transactions in flight
+// finish, so that the returned operation count is exact.
+func (o *operator) importStages(stages [stageCount][]intentfile.Item, batchSize int, progress *progressbar.ProgressBar) (result writeResult, err error) {
+	var mutex sync.Mutex
+	for _, items := range stages {
+		transactions, ctx := errgroup.WithContext(o.command.Context())
+		transactions.SetLimit(importConcurrency)
+		for batch := range slices.Chunk(items, batchSize) {
+			transactions.Go(func() error {
+				if ctx.Err() != nil {
+					return ctx.Err()
+				}
+				response, err := o.applyItems(client.NewApplyRequest(), batch)
+				if err != nil {
+					return err
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				result.Version = max(result.Version, response.GetVersion())
+				result.OperationCount += len(batch)
+				_ = progress.Add(len(batch)) // Progress output is best effort.
+				return nil
+			})
+		}
+		if err := transactions.Wait(); err != nil {
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// newProgressBar draws only on a terminal.
+func newProgressBar(output io.Writer, operationCount int) *progressbar.ProgressBar {
+	if !isTerminal(output) {
+		output = io.Discard
+	}
+	return progressbar.NewOptions(operationCount,
+		progressbar.OptionSetWriter(output), progressbar.OptionSetDescription("importing"), progressbar.OptionShowCount(),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
+}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"cmp"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "status",
+		Short:   "Show the controllers, the leader and the agents",
+		Long:    "Show the controllers, the leader and the agents. The exit code is 4 if the cluster has no quorum.",
+		Example: "  holdfast status\n  holdfast status --agents\n  holdfast status --safe-to-stop controller-2 && systemctl restart holdfast-controller",
+		Args:    cobra.NoArgs,
+	}
+	listAgents := command.Flags().Bool("agents", false, "list each agent instead")
+	stopCandidate := command.Flags().String("safe-to-stop", "", "exit with code 7 unless this `controller` is safe to stop")
+	command.MarkFlagsMutuallyExclusive("agents", "safe-to-stop")
+	return defineOperatorCommand(command, operatorOptions{}, func(o *operator, _ []string) error {
+		if *listAgents {
+			return o.printAgents()
+		}
+		status, err := o.getClusterStatus()
+		if err != nil {
+			return err
+		}
+		if err := o.printResult(status, func(output io.Writer) { printClusterStatus(output, status) }); err != nil {
+			return err
+		}
+		if !status.GetHasQuorum() {
+			return newExitError(exitUnavailable, "the cluster has no quorum: writes are refused")
+		}
+		if command.Flags().Changed("safe-to-stop") {
+			return checkSafeToStop(status, *stopCandidate)
+		}
+		return nil
+	})
+}
+
+func (o *operator) getClusterStatus() (*holdfastv1.GetStatusResponse, error) {
+	return callAPI(o, o.client.Cluster().GetStatus, &holdfastv1.GetStatusRequest{})
+}
+
+func checkSafeToStop(status *holdfastv1.GetStatusResponse, name string) error {
+	for _, controller := range status.GetControllers() {
+		if controller.GetMember().GetName() != name {
+			continue
+		}
+		if !controller.GetSafeToStop() {
+			return newExitError(exitCheckFailed, "%s is not safe to stop: %s", name, controller.GetUnsafeReason())
+		}
+		return nil
+	}
+	return newExitError(exitNotFound, "controller %q is not a member", name)
+}
+
+func printClusterStatus(output io.Writer, status *holdfastv1.GetStatusResponse) {
+	printLine(output, "cluster %s: leader %s, term %d, version %d", status.GetClusterId(), cmp.Or(status.GetLeader(), "none"), status.GetTerm(), status.GetVersion())
+	printLine(output, "")
+	controllers := newTable(output, "CONTROLLER", "ROLE", "STATE", "LAG", "AGENTS", "SAFE_TO_STOP", "BUILD")
+	for _, controller := range status.GetControllers() {
+		if local := controller.GetStatus(); local != nil {
+			controllers.addRow(local.GetName(), local.GetRole(), getControllerState(controller), controller.GetLag(),
+				local.GetSessionCount(), controller.GetSafeToStop(), local.GetBuildVersion())
+		} else {
+			controllers.addRow(controller.GetMember().GetName(), "", "unreachable", "", "", controller.GetSafeToStop(), "")
+		}
+	}
+	controllers.Flush()
+
+	agents := status.GetAgents()
+	printLine(output, "")
+	printLine(output, "agents: %d connected; %s registered", agents.GetConnectedCount(), formatCount(agents.GetRegisteredCount(), "hypervisor"))
+	printAgentGroup := func(state string, names []string, count uint32) {
+		if count > 0 {
+			printLine(output, "%s (%d): %s", state, count, summarizeNames(names, int(count)))
+		}
+	}
+	printAgentGroup("stale", agents.GetStale(), agents.GetStaleCount())
+	printAgentGroup("held", agents.GetHeld(), agents.GetHeldCount())
+	printAgentGroup("unconnected", agents.GetUnconnected(), agents.GetUnconnectedCount())
+	printAgentGroup("duplicate", agents.GetDuplicates(), agents.GetDuplicateCount())
+	if revoked := status.GetRevokedIdentities(); len(revoked) > 0 {
+		printLine(output, "revoked identities: %s", summarizeNames(revoked, len(revoked)))
+	}
+	for _, warning := range status.GetWarnings() {
+		printLine(output, "warning: %s", warning)
+	}
+}
+
+func getControllerState(controller *holdfastv1.ControllerStatus) string {
+	switch local := controller.GetStatus(); {
+	case local.GetRecoveryState() != "":
+		return "recovering"
+	case !local.GetCurrent():
+		return "lagging"
+	case controller.GetDrained():
+		return "drained"
+	case local.GetDraining():
+		return "stopping"
+	}
+	return "current"
+}
+
+func (o *operator) printAgents() error {
+	response, err := callAPI(o, o.client.Switches().ListAgents, &holdfastv1.ListAgentsRequest{})
+	if err != nil {
+		return err
+	}
+	return o.printResult(response, func(output io.Writer) {
+		agents := newTable(output, "HYPERVISOR", "STATE", "MASTER", "EPOCH", "VERSION", "REGISTERED", "ADDRESS", "HOLD_REASON")
+		for _, agent := range response.GetAgents() {
+			agents.addRow(agent.GetHypervisor(), agent.GetState(), agent.GetMaster(), agent.GetEpoch(), agent.GetVersion(),
+				agent.GetRegistered(), agent.GetRemoteAddress(), agent.GetHoldReason())
+		}
+		agents.Flush()
+		if unreachable := response.GetUnreachableControllers(); len(unreachable) > 0 {
+			o.printNotice("warning: agents of unreachable controllers are listed as unconnected: %s", strings.Join(unreachable, ", "))
+		}
+	})
+}

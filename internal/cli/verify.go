@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify [HYPERVISOR...]",
+		Short: "Compare installed flow tables with the desired ones",
+		Long: `Have each agent read its table back and compare it with the desired one. The
+default is every registered hypervisor. verify writes nothing. The exit code is
+7 if a table differs or cannot be checked.`,
+	}
+	return defineOperatorCommand(command, operatorOptions{timeout: 2 * time.Minute}, func(o *operator, hypervisors []string) error {
+		response, err := callAPI(o, o.client.Switches().Verify, &holdfastv1.VerifyRequest{Hypervisors: hypervisors})
+		if err != nil {
+			return err
+		}
+		differenceCount := len(response.GetDifferences())
+		err = o.printResult(response, func(output io.Writer) {
+			printSwitchDifferences(output, response.GetDifferences())
+			printLine(output, "%d of %s match", response.GetMatchingCount(), formatCount(int(response.GetMatchingCount())+differenceCount, "switch"))
+		})
+		if err == nil && differenceCount > 0 {
+			return newExitError(exitCheckFailed, "verification failed on %s", formatCount(differenceCount, "switch"))
+		}
+		return err
+	})
+}
+
+func printSwitchDifferences(output io.Writer, differences []*holdfastv1.SwitchDifference) {
+	if len(differences) == 0 {
+		return
+	}
+	switches := newTable(output, "HYPERVISOR", "ADDS", "MODIFIES", "DELETES", "ERROR")
+	for _, difference := range differences {
+		if difference.GetError() != "" {
+			switches.addRow(difference.GetHypervisor(), "", "", "", difference.GetError())
+		} else {
+			switches.addRow(difference.GetHypervisor(), difference.GetAdds(), difference.GetModifies(), difference.GetDeletes(), "")
+		}
+	}
+	switches.Flush()
+}
