@@ -1,0 +1,85 @@
+package entry
+
+import (
+	"errors"
+	"slices"
+	"testing"
+)
+
+func checkRoundTrip[T interface {
+	comparable
+	Encode() Entry
+}](t *testing.T, kind Kind, decode func(Entry) T, values ...T) {
+	t.Helper()
+	for _, value := range values {
+		if encoded := value.Encode(); encoded.Kind() != kind || !encoded.IsValid() || decode(encoded) != value {
+			t.Errorf("%+v decodes as kind %d, %+v", value, encoded.Kind(), decode(encoded))
+		}
+	}
+}
+
+func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
+	const mac, ip, number = 1<<48 - 1, 1<<32 - 1, 1<<32 - 1
+	checkRoundTrip(t, KindMACLocation, Entry.MACLocation, MACLocation{}, MACLocation{mac, ip})
+	checkRoundTrip(t, KindNeighbor, Entry.Neighbor, Neighbor{}, Neighbor{ip, mac})
+	checkRoundTrip(t, KindRouterInterface, Entry.RouterInterface, RouterInterface{MaxNetwork, mac})
+	checkRoundTrip(t, KindRoute, Entry.Route, Route{}, Route{Prefix{ip, 32}, true, MaxNetwork, ip})
+	checkRoundTrip(t, KindRule, Entry.Rule, Rule{},
+		Rule{Egress: true, Protocol: ProtocolUDP, Port: 65535, PortPrefixLength: 16, RemoteCIDR: Prefix{ip, 32}},
+		Rule{Protocol: ProtocolTCP, Port: 32768, PortPrefixLength: 1, RemoteGroup: number, RemoteGroupIndex: MaxGroupIndex},
+		Rule{Protocol: ProtocolICMP, PortPrefixLength: 16})
+	checkRoundTrip(t, KindConjunction, Entry.Conjunction, Conjunction{number, MaxGroupIndex})
+	checkRoundTrip(t, KindMember, Entry.Member, Member{ip, number, MaxGroupIndex})
+	checkRoundTrip(t, KindPortName, Entry.PortName, PortName{MaxSlot, HashPortName("port-1")})
+	checkRoundTrip(t, KindPortNetwork, Entry.PortNetwork, PortNetwork{MaxSlot, MaxNetwork, number})
+	checkRoundTrip(t, KindPortMAC, Entry.PortMAC, PortMAC{MaxSlot, MaxNetwork, mac})
+	checkRoundTrip(t, KindPortIP, Entry.PortIP, PortIP{MaxSlot, ip, mac})
+	checkRoundTrip(t, KindPortGroup, Entry.PortGroup, PortGroup{MaxSlot, MaxGroupsPerPort - 1, number})
+}
+
+func TestLargePartitionIsSplitIntoBoundedChunks(t *testing.T) {
+	partition := NewPartitionID(PartitionNetwork, MaxNetwork)
+	var expected, decoded []Entry
+	for index := range 10 * maxBlockCount {
+		expected = append(expected, Neighbor{IP(index), MAC(index)}.Encode())
+	}
+	var encoder Encoder
+	encoder.Replace(partition, expected)
+	for _, chunk := range encoder.Finish() {
+		if len(chunk) > 16<<10 {
+			t.Errorf("a chunk has %d bytes, expected at most 16 KiB", len(chunk))
+		}
+		for len(chunk) > 0 {
+			block, rest, err := DecodeBlock(chunk)
+			if err != nil || block.Partition != partition {
+				t.Fatalf("got block %+v, error %v", block, err)
+			}
+			for index := 0; block.Operation == OperationPut && index < block.Count; index++ {
+				decoded = append(decoded, block.GetEntry(index))
+			}
+			chunk = rest
+		}
+	}
+	if !slices.Equal(decoded, expected) {
+		t.Errorf("decoded %d entries that differ from the %d encoded", len(decoded), len(expected))
+	}
+}
+
+func TestTruncatedBlockIsRejected(t *testing.T) {
+	var encoder Encoder
+	encoder.Put(NewPartitionID(PartitionNetwork, 1000), []Entry{Neighbor{1, 2}.Encode()})
+	chunk := encoder.Finish()[0]
+	for length := range len(chunk) {
+		if _, _, err := DecodeBlock(chunk[:length]); !errors.Is(err, ErrMalformed) {
+			t.Errorf("length %d: got error %v, expected ErrMalformed", length, err)
+		}
+	}
+}
+
+func TestDigestDependsOnClusterAndPartition(t *testing.T) {
+	record := Record{NewPartitionID(PartitionNetwork, 1), Neighbor{1, 2}.Encode()}
+	moved := Record{NewPartitionID(PartitionNetwork, 2), record.Entry}
+	if summary := NewSeed("a").Summarize(record); summary == NewSeed("b").Summarize(record) || summary == NewSeed("a").Summarize(moved) {
+		t.Errorf("summary %+v is not specific to its cluster and partition", summary)
+	}
+}
