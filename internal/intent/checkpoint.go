@@ -1,0 +1,208 @@
+package intent
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+)
+
+// A checkpoint is checkpointMagic, a 4-byte format version and a sequence of
+// blocks. A block is a 4-byte length, a payload, and the CRC-32C of all
+// payloads so far. Integers are big-endian. The first payload is a
+// CheckpointHeader and the last is empty. Each other one is a tableID and
+// length-prefixed keys and values, in ascending order of table and key.
+// Equal states have equal checkpoints.
+const (
+	checkpointMagic         = "holdfast-intent\n"
+	checkpointFormatVersion = 1
+	targetBlockSize         = 256 << 10
+	// maxBlockSize admits a header with MaxRevokedIdentities.
+	maxBlockSize = 16 << 20
+)
+
+// ErrCorruptCheckpoint marks a checkpoint that is truncated or damaged.
+var ErrCorruptCheckpoint = errors.New("corrupt intent checkpoint")
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// blockWriter keeps the first error.
+type blockWriter struct {
+	destination io.Writer
+	checksum    uint32
+	byteCount   int64
+	err         error
+}
+
+func (w *blockWriter) writeRaw(data []byte) {
+	if w.err == nil {
+		var count int
+		count, w.err = w.destination.Write(data)
+		w.byteCount += int64(count)
+	}
+}
+
+func (w *blockWriter) writeBlock(payload []byte) {
+	w.checksum = crc32.Update(w.checksum, checksumTable, payload)
+	w.writeRaw(binary.BigEndian.AppendUint32(nil, uint32(len(payload))))
+	w.writeRaw(binary.BigEndian.AppendUint32(payload, w.checksum))
+}
+
+// WriteTo writes the checkpoint of s.
+func (s *Snapshot) WriteTo(destination io.Writer) (byteCount int64, err error) {
+	header, err := s.newCheckpointHeader().MarshalVT()
+	w := blockWriter{destination: destination, err: err}
+	w.writeRaw(binary.BigEndian.AppendUint32([]byte(checkpointMagic), checkpointFormatVersion))
+	w.writeBlock(header)
+	var e encoder
+	for table := range s.tables {
+		for key, value := range s.tables[table].Ascend(nil) {
+			if len(e.buffer) == 0 {
+				e.writeCount(table)
+			}
+			e.writeBytes(key)
+			e.writeBytes(value)
+			if len(e.buffer) >= targetBlockSize {
+				if w.writeBlock(e.buffer); w.err != nil {
+					return w.byteCount, w.err
+				}
+				e.reset()
+			}
+		}
+		if len(e.buffer) > 0 {
+			w.writeBlock(e.buffer)
+			e.reset()
+		}
+	}
+	w.writeBlock(nil)
+	return w.byteCount, w.err
+}
+
+func (s *Snapshot) newCheckpointHeader() *CheckpointHeader {
+	header := &CheckpointHeader{
+		Version:        s.version,
+		Settings:       s.settings,
+		LogTimeMs:      s.retention.logTimeMs,
+		ElapsedMs:      s.retention.elapsedMs,
+		EvictionCursor: s.retention.cursor[:],
+	}
+	for _, evicted := range s.retention.ranges[:s.retention.rangeCount] {
+		header.EvictedRanges = append(header.EvictedRanges,
+			&EvictedRange{First: evicted.first, Last: evicted.last, UpdatedAt: evicted.updatedAt})
+	}
+	return header
+}
+
+type checkpointReader struct {
+	source   io.Reader
+	checksum uint32
+	buffer   []byte
+	state    *Snapshot
+	// lastKey is the last tableID and key that was loaded.
+	lastKey []byte
+}
+
+// ReadCheckpoint returns the state that Snapshot.WriteTo wrote, and reads
+// nothing beyond it. Unless source fails, an error wraps ErrCorruptCheckpoint
+// or ErrUnsupported.
+func ReadCheckpoint(source io.Reader) (*State, error) {
+	state := &State{}
+	r := checkpointReader{source: source, state: &state.current}
+	if err := r.readHeader(); err != nil {
+		return nil, err
+	}
+	for {
+		payload, err := r.readBlock()
+		if err != nil {
+			return nil, err
+		}
+		if len(payload) == 0 {
+			return state, nil
+		}
+		if err := r.loadItems(payload); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readRaw returns length bytes, which are valid until the next call.
+func (r *checkpointReader) readRaw(length int) ([]byte, error) {
+	r.buffer = slices.Grow(r.buffer[:0], length)[:length]
+	_, err := io.ReadFull(r.source, r.buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, fmt.Errorf("%w: it ends before its last block", ErrCorruptCheckpoint)
+	}
+	return r.buffer, err
+}
+
+func (r *checkpointReader) readBlock() (payload []byte, err error) {
+	data, err := r.readRaw(4)
+	if err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(data)
+	if length > maxBlockSize {
+		return nil, fmt.Errorf("%w: block length %d exceeds %d", ErrCorruptCheckpoint, length, maxBlockSize)
+	}
+	if data, err = r.readRaw(int(length) + crc32.Size); err != nil {
+		return nil, err
+	}
+	r.checksum = crc32.Update(r.checksum, checksumTable, data[:length])
+	if stored := binary.BigEndian.Uint32(data[length:]); stored != r.checksum {
+		return nil, fmt.Errorf("%w: block checksum is %08x, expected %08x", ErrCorruptCheckpoint, r.checksum, stored)
+	}
+	return data[:length], nil
+}
+
+func (r *checkpointReader) readHeader() error {
+	data, err := r.readRaw(len(checkpointMagic) + 4)
+	if err != nil {
+		return err
+	}
+	data, found := bytes.CutPrefix(data, []byte(checkpointMagic))
+	if !found {
+		return fmt.Errorf("%w: it does not start with %q", ErrCorruptCheckpoint, checkpointMagic)
+	}
+	if version := binary.BigEndian.Uint32(data); version != checkpointFormatVersion {
+		return fmt.Errorf("checkpoint format version %d is %w, which reads version %d", version, ErrUnsupported, checkpointFormatVersion)
+	}
+	if data, err = r.readBlock(); err != nil {
+		return err
+	}
+	var header CheckpointHeader
+	if header.UnmarshalVT(data) != nil || header.Settings == nil || len(header.EvictedRanges) > maxEvictedRanges {
+		return fmt.Errorf("%w: the header is malformed", ErrCorruptCheckpoint)
+	}
+	r.state.version, r.state.settings = header.Version, header.Settings
+	retention := &r.state.retention
+	retention.logTimeMs, retention.elapsedMs, retention.rangeCount = header.LogTimeMs, header.ElapsedMs, len(header.EvictedRanges)
+	copy(retention.cursor[:], header.EvictionCursor)
+	for i, evicted := range header.EvictedRanges {
+		retention.ranges[i] = evictedRange{evicted.First, evicted.Last, evicted.UpdatedAt}
+	}
+	return checkFeatureVersion(header.Settings.FeatureVersion)
+}
+
+func (r *checkpointReader) loadItems(payload []byte) error {
+	d := decoder{remaining: payload}
+	table := byte(d.readBounded(int(tableLimit) - 1))
+	for len(d.remaining) > 0 {
+		key, value := d.readBytes(), d.readBytes()
+		ordered := len(r.lastKey) == 0 || r.lastKey[0] < table || r.lastKey[0] == table && bytes.Compare(r.lastKey[1:], key) < 0
+		if !ordered || len(key) > pagetree.MaxKeyLength || len(value) > pagetree.MaxValueLength {
+			d.setMalformed()
+			break
+		}
+		r.state.tables[table].Append(key, value)
+		r.lastKey = append(append(r.lastKey[:0], table), key...)
+	}
+	if d.malformed {
+		return fmt.Errorf("%w: an item of table %d is malformed or out of order", ErrCorruptCheckpoint, table)
+	}
+	return nil
+}

@@ -1,0 +1,252 @@
+package intent
+
+import (
+	"encoding/binary"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// This file defines the stored form of resources, which is part of the
+// checkpoint format. A later feature version may append fields, such as lists
+// of IPv6 addresses, to any of them.
+
+const (
+	ipLength  = 4
+	macLength = 6
+)
+
+// encoder appends values to a buffer. Fixed-width values are big-endian, so
+// that keys sort numerically.
+type encoder struct{ buffer []byte }
+
+func (e *encoder) reset() *encoder {
+	e.buffer = e.buffer[:0]
+	return e
+}
+
+func (e *encoder) writeVarint(value uint64) { e.buffer = binary.AppendUvarint(e.buffer, value) }
+func (e *encoder) writeNumber(value uint32) { e.writeVarint(uint64(value)) }
+func (e *encoder) writeCount(count int)     { e.writeVarint(uint64(count)) }
+func (e *encoder) writeFixed(value uint32)  { e.buffer = binary.BigEndian.AppendUint32(e.buffer, value) }
+func (e *encoder) writeIP(ip entry.IP)      { e.writeFixed(uint32(ip)) }
+
+// writeTail appends text without a length. Nothing can be read after it.
+func (e *encoder) writeTail(text string) { e.buffer = append(e.buffer, text...) }
+
+func (e *encoder) writeString(text string) {
+	e.writeCount(len(text))
+	e.writeTail(text)
+}
+
+func (e *encoder) writeBytes(data []byte) {
+	e.writeCount(len(data))
+	e.buffer = append(e.buffer, data...)
+}
+
+func (e *encoder) writeBool(value bool) {
+	if value {
+		e.writeVarint(1)
+	} else {
+		e.writeVarint(0)
+	}
+}
+
+func (e *encoder) writeMAC(mac entry.MAC) {
+	e.buffer = binary.BigEndian.AppendUint16(e.buffer, uint16(mac>>32))
+	e.writeFixed(uint32(mac))
+}
+
+func (e *encoder) writePrefix(prefix entry.Prefix) {
+	e.writeIP(prefix.IP)
+	e.writeVarint(uint64(prefix.Length))
+}
+
+func (e *encoder) writeGroup(group GroupReference) {
+	e.writeNumber(group.Number)
+	e.writeVarint(uint64(group.Index))
+}
+
+// decoder reads what an encoder wrote. After malformed input it returns zeros.
+type decoder struct {
+	remaining []byte
+	malformed bool
+}
+
+func (d *decoder) setMalformed() { d.remaining, d.malformed = nil, true }
+
+func (d *decoder) readVarint() uint64 {
+	value, length := binary.Uvarint(d.remaining)
+	if length <= 0 {
+		d.setMalformed()
+		return 0
+	}
+	d.remaining = d.remaining[length:]
+	return value
+}
+
+func (d *decoder) readBounded(limit int) int {
+	value := d.readVarint()
+	if value > uint64(limit) {
+		d.setMalformed()
+		return 0
+	}
+	return int(value)
+}
+
+// readCount reads the length of a list whose elements take at least one byte each.
+func (d *decoder) readCount() int { return d.readBounded(max(len(d.remaining)-1, 0)) }
+
+func (d *decoder) readFixedWidth(length int) (value uint64) {
+	for _, octet := range d.readExactly(length) {
+		value = value<<8 | uint64(octet)
+	}
+	return value
+}
+
+func (d *decoder) readExactly(length int) (data []byte) {
+	if len(d.remaining) < length {
+		d.setMalformed()
+		return nil
+	}
+	data, d.remaining = d.remaining[:length], d.remaining[length:]
+	return data
+}
+
+func (d *decoder) readBytes() []byte  { return d.readExactly(d.readCount()) }
+func (d *decoder) readNumber() uint32 { return uint32(d.readVarint()) }
+func (d *decoder) readFixed() uint32  { return uint32(d.readFixedWidth(4)) }
+func (d *decoder) readBool() bool     { return d.readBounded(1) == 1 }
+func (d *decoder) readIP() entry.IP   { return entry.IP(d.readFixedWidth(ipLength)) }
+func (d *decoder) readMAC() entry.MAC { return entry.MAC(d.readFixedWidth(macLength)) }
+
+func (d *decoder) readPrefix() entry.Prefix {
+	return entry.Prefix{IP: d.readIP(), Length: uint8(d.readBounded(32))}
+}
+
+func (d *decoder) readGroup() GroupReference {
+	return GroupReference{d.readNumber(), uint16(d.readVarint())}
+}
+
+func (e *encoder) writeResource(resource Resource) {
+	metadata := resource.GetMetadata()
+	e.writeVarint(metadata.Version)
+	e.writeNumber(metadata.Number)
+	e.writeNumber(metadata.Tenant)
+	resource.encode(e)
+}
+
+func decodeResource(kind Kind, id string, stored []byte) Resource {
+	d := decoder{remaining: stored}
+	resource := newResource(kind)
+	*resource.GetMetadata() = Metadata{id, d.readVarint(), d.readNumber(), d.readNumber()}
+	resource.decode(&d)
+	return resource
+}
+
+func (h *Hypervisor) encode(e *encoder) { e.writeIP(h.TunnelIP) }
+func (h *Hypervisor) decode(d *decoder) { h.TunnelIP = d.readIP() }
+
+func (g *SecurityGroup) encode(e *encoder) { e.writeVarint(uint64(g.Index)) }
+func (g *SecurityGroup) decode(d *decoder) { g.Index = uint16(d.readVarint()) }
+
+func (n *Network) encode(e *encoder) {
+	e.writeCount(len(n.CIDRs))
+	for _, cidr := range n.CIDRs {
+		e.writePrefix(cidr)
+	}
+}
+
+func (n *Network) decode(d *decoder) {
+	n.CIDRs = make([]entry.Prefix, d.readCount())
+	for i := range n.CIDRs {
+		n.CIDRs[i] = d.readPrefix()
+	}
+}
+
+func (r *Router) encode(e *encoder) {
+	e.writeCount(len(r.Interfaces))
+	for _, attachment := range r.Interfaces {
+		e.writeNumber(attachment.Network)
+		e.writeIP(attachment.IP)
+		e.writeMAC(attachment.MAC)
+	}
+	for _, routes := range [][]entry.Route{r.ConnectedRoutes, r.StaticRoutes} {
+		e.writeCount(len(routes))
+		for _, route := range routes {
+			e.writePrefix(route.Destination)
+			e.writeNumber(route.Network)
+			e.writeIP(route.NextHop)
+		}
+	}
+}
+
+func (r *Router) decode(d *decoder) {
+	r.Interfaces = make([]Interface, d.readCount())
+	for i := range r.Interfaces {
+		r.Interfaces[i] = Interface{d.readNumber(), d.readIP(), d.readMAC()}
+	}
+	r.ConnectedRoutes = d.readRoutes(true)
+	r.StaticRoutes = d.readRoutes(false)
+}
+
+func (d *decoder) readRoutes(connected bool) []entry.Route {
+	routes := make([]entry.Route, d.readCount())
+	for i := range routes {
+		routes[i] = entry.Route{Destination: d.readPrefix(), Connected: connected, Network: d.readNumber(), NextHop: d.readIP()}
+	}
+	return routes
+}
+
+func (r *SecurityRule) encode(e *encoder) {
+	e.writeNumber(r.Group)
+	e.writeBool(r.Egress)
+	e.writeVarint(uint64(r.Protocol))
+	e.writeVarint(uint64(r.PortMin))
+	e.writeVarint(uint64(r.PortMax))
+	e.writeBool(r.HasRemoteCIDR)
+	e.writePrefix(r.RemoteCIDR)
+	e.writeGroup(r.RemoteGroup)
+}
+
+func (r *SecurityRule) decode(d *decoder) {
+	r.Group = d.readNumber()
+	r.Egress = d.readBool()
+	r.Protocol = entry.Protocol(d.readBounded(int(entry.ProtocolICMP)))
+	r.PortMin = uint16(d.readVarint())
+	r.PortMax = uint16(d.readVarint())
+	r.HasRemoteCIDR = d.readBool()
+	r.RemoteCIDR = d.readPrefix()
+	r.RemoteGroup = d.readGroup()
+}
+
+func (p *Port) encode(e *encoder) {
+	e.writeNumber(p.Network)
+	e.writeMAC(p.MAC)
+	e.writeNumber(p.Hypervisor)
+	e.writeIP(p.TunnelIP)
+	e.writeVarint(uint64(p.Slot))
+	e.writeCount(len(p.IPs))
+	for _, ip := range p.IPs {
+		e.writeIP(ip)
+	}
+	e.writeCount(len(p.Groups))
+	for _, group := range p.Groups {
+		e.writeGroup(group)
+	}
+}
+
+func (p *Port) decode(d *decoder) {
+	p.Network = d.readNumber()
+	p.MAC = d.readMAC()
+	p.Hypervisor = d.readNumber()
+	p.TunnelIP = d.readIP()
+	p.Slot = uint16(d.readVarint())
+	p.IPs = make([]entry.IP, d.readCount())
+	for i := range p.IPs {
+		p.IPs[i] = d.readIP()
+	}
+	p.Groups = make([]GroupReference, d.readCount())
+	for i := range p.Groups {
+		p.Groups[i] = d.readGroup()
+	}
+}

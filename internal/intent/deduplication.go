@@ -1,0 +1,152 @@
+package intent
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+)
+
+const (
+	// RequestRetention is how long the outcome of a request_id is kept at
+	// least, and the greatest age of an issued_at that is accepted.
+	RequestRetention = 3 * time.Minute
+	// MaxClientClockLead is how far issued_at may be ahead of the log time.
+	MaxClientClockLead = time.Minute
+
+	// FieldIssuedAt is the Error.Field of an attempt that is rejected because of
+	// its issued_at. An attempt before the retention period may have been applied.
+	FieldIssuedAt = "issued_at"
+
+	requestKeyLength = 16
+)
+
+// requestStatus says how the first attempt of a request ended. The values are
+// part of the checkpoint format.
+type requestStatus uint8
+
+const (
+	statusApplied requestStatus = iota
+	statusFailed
+	statusTooOld
+	statusInEvictedRange
+	statusInFuture
+)
+
+// requestRecord is a value of tableRequests.
+type requestRecord struct {
+	status requestStatus
+	// recordedAt is the elapsed log time in seconds.
+	recordedAt  int64
+	hasIssuedAt bool
+	// issuedAt is in Unix seconds.
+	issuedAt    int64
+	payloadHash uint64
+	version     uint64
+	// failure is the encoded Error of statusFailed.
+	failure []byte
+}
+
+func (r *requestRecord) encode(e *encoder) {
+	e.writeVarint(uint64(r.status))
+	e.writeVarint(uint64(r.recordedAt))
+	e.writeBool(r.hasIssuedAt)
+	e.writeVarint(uint64(r.issuedAt))
+	e.writeFixed(uint32(r.payloadHash >> 32))
+	e.writeFixed(uint32(r.payloadHash))
+	e.writeVarint(r.version)
+	e.buffer = append(e.buffer, r.failure...)
+}
+
+func decodeRequestRecord(stored []byte) requestRecord {
+	d := decoder{remaining: stored}
+	record := requestRecord{
+		status:      requestStatus(d.readBounded(int(statusInFuture))),
+		recordedAt:  int64(d.readVarint()),
+		hasIssuedAt: d.readBool(),
+		issuedAt:    int64(d.readVarint()),
+		payloadHash: d.readFixedWidth(8),
+		version:     d.readVarint(),
+	}
+	record.failure = d.remaining
+	return record
+}
+
+// CountRequests returns the number of request_ids whose outcome is retained.
+func (s *Snapshot) CountRequests() int { return s.tables[tableRequests].Len() }
+
+// executeOnce calls execute unless requestID has a recorded outcome or
+// issuedAt is unacceptable, and records the outcome.
+func (s *State) executeOnce(requestID string, issuedAt *timestamppb.Timestamp, payloadHash uint64, execute func() *Error) *Result {
+	retention := &s.current.retention
+	record := requestRecord{
+		recordedAt:  retention.getElapsedSeconds(),
+		hasIssuedAt: issuedAt != nil,
+		issuedAt:    issuedAt.GetSeconds(),
+		payloadHash: payloadHash,
+	}
+	if record.hasIssuedAt {
+		record.status = retention.classifyIssuedAt(record.issuedAt)
+	}
+	digest := sha256.Sum256([]byte(requestID))
+	key := digest[:requestKeyLength]
+	if stored, found := s.current.tables[tableRequests].Get(key); found {
+		return s.repeatOutcome(requestID, key, decodeRequestRecord(stored), record)
+	}
+
+	var result *Result
+	if record.status != statusApplied {
+		result = &Result{Error: retention.newIssuedAtError(record)}
+	} else if result = s.newResult(execute()); result.Error != nil {
+		record.status = statusFailed
+		record.failure, _ = result.Error.MarshalVT() // It fails only for a buffer that is too small.
+	}
+	if requestID != "" {
+		record.version = result.Version
+		s.storeRequest(key, record)
+	}
+	return result
+}
+
+// repeatOutcome answers attempt with the outcome in recorded.
+func (s *State) repeatOutcome(requestID string, key []byte, recorded, attempt requestRecord) *Result {
+	if recorded.payloadHash != attempt.payloadHash {
+		return &Result{Error: newError(Code_INVALID_ARGUMENT, "request_id", requestID,
+			"was already used for a request with a different payload")}
+	}
+	result := &Result{Version: recorded.version, Duplicate: true}
+	if recorded.status == statusFailed {
+		result.Error = &Error{}
+		_ = result.Error.UnmarshalVT(recorded.failure) // The bytes come from MarshalVT.
+	} else if recorded.status != statusApplied {
+		result.Error = s.current.retention.newIssuedAtError(recorded)
+	}
+	// If the client stamps each attempt anew, keep the record until this attempt is too old as well.
+	if attempt.hasIssuedAt && attempt.status == statusApplied && attempt.issuedAt > recorded.issuedAt {
+		recorded.hasIssuedAt, recorded.issuedAt = true, attempt.issuedAt
+		s.storeRequest(key, recorded)
+	}
+	return result
+}
+
+func (s *State) storeRequest(key []byte, record requestRecord) {
+	e := s.transaction.value.reset()
+	record.encode(e)
+	s.current.tables[tableRequests].Put(key, e.buffer)
+}
+
+func (r *retentionState) newIssuedAtError(record requestRecord) *Error {
+	issuedAt := time.Unix(record.issuedAt, 0).UTC().Format(time.RFC3339)
+	logTime := time.UnixMilli(r.logTimeMs).UTC().Format(time.RFC3339)
+	const undecidable = "so an earlier attempt of this request can no longer be detected"
+	switch record.status {
+	case statusInFuture:
+		return newConflict(FieldIssuedAt, issuedAt,
+			"was more than %v ahead of the leader's clock, which now reads %s", MaxClientClockLead, logTime)
+	case statusInEvictedRange:
+		return newConflict(FieldIssuedAt, issuedAt,
+			"is in a period that expired before the leader's clock moved backward to %s, "+undecidable, logTime)
+	}
+	return newConflict(FieldIssuedAt, issuedAt,
+		"was more than %v behind the leader's clock, which now reads %s, "+undecidable, RequestRetention, logTime)
+}

@@ -1,0 +1,20 @@
+package intent
+
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
+// The stated limits. Replicas must agree on them, so a change needs a new feature version.
+const (
+	MaxOperations          = 20000
+	MaxNameLength          = 255 // The bytes in a resource ID or a tenant name.
+	MaxRequestIDLength     = 1024
+	MaxCIDRsPerNetwork     = 256
+	MaxIPsPerPort          = 256
+	MaxGroupsPerPort       = entry.MaxGroupsPerPort
+	MaxInterfacesPerRouter = 4096
+	MaxCIDRsPerRouter      = 16384
+	MaxRoutesPerRouter     = 16384
+	MaxPortsPerHypervisor  = entry.MaxSlot
+	MaxGroupsPerTenant     = entry.MaxGroupIndex
+	// MaxNumber limits the hypervisors, networks, security groups, routers and tenants, each.
+	MaxNumber = entry.MaxNetwork
+)

@@ -1,0 +1,143 @@
+package intent
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// Page sizes of List.
+const (
+	DefaultPageSize = 1000
+	MaxPageSize     = 10000
+)
+
+// Filter selects the resources that match all of its nonzero fields.
+type Filter struct {
+	Kind     Kind
+	IDPrefix string
+	// Tenant matches every resource of that tenant.
+	Tenant string
+	// Network matches that network, its ports and its router.
+	Network string
+	// Hypervisor matches that hypervisor and its ports.
+	Hypervisor string
+	// SecurityGroup matches that group, its ports and its rules.
+	SecurityGroup string
+}
+
+// List returns one page of the resources that match filter, ordered by kind
+// and then by ID. pageToken is "" or an earlier nextPageToken, which may come
+// from another snapshot; nextPageToken is "" on the last page. A pageSize of 0
+// means DefaultPageSize, and one above MaxPageSize is reduced. The error is an *Error.
+func (s *Snapshot) List(filter Filter, pageToken string, pageSize int) (page []*holdfastv1.Resource, nextPageToken string, err error) {
+	if pageSize <= 0 {
+		pageSize = DefaultPageSize
+	}
+	pageSize = min(pageSize, MaxPageSize)
+	firstKind, firstID := KindHypervisor, ""
+	if pageToken != "" {
+		var kindName string
+		kindName, firstID, _ = strings.Cut(pageToken, "/")
+		if firstKind, err = ParseKind(kindName); err != nil || firstID == "" {
+			return nil, "", newError(Code_INVALID_ARGUMENT, "page_token", pageToken, "is not a token from an earlier page")
+		}
+	}
+	selection, satisfiable := s.resolveFilter(filter)
+	for kind := firstKind; satisfiable && kind < kindLimit; kind, firstID = kind+1, "" {
+		if filter.Kind != 0 && filter.Kind != kind {
+			continue
+		}
+		for resource := range s.scanCandidates(selection, kind, max(firstID, filter.IDPrefix)) {
+			id := resource.GetMetadata().ID
+			if !strings.HasPrefix(id, filter.IDPrefix) {
+				break
+			}
+			if !selection.matches(resource) {
+				continue
+			}
+			if len(page) == pageSize {
+				return page, kind.String() + "/" + id, nil
+			}
+			page = append(page, s.Export(resource))
+		}
+	}
+	return page, "", nil
+}
+
+// selection is a Filter whose names are resolved.
+type selection struct {
+	tenant uint32
+	// targets has the hypervisor, network and security group, as far as the filter names them.
+	targets []Resource
+}
+
+func (s *Snapshot) resolveFilter(filter Filter) (resolved selection, satisfiable bool) {
+	if filter.Tenant != "" {
+		if resolved.tenant, _ = s.getTenant(filter.Tenant); resolved.tenant == 0 {
+			return resolved, false
+		}
+	}
+	for _, name := range []resourceName{
+		{KindHypervisor, filter.Hypervisor}, {KindNetwork, filter.Network}, {KindSecurityGroup, filter.SecurityGroup},
+	} {
+		if name.id == "" {
+			continue
+		}
+		target := s.FindResource(name.kind, name.id)
+		if target == nil {
+			return resolved, false
+		}
+		resolved.targets = append(resolved.targets, target)
+	}
+	return resolved, true
+}
+
+// scanCandidates iterates in ID order, from firstID, over a superset of the selected resources of kind.
+func (s *Snapshot) scanCandidates(selected selection, kind Kind, firstID string) iter.Seq[Resource] {
+	if len(selected.targets) == 0 {
+		return s.scanResourcesFrom(kind, firstID)
+	}
+	target := selected.targets[0]
+	ids := slices.Collect(s.scanReferrers(target.GetKind(), target.GetMetadata().Number, kind))
+	if target.GetKind() == kind {
+		ids = append(ids, target.GetMetadata().ID)
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return id < firstID })
+	slices.Sort(ids)
+	return func(yield func(Resource) bool) {
+		for _, id := range slices.Compact(ids) {
+			if resource := s.FindResource(kind, id); resource != nil && !yield(resource) {
+				return
+			}
+		}
+	}
+}
+
+func (s selection) matches(resource Resource) bool {
+	for _, target := range s.targets {
+		if !belongsTo(resource, target.GetKind(), target.GetMetadata().Number) {
+			return false
+		}
+	}
+	return s.tenant == 0 || s.tenant == resource.GetMetadata().Tenant
+}
+
+// belongsTo reports whether resource is the target, or one of its ports, rules or routers.
+func belongsTo(resource Resource, targetKind Kind, number uint32) bool {
+	switch resource := resource.(type) {
+	case *Port:
+		isTarget := func(group GroupReference) bool { return group.Number == number }
+		return targetKind == KindHypervisor && resource.Hypervisor == number ||
+			targetKind == KindNetwork && resource.Network == number ||
+			targetKind == KindSecurityGroup && slices.ContainsFunc(resource.Groups, isTarget)
+	case *SecurityRule:
+		return targetKind == KindSecurityGroup && resource.Group == number
+	case *Router:
+		isTarget := func(attachment Interface) bool { return attachment.Network == number }
+		return targetKind == KindNetwork && slices.ContainsFunc(resource.Interfaces, isTarget)
+	}
+	return resource.GetKind() == targetKind && resource.GetMetadata().Number == number
+}

@@ -1,0 +1,73 @@
+package intent
+
+import (
+	"iter"
+
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+)
+
+// Mastership is the last granted Acquire of a hypervisor.
+type Mastership struct {
+	Controller string
+	// Epoch is the index of that Acquire, or 0 if there has been none.
+	Epoch uint64
+	Nonce uint64
+}
+
+// Acquisition is the result of one Acquire.
+type Acquisition struct {
+	// Hypervisor, Controller and Nonce are those of the Acquire.
+	Hypervisor string
+	Controller string
+	Nonce      uint64
+	Granted    bool
+	// Epoch is the hypervisor's epoch after the Acquire.
+	Epoch uint64
+}
+
+// GetMastership returns the mastership of hypervisor, or the zero value if it has had none.
+func (s *Snapshot) GetMastership(hypervisor string) Mastership {
+	stored, _ := s.tables[tableMasterships].Get([]byte(hypervisor))
+	return decodeMastership(stored)
+}
+
+// ScanMasterships iterates over the hypervisors that have had a master, in ID order.
+func (s *Snapshot) ScanMasterships() iter.Seq2[string, Mastership] {
+	return func(yield func(string, Mastership) bool) {
+		for hypervisor, stored := range s.tables[tableMasterships].Ascend(nil) {
+			if !yield(string(hypervisor), decodeMastership(stored)) {
+				return
+			}
+		}
+	}
+}
+
+func decodeMastership(stored []byte) Mastership {
+	d := decoder{remaining: stored}
+	return Mastership{Epoch: d.readVarint(), Nonce: d.readVarint(), Controller: string(d.readBytes())}
+}
+
+func (s *State) applyAcquires(batch *AcquireBatch) Outcome {
+	index := s.current.version
+	acquisitions := make([]Acquisition, 0, len(batch.GetAcquires()))
+	var e encoder
+	for _, acquire := range batch.GetAcquires() {
+		result := Acquisition{Hypervisor: acquire.GetHypervisor(), Controller: acquire.GetController(), Nonce: acquire.GetNonce()}
+		current := s.current.GetMastership(result.Hypervisor)
+		if current.Epoch != 0 && current.Nonce == result.Nonce && current.Controller == result.Controller {
+			continue // The proposer repeated an Acquire that was granted.
+		}
+		storable := len(result.Hypervisor) <= pagetree.MaxKeyLength && len(result.Controller) <= MaxNameLength
+		result.Epoch = current.Epoch
+		// A second grant in one entry would give two sessions the same epoch.
+		if storable && acquire.GetExpectedEpoch() == current.Epoch && current.Epoch != index {
+			result.Granted, result.Epoch = true, index
+			e.reset().writeVarint(index)
+			e.writeVarint(result.Nonce)
+			e.writeString(result.Controller)
+			s.current.tables[tableMasterships].Put([]byte(result.Hypervisor), e.buffer)
+		}
+		acquisitions = append(acquisitions, result)
+	}
+	return Outcome{Result: s.newResult(nil), Acquisitions: acquisitions}
+}

@@ -1,0 +1,116 @@
+package intent
+
+// allocateNumber assigns name to the first free number of scope after the one
+// that was allocated last, wrapping from limit to 1. It returns 0 if none is free.
+func (t *transaction) allocateNumber(table tableID, scope, limit uint32, name string) uint32 {
+	stored, _ := t.tables[table].Get(newPairKey(scope, 0))
+	d := decoder{remaining: stored}
+	number := t.findFreeNumber(table, scope, d.readFixed()+1)
+	if number > limit {
+		if number = t.findFreeNumber(table, scope, 1); number > limit {
+			return 0
+		}
+	}
+	t.putKey(table, newPairKey(scope, 0), newScopeKey(number))
+	t.putName(table, newPairKey(scope, number), name)
+	return number
+}
+
+func (t *transaction) findFreeNumber(table tableID, scope, number uint32) uint32 {
+	for key := range t.tables[table].Ascend(newPairKey(scope, number)) {
+		if string(key) != string(newPairKey(scope, number)) {
+			break
+		}
+		number++
+	}
+	return number
+}
+
+func newLimitError(field, value string, limit int, subject string) *Error {
+	return newError(Code_RESOURCE_EXHAUSTED, field, value, "exceeds the limit of %d %s", limit, subject)
+}
+
+// assignNumber allocates the Number of a new hypervisor, network, security group or router.
+func (t *transaction) assignNumber(resource Resource) *Error {
+	kind, metadata := resource.GetKind(), resource.GetMetadata()
+	if kind > KindRouter || metadata.Number != 0 {
+		return nil
+	}
+	if metadata.Number = t.allocateNumber(getNumberTable(kind), 0, MaxNumber, metadata.ID); metadata.Number == 0 {
+		return newLimitError("id", metadata.ID, MaxNumber, "resources of this kind")
+	}
+	return nil
+}
+
+// releaseNumbers frees the numbers of a deleted resource, except a port's slot.
+func (t *transaction) releaseNumbers(resource Resource) {
+	kind, metadata := resource.GetKind(), resource.GetMetadata()
+	if kind > KindRouter {
+		return
+	}
+	t.deleteKey(getNumberTable(kind), newPairKey(0, metadata.Number))
+	if kind == KindHypervisor {
+		t.deleteKey(tableSlots, newPairKey(metadata.Number, 0))
+		return
+	}
+	t.releasedTenants = append(t.releasedTenants, metadata.Tenant)
+	if group, isGroup := resource.(*SecurityGroup); isGroup {
+		t.deleteKey(tableGroupIndexes, newPairKey(group.Tenant, uint32(group.Index)))
+	}
+}
+
+// getTenant returns zeros if no network, security group or router has the tenant called name.
+func (s *Snapshot) getTenant(name string) (number, referenceCount uint32) {
+	stored, _ := s.tables[tableTenants].Get([]byte(name))
+	d := decoder{remaining: stored}
+	return d.readNumber(), d.readNumber()
+}
+
+func (t *transaction) putTenant(name string, number, referenceCount uint32) {
+	t.value.reset().writeNumber(number)
+	t.value.writeNumber(referenceCount)
+	t.putKey(tableTenants, []byte(name), t.value.buffer)
+}
+
+// assignTenant moves a network, security group or router from metadata.Tenant, if any, to the tenant called name.
+func (t *transaction) assignTenant(metadata *Metadata, name string) *Error {
+	number, referenceCount := t.getTenant(name)
+	if number == 0 {
+		if number = t.allocateNumber(tableTenantNumbers, 0, MaxNumber, name); number == 0 {
+			return newLimitError("tenant", name, MaxNumber, "tenants")
+		}
+	}
+	if number != metadata.Tenant {
+		if metadata.Tenant != 0 {
+			t.releasedTenants = append(t.releasedTenants, metadata.Tenant)
+		}
+		metadata.Tenant = number
+		t.putTenant(name, number, referenceCount+1)
+	}
+	return nil
+}
+
+func (t *transaction) releaseTenant(number uint32) {
+	name := t.GetTenantName(number)
+	if _, referenceCount := t.getTenant(name); referenceCount > 1 {
+		t.putTenant(name, number, referenceCount-1)
+		return
+	}
+	t.deleteKey(tableTenants, []byte(name))
+	t.deleteKey(tableTenantNumbers, newPairKey(0, number))
+	t.deleteKey(tableGroupIndexes, newPairKey(number, 0))
+}
+
+// retainSlot reserves the slot of a port that stays on its hypervisor, before any slot is allocated.
+func (t *transaction) retainSlot(current *operation) *Error {
+	old, _ := current.Old.(*Port)
+	port, _ := current.New.(*Port)
+	if old == nil || port == nil || old.Slot == 0 {
+		return nil
+	}
+	if target := t.findTarget(KindHypervisor, current.source.GetPort().Hypervisor); target != nil && target.GetMetadata().Number == old.Hypervisor {
+		port.Slot = old.Slot
+		t.putName(tableSlots, newPairKey(old.Hypervisor, uint32(old.Slot)), old.ID)
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+// Package pagetree provides an ordered map of byte strings with O(1) snapshots.
+//
+// It is a copy-on-write B+ tree whose nodes pack their keys and values into one
+// byte slice. The garbage collector therefore marks three objects per page,
+// where a generic B-tree of strings has at least one per item. See
+// journal/intent-storage.md for the comparison.
+package pagetree
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"sync/atomic"
+)
+
+// Size limits of one item. Callers must respect them.
+const (
+	MaxKeyLength   = 1<<keyLengthBits - 1
+	MaxValueLength = 1 << 20
+)
+
+// Tree is an ordered map. The zero value is empty. A Tree may be copied only
+// between a call of Freeze and the next modification.
+type Tree struct {
+	root  *node
+	count int
+	// owner identifies the nodes that this tree may modify without copying. 0 matches none.
+	owner uint64
+	// previous is the buffer for the values that Put and Delete return.
+	previous []byte
+}
+
+var lastOwner atomic.Uint64
+
+// Len returns the number of keys.
+func (t *Tree) Len() int { return t.count }
+
+// Freeze makes all current nodes immutable. Copies of t are then independent
+// of each other and may be used by different goroutines.
+func (t *Tree) Freeze() { t.owner, t.previous = 0, nil }
+
+// Get returns the value of key, which is valid until t is modified.
+func (t *Tree) Get(key []byte) (value []byte, found bool) {
+	current := t.root
+	if current == nil {
+		return nil, false
+	}
+	for current.children != nil {
+		current = current.children[current.findChild(key)]
+	}
+	index, found := current.find(key)
+	if !found {
+		return nil, false
+	}
+	return current.getValue(index), true
+}
+
+// Put sets the value of key and returns the previous one, which is valid until
+// t is modified again. Neither argument may refer to memory of t.
+func (t *Tree) Put(key, value []byte) (previous []byte, found bool) {
+	count := t.count
+	t.putAtRoot(key, value, false)
+	if t.count > count {
+		return nil, false
+	}
+	return t.previous, true
+}
+
+// Append is a faster Put for a tree that is being loaded in ascending order.
+// key must be greater than every key that t has ever contained.
+func (t *Tree) Append(key, value []byte) { t.putAtRoot(key, value, true) }
+
+func (t *Tree) putAtRoot(key, value []byte, atEnd bool) {
+	if t.root == nil {
+		t.root = &node{}
+	}
+	if right := t.put(t.acquireNode(&t.root), key, value, atEnd); right != nil {
+		root := &node{owner: t.owner, children: []*node{t.root, right}}
+		root.insert(0, nil, nil)
+		root.insert(1, right.getKey(0), nil)
+		t.root = root
+	}
+}
+
+// put returns the new right sibling of current if current was split.
+func (t *Tree) put(current *node, key, value []byte, atEnd bool) (right *node) {
+	index := len(current.slots)
+	if current.children != nil {
+		if index--; !atEnd {
+			index = current.findChild(key)
+		}
+		child := t.put(t.acquireNode(&current.children[index]), key, value, atEnd)
+		if child == nil {
+			return nil
+		}
+		return current.insertOrSplit(index+1, child.getKey(0), nil, child)
+	}
+	if !atEnd {
+		var found bool
+		if index, found = current.find(key); found {
+			existing := current.getValue(index)
+			t.previous = append(t.previous[:0], existing...)
+			if len(existing) == len(value) {
+				copy(existing, value)
+				return nil
+			}
+			current.remove(index)
+			t.count--
+		}
+	}
+	t.count++
+	return current.insertOrSplit(index, key, value, nil)
+}
+
+// Delete removes key and returns its value, which is valid until t is modified again.
+func (t *Tree) Delete(key []byte) (previous []byte, found bool) {
+	if t.root == nil || !t.delete(t.acquireNode(&t.root), key) {
+		return nil, false
+	}
+	t.count--
+	for len(t.root.children) == 1 {
+		t.root = t.root.children[0]
+	}
+	return t.previous, true
+}
+
+func (t *Tree) delete(current *node, key []byte) (found bool) {
+	if current.children == nil {
+		index, found := current.find(key)
+		if found {
+			t.previous = append(t.previous[:0], current.getValue(index)...)
+			current.remove(index)
+		}
+		return found
+	}
+	index := current.findChild(key)
+	child := t.acquireNode(&current.children[index])
+	found = t.delete(child, key)
+	if len(child.data) < pageSize/3 && !t.mergeChildren(current, index) {
+		t.mergeChildren(current, index-1)
+	}
+	return found
+}
+
+// mergeChildren merges the children at index and index+1 if both exist and fit into one page.
+func (t *Tree) mergeChildren(parent *node, index int) (merged bool) {
+	if index < 0 || index+1 >= len(parent.children) {
+		return false
+	}
+	left, right := parent.children[index], parent.children[index+1]
+	if len(left.data)+len(right.data) > pageSize && len(left.slots) > 0 && len(right.slots) > 0 {
+		return false
+	}
+	t.acquireNode(&parent.children[index]).appendItems(right, 0)
+	parent.remove(index + 1)
+	parent.children = slices.Delete(parent.children, index+1, index+2)
+	return true
+}
+
+// acquireNode returns *pointer, after replacing it with a copy if t does not own it.
+func (t *Tree) acquireNode(pointer **node) *node {
+	if t.owner == 0 {
+		t.owner = lastOwner.Add(1)
+	}
+	if (*pointer).owner != t.owner {
+		*pointer = (*pointer).copyItems(t.owner, 0)
+	}
+	return *pointer
+}
+
+// Ascend iterates in ascending order over the keys that are at least start.
+// t must not be modified meanwhile.
+func (t *Tree) Ascend(start []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		if t.root != nil {
+			t.root.ascend(start, yield)
+		}
+	}
+}
+
+// AscendPrefix is Ascend over the keys that start with prefix.
+func (t *Tree) AscendPrefix(prefix []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for key, value := range t.Ascend(prefix) {
+			if !bytes.HasPrefix(key, prefix) || !yield(key, value) {
+				return
+			}
+		}
+	}
+}

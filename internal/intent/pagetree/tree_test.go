@@ -1,0 +1,86 @@
+package pagetree_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+	"github.com/stretchr/testify/require"
+)
+
+func requireContent(t *testing.T, tree *pagetree.Tree, expected map[string]string, prefix string) {
+	t.Helper()
+	require.Equal(t, len(expected), tree.Len())
+	var keys []string
+	for key, value := range tree.AscendPrefix([]byte(prefix)) {
+		keys = append(keys, string(key))
+		found, _ := tree.Get(key)
+		if expected[string(key)] != string(value) || !bytes.Equal(found, value) {
+			t.Fatalf("key %q has a wrong value", key)
+		}
+	}
+	expectedKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
+	require.True(t, slices.Equal(expectedKeys, keys), "keys with prefix %q", prefix)
+}
+
+func TestTreeAndFrozenCopiesEqualMaps(t *testing.T) {
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		// Long keys make the tree deep, and a few values exceed a page.
+		padding := strings.Repeat("k", []int{0, 100, pagetree.MaxKeyLength - 4}[seed%3])
+		var tree pagetree.Tree
+		expected := map[string]string{}
+		var copies []pagetree.Tree
+		var expectedCopies []map[string]string
+		for step := range 30000 {
+			key := fmt.Sprint(random.IntN(3000)) + padding
+			if seed%2 == 1 {
+				key = fmt.Sprintf("%04d", step%3000) + padding
+			}
+			expectedPrevious, expectedFound := expected[key]
+			var previous []byte
+			var found bool
+			if putPercent := []int{90, 0, 50, 5}[step/6000%4]; random.IntN(100) < putPercent {
+				length := random.IntN(12)
+				if random.IntN(100) == 0 {
+					length = random.IntN(9000)
+				}
+				expected[key] = strings.Repeat(string(rune('a'+step%26)), length)
+				previous, found = tree.Put([]byte(key), []byte(expected[key]))
+			} else {
+				delete(expected, key)
+				previous, found = tree.Delete([]byte(key))
+			}
+			if found != expectedFound || string(previous) != expectedPrevious {
+				t.Fatalf("seed %d, step %d: previous = %q, %v; expected %q, %v", seed, step, previous, found, expectedPrevious, expectedFound)
+			}
+			if step%2500 == 0 {
+				tree.Freeze()
+				copies, expectedCopies = append(copies, tree), append(expectedCopies, maps.Clone(expected))
+			}
+		}
+		for i := range copies {
+			copies[i].Put([]byte("1"), []byte("copy"))
+			expectedCopies[i]["1"] = "copy"
+			requireContent(t, &copies[i], expectedCopies[i], "")
+			requireContent(t, &copies[i], expectedCopies[i], "12")
+		}
+		requireContent(t, &tree, expected, "")
+	}
+}
+
+func TestAppendLoadsAscendingKeys(t *testing.T) {
+	var tree pagetree.Tree
+	expected := map[string]string{}
+	for i := range 100000 {
+		key := fmt.Sprintf("%06d", i)
+		expected[key] = fmt.Sprint(i)
+		tree.Append([]byte(key), []byte(expected[key]))
+	}
+	requireContent(t, &tree, expected, "")
+}

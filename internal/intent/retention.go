@@ -1,0 +1,144 @@
+package intent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// This file decides when a request record is evicted. No clock is trusted:
+// every eviction adds the record's issued_at to the evicted ranges, and an
+// attempt in such a range is rejected. See journal/request-deduplication.md.
+
+const (
+	retentionSeconds = int64(RequestRetention / time.Second)
+	maxLeadSeconds   = int64(MaxClientClockLead / time.Second)
+	// maxStepMs is the most that one log entry adds to the elapsed log time.
+	maxStepMs = 5000
+	// futureRetentionSeconds bounds the memory that a client whose clock is far ahead can occupy.
+	futureRetentionSeconds = 15 * 60
+	// rangeRetentionSeconds is how long an evicted range outlives its last eviction.
+	rangeRetentionSeconds = 24 * 60 * 60
+	maxEvictedRanges      = 32
+
+	// Each log entry advances the eviction cursor past this many retained
+	// records, which leaves about 1/16 of the table expired, or past
+	// maxEvictionsPerEntry expired ones.
+	retainedRecordsPerEntry = 8
+	maxEvictionsPerEntry    = 64
+)
+
+// retentionState is copied by value into each snapshot.
+type retentionState struct {
+	// logTimeMs is the stamp of the last command. It can jump in both directions.
+	logTimeMs int64
+	// elapsedMs sums the forward steps of logTimeMs, each limited to maxStepMs.
+	elapsedMs int64
+	// cursor is the key of tableRequests at which eviction continues.
+	cursor [requestKeyLength]byte
+	// ranges has rangeCount disjoint elements in ascending order, and room to insert one.
+	ranges     [maxEvictedRanges + 1]evictedRange
+	rangeCount int
+}
+
+// evictedRange is the pointer-free form of EvictedRange.
+type evictedRange struct{ first, last, updatedAt int64 }
+
+func (r *retentionState) getElapsedSeconds() int64 { return r.elapsedMs / 1000 }
+
+func (r *retentionState) isTooOld(issuedAt int64) bool {
+	return issuedAt < r.logTimeMs/1000-retentionSeconds
+}
+
+// classifyIssuedAt returns statusApplied if an attempt with issuedAt may be executed.
+func (r *retentionState) classifyIssuedAt(issuedAt int64) requestStatus {
+	if r.isTooOld(issuedAt) {
+		return statusTooOld
+	}
+	if issuedAt > r.logTimeMs/1000+maxLeadSeconds {
+		return statusInFuture
+	}
+	for _, evicted := range r.ranges[:r.rangeCount] {
+		if evicted.first <= issuedAt && issuedAt <= evicted.last {
+			return statusInEvictedRange
+		}
+	}
+	return statusApplied
+}
+
+// advanceLogTime sets the log time and does a bounded amount of eviction.
+func (s *State) advanceLogTime(logTime time.Time) {
+	r := &s.current.retention
+	r.elapsedMs += min(max(logTime.UnixMilli()-r.logTimeMs, 0), maxStepMs)
+	r.logTimeMs = logTime.UnixMilli()
+	r.rangeCount = len(slices.DeleteFunc(r.ranges[:r.rangeCount], func(evicted evictedRange) bool {
+		return r.getElapsedSeconds()-evicted.updatedAt > rangeRetentionSeconds
+	}))
+
+	var expiredKeys [maxEvictionsPerEntry][requestKeyLength]byte
+	expiredCount, retainedCount := 0, 0
+	start := r.cursor
+	clear(r.cursor[:])
+	for key, stored := range s.current.tables[tableRequests].Ascend(start[:]) {
+		if expiredCount == maxEvictionsPerEntry || retainedCount == retainedRecordsPerEntry {
+			copy(r.cursor[:], key)
+			break
+		}
+		if r.expireRecord(decodeRequestRecord(stored)) {
+			copy(expiredKeys[expiredCount][:], key)
+			expiredCount++
+		} else {
+			retainedCount++
+		}
+	}
+	for i := range expiredCount {
+		s.current.tables[tableRequests].Delete(expiredKeys[i][:])
+	}
+}
+
+// expireRecord reports whether record may be evicted, and if so makes sure that its duplicates stay rejected.
+func (r *retentionState) expireRecord(record requestRecord) (expired bool) {
+	age := r.getElapsedSeconds() - record.recordedAt
+	switch {
+	case age <= retentionSeconds:
+		return false
+	case !record.hasIssuedAt || record.status == statusInEvictedRange:
+		return true
+	case r.isTooOld(record.issuedAt):
+		r.addEvictedTime(record.issuedAt)
+		return true
+	}
+	// issued_at is not yet in the past, so a range would reject other clients'
+	// requests later. Only a request that was never executed may be dropped.
+	return record.status == statusInFuture && age > futureRetentionSeconds
+}
+
+// addEvictedTime extends the evicted ranges to contain issuedAt.
+func (r *retentionState) addEvictedTime(issuedAt int64) {
+	ranges, now := r.ranges[:r.rangeCount], r.getElapsedSeconds()
+	index, _ := slices.BinarySearchFunc(ranges, issuedAt, func(evicted evictedRange, issuedAt int64) int {
+		return cmp.Compare(evicted.last, issuedAt)
+	})
+	if index < len(ranges) && ranges[index].first <= issuedAt {
+		ranges[index].updatedAt = now
+		return
+	}
+	ranges = slices.Insert(ranges, index, evictedRange{issuedAt, issuedAt, now})
+	// Merging across the smallest gap first preserves the gap that a clock jump leaves.
+	for len(ranges) > 1 {
+		getGap := func(index int) int64 { return ranges[index+1].first - ranges[index].last }
+		closest := 0
+		for i := range len(ranges) - 1 {
+			if getGap(i) < getGap(closest) {
+				closest = i
+			}
+		}
+		if getGap(closest) > maxLeadSeconds && len(ranges) <= maxEvictedRanges {
+			break
+		}
+		ranges[closest].last = ranges[closest+1].last
+		ranges[closest].updatedAt = max(ranges[closest].updatedAt, ranges[closest+1].updatedAt)
+		ranges = slices.Delete(ranges, closest+1, closest+2)
+	}
+	r.rangeCount = len(ranges)
+}

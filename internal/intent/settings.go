@@ -1,0 +1,118 @@
+package intent
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Limits and defaults of Settings.
+const (
+	DefaultWeight         = 100
+	MaxWeight             = 10000
+	MaxControllerSettings = 1000
+	MaxRevokedIdentities  = 50000
+)
+
+// GetSettings returns the cluster settings. The caller must not modify them.
+func (s *Snapshot) GetSettings() *Settings { return s.settings }
+
+// GetController returns the settings of the controller called name, or the defaults.
+func (s *Settings) GetController(name string) *ControllerSettings {
+	if index, found := s.findController(name); found {
+		return s.Controllers[index]
+	}
+	return &ControllerSettings{Name: name, Weight: DefaultWeight}
+}
+
+func (s *Settings) findController(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(s.GetControllers(), name, func(controller *ControllerSettings, name string) int {
+		return strings.Compare(controller.Name, name)
+	})
+}
+
+// IsRevoked reports whether identity is revoked.
+func (s *Settings) IsRevoked(identity string) bool {
+	_, found := slices.BinarySearch(s.GetRevokedIdentities(), identity)
+	return found
+}
+
+func (s *State) applySettingsChange(change *SettingsChange) (outcome Outcome) {
+	var p parser
+	if p.checkSettingsChange(change); p.err != nil {
+		return Outcome{Result: &Result{Error: p.err}}
+	}
+	outcome.Result = s.executeOnce(change.GetRequestId(), change.GetIssuedAt(), xxh3.Hash(p.canonical.buffer), func() *Error {
+		settings := s.current.settings.CloneVT()
+		if err := settings.applyChange(change); err != nil {
+			return err
+		}
+		s.current.settings, outcome.SettingsChanged = settings, true
+		return nil
+	})
+	return outcome
+}
+
+func (p *parser) checkSettingsChange(change *SettingsChange) {
+	p.checkRequestIdentity(change.GetRequestId(), change.GetIssuedAt())
+	p.canonical.writeCount(0) // The canonical form of a transaction starts with a positive count.
+	p.canonical.writeNumber(change.GetFeatureVersion())
+	for i := range p.checkCount("controllers", len(change.GetControllers()), MaxControllerSettings) {
+		controller := change.Controllers[i]
+		p.checkName(newElementField("controllers", i, "name"), controller.GetName())
+		if controller.GetWeight() > MaxWeight {
+			p.rejectValue(newElementField("controllers", i, "weight"), controller.GetWeight(), "must be at most %d", MaxWeight)
+		}
+		p.canonical.writeBool(controller != nil && controller.Weight != nil)
+		p.canonical.writeNumber(controller.GetWeight())
+		p.canonical.writeBool(controller != nil && controller.Drained != nil)
+		p.canonical.writeBool(controller.GetDrained())
+	}
+	p.checkIdentities("revoke_identities", change.GetRevokeIdentities())
+	p.checkIdentities("reinstate_identities", change.GetReinstateIdentities())
+}
+
+func (p *parser) checkIdentities(list string, identities []string) {
+	for i := range p.checkCount(list, len(identities), MaxRevokedIdentities) {
+		p.checkName(newElementField(list, i, ""), identities[i])
+	}
+}
+
+func (s *Settings) applyChange(change *SettingsChange) *Error {
+	if version := change.GetFeatureVersion(); version != 0 {
+		if version < s.FeatureVersion {
+			return newConflict("feature_version", version, "is below the active feature version %d", s.FeatureVersion)
+		}
+		s.FeatureVersion = version
+	}
+	for _, controller := range change.GetControllers() {
+		s.applyControllerChange(controller)
+	}
+	reinstated := &Settings{RevokedIdentities: slices.Sorted(slices.Values(change.GetReinstateIdentities()))}
+	revoked := append(slices.DeleteFunc(s.RevokedIdentities, reinstated.IsRevoked), change.GetRevokeIdentities()...)
+	slices.Sort(revoked)
+	s.RevokedIdentities = slices.Compact(revoked)
+
+	var p parser
+	p.checkCount("controllers", len(s.Controllers), MaxControllerSettings)
+	p.checkCount("revoked_identities", len(s.RevokedIdentities), MaxRevokedIdentities)
+	return p.err
+}
+
+func (s *Settings) applyControllerChange(change *ControllerChange) {
+	controller := s.GetController(change.Name)
+	if change.Weight != nil {
+		controller.Weight = *change.Weight
+	}
+	if change.Drained != nil {
+		controller.Drained = *change.Drained
+	}
+	index, found := s.findController(change.Name)
+	if found {
+		s.Controllers = slices.Delete(s.Controllers, index, index+1)
+	}
+	if controller.Weight != DefaultWeight || controller.Drained {
+		s.Controllers = slices.Insert(s.Controllers, index, controller)
+	}
+}

@@ -1,0 +1,211 @@
+package intent
+
+import (
+	"iter"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+)
+
+// Snapshot is the state at one version. It is immutable and safe for concurrent use.
+type Snapshot struct {
+	version uint64
+	tables  [tableLimit]pagetree.Tree
+	// settings is replaced by a change, never modified.
+	settings  *Settings
+	retention retentionState
+}
+
+// GetVersion returns the index of the last applied log entry.
+func (s *Snapshot) GetVersion() uint64 { return s.version }
+
+// CountResources returns the number of resources of kind.
+func (s *Snapshot) CountResources(kind Kind) int { return s.tables[kind].Len() }
+
+// Get returns the API form of a resource.
+func (s *Snapshot) Get(kind Kind, id string) (resource *holdfastv1.Resource, found bool) {
+	resolved := s.FindResource(kind, id)
+	if resolved == nil {
+		return nil, false
+	}
+	return s.Export(resolved), true
+}
+
+// FindResource returns the resolved form of a resource, or nil.
+func (s *Snapshot) FindResource(kind Kind, id string) Resource {
+	stored, found := s.tables[kind].Get([]byte(id))
+	if !found {
+		return nil
+	}
+	return decodeResource(kind, id, stored)
+}
+
+// ScanResources iterates over the resources of kind in ID order.
+func (s *Snapshot) ScanResources(kind Kind) iter.Seq[Resource] { return s.scanResourcesFrom(kind, "") }
+
+func (s *Snapshot) scanResourcesFrom(kind Kind, firstID string) iter.Seq[Resource] {
+	return func(yield func(Resource) bool) {
+		for id, stored := range s.tables[kind].Ascend([]byte(firstID)) {
+			if !yield(decodeResource(kind, string(id), stored)) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Snapshot) getName(table tableID, scope, number uint32) string {
+	if number == 0 {
+		return ""
+	}
+	name, _ := s.tables[table].Get(newPairKey(scope, number))
+	return string(name)
+}
+
+// GetID returns the ID of the hypervisor, network, security group or router with number, or "".
+func (s *Snapshot) GetID(kind Kind, number uint32) string {
+	if kind < KindHypervisor || kind > KindRouter {
+		return ""
+	}
+	return s.getName(getNumberTable(kind), 0, number)
+}
+
+// GetTenantName returns the name of the tenant with number, or "".
+func (s *Snapshot) GetTenantName(number uint32) string {
+	return s.getName(tableTenantNumbers, 0, number)
+}
+
+// GetPortIDBySlot returns the ID of the port in slot of the hypervisor with that number, or "".
+func (s *Snapshot) GetPortIDBySlot(hypervisor uint32, slot uint16) string {
+	return s.getName(tableSlots, hypervisor, uint32(slot))
+}
+
+// GetHypervisorIDByTunnelIP returns the ID of the hypervisor with tunnelIP, or "".
+func (s *Snapshot) GetHypervisorIDByTunnelIP(tunnelIP entry.IP) string {
+	id, _ := s.tables[tableTunnels].Get(newScopeKey(uint32(tunnelIP)))
+	return string(id)
+}
+
+// GetRouterIDByNetwork returns the ID of the router to which network is attached, or "".
+func (s *Snapshot) GetRouterIDByNetwork(network uint32) string {
+	id, _ := s.tables[tableAttachments].Get(newScopeKey(network))
+	return string(id)
+}
+
+// GetMACOwner returns the port or router that has mac in network. id is "" if there is none.
+func (s *Snapshot) GetMACOwner(network uint32, mac entry.MAC) (kind Kind, id string) {
+	value, _ := s.tables[tableMACs].Get(newMACKey(network, mac))
+	owner := decodeMACOwner(value)
+	return owner.kind, owner.id
+}
+
+// GetIPOwner returns the port or router that has ip in network. id is "" if there is none.
+func (s *Snapshot) GetIPOwner(network uint32, ip entry.IP) (kind Kind, id string) {
+	value, _ := s.tables[tableIPs].Get(newPairKey(network, uint32(ip)))
+	d := decoder{remaining: value}
+	return s.GetMACOwner(network, d.readMAC())
+}
+
+// ScanMACLocations iterates over the bound ports of network.
+func (s *Snapshot) ScanMACLocations(network uint32) iter.Seq[entry.MACLocation] {
+	return func(yield func(entry.MACLocation) bool) {
+		for key, value := range s.tables[tableMACs].AscendPrefix(newScopeKey(network)) {
+			address, owner := decoder{remaining: key[scopeLength:]}, decoder{remaining: value}
+			location := entry.MACLocation{MAC: address.readMAC(), TunnelIP: owner.readIP()}
+			if location.TunnelIP != 0 && !yield(location) {
+				return
+			}
+		}
+	}
+}
+
+// ScanNeighbors iterates over the IPs of the ports and router interfaces of network.
+func (s *Snapshot) ScanNeighbors(network uint32) iter.Seq[entry.Neighbor] {
+	return func(yield func(entry.Neighbor) bool) {
+		for key, value := range s.tables[tableIPs].AscendPrefix(newScopeKey(network)) {
+			d := decoder{remaining: value}
+			if !yield(entry.Neighbor{IP: entry.IP(decodeSecondNumber(key)), MAC: d.readMAC()}) {
+				return
+			}
+		}
+	}
+}
+
+// ScanMemberIPs iterates over the IPs of the ports of group. Ports of different networks can have the same IP.
+func (s *Snapshot) ScanMemberIPs(group uint32) iter.Seq[entry.IP] {
+	return func(yield func(entry.IP) bool) {
+		for _, value := range s.tables[tableMembers].AscendPrefix(newScopeKey(group)) {
+			for d := (decoder{remaining: value}); len(d.remaining) > 0; {
+				if !yield(d.readIP()) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ListLocalPorts returns the ports that are bound to the hypervisor with that number.
+func (s *Snapshot) ListLocalPorts(hypervisor uint32) []*Port {
+	return listReferrers[*Port](s, KindPort, s.scanReferrers(KindHypervisor, hypervisor, KindPort))
+}
+
+// ListRules returns the rules of group.
+func (s *Snapshot) ListRules(group uint32) []*SecurityRule {
+	return listReferrers[*SecurityRule](s, KindSecurityRule, s.scanIDs(tableRules, group))
+}
+
+func listReferrers[R Resource](s *Snapshot, kind Kind, ids iter.Seq[string]) (resources []R) {
+	for id := range ids {
+		if resource, found := s.FindResource(kind, id).(R); found {
+			resources = append(resources, resource)
+		}
+	}
+	return resources
+}
+
+// scanIDs iterates over the resource IDs that an index has for scope.
+func (s *Snapshot) scanIDs(table tableID, scope uint32) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for key, value := range s.tables[table].AscendPrefix(newScopeKey(scope)) {
+			var id string
+			switch table {
+			case tableAttachments:
+				id = string(value)
+			case tableSlots:
+				if decodeSecondNumber(key) != 0 {
+					id = string(value)
+				}
+			case tableMACs:
+				if owner := decodeMACOwner(value); owner.kind == KindPort {
+					id = owner.id
+				}
+			default:
+				id = string(key[scopeLength:])
+			}
+			if id != "" && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// referenceIndexes lists, for each kind of target and referrer, the indexes of those references.
+var referenceIndexes = [kindLimit][kindLimit][]tableID{
+	KindHypervisor:    {KindPort: {tableSlots}},
+	KindNetwork:       {KindRouter: {tableAttachments}, KindPort: {tableMACs}},
+	KindSecurityGroup: {KindSecurityRule: {tableRules, tableRemoteRules}, KindPort: {tableMembers}},
+}
+
+// scanReferrers iterates over the IDs of the resources of referrerKind that
+// refer to the target with number. An ID occurs once for each reference.
+func (s *Snapshot) scanReferrers(targetKind Kind, number uint32, referrerKind Kind) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, table := range referenceIndexes[targetKind][referrerKind] {
+			for id := range s.scanIDs(table, number) {
+				if !yield(id) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,171 @@
+// Package intent is the replicated state machine: resources and their
+// validation, number allocation, request deduplication, masterships and
+// settings. It performs no I/O and reads no clock, so the same log produces the
+// same state on every replica.
+package intent
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/zeebo/xxh3"
+)
+
+// SupportedFeatureVersion is the highest feature version that this release implements.
+const SupportedFeatureVersion = 1
+
+// ErrUnsupported marks a command or checkpoint that needs a later release.
+var ErrUnsupported = errors.New("unsupported by this release")
+
+// State is the mutable state machine. It is not safe for concurrent use.
+type State struct {
+	current Snapshot
+	// transaction keeps its buffers between commands.
+	transaction transaction
+}
+
+// Change is the effect of a transaction on one resource. Old is nil for a
+// creation and New for a deletion.
+type Change struct {
+	Old, New Resource
+}
+
+// Outcome is the effect of one log entry.
+type Outcome struct {
+	// Result is for the proposer. It is nil for an empty entry and if Fatal is set.
+	Result *Result
+	// Changes has each resource at most once. It includes those that were only
+	// resolved again, such as the ports of a hypervisor whose tunnel IP changed.
+	Changes      []Change
+	Acquisitions []Acquisition
+	// SettingsChanged says that Snapshot.GetSettings has a new value.
+	SettingsChanged bool
+	// Fatal wraps ErrUnsupported. The entry was not applied, and the replica
+	// would diverge if it continued.
+	Fatal error
+}
+
+// NewState returns the state of an empty log.
+func NewState() *State {
+	return &State{current: Snapshot{settings: &Settings{FeatureVersion: 1}}}
+}
+
+// NewTransactionCommand returns the command that applies request.
+func NewTransactionCommand(request *holdfastv1.ApplyRequest) *Command {
+	return &Command{Kind: &Command_Transaction{request}}
+}
+
+// NewAcquireCommand returns the command that attempts acquires in order.
+func NewAcquireCommand(acquires ...*Acquire) *Command {
+	return &Command{Kind: &Command_AcquireBatch{&AcquireBatch{Acquires: acquires}}}
+}
+
+// NewSettingsCommand returns the command that applies change.
+func NewSettingsCommand(change *SettingsChange) *Command {
+	return &Command{Kind: &Command_SettingsChange{change}}
+}
+
+// GetVersion returns the index of the last applied log entry.
+func (s *State) GetVersion() uint64 { return s.current.version }
+
+// Snapshot returns the current state in constant time. Afterwards the first
+// write to each page copies it, so call Snapshot when a reader needs one, and
+// not after every Apply.
+func (s *State) Snapshot() *Snapshot {
+	for i := range s.current.tables {
+		s.current.tables[i].Freeze()
+	}
+	return new(s.current)
+}
+
+// Fork returns an independent state that starts at s, in constant time.
+func (s *Snapshot) Fork() *State { return &State{current: *s} }
+
+// ResetIncarnation drops the masterships and request records. Call it on the
+// state of a backup that starts a new cluster incarnation.
+func (s *State) ResetIncarnation() {
+	var empty Snapshot
+	s.current.tables[tableMasterships] = empty.tables[tableMasterships]
+	s.current.tables[tableRequests] = empty.tables[tableRequests]
+	s.current.retention = empty.retention
+}
+
+// Apply executes the log entry at index, which the leader stamped with logTime.
+// command is nil for an empty entry, and is not modified. The slices of the
+// Outcome are valid until the next call.
+func (s *State) Apply(index uint64, logTime time.Time, command *Command) (outcome Outcome) {
+	if err := checkSupported(command); err != nil {
+		return Outcome{Fatal: fmt.Errorf("log entry %d: %w", index, err)}
+	}
+	s.current.version = index
+	if command == nil {
+		return Outcome{}
+	}
+	s.advanceLogTime(logTime)
+	switch kind := command.Kind.(type) {
+	case *Command_Transaction:
+		return s.applyTransaction(kind.Transaction)
+	case *Command_AcquireBatch:
+		return s.applyAcquires(kind.AcquireBatch)
+	}
+	return s.applySettingsChange(command.GetSettingsChange())
+}
+
+func checkSupported(command *Command) error {
+	if command != nil && command.Kind == nil {
+		return fmt.Errorf("the command kind is %w", ErrUnsupported)
+	}
+	return checkFeatureVersion(command.GetSettingsChange().GetFeatureVersion())
+}
+
+func checkFeatureVersion(version uint32) error {
+	if version > SupportedFeatureVersion {
+		return fmt.Errorf("feature version %d is %w, which supports up to %d", version, ErrUnsupported, SupportedFeatureVersion)
+	}
+	return nil
+}
+
+func (s *State) applyTransaction(request *holdfastv1.ApplyRequest) (outcome Outcome) {
+	t := &s.transaction
+	if err := t.begin(&s.current, request); err != nil {
+		return Outcome{Result: &Result{Error: err}}
+	}
+	if request.DryRun {
+		err := t.execute()
+		t.rollBack()
+		return Outcome{Result: s.newResult(err)}
+	}
+	payloadHash := xxh3.Hash(t.parser.canonical.buffer)
+	outcome.Result = s.executeOnce(request.RequestId, request.IssuedAt, payloadHash, func() *Error {
+		if err := t.execute(); err != nil {
+			t.rollBack()
+			return err
+		}
+		outcome.Changes = t.changes
+		return nil
+	})
+	return outcome
+}
+
+func (s *State) newResult(err *Error) *Result {
+	if err != nil {
+		return &Result{Error: err}
+	}
+	return &Result{Version: s.current.version}
+}
+
+// DryRun returns what applying request to s would change, ignoring request_id
+// and issued_at. Its error is an *Error.
+func (s *Snapshot) DryRun(request *holdfastv1.ApplyRequest) ([]Change, error) {
+	var t transaction
+	err := t.begin(&s.Fork().current, request)
+	if err == nil {
+		err = t.execute()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.changes, nil
+}

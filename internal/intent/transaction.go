@@ -1,0 +1,226 @@
+package intent
+
+import (
+	"cmp"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// transaction executes one request. It writes directly to the tables and keeps
+// an undo log, so every check is a lookup in the end state:
+//
+//  1. Remove every old form from the indexes, which leaves only the references
+//     and addresses of resources that the request does not name.
+//  2. Reject the deletion of a resource that one of those still refers to.
+//  3. Put hypervisors, networks and security groups.
+//  4. Resolve again the unnamed resources that copied a value which changed.
+//  5. Put routers, rules and ports.
+type transaction struct {
+	*Snapshot
+	parser     parser
+	operations []operation
+	// lastIndexes has the index of the last operation on each resource.
+	lastIndexes map[resourceName]int
+	// byKind has those last operations.
+	byKind [kindLimit][]*operation
+	// targets caches the referenced resources, which are final after step 3.
+	targets map[resourceName]Resource
+	// releasedTenants lose a reference at the end, so that a tenant keeps its
+	// number when its only resource is replaced.
+	releasedTenants []uint32
+	changes         []Change
+
+	undoLog     encoder
+	undoOffsets []int
+	value       encoder
+}
+
+// begin discards the previous request and parses request.
+func (t *transaction) begin(state *Snapshot, request *holdfastv1.ApplyRequest) *Error {
+	// Clearing a map takes time in proportion to its greatest size.
+	const maxReusedSize = 64
+	if t.targets == nil || max(len(t.operations), len(t.changes), len(t.targets)) > maxReusedSize {
+		*t = transaction{
+			lastIndexes: make(map[resourceName]int, min(len(request.GetOperations()), MaxOperations)),
+			targets:     map[resourceName]Resource{},
+		}
+	}
+	clear(t.lastIndexes)
+	clear(t.targets)
+	for kind := range t.byKind {
+		t.byKind[kind] = t.byKind[kind][:0]
+	}
+	t.Snapshot, t.parser.err = state, nil
+	t.releasedTenants, t.changes, t.undoOffsets = t.releasedTenants[:0], t.changes[:0], t.undoOffsets[:0]
+	t.undoLog.reset()
+	t.parser.canonical.reset()
+	t.operations = t.parser.parseRequest(request, t.operations[:0])
+	return t.parser.err
+}
+
+// execute applies the parsed operations. After an error the tables are inconsistent until rollBack.
+func (t *transaction) execute() *Error {
+	if err := t.loadOldForms(); err != nil {
+		return err
+	}
+	t.changes = slices.Grow(t.changes, len(t.operations))
+	for _, step := range [...]struct {
+		firstKind, lastKind Kind
+		run                 func(*transaction, *operation) *Error
+	}{
+		{KindHypervisor, KindPort, (*transaction).removeOldForm},
+		{KindHypervisor, KindSecurityGroup, (*transaction).checkUnreferenced},
+		{KindHypervisor, KindSecurityGroup, (*transaction).putNewForm},
+		{KindHypervisor, KindSecurityGroup, (*transaction).refreshReferrers},
+		{KindPort, KindPort, (*transaction).retainSlot},
+		{KindRouter, KindPort, (*transaction).putNewForm},
+	} {
+		for _, operations := range t.byKind[step.firstKind : step.lastKind+1] {
+			for _, current := range operations {
+				if err := step.run(t, current); err != nil {
+					return err.attributeTo(current)
+				}
+			}
+		}
+	}
+	for _, tenant := range t.releasedTenants {
+		t.releaseTenant(tenant)
+	}
+	return nil
+}
+
+// loadOldForms checks every expected_version and selects the last operation on each resource.
+func (t *transaction) loadOldForms() *Error {
+	for i := range t.operations {
+		current := &t.operations[i]
+		current.Old = t.FindResource(current.kind, current.id)
+		if err := current.checkExpectedVersion(); err != nil {
+			return err.attributeTo(current)
+		}
+		t.lastIndexes[resourceName{current.kind, current.id}] = i
+	}
+	allDistinct := len(t.lastIndexes) == len(t.operations)
+	for i := range t.operations {
+		current := &t.operations[i]
+		if (allDistinct || t.lastIndexes[resourceName{current.kind, current.id}] == i) && cmp.Or(current.Old, current.New) != nil {
+			t.byKind[current.kind] = append(t.byKind[current.kind], current)
+		}
+	}
+	return nil
+}
+
+func (o *operation) checkExpectedVersion() *Error {
+	switch {
+	case o.expectedVersion == nil:
+	case o.Old == nil && *o.expectedVersion != 0:
+		return newConflict("expected_version", *o.expectedVersion, "the resource does not exist")
+	case o.Old != nil && *o.expectedVersion != o.Old.GetMetadata().Version:
+		return newConflict("expected_version", *o.expectedVersion,
+			"the resource exists with version %d", o.Old.GetMetadata().Version)
+	}
+	return nil
+}
+
+func (t *transaction) removeOldForm(current *operation) *Error {
+	t.removeFromIndexes(current.Old)
+	if current.New == nil {
+		t.releaseNumbers(current.Old)
+		t.deleteKey(tableID(current.kind), []byte(current.id))
+		t.changes = append(t.changes, current.Change)
+	}
+	return nil
+}
+
+func (t *transaction) checkUnreferenced(current *operation) *Error {
+	if current.New != nil {
+		return nil
+	}
+	for kind := KindRouter; kind < kindLimit; kind++ {
+		for id := range t.scanReferrers(current.kind, current.Old.GetMetadata().Number, kind) {
+			return newConflict("id", current.id, "cannot be deleted because %s %q refers to it", kind, id)
+		}
+	}
+	return nil
+}
+
+func (t *transaction) putNewForm(current *operation) *Error {
+	if current.New == nil {
+		return nil
+	}
+	metadata := current.New.GetMetadata()
+	if current.Old != nil {
+		*metadata = *current.Old.GetMetadata()
+	}
+	metadata.ID, metadata.Version = current.id, t.version
+	return t.storeChange(current.Change, current.source)
+}
+
+// storeChange resolves change.New with the names in source, validates it and writes it.
+func (t *transaction) storeChange(change Change, source *holdfastv1.Resource) (err *Error) {
+	if err := t.assignNumber(change.New); err != nil {
+		return err
+	}
+	switch resource := change.New.(type) {
+	case *Hypervisor:
+		err = t.addHypervisor(resource, source.GetHypervisor())
+	case *Network:
+		err = t.assignTenant(&resource.Metadata, source.GetNetwork().Tenant)
+	case *SecurityGroup:
+		old, _ := change.Old.(*SecurityGroup)
+		err = t.addGroup(resource, old, source.GetSecurityGroup())
+	case *Router:
+		err = t.addRouter(resource, source.GetRouter())
+	case *SecurityRule:
+		err = t.addRule(resource, source.GetSecurityRule())
+	case *Port:
+		err = t.addPort(resource, source.GetPort())
+	}
+	if err != nil {
+		return err
+	}
+	t.value.reset().writeResource(change.New)
+	t.putKey(tableID(change.New.GetKind()), []byte(change.New.GetMetadata().ID), t.value.buffer)
+	t.changes = append(t.changes, change)
+	return nil
+}
+
+// putKey writes to a table and logs the inverse. previous is valid until the table is written again.
+func (t *transaction) putKey(table tableID, key, value []byte) (previous []byte, found bool) {
+	previous, found = t.tables[table].Put(key, value)
+	t.logUndo(table, key, previous, found)
+	return previous, found
+}
+
+func (t *transaction) putName(table tableID, key []byte, name string) (previous []byte, found bool) {
+	t.value.reset().writeTail(name)
+	return t.putKey(table, key, t.value.buffer)
+}
+
+func (t *transaction) deleteKey(table tableID, key []byte) {
+	if previous, found := t.tables[table].Delete(key); found {
+		t.logUndo(table, key, previous, true)
+	}
+}
+
+func (t *transaction) logUndo(table tableID, key, previous []byte, found bool) {
+	t.undoOffsets = append(t.undoOffsets, len(t.undoLog.buffer))
+	t.undoLog.writeCount(int(table))
+	t.undoLog.writeBytes(key)
+	if t.undoLog.writeBool(found); found {
+		t.undoLog.writeBytes(previous)
+	}
+}
+
+// rollBack reverts all writes since begin.
+func (t *transaction) rollBack() {
+	for _, offset := range slices.Backward(t.undoOffsets) {
+		d := decoder{remaining: t.undoLog.buffer[offset:]}
+		table := &t.tables[d.readVarint()]
+		if key := d.readBytes(); d.readBool() {
+			table.Put(key, d.readBytes())
+		} else {
+			table.Delete(key)
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package view
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// Compute returns the view of hypervisor, sorted by partition and key and
+// without duplicates. It reads only snapshot and uses neither a Store nor
+// dependencies, so it can check them. An unregistered hypervisor has an empty view.
+func Compute(snapshot *intent.Snapshot, hypervisor string) []entry.Record {
+	registered := snapshot.FindResource(intent.KindHypervisor, hypervisor)
+	if registered == nil {
+		return nil
+	}
+	c := computation{
+		snapshot:   snapshot,
+		partitions: map[entry.PartitionID]bool{},
+		routers:    map[uint32]*intent.Router{},
+		rules:      map[uint32][]*intent.SecurityRule{},
+		ports:      snapshot.ListLocalPorts(registered.GetMetadata().Number),
+	}
+	c.selectPartition(entry.PartitionLocalPorts, registered.GetMetadata().Number)
+	for _, port := range c.ports {
+		c.selectRoutingDomain(port.Network)
+		for _, group := range port.Groups {
+			c.selectGroup(group.Number)
+		}
+	}
+	for _, partition := range slices.Sorted(maps.Keys(c.partitions)) {
+		start := len(c.records)
+		c.addPartition(partition)
+		added := c.records[start:]
+		slices.SortFunc(added, func(a, b entry.Record) int { return cmp.Compare(a.Key, b.Key) })
+		c.records = c.records[:start+len(slices.Compact(added))]
+	}
+	return c.records
+}
+
+// computation selects the partitions of one view and then reads their entries.
+type computation struct {
+	contribution
+	snapshot   *intent.Snapshot
+	partitions map[entry.PartitionID]bool
+	routers    map[uint32]*intent.Router
+	rules      map[uint32][]*intent.SecurityRule
+	ports      []*intent.Port
+}
+
+func (c *computation) selectPartition(kind entry.PartitionKind, number uint32) (isNew bool) {
+	count := len(c.partitions)
+	c.partitions[entry.NewPartitionID(kind, number)] = true
+	return len(c.partitions) > count
+}
+
+func (c *computation) selectRoutingDomain(network uint32) {
+	if !c.selectPartition(entry.PartitionNetwork, network) {
+		return
+	}
+	if router, found := c.snapshot.FindResource(intent.KindRouter, c.snapshot.GetRouterIDByNetwork(network)).(*intent.Router); found {
+		c.routers[router.Number] = router
+		c.selectPartition(entry.PartitionRouter, router.Number)
+		for _, attachment := range router.Interfaces {
+			c.selectPartition(entry.PartitionNetwork, attachment.Network)
+		}
+	}
+}
+
+func (c *computation) selectGroup(group uint32) {
+	if !c.selectPartition(entry.PartitionRules, group) {
+		return
+	}
+	c.rules[group] = c.snapshot.ListRules(group)
+	for _, rule := range c.rules[group] {
+		if rule.RemoteGroup.Number != 0 {
+			c.partitions[getRemotePartition(rule)] = true
+		}
+	}
+}
+
+func (c *computation) addPartition(partition entry.PartitionID) {
+	switch number := partition.Number(); partition.Kind() {
+	case entry.PartitionLocalPorts:
+		for _, port := range c.ports {
+			c.addLocalPortEntries(port)
+		}
+	case entry.PartitionNetwork:
+		for location := range c.snapshot.ScanMACLocations(number) {
+			c.addEntry(partition, location.Encode())
+		}
+		for neighbor := range c.snapshot.ScanNeighbors(number) {
+			c.addEntry(partition, neighbor.Encode())
+		}
+	case entry.PartitionRouter:
+		c.addRouterEntries(c.routers[number])
+	case entry.PartitionRules:
+		for _, rule := range c.rules[number] {
+			c.addRuleEntries(rule)
+		}
+	case entry.PartitionSources, entry.PartitionDestinations:
+		id := c.snapshot.GetID(intent.KindSecurityGroup, number)
+		if group, found := c.snapshot.FindResource(intent.KindSecurityGroup, id).(*intent.SecurityGroup); found {
+			c.addEntry(partition, entry.Conjunction{Tenant: group.Tenant, GroupIndex: group.Index}.Encode())
+			for ip := range c.snapshot.ScanMemberIPs(number) {
+				c.addEntry(partition, entry.Member{IP: ip, Tenant: group.Tenant, GroupIndex: group.Index}.Encode())
+			}
+		}
+	}
+}

@@ -1,0 +1,202 @@
+package view
+
+import (
+	"cmp"
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// DeriveUpdate sets update to the effect of the changes of one transaction.
+func DeriveUpdate(changes []intent.Change, update *Update) {
+	removed := contribution{update.Removed[:0], update.RemovedDependencies[:0], update.RemovedRoots[:0]}
+	added := contribution{update.Added[:0], update.AddedDependencies[:0], update.AddedRoots[:0]}
+	for _, change := range changes {
+		removedBefore, addedBefore := removed, added
+		removed.addResource(change.Old)
+		added.addResource(change.New)
+		cancelEqualEnds(&removed.records, len(removedBefore.records), &added.records, len(addedBefore.records))
+		cancelEqualEnds(&removed.dependencies, len(removedBefore.dependencies), &added.dependencies, len(addedBefore.dependencies))
+		cancelEqualEnds(&removed.roots, len(removedBefore.roots), &added.roots, len(addedBefore.roots))
+	}
+	*update = Update{
+		Removed: removed.records, RemovedDependencies: removed.dependencies, RemovedRoots: removed.roots,
+		Added: added.records, AddedDependencies: added.dependencies, AddedRoots: added.roots,
+	}
+}
+
+// DeriveState returns the update that takes an empty Store to snapshot.
+func DeriveState(snapshot *intent.Snapshot) *Update {
+	// The capacities are those of typical resources. They avoid most of the copying that growth causes.
+	ports, rules := snapshot.CountResources(intent.KindPort), snapshot.CountResources(intent.KindSecurityRule)
+	networks, groups := snapshot.CountResources(intent.KindNetwork), snapshot.CountResources(intent.KindSecurityGroup)
+	all := contribution{
+		records:      make([]entry.Record, 0, 10*ports+2*rules+3*networks+2*groups),
+		dependencies: make([]Dependency, 0, 2*ports+rules+3*networks),
+	}
+	for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+		for resource := range snapshot.ScanResources(kind) {
+			all.addResource(resource)
+		}
+	}
+	return &Update{Added: all.records, AddedDependencies: all.dependencies, AddedRoots: all.roots}
+}
+
+// cancelEqualEnds drops the common prefix and suffix of removed[removedStart:]
+// and added[addedStart:]. The Store would cancel them too, but with a hash
+// lookup for each, and most of a replaced resource is usually unchanged.
+func cancelEqualEnds[T comparable](removed *[]T, removedStart int, added *[]T, addedStart int) {
+	before, after := (*removed)[removedStart:], (*added)[addedStart:]
+	for len(before) > 0 && len(after) > 0 && before[0] == after[0] {
+		before, after = before[1:], after[1:]
+	}
+	for len(before) > 0 && len(after) > 0 && before[len(before)-1] == after[len(after)-1] {
+		before, after = before[:len(before)-1], after[:len(after)-1]
+	}
+	*removed, *added = append((*removed)[:removedStart], before...), append((*added)[:addedStart], after...)
+}
+
+// contribution is what some resources add to the views.
+type contribution struct {
+	records      []entry.Record
+	dependencies []Dependency
+	roots        []Root
+}
+
+func (c *contribution) addEntry(partition entry.PartitionID, added entry.Entry) {
+	c.records = append(c.records, entry.Record{Partition: partition, Entry: added})
+}
+
+func (c *contribution) addDependency(parent, child entry.PartitionID) {
+	c.dependencies = append(c.dependencies, Dependency{parent, child})
+}
+
+// addResource ignores a nil resource.
+func (c *contribution) addResource(resource intent.Resource) {
+	switch resource := resource.(type) {
+	case *intent.Hypervisor:
+		c.roots = append(c.roots, Root{resource.ID, entry.NewPartitionID(entry.PartitionLocalPorts, resource.Number)})
+	case *intent.Network:
+		c.addDependency(entry.NewPartitionID(entry.PartitionAttachment, resource.Number),
+			entry.NewPartitionID(entry.PartitionNetwork, resource.Number))
+	case *intent.SecurityGroup:
+		c.addToRemoteGroup(resource.Number, entry.Conjunction{Tenant: resource.Tenant, GroupIndex: resource.Index}.Encode())
+	case *intent.Router:
+		c.addRouter(resource)
+	case *intent.SecurityRule:
+		c.addRuleEntries(resource)
+		if resource.RemoteGroup.Number != 0 {
+			c.addDependency(entry.NewPartitionID(entry.PartitionRules, resource.Group), getRemotePartition(resource))
+		}
+	case *intent.Port:
+		c.addPort(resource)
+	}
+}
+
+func (c *contribution) addToRemoteGroup(group uint32, added entry.Entry) {
+	c.addEntry(entry.NewPartitionID(entry.PartitionSources, group), added)
+	c.addEntry(entry.NewPartitionID(entry.PartitionDestinations, group), added)
+}
+
+func getRemotePartition(rule *intent.SecurityRule) entry.PartitionID {
+	if rule.Egress {
+		return entry.NewPartitionID(entry.PartitionDestinations, rule.RemoteGroup.Number)
+	}
+	return entry.NewPartitionID(entry.PartitionSources, rule.RemoteGroup.Number)
+}
+
+func (c *contribution) addRouter(router *intent.Router) {
+	partition := entry.NewPartitionID(entry.PartitionRouter, router.Number)
+	for _, attachment := range router.Interfaces {
+		network := entry.NewPartitionID(entry.PartitionNetwork, attachment.Network)
+		c.addEntry(network, entry.Neighbor{IP: attachment.IP, MAC: attachment.MAC}.Encode())
+		c.addDependency(entry.NewPartitionID(entry.PartitionAttachment, attachment.Network), partition)
+		c.addDependency(partition, network)
+	}
+	c.addRouterEntries(router)
+}
+
+// addRouterEntries adds the entries of the router's own partition.
+func (c *contribution) addRouterEntries(router *intent.Router) {
+	partition := entry.NewPartitionID(entry.PartitionRouter, router.Number)
+	for _, attachment := range router.Interfaces {
+		c.addEntry(partition, entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
+	}
+	for _, routes := range [][]entry.Route{router.ConnectedRoutes, router.StaticRoutes} {
+		for _, route := range routes {
+			c.addEntry(partition, route.Encode())
+		}
+	}
+}
+
+func (c *contribution) addRuleEntries(rule *intent.SecurityRule) {
+	for port, prefixLength := range splitPortRange(rule.PortMin, rule.PortMax) {
+		c.addEntry(entry.NewPartitionID(entry.PartitionRules, rule.Group), entry.Rule{
+			Egress:           rule.Egress,
+			Protocol:         rule.Protocol,
+			Port:             port,
+			PortPrefixLength: prefixLength,
+			RemoteCIDR:       rule.RemoteCIDR,
+			RemoteGroup:      rule.RemoteGroup.Number,
+			RemoteGroupIndex: rule.RemoteGroup.Index,
+		}.Encode())
+	}
+}
+
+// splitPortRange iterates over the fewest aligned power-of-two blocks that cover first to last. 0 to 0 means all ports.
+func splitPortRange(first, last uint16) iter.Seq2[uint16, uint8] {
+	return func(yield func(port uint16, prefixLength uint8) bool) {
+		end := uint32(cmp.Or(last, 65535)) + 1
+		for port := uint32(first); port < end; {
+			hostBits := min(bits.TrailingZeros32(port), bits.Len32(end-port)-1)
+			if !yield(uint16(port), uint8(16-hostBits)) {
+				return
+			}
+			port += 1 << hostBits
+		}
+	}
+}
+
+func (c *contribution) addPort(port *intent.Port) {
+	network := entry.NewPartitionID(entry.PartitionNetwork, port.Network)
+	for _, ip := range port.IPs {
+		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC}.Encode())
+	}
+	for _, group := range port.Groups {
+		for _, ip := range port.IPs {
+			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index}.Encode())
+		}
+	}
+	if port.Hypervisor == 0 {
+		return
+	}
+	c.addLocalPortEntries(port)
+	c.addEntry(network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}.Encode())
+	local := entry.NewPartitionID(entry.PartitionLocalPorts, port.Hypervisor)
+	c.addDependency(local, entry.NewPartitionID(entry.PartitionAttachment, port.Network))
+	for _, group := range port.Groups {
+		c.addDependency(local, entry.NewPartitionID(entry.PartitionRules, group.Number))
+	}
+}
+
+// addLocalPortEntries adds the entries that only the hypervisor of a bound port needs.
+func (c *contribution) addLocalPortEntries(port *intent.Port) {
+	local := entry.NewPartitionID(entry.PartitionLocalPorts, port.Hypervisor)
+	groups := make([]uint32, 0, entry.MaxGroupsPerPort)
+	for _, group := range port.Groups {
+		groups = append(groups, group.Number)
+	}
+	slices.Sort(groups)
+	for index, group := range groups {
+		c.addEntry(local, entry.PortGroup{Slot: port.Slot, Index: uint8(index), Group: group}.Encode())
+	}
+	for _, ip := range port.IPs {
+		c.addEntry(local, entry.PortIP{Slot: port.Slot, IP: ip, MAC: port.MAC}.Encode())
+	}
+	c.addEntry(local, entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC}.Encode())
+	c.addEntry(local, entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
+	c.addEntry(local, entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
+}
