@@ -43,7 +43,7 @@ func Compute(snapshot *intent.Snapshot, hypervisor string) []entry.Record {
 
 // computation selects the partitions of one view and then reads their entries.
 type computation struct {
-	contribution
+	derivation
 	snapshot   *intent.Snapshot
 	partitions map[entry.PartitionID]bool
 	routers    map[uint32]*intent.Router

@@ -12,8 +12,8 @@ import (
 
 // DeriveUpdate sets update to the effect of the changes of one transaction.
 func DeriveUpdate(changes []intent.Change, update *Update) {
-	removed := contribution{update.Removed[:0], update.RemovedDependencies[:0], update.RemovedRoots[:0]}
-	added := contribution{update.Added[:0], update.AddedDependencies[:0], update.AddedRoots[:0]}
+	removed := derivation{update.Removed[:0], update.RemovedDependencies[:0], update.RemovedRoots[:0]}
+	added := derivation{update.Added[:0], update.AddedDependencies[:0], update.AddedRoots[:0]}
 	for _, change := range changes {
 		removedBefore, addedBefore := removed, added
 		removed.addResource(change.Old)
@@ -33,7 +33,7 @@ func DeriveState(snapshot *intent.Snapshot) *Update {
 	// The capacities are those of typical resources. They avoid most of the copying that growth causes.
 	ports, rules := snapshot.CountResources(intent.KindPort), snapshot.CountResources(intent.KindSecurityRule)
 	networks, groups := snapshot.CountResources(intent.KindNetwork), snapshot.CountResources(intent.KindSecurityGroup)
-	all := contribution{
+	all := derivation{
 		records:      make([]entry.Record, 0, 10*ports+2*rules+3*networks+2*groups),
 		dependencies: make([]Dependency, 0, 2*ports+rules+3*networks),
 	}
@@ -59,23 +59,23 @@ func cancelEqualEnds[T comparable](removed *[]T, removedStart int, added *[]T, a
 	*removed, *added = append((*removed)[:removedStart], before...), append((*added)[:addedStart], after...)
 }
 
-// contribution is what some resources add to the views.
-type contribution struct {
+// derivation collects what some resources add to the views.
+type derivation struct {
 	records      []entry.Record
 	dependencies []Dependency
 	roots        []Root
 }
 
-func (c *contribution) addEntry(partition entry.PartitionID, added entry.Entry) {
+func (c *derivation) addEntry(partition entry.PartitionID, added entry.Entry) {
 	c.records = append(c.records, entry.Record{Partition: partition, Entry: added})
 }
 
-func (c *contribution) addDependency(parent, child entry.PartitionID) {
+func (c *derivation) addDependency(parent, child entry.PartitionID) {
 	c.dependencies = append(c.dependencies, Dependency{parent, child})
 }
 
 // addResource ignores a nil resource.
-func (c *contribution) addResource(resource intent.Resource) {
+func (c *derivation) addResource(resource intent.Resource) {
 	switch resource := resource.(type) {
 	case *intent.Hypervisor:
 		c.roots = append(c.roots, Root{resource.ID, entry.NewPartitionID(entry.PartitionLocalPorts, resource.Number)})
@@ -96,7 +96,7 @@ func (c *contribution) addResource(resource intent.Resource) {
 	}
 }
 
-func (c *contribution) addToRemoteGroup(group uint32, added entry.Entry) {
+func (c *derivation) addToRemoteGroup(group uint32, added entry.Entry) {
 	c.addEntry(entry.NewPartitionID(entry.PartitionSources, group), added)
 	c.addEntry(entry.NewPartitionID(entry.PartitionDestinations, group), added)
 }
@@ -108,7 +108,7 @@ func getRemotePartition(rule *intent.SecurityRule) entry.PartitionID {
 	return entry.NewPartitionID(entry.PartitionSources, rule.RemoteGroup.Number)
 }
 
-func (c *contribution) addRouter(router *intent.Router) {
+func (c *derivation) addRouter(router *intent.Router) {
 	partition := entry.NewPartitionID(entry.PartitionRouter, router.Number)
 	for _, attachment := range router.Interfaces {
 		network := entry.NewPartitionID(entry.PartitionNetwork, attachment.Network)
@@ -120,7 +120,7 @@ func (c *contribution) addRouter(router *intent.Router) {
 }
 
 // addRouterEntries adds the entries of the router's own partition.
-func (c *contribution) addRouterEntries(router *intent.Router) {
+func (c *derivation) addRouterEntries(router *intent.Router) {
 	partition := entry.NewPartitionID(entry.PartitionRouter, router.Number)
 	for _, attachment := range router.Interfaces {
 		c.addEntry(partition, entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
@@ -132,7 +132,7 @@ func (c *contribution) addRouterEntries(router *intent.Router) {
 	}
 }
 
-func (c *contribution) addRuleEntries(rule *intent.SecurityRule) {
+func (c *derivation) addRuleEntries(rule *intent.SecurityRule) {
 	for port, prefixLength := range splitPortRange(rule.PortMin, rule.PortMax) {
 		c.addEntry(entry.NewPartitionID(entry.PartitionRules, rule.Group), entry.Rule{
 			Egress:           rule.Egress,
@@ -160,7 +160,7 @@ func splitPortRange(first, last uint16) iter.Seq2[uint16, uint8] {
 	}
 }
 
-func (c *contribution) addPort(port *intent.Port) {
+func (c *derivation) addPort(port *intent.Port) {
 	network := entry.NewPartitionID(entry.PartitionNetwork, port.Network)
 	for _, ip := range port.IPs {
 		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC}.Encode())
@@ -183,7 +183,7 @@ func (c *contribution) addPort(port *intent.Port) {
 }
 
 // addLocalPortEntries adds the entries that only the hypervisor of a bound port needs.
-func (c *contribution) addLocalPortEntries(port *intent.Port) {
+func (c *derivation) addLocalPortEntries(port *intent.Port) {
 	local := entry.NewPartitionID(entry.PartitionLocalPorts, port.Hypervisor)
 	groups := make([]uint32, 0, entry.MaxGroupsPerPort)
 	for _, group := range port.Groups {
