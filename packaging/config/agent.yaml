@@ -1,0 +1,20 @@
+# Each key is a flag of `holdfast agent --help`. The hypervisor ID is the name
+# in the certificate, so this file can be the same on every host.
+
+# Agent addresses of some controllers. The agent learns the others.
+controllers:
+  - controller-0.example.net:7402
+  - controller-1.example.net:7402
+  - controller-2.example.net:7402
+
+switch: ovs
+bridge: br-int
+runtime_directory: /run/holdfast-agent
+# Read-only switch inspection, without authentication.
+listen: 127.0.0.1:7404
+
+ca_file: /etc/holdfast/pki/ca.crt
+certificate_file: /etc/holdfast/pki/agent.crt
+key_file: /etc/holdfast/pki/agent.key
+
+log_format: text
