@@ -1,6 +1,10 @@
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
 
 func newApplyCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -20,6 +24,14 @@ of those. For more operations than one transaction admits, use import.`,
 		if err != nil {
 			return err
 		}
+		// The API lets the last put win, which would make the order of files matter.
+		if err := findDuplicate(content.Items, areDifferentPuts); err != nil {
+			return exitError{exitInvalid, err}
+		}
 		return o.runTransaction(content, options)
 	})
+}
+
+func areDifferentPuts(earlier, later *holdfastv1.Operation) bool {
+	return earlier.GetPut() != nil && later.GetPut() != nil && !earlier.GetPut().EqualVT(later.GetPut())
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,7 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/term"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
@@ -36,8 +40,8 @@ transactions applied. Repeating an import is safe.`,
 	var wait waitOptions
 	wait.addFlags(command.Flags(), time.Minute)
 	return defineOperatorCommand(command, operatorOptions{disableHedging: true}, func(o *operator, _ []string) error {
-		if *batchSize < 1 {
-			return newExitError(exitInvalid, "--batch-size %d is not positive", *batchSize)
+		if *batchSize < 1 || *batchSize > intent.MaxOperations {
+			return newExitError(exitInvalid, "--batch-size %d is outside 1 to %d", *batchSize, intent.MaxOperations)
 		}
 		if err := wait.validate(); err != nil {
 			return err
@@ -74,16 +78,19 @@ const (
 func planImport(content intentfile.Content) (stages [stageCount][]intentfile.Item, err error) {
 	for _, request := range content.Requests {
 		if request.GetDryRun() {
-			return stages, fmt.Errorf("a document sets dry_run, which import does not support; use apply")
+			return stages, errors.New("a document sets dry_run, which import does not support; use apply")
 		}
 	}
-	indexes := make(map[intentfile.Name]int, len(content.Items))
-	for index, item := range content.Items {
+	// Concurrent transactions have no order, so a resource may appear only once.
+	var checks errgroup.Group
+	checks.Go(func() error {
+		return findDuplicate(content.Items, func(_, _ *holdfastv1.Operation) bool { return true })
+	})
+	if err := cmp.Or(checkValues(content.Items), checks.Wait()); err != nil {
+		return stages, err
+	}
+	for _, item := range content.Items {
 		name := intentfile.GetTargetName(item.Operation)
-		if earlier, found := indexes[name]; found {
-			return stages, fmt.Errorf("%s: %s is also at %s", item.Location, name, content.Items[earlier].Location)
-		}
-		indexes[name] = index
 		isReferent := name.Kind == "hypervisor" || name.Kind == "network" || name.Kind == "security_group"
 		stage := stageDeleteDependents
 		switch isPut := item.Operation.GetPut() != nil; {
@@ -97,6 +104,19 @@ func planImport(content intentfile.Content) (stages [stageCount][]intentfile.Ite
 		stages[stage] = append(stages[stage], item)
 	}
 	return stages, nil
+}
+
+// checkValues runs the controllers' stateless validation.
+func checkValues(items []intentfile.Item) error {
+	for batch := range slices.Chunk(items, intent.MaxOperations) {
+		var invalid *intent.Error
+		if err := intent.CheckRequest(&holdfastv1.ApplyRequest{Operations: getOperations(batch)}); errors.As(err, &invalid) {
+			location := batch[invalid.GetOperationIndex()].Location
+			invalid.OperationIndex = nil
+			return fmt.Errorf("%s: %w", location, invalid)
+		}
+	}
+	return nil
 }
 
 // importStages stops at the first error, but lets the transactions in flight

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,8 @@ const (
 	systemClientConfig = "/etc/holdfast/client.yaml"
 	// defaultCallTimeout is the default --timeout of commands that wait for nothing.
 	defaultCallTimeout = 30 * time.Second
+	// operatorGCPercent trades memory for speed in commands that exit within seconds.
+	operatorGCPercent = 300
 )
 
 // operator is the environment of a command that calls the API.
@@ -56,6 +59,7 @@ func defineOperatorCommand(command *cobra.Command, options operatorOptions, run 
 		if *timeout <= 0 {
 			return newExitError(exitInvalid, "--timeout %s is not positive", *timeout)
 		}
+		debug.SetGCPercent(operatorGCPercent)
 		apiClient, err := newAPIClient(*configFile, *endpoints, files, options.disableHedging)
 		if err != nil {
 			return exitError{exitInvalid, err}

@@ -15,6 +15,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
@@ -69,6 +70,9 @@ type waitResult struct {
 
 // runTransaction applies content atomically and prints the result.
 func (o *operator) runTransaction(content intentfile.Content, options transactionOptions) error {
+	if len(content.Items) > intent.MaxOperations {
+		return newExitError(exitInvalid, "%d operations exceed the limit of %d per transaction; `holdfast import` has no limit", len(content.Items), intent.MaxOperations)
+	}
 	request, err := newTransactionRequest(content, options)
 	if err != nil {
 		return err
@@ -108,15 +112,33 @@ func newTransactionRequest(content intentfile.Content, options transactionOption
 	return request, options.wait.validate()
 }
 
-var operationIndexPattern = regexp.MustCompile(`\boperations?[ \[](\d+)`)
+func getOperations(items []intentfile.Item) []*holdfastv1.Operation {
+	operations := make([]*holdfastv1.Operation, len(items))
+	for index, item := range items {
+		operations[index] = item.Operation
+	}
+	return operations
+}
+
+// findDuplicate reports the first two consecutive operations on one resource for which isConflict is true.
+func findDuplicate(items []intentfile.Item, isConflict func(earlier, later *holdfastv1.Operation) bool) error {
+	indexes := make(map[intentfile.Name]int, len(items))
+	for index, item := range items {
+		name := intentfile.GetTargetName(item.Operation)
+		if earlier, found := indexes[name]; found && isConflict(items[earlier].Operation, item.Operation) {
+			return fmt.Errorf("%s: %s is also defined at %s", item.Location, name, items[earlier].Location)
+		}
+		indexes[name] = index
+	}
+	return nil
+}
+
+var operationIndexPattern = regexp.MustCompile(`^[a-z_]+: operations\[(\d+)\]: `)
 
 // applyItems sends request with the operations of items. If the error names
-// an operation, it is prefixed with that operation's location.
+// an operation, its location replaces its index.
 func (o *operator) applyItems(request *holdfastv1.ApplyRequest, items []intentfile.Item) (*holdfastv1.ApplyResponse, error) {
-	request.Operations = make([]*holdfastv1.Operation, len(items))
-	for index, item := range items {
-		request.Operations[index] = item.Operation
-	}
+	request.Operations = getOperations(items)
 	ctx, cancel := o.newCallContext()
 	defer cancel()
 	response, err := o.client.ApplyWithResponse(ctx, request)
@@ -125,7 +147,7 @@ func (o *operator) applyItems(request *holdfastv1.ApplyRequest, items []intentfi
 	}
 	if match := operationIndexPattern.FindStringSubmatch(err.Error()); match != nil {
 		if index, parseError := strconv.Atoi(match[1]); parseError == nil && index < len(items) && items[index].Location.File != "" {
-			return nil, fmt.Errorf("%s: %w", items[index].Location, err)
+			return nil, newExitError(getExitCode(err), "%s: %s", items[index].Location, err.Error()[len(match[0]):])
 		}
 	}
 	return nil, err
