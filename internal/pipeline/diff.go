@@ -14,7 +14,7 @@ const (
 	unchangedValue = math.MaxUint64
 	// linearSearchLimit is the length of the shorter list above which sorting
 	// the puts is faster than scanning them for each removed flow.
-	linearSearchLimit = 32
+	linearSearchLimit = 128
 )
 
 // Diff appends to batch the writes that turn the table of a view into the table

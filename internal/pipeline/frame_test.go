@@ -74,7 +74,10 @@ func encodeIPv4(packet trace.Packet, isReply bool) []byte {
 	default:
 		payload = setChecksum(encodeFields([]uint16{0, 0, 1, 1}), 2, nil)
 	}
-	header := encodeFields([]uint16{0x4500, uint16(20 + len(payload)), 1, 0}, packet.TTL, packet.Protocol, uint16(0),
-		packet.SourceIP, packet.DestinationIP)
-	return append(setChecksum(header, 10, nil), payload...)
+	return append(encodeIPv4Header(packet, len(payload), 0), payload...)
+}
+
+func encodeIPv4Header(packet trace.Packet, payloadSize int, flagsAndOffset uint16) []byte {
+	return setChecksum(encodeFields([]uint16{0x4500, uint16(20 + payloadSize), 1, flagsAndOffset},
+		packet.TTL, packet.Protocol, uint16(0), packet.SourceIP, packet.DestinationIP), 10, nil)
 }
