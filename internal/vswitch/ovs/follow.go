@@ -94,7 +94,8 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 // followSwitch provides one connection to ovs-vswitchd. It always returns an error.
 func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 	path := filepath.Join(s.config.RunDirectory, s.config.Bridge+".mgmt")
-	connection, err := openflow.Dial(ctx, path, requestTimeout, func() { sendSignal(s.disturbed) })
+	otherWriter := make(chan struct{}, 1)
+	connection, err := openflow.Dial(ctx, path, requestTimeout, func() { sendSignal(otherWriter) })
 	if err != nil {
 		return err
 	}
@@ -107,8 +108,30 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 	s.attachConnection(connection, flowCount)
 	sendSignal(s.disturbed)
 	ready(nil)
-	<-connection.Done()
-	return errors.New("the connection to ovs-vswitchd ended")
+	for {
+		select {
+		case <-connection.Done():
+			return errors.New("the connection to ovs-vswitchd ended")
+		case <-otherWriter:
+			if err := s.recountUnpinnedFlows(); err != nil {
+				return err
+			}
+			sendSignal(s.disturbed)
+		}
+	}
+}
+
+// recountUnpinnedFlows keeps FlowCount current until the first write, because
+// an agent takes over an unpinned bridge by itself only if it is empty.
+func (s *Switch) recountUnpinnedFlows() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := *s.state.Load(); !state.Fence.IsPinned() {
+		if state.FlowCount, err = s.link.CountFlows(); err == nil {
+			s.state.Store(&state)
+		}
+	}
+	return err
 }
 
 func (s *Switch) attachConnection(connection *openflow.Connection, flowCount uint64) {

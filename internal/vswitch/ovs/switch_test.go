@@ -218,6 +218,13 @@ func TestOpenLeavesExistingFlows(t *testing.T) {
 	f.requireTable(newNeighbors(3))
 }
 
+func TestUnpinnedSwitchCountsLaterForeignFlows(t *testing.T) {
+	f := newFixture(t)
+	f.host.MustRun(t, "ovs-ofctl add-flow br-int actions=drop")
+	f.waitForDisturbance()
+	require.Equal(t, vswitch.State{FlowCount: 1}, f.GetState())
+}
+
 func TestOpenReportsOccupiedTunnelNumber(t *testing.T) {
 	f := newClosedFixture(t)
 	f.host.MustRun(t, "ovs-vsctl add-br br-int -- set Bridge br-int datapath_type=dummy -- add-port br-int other -- set Interface other type=dummy ofport_request=%d", vswitch.TunnelPort)

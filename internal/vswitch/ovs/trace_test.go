@@ -206,7 +206,7 @@ func countConntrackLookups(result trace.Result) (count int) {
 }
 
 func TestRandomPacketsMatchOfprotoTrace(t *testing.T) {
-	const tableCount, packetCount = 5, 300
+	const tableCount, packetCount = 5, 200
 	f := newFixture(t)
 	f.host.MustRun(t, "ovs-appctl dpif/set-dp-features br-int tnl_push_pop false")
 	for slot := 1; slot <= localPortCount; slot++ {

@@ -1,0 +1,142 @@
+// Package ovscluster adds agent processes on private Open vSwitch instances to
+// a local cluster. Its tests send real packets between network namespaces.
+package ovscluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+)
+
+// Deployment is a cluster, a client and the agents.
+type Deployment struct {
+	*cluster.Cluster
+	Client *client.Client
+	Agents []*Agent
+}
+
+// Agent is one hypervisor's `holdfast agent`, across its restarts.
+type Agent struct {
+	// Fleet is the latest process and its inspection endpoint.
+	cluster.Fleet
+	Name             string
+	Host             *ovstest.Host
+	RuntimeDirectory string
+
+	cluster   *cluster.Cluster
+	arguments []string
+}
+
+// New returns a Deployment without agents. The caller closes its Client.
+func New(running *cluster.Cluster) (*Deployment, error) {
+	config, err := client.LoadConfig(running.ClientConfigFile)
+	if err != nil {
+		return nil, err
+	}
+	api, err := client.New(config)
+	return &Deployment{Cluster: running, Client: api}, err
+}
+
+// AddAgent starts an agent for host, named hv-0, hv-1 and so on. It ends with the cluster.
+func (d *Deployment) AddAgent(host *ovstest.Host) (*Agent, error) {
+	name := fmt.Sprintf("hv-%d", len(d.Agents))
+	files, err := d.Topology.IssueCertificate(pki.Identity{Role: pki.RoleAgent, Name: name})
+	if err != nil {
+		return nil, err
+	}
+	address, err := d.ReserveAddress()
+	if err != nil {
+		return nil, err
+	}
+	agent := &Agent{Fleet: cluster.Fleet{URL: "http://" + address}, Name: name, Host: host,
+		RuntimeDirectory: filepath.Join(host.Directory, "agent"), cluster: d.Cluster}
+	agent.arguments = []string{"agent", "--hypervisor", name, "--controllers", d.Topology.FormatAgentSeeds(),
+		"--ca-file", files.CAFile, "--certificate-file", files.CertificateFile, "--key-file", files.KeyFile,
+		"--runtime-directory", agent.RuntimeDirectory, "--listen", address,
+		"--switch", "ovs", "--bridge", ovstest.Bridge, "--ovs-run-directory", host.Directory, "--datapath-type", host.GetDatapathType()}
+	d.Agents = append(d.Agents, agent)
+	return agent, agent.Start()
+}
+
+// Start starts the agent's process. The previous one must have exited.
+func (a *Agent) Start() (err error) {
+	a.Process, err = a.cluster.StartChild(a.Name, a.arguments)
+	return err
+}
+
+// GetSwitch returns the agent's element of GET /switches.
+func (a *Agent) GetSwitch(ctx context.Context) (cluster.Switch, error) {
+	switches, err := a.ListSwitches(ctx)
+	if err != nil {
+		return cluster.Switch{}, err
+	}
+	return switches[0], nil
+}
+
+// Commit applies operations as one transaction, and repeats it while it is refused.
+func (d *Deployment) Commit(ctx context.Context, operations ...*holdfastv1.Operation) (version uint64, err error) {
+	request := client.NewApplyRequest(operations...)
+	for {
+		if version, err = d.Client.Apply(ctx, request); !errors.Is(err, client.ErrRefused) || ctx.Err() != nil {
+			return version, err
+		}
+	}
+}
+
+// ApplyAndWait commits operations, in several transactions if there are many,
+// and waits until every agent's switch has them.
+func (d *Deployment) ApplyAndWait(ctx context.Context, operations ...*holdfastv1.Operation) (err error) {
+	const transactionSize = 2000
+	var version uint64
+	for part := range slices.Chunk(operations, transactionSize) {
+		if version, err = d.Commit(ctx, part...); err != nil {
+			return err
+		}
+	}
+	return d.WaitForVersion(ctx, version)
+}
+
+// WaitForVersion waits until every agent has a master and at least version.
+func (d *Deployment) WaitForVersion(ctx context.Context, version uint64) error {
+	for _, agent := range d.Agents {
+		if err := agent.WaitForVersion(ctx, version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NewPut returns the operation that puts value, a pointer to one of the six resource types.
+func NewPut(value any) *holdfastv1.Operation {
+	resource := &holdfastv1.Resource{}
+	switch value := value.(type) {
+	case *holdfastv1.Hypervisor:
+		resource.Kind = &holdfastv1.Resource_Hypervisor{Hypervisor: value}
+	case *holdfastv1.Network:
+		resource.Kind = &holdfastv1.Resource_Network{Network: value}
+	case *holdfastv1.Port:
+		resource.Kind = &holdfastv1.Resource_Port{Port: value}
+	case *holdfastv1.SecurityGroup:
+		resource.Kind = &holdfastv1.Resource_SecurityGroup{SecurityGroup: value}
+	case *holdfastv1.SecurityRule:
+		resource.Kind = &holdfastv1.Resource_SecurityRule{SecurityRule: value}
+	case *holdfastv1.Router:
+		resource.Kind = &holdfastv1.Resource_Router{Router: value}
+	default:
+		panic(fmt.Sprintf("type %T is not a resource", value))
+	}
+	return &holdfastv1.Operation{Action: &holdfastv1.Operation_Put{Put: resource}}
+}
+
+// NewDelete returns the operation that deletes the resource id of kind.
+func NewDelete(kind, id string) *holdfastv1.Operation {
+	return &holdfastv1.Operation{Action: &holdfastv1.Operation_Delete{Delete: &holdfastv1.ResourceReference{Kind: kind, Id: id}}}
+}
