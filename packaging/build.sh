@@ -5,7 +5,7 @@
 # The default output directory is dist/. Only Go is required.
 set -eu
 
-nfpm=github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.49.2
+nfpm=github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.43.1
 repository=$(cd "$(dirname "$0")/.." && pwd)
 mkdir -p "${1:-$repository/dist}"
 output_directory=$(cd "${1:-$repository/dist}" && pwd)

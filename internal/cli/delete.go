@@ -11,13 +11,14 @@ func newDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:               "delete (KIND ID... | -f FILE)",
 		Short:             "Delete resources in one atomic transaction",
-		Long:              "Delete resources in one atomic transaction. Deleting a resource that does not exist succeeds.",
+		Long:              "Delete resources in one atomic transaction. With KIND ID, an unknown ID\ndeletes nothing and gives exit code 3. With -f, missing resources are ignored.",
 		Example:           "  holdfast delete port web-1 web-2 --wait\n  holdfast delete -f intent.yaml",
 		ValidArgsFunction: completeKind,
 	}
 	paths := addFileFlag(command.Flags())
 	var options transactionOptions
 	options.addFlags(command.Flags())
+	ignoreNotFound := command.Flags().Bool("ignore-not-found", false, "succeed if an ID does not exist")
 	return defineOperatorCommand(command, operatorOptions{}, func(o *operator, arguments []string) (err error) {
 		var content intentfile.Content
 		switch {
@@ -37,6 +38,12 @@ func newDeleteCommand() *cobra.Command {
 				return err
 			}
 			for _, id := range arguments[1:] {
+				// With --request-id, an earlier attempt may have deleted the resource.
+				if !*ignoreNotFound && options.requestID == "" {
+					if _, err := callAPI(o, o.client.Intent().Get, &holdfastv1.GetRequest{Kind: kind, Id: id}); err != nil {
+						return err
+					}
+				}
 				content.Items = append(content.Items, intentfile.Item{Operation: newDeleteOperation(intentfile.Name{Kind: kind, ID: id})})
 			}
 		default:
