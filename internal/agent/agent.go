@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
@@ -99,6 +101,7 @@ type Agent struct {
 	needsFullSnapshot bool
 	lastSuperseded    time.Time
 	lastMaster        string
+	jitter            jitter
 
 	statusMutex sync.Mutex
 	status      Status
@@ -117,7 +120,7 @@ func New(config Config) (*Agent, error) {
 		return nil, err
 	}
 	return &Agent{
-		config: config, table: table, selector: newSelector(config),
+		config: config, table: table, selector: newSelector(config), jitter: newJitter(config.Hypervisor, 0),
 		expectedEpoch: config.Switch.GetState().Fence.Epoch,
 	}, nil
 }
@@ -163,7 +166,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.table.repair()
 	group.Go(func() { a.table.repairContinuously(ctx) })
 
-	for failureCount := 0; sleep(ctx, getRetryDelay(failureCount), nil); failureCount++ {
+	for failureCount := 0; sleep(ctx, a.getRetryDelay(failureCount), nil); failureCount++ {
 		link := a.selector.takeLink(ctx)
 		if link == nil {
 			continue
@@ -197,16 +200,26 @@ func (a *Agent) Run(ctx context.Context) error {
 const maxFailureCount = 8
 
 // getRetryDelay is zero for the first attempts after a lasting session, then doubles up to about 0.8 s.
-func getRetryDelay(failureCount int) time.Duration {
+func (a *Agent) getRetryDelay(failureCount int) time.Duration {
 	const immediateCount = 3
 	if failureCount < immediateCount {
 		return 0
 	}
-	return addJitter(25 * time.Millisecond << (min(failureCount, maxFailureCount) - immediateCount))
+	return a.jitter.apply(25 * time.Millisecond << (min(failureCount, maxFailureCount) - immediateCount))
 }
 
-// addJitter returns a random duration between 0.5 and 1.5 times mean.
-func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean) }
+// jitter spreads the timers of different agents. It is seeded by the
+// hypervisor's name, which makes a simulation repeatable.
+type jitter struct{ source rand.PCG }
+
+func newJitter(hypervisor string, stream uint64) jitter {
+	return jitter{*rand.NewPCG(xxh3.HashString(hypervisor), stream)}
+}
+
+// apply returns a duration between 0.5 and 1.5 times mean.
+func (j *jitter) apply(mean time.Duration) time.Duration {
+	return mean/2 + time.Duration(j.source.Uint64()%uint64(mean))
+}
 
 // sleep waits for duration or for interrupt. It returns false if ctx has ended.
 func sleep(ctx context.Context, duration time.Duration, interrupt <-chan struct{}) bool {

@@ -29,6 +29,7 @@ type selector struct {
 	penalties       map[string]time.Time
 	hadMaster       bool
 	lastUnreachable time.Time
+	jitter          jitter
 
 	mutex sync.Mutex
 	// ranked holds the controllers in the order of preference.
@@ -41,7 +42,7 @@ func newSelector(config Config) *selector {
 		ranked[index].Weight = 1
 	}
 	protocol.RankControllers(config.Hypervisor, ranked)
-	return &selector{config: config, penalties: map[string]time.Time{}, ranked: ranked}
+	return &selector{config: config, penalties: map[string]time.Time{}, ranked: ranked, jitter: newJitter(config.Hypervisor, 1)}
 }
 
 // setPlacement ranks the announced controllers. Seeds with other addresses remain as last choices.

@@ -83,7 +83,7 @@ func (s *session) appendProbe(frames []byte, now time.Time) []byte {
 		s.link.nonce++
 		s.health.echoPending = s.health.swept
 	}
-	s.nextProbe = now.Add(addJitter(probeInterval))
+	s.nextProbe = now.Add(s.agent.jitter.apply(probeInterval))
 	state := s.agent.config.Switch.GetState()
 	probe := &protocol.Probe{
 		Nonce: s.link.nonce, Writes: convertWrites(state.Writes), FlowCount: state.FlowCount,
@@ -246,9 +246,9 @@ func (s *session) handleQuery(payload []byte) error {
 func (s *session) searchAlternatives(ctx context.Context) {
 	selector, master := s.agent.selector, s.link.controller.Name
 	failureCount := 0
-	for delay := addJitter(routineSearchInterval); sleep(ctx, delay, s.troubleSignal); {
+	for delay := selector.jitter.apply(routineSearchInterval); sleep(ctx, delay, s.troubleSignal); {
 		urgent := s.troubled.Load()
-		delay = addJitter(routineSearchInterval)
+		delay = selector.jitter.apply(routineSearchInterval)
 		if !urgent && s.agent.config.Tuning.DisableStandby && selector.isFirstChoice(master) {
 			selector.closeStandby()
 			continue

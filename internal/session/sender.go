@@ -91,6 +91,10 @@ func (s *sender) prepareRound(now time.Time, scan bool) (deltaCount int) {
 		connections = s.connections
 	}
 	for _, c := range connections {
+		if c.state == stateStreaming && !c.transferring && c.subscriber.HasOverflowed() {
+			h.statistics.QueueOverflows++
+			c.end(&protocol.Refusal{Reason: protocol.Refusal_REASON_RESYNCHRONIZE, Detail: "the session's queue overflowed"})
+		}
 		if c.transport.isCongested() {
 			continue
 		}
@@ -128,11 +132,6 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	}
 	status.RequestsProbe = false
 	if c.state == stateStreaming && !c.transferring {
-		if c.subscriber.HasOverflowed() {
-			h.statistics.QueueOverflows++
-			c.end(&protocol.Refusal{Reason: protocol.Refusal_REASON_RESYNCHRONIZE, Detail: "the session's queue overflowed"})
-			return false
-		}
 		hasChanges = c.subscriber.HasChanges()
 		probeDue := c.needsProbe(h.store.GetVersion())
 		if hasChanges || probeDue || statusDue && c.sentVersion < h.store.GetVersion() {

@@ -1,0 +1,222 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/session"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// replicatedLog stands for Raft. An appended command is committed.
+type replicatedLog struct {
+	clusterID string
+	// quorum is closed while nothing can be committed.
+	quorum valve
+
+	mutex     sync.Mutex
+	state     *intent.State
+	entries   []logEntry // The entry at index i is entries[i-1].
+	appended  chan struct{}
+	snapshots []*intent.Snapshot
+}
+
+type logEntry struct {
+	command *intent.Command
+	time    time.Time
+}
+
+func newReplicatedLog(clusterID string) *replicatedLog {
+	return &replicatedLog{clusterID: clusterID, state: intent.NewState(), appended: make(chan struct{})}
+}
+
+func (l *replicatedLog) append(command *intent.Command) intent.Outcome {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.entries = append(l.entries, logEntry{command, time.Now()})
+	outcome := l.state.Apply(uint64(len(l.entries)), time.Now(), command)
+	l.snapshots = append(l.snapshots, l.state.Snapshot())
+	close(l.appended)
+	l.appended = make(chan struct{})
+	return outcome
+}
+
+func (l *replicatedLog) getLastIndex() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return uint64(len(l.entries))
+}
+
+func (l *replicatedLog) getSnapshot(index uint64) *intent.Snapshot {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.snapshots[index-1]
+}
+
+func (l *replicatedLog) getEpoch(hypervisor string) uint64 {
+	return l.getSnapshot(l.getLastIndex()).GetMastership(hypervisor).Epoch
+}
+
+func (l *replicatedLog) waitForEntry(ctx context.Context, index uint64) (logEntry, bool) {
+	for {
+		l.mutex.Lock()
+		entries, appended := l.entries, l.appended
+		l.mutex.Unlock()
+		if index <= uint64(len(entries)) {
+			return entries[index-1], true
+		}
+		select {
+		case <-appended:
+		case <-ctx.Done():
+			return logEntry{}, false
+		}
+	}
+}
+
+// controller is a real hub on a replica of the simulated log.
+type controller struct {
+	world       *world
+	name        string
+	credentials *pki.Credentials
+	// running is closed while the process is paused, and peers while it is cut off from the log.
+	running, peers valve
+
+	mutex    sync.Mutex
+	random   *rand.Rand
+	log      *replicatedLog
+	hub      *session.Hub
+	listener *listener
+	stop     context.CancelFunc
+	lag      time.Duration
+	// hidesLag makes the controller believe that it is current.
+	hidesLag bool
+	// proposalDelay holds each proposal back before it is committed.
+	proposalDelay             time.Duration
+	lastCurrent, currentSince time.Time
+}
+
+func (c *controller) configure(change func(*controller)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change(c)
+}
+
+func (c *controller) getHub() (hub *session.Hub) {
+	c.configure(func(c *controller) { hub = c.hub })
+	return hub
+}
+
+// start restores a checkpoint from the middle of log and replays the rest.
+func (c *controller) start(log *replicatedLog) {
+	ctx, stop := context.WithCancel(c.world.ctx)
+	hub := session.NewHub(session.Config{
+		Name: c.name, Credentials: c.credentials, Logger: c.world.logger.With("controller", c.name),
+		GetClusterID: func() string { return log.clusterID }, GetCurrency: c.getCurrency,
+		ProposeAcquire: func(ctx context.Context, requests []session.Acquire) error { return c.propose(ctx, log, requests) },
+		Tuning:         session.Tuning{HoldDown: holdDown},
+	})
+	var placement []protocol.Controller
+	for _, member := range c.world.controllers {
+		placement = append(placement, protocol.Controller{Name: member.name, Address: member.name, Weight: 1})
+	}
+	hub.SetPlacement(placement)
+	listener := newListener()
+	c.configure(func(c *controller) {
+		c.log, c.hub, c.listener, c.stop = log, hub, listener, stop
+		c.lastCurrent, c.currentSince = time.Now(), time.Now()
+	})
+	checkpointIndex := (log.getLastIndex() + 1) / 2
+	hub.Reset(checkpointIndex, view.DeriveState(log.getSnapshot(checkpointIndex)))
+	c.world.group.Go(func() { c.applyLog(ctx, log, hub, checkpointIndex) })
+	c.world.group.Go(func() {
+		if err := hub.Serve(ctx, listener); err != nil {
+			c.world.t.Error(err)
+		}
+	})
+}
+
+func (c *controller) kill() {
+	c.configure(func(c *controller) { c.stop() })
+}
+
+func (c *controller) applyLog(ctx context.Context, log *replicatedLog, hub *session.Hub, checkpointIndex uint64) {
+	state := intent.NewState()
+	for index := uint64(1); ; index++ {
+		committed, found := log.waitForEntry(ctx, index)
+		if !found {
+			return
+		}
+		var lag time.Duration
+		c.configure(func(c *controller) { lag = c.lag })
+		time.Sleep(time.Until(committed.time.Add(lag + time.Millisecond)))
+		if !waitForValves(ctx.Done(), &c.running, &c.peers) {
+			return
+		}
+		outcome := state.Apply(index, committed.time, committed.command)
+		if index <= checkpointIndex {
+			continue
+		}
+		var update view.Update
+		view.DeriveUpdate(outcome.Changes, &update)
+		var acquisitions []session.Acquisition
+		for _, acquisition := range outcome.Acquisitions {
+			acquisitions = append(acquisitions, session.Acquisition(acquisition))
+		}
+		hub.Publish(index, &update, acquisitions)
+	}
+}
+
+// getCurrency is called by the hub at least every 10 ms.
+func (c *controller) getCurrency() (staleness, currentFor time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if !c.hidesLag && (c.lag > 0 || c.peers.isClosed() || c.running.isClosed() || c.log.quorum.isClosed()) {
+		c.currentSince = now
+		return now.Sub(c.lastCurrent), 0
+	}
+	c.lastCurrent = now
+	return 0, now.Sub(c.currentSince)
+}
+
+var errUnknownOutcome = errors.New("unknown outcome")
+
+// propose sometimes loses the proposal or its answer. One that times out may still be committed much later.
+func (c *controller) propose(ctx context.Context, log *replicatedLog, requests []session.Acquire) error {
+	var acquires []*intent.Acquire
+	for _, request := range requests {
+		acquires = append(acquires,
+			&intent.Acquire{Hypervisor: request.Hypervisor, Controller: c.name, ExpectedEpoch: request.ExpectedEpoch, Nonce: request.Nonce})
+	}
+	var fate int
+	var delay time.Duration
+	c.configure(func(c *controller) {
+		fate, delay = c.random.IntN(10), c.proposalDelay+time.Duration(c.random.Int64N(int64(3*time.Millisecond)))
+	})
+	if fate == 0 {
+		return errUnknownOutcome
+	}
+	committed := make(chan struct{})
+	c.world.group.Go(func() {
+		time.Sleep(delay)
+		if waitForValves(c.world.ctx.Done(), &c.running, &c.peers, &log.quorum) {
+			log.append(intent.NewAcquireCommand(acquires...))
+			close(committed)
+		}
+	})
+	select {
+	case <-committed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if fate == 1 {
+		return errUnknownOutcome
+	}
+	return nil
+}
