@@ -91,7 +91,14 @@ func (s *State) executeOnce(requestID string, issuedAt *timestamppb.Timestamp, p
 	digest := sha256.Sum256([]byte(requestID))
 	key := digest[:requestKeyLength]
 	if stored, found := s.current.tables[tableRequests].Get(key); found {
-		return s.repeatOutcome(requestID, key, decodeRequestRecord(stored), record)
+		recorded := decodeRequestRecord(stored)
+		result := s.repeatOutcome(requestID, recorded, payloadHash)
+		// If the client stamps each attempt anew, keep the record until this attempt is too old as well.
+		if record.hasIssuedAt && record.status == statusApplied && record.issuedAt > recorded.issuedAt {
+			recorded.hasIssuedAt, recorded.issuedAt = true, record.issuedAt
+			s.storeRequest(key, recorded)
+		}
+		return result
 	}
 
 	var result *Result
@@ -108,9 +115,9 @@ func (s *State) executeOnce(requestID string, issuedAt *timestamppb.Timestamp, p
 	return result
 }
 
-// repeatOutcome answers attempt with the outcome in recorded.
-func (s *State) repeatOutcome(requestID string, key []byte, recorded, attempt requestRecord) *Result {
-	if recorded.payloadHash != attempt.payloadHash {
+// repeatOutcome returns the outcome in recorded for another attempt with requestID.
+func (s *State) repeatOutcome(requestID string, recorded requestRecord, payloadHash uint64) *Result {
+	if recorded.payloadHash != payloadHash {
 		return &Result{Error: newError(Code_INVALID_ARGUMENT, "request_id", requestID,
 			"was already used for a request with a different payload")}
 	}
@@ -120,11 +127,6 @@ func (s *State) repeatOutcome(requestID string, key []byte, recorded, attempt re
 		_ = result.Error.UnmarshalVT(recorded.failure) // The bytes come from MarshalVT.
 	} else if recorded.status != statusApplied {
 		result.Error = s.current.retention.newIssuedAtError(recorded)
-	}
-	// If the client stamps each attempt anew, keep the record until this attempt is too old as well.
-	if attempt.hasIssuedAt && attempt.status == statusApplied && attempt.issuedAt > recorded.issuedAt {
-		recorded.hasIssuedAt, recorded.issuedAt = true, attempt.issuedAt
-		s.storeRequest(key, recorded)
 	}
 	return result
 }

@@ -42,7 +42,7 @@ func (t *transaction) assignNumber(resource Resource) *Error {
 	return nil
 }
 
-// releaseNumbers frees the numbers of a deleted resource, except a port's slot.
+// releaseNumbers frees the Number and the tenant reference of a deleted resource.
 func (t *transaction) releaseNumbers(resource Resource) {
 	kind, metadata := resource.GetKind(), resource.GetMetadata()
 	if kind > KindRouter {
@@ -54,9 +54,15 @@ func (t *transaction) releaseNumbers(resource Resource) {
 		return
 	}
 	t.releasedTenants = append(t.releasedTenants, metadata.Tenant)
-	if group, isGroup := resource.(*SecurityGroup); isGroup {
-		t.deleteKey(tableGroupIndexes, newPairKey(group.Tenant, uint32(group.Index)))
+}
+
+// releaseGroupIndex frees the index of a group that leaves its tenant, before any index is allocated.
+func (t *transaction) releaseGroupIndex(current *operation) *Error {
+	old, _ := current.Old.(*SecurityGroup)
+	if old != nil && current.source.GetSecurityGroup().GetTenant() != t.GetTenantName(old.Tenant) {
+		t.deleteKey(tableGroupIndexes, newPairKey(old.Tenant, uint32(old.Index)))
 	}
+	return nil
 }
 
 // getTenant returns zeros if no network, security group or router has the tenant called name.

@@ -74,12 +74,9 @@ func (t *transaction) addGroup(group, old *SecurityGroup, source *holdfastv1.Sec
 	if err := t.assignTenant(&group.Metadata, source.Tenant); err != nil {
 		return err
 	}
-	if old != nil {
-		if old.Tenant == group.Tenant {
-			group.Index = old.Index
-			return nil
-		}
-		t.deleteKey(tableGroupIndexes, newPairKey(old.Tenant, uint32(old.Index)))
+	if old != nil && old.Tenant == group.Tenant {
+		group.Index = old.Index
+		return nil
 	}
 	if group.Index = uint16(t.allocateNumber(tableGroupIndexes, group.Tenant, MaxGroupsPerTenant, "")); group.Index == 0 {
 		return newLimitError("tenant", source.Tenant, MaxGroupsPerTenant, "security groups per tenant")

@@ -71,6 +71,7 @@ func (t *transaction) execute() *Error {
 	}{
 		{KindHypervisor, KindPort, (*transaction).removeOldForm},
 		{KindHypervisor, KindSecurityGroup, (*transaction).checkUnreferenced},
+		{KindSecurityGroup, KindSecurityGroup, (*transaction).releaseGroupIndex},
 		{KindHypervisor, KindSecurityGroup, (*transaction).putNewForm},
 		{KindHypervisor, KindSecurityGroup, (*transaction).refreshReferrers},
 		{KindPort, KindPort, (*transaction).retainSlot},

@@ -1,0 +1,104 @@
+package intent_test
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// model is the reference for validation: it has no indexes and checks the
+// whole end state. Its keys are "kind/id".
+type model map[string]*holdfastv1.Resource
+
+func (m model) applyRequest(request *holdfastv1.ApplyRequest, version uint64) model {
+	next := maps.Clone(m)
+	for _, operation := range request.Operations {
+		if reference := operation.GetDelete(); reference != nil {
+			delete(next, reference.Kind+"/"+reference.Id)
+			continue
+		}
+		resource := operation.GetPut().CloneVT()
+		resource.Version = version
+		if port := resource.GetPort(); port != nil {
+			seen := map[string]bool{}
+			port.SecurityGroups = slices.DeleteFunc(port.SecurityGroups, func(id string) (repeated bool) {
+				repeated, seen[id] = seen[id], true
+				return repeated
+			})
+		}
+		next[getName(resource)] = resource
+	}
+	return next
+}
+
+// getTenant returns "" for a missing resource.
+func (m model) getTenant(name string) string {
+	resource := m[name]
+	if port := resource.GetPort(); port != nil {
+		return m.getTenant("network/" + port.Network)
+	}
+	if rule := resource.GetSecurityRule(); rule != nil {
+		return m.getTenant("security_group/" + rule.SecurityGroup)
+	}
+	return resource.GetNetwork().GetTenant() + resource.GetSecurityGroup().GetTenant() + resource.GetRouter().GetTenant()
+}
+
+func containsAddress(cidrs []string, address string) bool {
+	return slices.ContainsFunc(cidrs, func(cidr string) bool {
+		return netip.MustParsePrefix(cidr).Contains(netip.MustParseAddr(address))
+	})
+}
+
+// isValid assumes that each resource passes the stateless checks.
+func (m model) isValid() bool {
+	valid, claims := true, map[[2]string]bool{}
+	check := func(condition bool) { valid = valid && condition }
+	claim := func(scope, value string) {
+		check(!claims[[2]string{scope, value}])
+		claims[[2]string{scope, value}] = true
+	}
+	getCIDRs := func(network string) []string { return m["network/"+network].GetNetwork().GetCidrs() }
+	for name, resource := range m {
+		tenant := m.getTenant(name)
+		switch kind := resource.Kind.(type) {
+		case *holdfastv1.Resource_Hypervisor:
+			claim("tunnels", kind.Hypervisor.TunnelIp)
+		case *holdfastv1.Resource_SecurityRule:
+			remote := kind.SecurityRule.RemoteGroup
+			check(tenant != "" && (remote == "" || m.getTenant("security_group/"+remote) == tenant))
+		case *holdfastv1.Resource_Port:
+			port := kind.Port
+			check(tenant != "" && (port.Hypervisor == "" || m["hypervisor/"+port.Hypervisor] != nil))
+			claim(port.Network, port.Mac)
+			for _, ip := range port.Ips {
+				claim(port.Network, ip)
+				check(containsAddress(getCIDRs(port.Network), ip))
+			}
+			for _, group := range port.SecurityGroups {
+				check(m.getTenant("security_group/"+group) == tenant)
+			}
+		case *holdfastv1.Resource_Router:
+			var cidrs, networks []string
+			for _, attachment := range kind.Router.Interfaces {
+				claim(attachment.Network, attachment.Ip)
+				check(m.getTenant("network/"+attachment.Network) == tenant && containsAddress(getCIDRs(attachment.Network), attachment.Ip))
+				if !slices.Contains(networks, attachment.Network) {
+					claim(attachment.Network, attachment.Mac)
+					claim(attachment.Network, "router")
+					networks, cidrs = append(networks, attachment.Network), append(cidrs, getCIDRs(attachment.Network)...)
+				}
+			}
+			for i, cidr := range cidrs {
+				for _, other := range cidrs[:i] {
+					check(!netip.MustParsePrefix(cidr).Overlaps(netip.MustParsePrefix(other)))
+				}
+			}
+			for _, route := range kind.Router.Routes {
+				check(containsAddress(cidrs, route.NextHop))
+			}
+		}
+	}
+	return valid
+}
