@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -88,7 +87,6 @@ type controller struct {
 	running, peers valve
 
 	mutex    sync.Mutex
-	random   *rand.Rand
 	log      *replicatedLog
 	hub      *session.Hub
 	listener *listener
@@ -194,11 +192,9 @@ func (c *controller) propose(ctx context.Context, log *replicatedLog, requests [
 		acquires = append(acquires,
 			&intent.Acquire{Hypervisor: request.Hypervisor, Controller: c.name, ExpectedEpoch: request.ExpectedEpoch, Nonce: request.Nonce})
 	}
-	var fate int
-	var delay time.Duration
-	c.configure(func(c *controller) {
-		fate, delay = c.random.IntN(10), c.proposalDelay+time.Duration(c.random.Int64N(int64(3*time.Millisecond)))
-	})
+	random := c.world.newRandom(c.name)
+	fate, delay := random.IntN(10), time.Duration(random.Int64N(int64(3*time.Millisecond)))
+	c.configure(func(c *controller) { delay += c.proposalDelay })
 	if fate == 0 {
 		return errUnknownOutcome
 	}

@@ -3,12 +3,9 @@ package simulation
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -81,10 +78,8 @@ func (h *hypervisor) dial(ctx context.Context, target agent.Controller) (net.Con
 	case <-accepting.closed:
 		return nil, errors.New("connection refused")
 	}
-	var stream uint64
-	r.configure(func(r *route) { r.dialCount++; stream = xxh3.HashString(h.name+c.name) + 2*r.dialCount })
-	w.forward(agentRelay, controllerRelay, r, false, rand.New(rand.NewPCG(w.seed, stream)), &r.up, &c.running)
-	w.forward(controllerRelay, agentRelay, r, true, rand.New(rand.NewPCG(w.seed, stream+1)), &r.down, &c.running)
+	w.forward(agentRelay, controllerRelay, r, false, h.name+c.name, &r.up, &c.running)
+	w.forward(controllerRelay, agentRelay, r, true, c.name+h.name, &r.down, &c.running)
 	return agentEnd, nil
 }
 

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -66,7 +65,6 @@ type route struct {
 	// lossProbability is the share of writes that wait for a retransmission.
 	lossProbability float64
 	bytesPerSecond  int
-	dialCount       uint64
 }
 
 func (r *route) configure(change func(*route)) {
@@ -81,7 +79,7 @@ type segment struct {
 }
 
 // forward carries one direction of a connection, and then its closure.
-func (w *world) forward(from, to net.Conn, r *route, downstream bool, random *rand.Rand, valves ...*valve) {
+func (w *world) forward(from, to net.Conn, r *route, downstream bool, stream string, valves ...*valve) {
 	const windowSegments = 64
 	segments := make(chan segment, windowSegments)
 	w.group.Go(func() {
@@ -89,6 +87,7 @@ func (w *world) forward(from, to net.Conn, r *route, downstream bool, random *ra
 		buffer := make([]byte, 2048)
 		for {
 			count, err := from.Read(buffer)
+			random := w.newRandom(stream)
 			delay := 50*time.Microsecond + time.Duration(random.Int64N(int64(time.Millisecond)))
 			r.configure(func(r *route) {
 				if random.Float64() < r.lossProbability {

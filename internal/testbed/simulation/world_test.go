@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
@@ -62,9 +64,7 @@ func simulate(t *testing.T, seed uint64, controllerCount int, test func(*world))
 		w.log = w.logs["first"]
 		for index := range controllerCount {
 			name := fmt.Sprintf("controller-%d", index)
-			w.controllers = append(w.controllers, &controller{
-				world: w, name: name, credentials: w.issue(pki.RoleController, name), random: rand.New(rand.NewPCG(seed, uint64(index))),
-			})
+			w.controllers = append(w.controllers, &controller{world: w, name: name, credentials: w.issue(pki.RoleController, name)})
 		}
 		for _, c := range w.controllers {
 			c.start(w.log)
@@ -72,6 +72,12 @@ func simulate(t *testing.T, seed uint64, controllerCount int, test func(*world))
 		}
 		test(w)
 	})
+}
+
+// newRandom returns numbers that depend only on the seed, stream and the virtual
+// time, and not on the order in which goroutines run within one instant.
+func (w *world) newRandom(stream string) *rand.Rand {
+	return rand.New(rand.NewPCG(xxh3.HashStringSeed(stream, w.seed), uint64(time.Now().UnixNano())))
 }
 
 func (w *world) issue(role pki.Role, name string) *pki.Credentials {
