@@ -1,0 +1,31 @@
+# Entries, staging and the sweep
+
+## Problem
+
+A failover must write nothing but real changes (P2), half a snapshot must change nothing (P4), and a full-size run holds 120 million entries and as many flows in one process, at 128 B per flow or less.
+
+## What the controller sends
+
+| Option | Verdict |
+|---|---|
+| Flows | The controller would need each host's interface numbers, and could not share bytes between sessions. |
+| Resources | Each agent would join ports, groups and routers again, with pointer-heavy indexes. |
+| Normalized entries, one per flow | Chosen. |
+
+Every entry fits a 64-bit key and a 64-bit value. The one variable-length field, the port ID that Open vSwitch binds by, travels as 96 bits of its SHA-256. The controller counts references, so two rules that expand to the same port block are one entry. An entry's flows are then a pure function of the entry, and the agent's pipeline has no state at all.
+
+Dependencies between partitions form a small acyclic graph, and a session's subscriptions are reference counts over it. The alternative was a table of all hypervisors' subscriptions on every controller, which grows with the fleet; the graph costs each controller only its own sessions.
+
+## Stage, do not apply
+
+Applying each differing entry as it arrives is simpler, but an interrupted snapshot then leaves a table that no version called for. The stage holds only the differences, and the input is not touched until the count and digest of the *result* match the end marker. Deltas take the same path, so every batch is verified against the master's digest, and a value that changes and changes back inside one delta cancels.
+
+Marks cost nearly nothing. A partition is marked by a generation number. Inside a partition that is streamed in full, the marks are a bitset over the hash table's slots, which cannot move while the input is read-only. If the bit count equals the entry count, the scan for stale entries is skipped.
+
+## Tables
+
+`internal/hashtable` is linear probing over pointer-free slots, with any slot count, a load of at most 3/4 and backward-shift deletion. Its seed changes at each resize: the stage copies tables in slot order, which is quadratic when two linear-probing tables share a hash function.
+
+## Retained input
+
+The file in the runtime directory is the wire format itself: one snapshot and the deltas after it. Loading is a replay through the same verifier, so there is no second decoder and no separate checksum. It is written before the switch, so it is never older than the table.
