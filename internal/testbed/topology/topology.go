@@ -7,9 +7,12 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -17,7 +20,6 @@ const (
 	fileName      = "topology.json"
 	formatVersion = 1
 )
-
 
 // Topology is the content of topology.json.
 type Topology struct {
@@ -54,7 +56,7 @@ func New(directory string) (*Topology, error) {
 // AddController appends a controller named after its index.
 func (t *Topology) AddController(voter bool, allocateAddress func() (string, error)) error {
 	controller := Controller{Name: fmt.Sprintf("controller-%d", len(t.Controllers)), Voter: voter}
-	for _, address := range []*string{&controller.PeerAddress, &controller.APIAddress, &controller.AgentAddress, &controller.MetricsAddress} {
+	for _, address := range []*string{&controller.APIAddress, &controller.PeerAddress, &controller.AgentAddress, &controller.MetricsAddress} {
 		var err error
 		if *address, err = allocateAddress(); err != nil {
 			return err
@@ -142,4 +144,44 @@ func GetListenAddress(address string) string {
 		return address
 	}
 	return net.JoinHostPort("0.0.0.0", port)
+}
+
+// Hosts lists the machines of each role. A machine may appear several times.
+type Hosts struct {
+	Voters, NonVoters, Fleets []string
+	// FirstPort is the first of the consecutive ports that are used on each machine.
+	FirstPort int
+}
+
+// CreateForHosts creates the topology of a cluster on separate machines.
+func CreateForHosts(directory string, hosts Hosts) (*Topology, error) {
+	if _, err := Load(directory); err == nil {
+		return nil, fmt.Errorf("%s holds a topology already", directory)
+	}
+	t, err := New(directory)
+	if err != nil {
+		return nil, err
+	}
+	usedPortCounts := make(map[string]int)
+	allocateAddress := func(host string) (string, error) {
+		port := hosts.FirstPort + usedPortCounts[host]
+		usedPortCounts[host]++
+		if host == "" || port < 1 || port > math.MaxUint16 {
+			return "", fmt.Errorf("host %q and port %d are not an address", host, port)
+		}
+		return net.JoinHostPort(host, strconv.Itoa(port)), nil
+	}
+	for index, host := range slices.Concat(hosts.Voters, hosts.NonVoters) {
+		if err := t.AddController(index < len(hosts.Voters), func() (string, error) { return allocateAddress(host) }); err != nil {
+			return nil, err
+		}
+	}
+	for _, host := range hosts.Fleets {
+		address, err := allocateAddress(host)
+		if err != nil {
+			return nil, err
+		}
+		t.AddFleet(address)
+	}
+	return t, t.Create()
 }

@@ -1,0 +1,154 @@
+// Package load sends a workload through the public client and records each
+// call. It checks nothing, so that checking cannot delay the schedule.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/testbed/history"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+)
+
+const (
+	// importOperationCount is the size of the transactions that build the initial intent.
+	importOperationCount = 5000
+	// maxAttemptsInFlight bounds the client's memory above capacity. A change
+	// that waits for its turn is still timed from its scheduled time.
+	maxAttemptsInFlight = 4096
+	// After a refusal, at most maxRetriesInFlight changes are retried at a
+	// time, each every retryInterval, so that the backlog of a long outage does
+	// not become a load of its own.
+	maxRetriesInFlight = 256
+	retryInterval      = 50 * time.Millisecond
+)
+
+// Applier is the part of client.Client that the load needs.
+type Applier interface {
+	Apply(ctx context.Context, request *holdfastv1.ApplyRequest) (version uint64, err error)
+}
+
+// Generator sends transactions, each until its outcome is definite.
+type Generator struct {
+	applier      Applier
+	attemptSlots chan struct{}
+	retrySlots   chan struct{}
+	sentCount    atomic.Int64
+	settledCount atomic.Int64
+}
+
+// NewGenerator returns a generator that sends through applier.
+func NewGenerator(applier Applier) *Generator {
+	return &Generator{applier: applier, attemptSlots: make(chan struct{}, maxAttemptsInFlight), retrySlots: make(chan struct{}, maxRetriesInFlight)}
+}
+
+// GetCounts returns how many transactions have become due, and how many of those have returned.
+func (g *Generator) GetCounts() (sentCount, settledCount int64) {
+	settledCount = g.settledCount.Load()
+	return g.sentCount.Load(), settledCount
+}
+
+// Import applies operations in order, in large transactions.
+func (g *Generator) Import(ctx context.Context, operations []*holdfastv1.Operation) (calls []history.Call, err error) {
+	for chunk := range slices.Chunk(operations, importOperationCount) {
+		call := history.Call{Operations: chunk, Setup: true, Scheduled: history.Now()}
+		g.sentCount.Add(1)
+		g.sendCall(ctx, &call)
+		if call.Outcome != history.Acknowledged {
+			return nil, fmt.Errorf("the transaction that starts at initial operation %d is %s: %s", len(calls)*importOperationCount+1, call.Outcome, call.Error)
+		}
+		calls = append(calls, call)
+	}
+	return calls, nil
+}
+
+// Run sends each change at start plus its offset, whether or not earlier ones
+// have returned, until stop is closed. It returns the calls of the changes
+// that became due, once all have returned. Ending ctx abandons them.
+func (g *Generator) Run(ctx context.Context, changes []workload.Change, start history.Time, stop <-chan struct{}) []history.Call {
+	calls := make([]history.Call, len(changes))
+	// returned maps an ordering key to a channel that is closed when its latest change returns.
+	returned := make(map[string]chan struct{})
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for index, change := range changes {
+		scheduled := start.Add(change.At)
+		if delay := scheduled.Sub(history.Now()); delay > 0 {
+			timer.Reset(delay)
+			select {
+			case <-timer.C:
+			case <-stop:
+				if history.Now() < scheduled {
+					return calls[:index]
+				}
+			case <-ctx.Done():
+				return calls[:index]
+			}
+		}
+		call := &calls[index]
+		call.Operations, call.Scheduled = change.Operations, scheduled
+		predecessor, done := returned[change.OrderingKey], make(chan struct{})
+		if change.OrderingKey != "" {
+			returned[change.OrderingKey] = done
+		}
+		g.sentCount.Add(1)
+		senders.Go(func() {
+			defer close(done)
+			if predecessor != nil {
+				<-predecessor
+			}
+			g.sendCall(ctx, call)
+		})
+	}
+	return calls
+}
+
+// sendCall repeats one request until it is acknowledged or rejected, or ctx ends.
+func (g *Generator) sendCall(ctx context.Context, call *history.Call) {
+	defer g.settledCount.Add(1)
+	g.attemptSlots <- struct{}{}
+	request := client.NewApplyRequest(call.Operations...)
+	call.Sent = history.Now()
+	settled := g.sendAttempt(ctx, request, call)
+	<-g.attemptSlots
+	if settled {
+		return
+	}
+	g.retrySlots <- struct{}{}
+	defer func() { <-g.retrySlots }()
+	for !g.sendAttempt(ctx, request, call) {
+		time.Sleep(retryInterval)
+	}
+}
+
+func (g *Generator) sendAttempt(ctx context.Context, request *holdfastv1.ApplyRequest, call *history.Call) (settled bool) {
+	version, err := g.applier.Apply(ctx, request)
+	call.Returned = history.Now()
+	if err == nil {
+		call.Outcome, call.Version, call.Error = history.Acknowledged, version, ""
+		return true
+	}
+	call.Error = err.Error()
+	switch {
+	case ctx.Err() != nil:
+		call.Outcome = history.Unknown
+	case errors.Is(err, client.ErrRefused):
+		call.RefusedAttempts++
+		return false
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		call.UnknownAttempts++
+		return false
+	default:
+		call.Outcome = history.Rejected
+	}
+	return true
+}

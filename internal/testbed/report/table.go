@@ -1,0 +1,87 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+)
+
+const mebibyte = 1 << 20
+
+// WriteTable writes the report for people.
+func (r *Report) WriteTable(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printLine := func(format string, arguments ...any) { fmt.Fprintf(table, format+"\n", arguments...) }
+
+	title := fmt.Sprintf("%s, %s, seed %d", r.Profile, r.Scenario, r.Seed)
+	if r.Baseline != "" {
+		title += ", baseline " + r.Baseline
+	}
+	printLine("%s\n", title)
+	printLine("Switches\t%d, with %.0f flows each", r.SwitchCount, r.FlowsPerSwitchMean)
+	printLine("Changes\t%d in %.1f s (%.0f/s); fan-out mean %.1f, p99 %d", r.ChangesAcknowledged, r.DurationMs/1000, r.ChangesPerSecond, r.FanOutMean, r.FanOutP99)
+	printLine("Setup\timport of %d operations %.2f s; cold start %.2f s", r.ImportOperations, r.ImportMs/1000, r.ColdStartMs/1000)
+	printLine("Controllers\t%.2f cores on average, %.2f at most; %d MiB at most", r.ControllerCPUCoresMean, r.ControllerCPUCoresMax, r.ControllerRSSBytesMax/mebibyte)
+	printLine("Fleet\t%.2f cores; %d MiB (%.0f B per flow)", r.FleetCPUCores, r.FleetRSSBytes/mebibyte, r.FleetBytesPerFlow)
+	printLine("Failovers\t%d agents moved, %d falsely; %d elections, %d false", r.AgentsMoved, r.FalseFailovers, r.Elections, r.FalseElections)
+	printLine("Snapshots\t%d entries, %d bytes", r.SnapshotEntries, r.SnapshotBytes)
+	if r.StallMs.Count > 0 {
+		printLine("Stalls\t%d, the longest %.0f ms", r.StallMs.Count, r.StallMs.Max)
+	}
+	if r.ClockUncertaintyMs > 0 {
+		printLine("Clocks\twithin %.2f ms", r.ClockUncertaintyMs)
+	}
+
+	if r.LatencyMs.All.Count > 0 {
+		printLine("\nLatency to the last switch (ms)\tchanges\tp50\tp99\tmax")
+	}
+	for _, row := range []struct {
+		name string
+		Distribution
+	}{
+		{"steady", r.LatencyMs.Steady}, {"fault", r.LatencyMs.Fault}, {"recovery", r.LatencyMs.Recovery},
+		{"steady, fan-out > 1,000", r.WideLatencyMs.Steady}, {"fault, fan-out > 1,000", r.WideLatencyMs.Fault},
+		{"recovery, fan-out > 1,000", r.WideLatencyMs.Recovery}, {"bulk transactions", r.BulkLatencyMs},
+		{"all, to the acknowledgement only", r.AcknowledgementMs},
+	} {
+		if row.Count > 0 {
+			printLine("  %s\t%d\t%.1f\t%.1f\t%.1f", row.name, row.Count, row.P50, row.P99, row.Max)
+		}
+	}
+
+	if len(r.Faults) > 0 {
+		printLine("\nFault (times in ms)\tat\tp99\tmax\trecovery p99\tmoved\tresync\tB/agent\tcatch-up")
+	}
+	for _, f := range r.Faults {
+		printLine("  %s\t%.0f\t%.1f\t%.1f\t%.1f\t%d\t%.0f\t%.0f\t%.0f", f.formatLabel(), f.AtMs,
+			f.LatencyMs.P99, f.LatencyMs.Max, f.RecoveryLatencyMs.P99, f.AgentsMoved, f.ResyncMs, f.SnapshotBytesPerAgent, f.CatchUpMs)
+	}
+	if s := r.FaultSummary; s.Count > 1 {
+		const format = "  %s\t\t%.1f\t%.1f\t%.1f\t\t%.0f\t%.0f\t%.0f"
+		printLine(format, "median", s.FaultP99Ms.Median, s.FaultMaxMs.Median, s.RecoveryP99Ms.Median, s.ResyncMs.Median, s.SnapshotBytesPerAgent.Median, s.CatchUpMs.Median)
+		printLine(format, "worst", s.FaultP99Ms.Worst, s.FaultMaxMs.Worst, s.RecoveryP99Ms.Worst, s.ResyncMs.Worst, s.SnapshotBytesPerAgent.Worst, s.CatchUpMs.Worst)
+	}
+
+	printLine("\nChecked\t%d batches, %d traced packets", r.Coverage.Batches, r.Coverage.TracedPackets)
+	printLine("Redundant writes\t%d of %d", r.RedundantWrites, r.SwitchWrites)
+	printLine("Violations\t%d", r.CountViolations())
+	for _, violation := range r.Violations {
+		printLine("  %s", violation)
+	}
+	for _, warning := range r.Warnings {
+		printLine("Warning: %s", warning)
+	}
+	return table.Flush()
+}
+
+func (f Fault) formatLabel() string {
+	label := fmt.Sprintf("%s %s", f.Action, strings.Join(f.Targets, ", "))
+	if len(f.Targets) > 2 {
+		label = fmt.Sprintf("%s %d controllers", f.Action, len(f.Targets))
+	}
+	if f.HitLeader {
+		label += " (leader)"
+	}
+	return label
+}

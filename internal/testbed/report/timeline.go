@@ -1,0 +1,288 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+)
+
+const (
+	faultWindow       = 5 * time.Second
+	minRecoveryWindow = 5 * time.Second
+	// wideFanOut is the fan-out above which a change is also reported separately.
+	wideFanOut = 1000
+	// simultaneity is the longest time between the starts of events that count as one fault.
+	simultaneity = 500 * time.Millisecond
+	// detectionSlack allows for a detected fault's start being later than its first effect.
+	detectionSlack  = 50 * time.Millisecond
+	maxSeriesPoints = 1200
+)
+
+// Timeline is what happened during the load.
+type Timeline struct {
+	Load       fault.Interval
+	VoterCount int
+	// Changes is in order of Scheduled, Events of Start and Snapshots of SweptAt.
+	Changes   []Change
+	Events    []fault.Event
+	Snapshots []Snapshot
+	Elections []time.Time
+}
+
+// Change is one latency sample.
+type Change struct {
+	Scheduled time.Time
+	Latency   time.Duration
+	FanOut    int
+}
+
+// Snapshot is a verified snapshot of an agent that had had a master before.
+type Snapshot struct {
+	Hypervisor             string
+	SweptAt                time.Time
+	PreviousMaster, Master string
+	// Preferred says that Master is the agent's first choice.
+	Preferred             bool
+	EntryCount, ByteCount uint64
+}
+
+func (s Snapshot) isMove() bool { return s.PreviousMaster != s.Master }
+
+// AddTimeline sets the latency and failover figures.
+func (r *Report) AddTimeline(t *Timeline) {
+	var faultWindows, recoveryWindows []fault.Interval
+	r.Faults = []Fault{}
+	for _, events := range groupEvents(t.Events) {
+		faultWindows = append(faultWindows, getFaultWindow(events[0]))
+		for _, event := range events {
+			recoveryWindows = append(recoveryWindows, t.getRecoveryWindow(event))
+		}
+		described := t.describeFault(events)
+		r.Faults = append(r.Faults, described)
+		r.ResyncMsMax = max(r.ResyncMsMax, described.ResyncMs)
+	}
+	r.LatencyMs = t.splitWindows(faultWindows, recoveryWindows, -1)
+	r.WideLatencyMs = t.splitWindows(faultWindows, recoveryWindows, wideFanOut)
+	r.LatencySeries = t.buildSeries()
+	r.FaultSummary = FaultSummary{
+		Count:                 len(r.Faults),
+		FaultP99Ms:            newSpread(r.Faults, func(f Fault) float64 { return f.LatencyMs.P99 }),
+		FaultMaxMs:            newSpread(r.Faults, func(f Fault) float64 { return f.LatencyMs.Max }),
+		RecoveryP99Ms:         newSpread(r.Faults, func(f Fault) float64 { return f.RecoveryLatencyMs.P99 }),
+		ResyncMs:              newSpread(r.Faults, func(f Fault) float64 { return f.ResyncMs }),
+		SnapshotBytesPerAgent: newSpread(r.Faults, func(f Fault) float64 { return f.SnapshotBytesPerAgent }),
+		CatchUpMs:             newSpread(r.Faults, func(f Fault) float64 { return f.CatchUpMs }),
+	}
+	r.countFailovers(t)
+}
+
+// groupEvents puts consecutive events into one group if they are one fault of several controllers.
+func groupEvents(events []fault.Event) (groups [][]fault.Event) {
+	for _, event := range events {
+		if last := len(groups) - 1; last >= 0 && event.Action == groups[last][0].Action && event.Start.Sub(groups[last][0].Start) < simultaneity {
+			groups[last] = append(groups[last], event)
+		} else {
+			groups = append(groups, []fault.Event{event})
+		}
+	}
+	return groups
+}
+
+func getFaultWindow(event fault.Event) fault.Interval {
+	return fault.Interval{Start: event.Start, End: event.Start.Add(faultWindow)}
+}
+
+func (t *Timeline) getRecoveryWindow(event fault.Event) fault.Interval {
+	return fault.Interval{Start: event.End, End: event.End.Add(max(minRecoveryWindow, t.measureRebalancing(event)))}
+}
+
+// selectSnapshots returns each agent's first snapshot that satisfies accept,
+// from since until the next fault of event's controller.
+func (t *Timeline) selectSnapshots(event fault.Event, since time.Time, accept func(Snapshot) bool) (selected []Snapshot) {
+	next := slices.IndexFunc(t.Events, func(other fault.Event) bool {
+		return other.Controller == event.Controller && other.Start.After(event.Start)
+	})
+	seen := make(map[string]bool)
+	for _, snapshot := range t.Snapshots {
+		if next >= 0 && snapshot.SweptAt.After(t.Events[next].Start) {
+			break
+		}
+		if snapshot.SweptAt.After(since) && !seen[snapshot.Hypervisor] && accept(snapshot) {
+			seen[snapshot.Hypervisor] = true
+			selected = append(selected, snapshot)
+		}
+	}
+	return selected
+}
+
+// measureRebalancing returns the time from the end of event until the last
+// agent that left its controller during it is back.
+func (t *Timeline) measureRebalancing(event fault.Event) time.Duration {
+	departed := make(map[string]bool)
+	for _, snapshot := range t.selectDepartures(event) {
+		departed[snapshot.Hypervisor] = snapshot.isMove()
+	}
+	returns := t.selectSnapshots(event, event.End, func(s Snapshot) bool {
+		return departed[s.Hypervisor] && s.Master == event.Controller && s.Preferred
+	})
+	if len(returns) == 0 {
+		return 0
+	}
+	return returns[len(returns)-1].SweptAt.Sub(event.End)
+}
+
+// getEffectPeriod returns the time in which event explains a move or an election.
+func getEffectPeriod(event fault.Event) fault.Interval {
+	return fault.Interval{Start: event.Start.Add(-detectionSlack), End: event.Recovered.Add(faultWindow)}
+}
+
+// selectDepartures returns the snapshots of the agents that event took their master from.
+func (t *Timeline) selectDepartures(event fault.Event) []Snapshot {
+	period := getEffectPeriod(event)
+	return t.selectSnapshots(event, period.Start, func(s Snapshot) bool {
+		return s.PreviousMaster == event.Controller && period.Contains(s.SweptAt) && (!s.Preferred || !s.isMove())
+	})
+}
+
+func (t *Timeline) describeFault(events []fault.Event) Fault {
+	first := events[0]
+	described := Fault{Action: first.Action, AtMs: ToMilliseconds(first.Start.Sub(t.Load.Start))}
+	var recoveryWindows []fault.Interval
+	var snapshotCount, byteCount uint64
+	for _, event := range events {
+		recoveryWindows = append(recoveryWindows, t.getRecoveryWindow(event))
+		described.EndMs = max(described.EndMs, ToMilliseconds(event.End.Sub(t.Load.Start)))
+		if event.Controller == "" {
+			described.Targets = append(described.Targets, fmt.Sprintf("%d agents", len(event.Hypervisors)))
+			continue
+		}
+		described.Targets = append(described.Targets, event.Controller)
+		described.HitLeader = described.HitLeader || event.WasLeader
+		described.CatchUpMs = max(described.CatchUpMs, ToMilliseconds(event.Recovered.Sub(event.End)))
+		described.RebalanceMs = max(described.RebalanceMs, ToMilliseconds(t.measureRebalancing(event)))
+		for _, snapshot := range t.selectDepartures(event) {
+			if snapshot.isMove() {
+				described.AgentsMoved++
+			}
+			described.ResyncMs = max(described.ResyncMs, ToMilliseconds(snapshot.SweptAt.Sub(first.Start)))
+			described.SnapshotEntries += snapshot.EntryCount
+			snapshotCount, byteCount = snapshotCount+1, byteCount+snapshot.ByteCount
+		}
+	}
+	described.SnapshotBytesPerAgent = float64(byteCount / max(1, snapshotCount))
+	window := getFaultWindow(first)
+	described.LatencyMs = t.summarizeChanges(func(c Change) bool { return window.Contains(c.Scheduled) })
+	described.RecoveryLatencyMs = t.summarizeChanges(func(c Change) bool {
+		return !window.Contains(c.Scheduled) && isInAny(recoveryWindows, c.Scheduled)
+	})
+	return described
+}
+
+func isInAny(intervals []fault.Interval, instant time.Time) bool {
+	return slices.ContainsFunc(intervals, func(interval fault.Interval) bool { return interval.Contains(instant) })
+}
+
+func (t *Timeline) summarizeChanges(accept func(Change) bool) Distribution {
+	var latencies []time.Duration
+	for _, change := range t.Changes {
+		if accept(change) {
+			latencies = append(latencies, change.Latency)
+		}
+	}
+	return NewDistribution(latencies)
+}
+
+// splitWindows covers the changes whose fan-out is above fanOutLimit. A fault window takes precedence over a recovery window.
+func (t *Timeline) splitWindows(faultWindows, recoveryWindows []fault.Interval, fanOutLimit int) Windows {
+	var steady, faulty, recovery []time.Duration
+	for _, change := range t.Changes {
+		switch {
+		case change.FanOut <= fanOutLimit:
+		case isInAny(faultWindows, change.Scheduled):
+			faulty = append(faulty, change.Latency)
+		case isInAny(recoveryWindows, change.Scheduled):
+			recovery = append(recovery, change.Latency)
+		default:
+			steady = append(steady, change.Latency)
+		}
+	}
+	return Windows{
+		Steady: NewDistribution(steady), Fault: NewDistribution(faulty), Recovery: NewDistribution(recovery),
+		All: NewDistribution(slices.Concat(steady, faulty, recovery)),
+	}
+}
+
+func (t *Timeline) buildSeries() []SeriesPoint {
+	const resolution = 100 * time.Millisecond
+	step := resolution * (1 + t.Load.End.Sub(t.Load.Start)/(resolution*maxSeriesPoints))
+	series := []SeriesPoint{}
+	for remaining := t.Changes; len(remaining) > 0; {
+		offset := remaining[0].Scheduled.Sub(t.Load.Start).Truncate(step)
+		var latencies []time.Duration
+		for len(remaining) > 0 && remaining[0].Scheduled.Sub(t.Load.Start) < offset+step {
+			latencies, remaining = append(latencies, remaining[0].Latency), remaining[1:]
+		}
+		series = append(series, SeriesPoint{AtMs: ToMilliseconds(offset), Distribution: NewDistribution(latencies)})
+	}
+	return series
+}
+
+// countFailovers sets the totals of snapshots, moves and elections.
+func (r *Report) countFailovers(t *Timeline) {
+	var unsettled []fault.Interval
+	for _, loss := range fault.FindPossibleMajorityLoss(t.Events, t.VoterCount) {
+		r.NoMajorityMs += ToMilliseconds(loss.End.Sub(loss.Start))
+		unsettled = append(unsettled, fault.Interval{Start: loss.Start, End: loss.End.Add(faultWindow)})
+	}
+	since := t.Load.Start
+	if len(t.Events) > 0 {
+		since = getEffectPeriod(t.Events[0]).Start
+	}
+	moved := make(map[string]bool)
+	for _, snapshot := range t.Snapshots {
+		if snapshot.SweptAt.After(since) {
+			r.SnapshotEntries += snapshot.EntryCount
+			r.SnapshotBytes += snapshot.ByteCount
+			if snapshot.isMove() {
+				moved[snapshot.Hypervisor] = true
+			}
+		}
+		if snapshot.SweptAt.After(t.Load.Start) && !isInAny(unsettled, snapshot.SweptAt) && t.isFalseFailover(snapshot) {
+			r.FalseFailovers++
+		}
+	}
+	r.AgentsMoved = len(moved)
+
+	for _, election := range t.Elections {
+		if election.Before(t.Load.Start) {
+			continue
+		}
+		r.Elections++
+		isCause := func(event fault.Event) bool { return event.WasLeader && getEffectPeriod(event).Contains(election) }
+		if !isInAny(unsettled, election) && !slices.ContainsFunc(t.Events, isCause) {
+			r.FalseElections++
+		}
+	}
+}
+
+// isFalseFailover reports whether a healthy agent gave up a healthy master,
+// other than to rebalance. Leaving and returning to the same master counts too.
+func (t *Timeline) isFalseFailover(snapshot Snapshot) bool {
+	if snapshot.isMove() && snapshot.Preferred {
+		return false
+	}
+	return !slices.ContainsFunc(t.Events, func(event fault.Event) bool {
+		if event.Controller == snapshot.Master && snapshot.isMove() && getReturnPeriod(event).Contains(snapshot.SweptAt) {
+			return true
+		}
+		return getEffectPeriod(event).Contains(snapshot.SweptAt) &&
+			(event.Controller == snapshot.PreviousMaster || slices.Contains(event.Hypervisors, snapshot.Hypervisor))
+	})
+}
+
+// getReturnPeriod bounds the time in which agents move to a returned controller that is only their second choice.
+func getReturnPeriod(event fault.Event) fault.Interval {
+	return fault.Interval{Start: event.End, End: event.Recovered.Add(3 * minRecoveryWindow)}
+}

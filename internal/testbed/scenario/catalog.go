@@ -1,0 +1,229 @@
+package scenario
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+)
+
+const (
+	// crashDuration puts the restart after the fault window.
+	crashDuration   = 6 * time.Second
+	silenceDuration = 10 * time.Second
+	stallDuration   = 150 * time.Millisecond
+)
+
+// All lists the scenarios.
+var All = []Scenario{
+	{Name: "steady", Description: "No fault.", DefaultDuration: 20 * time.Second, Remote: true, runScript: runNoFault},
+	newIdleFailover(),
+	newSingleFault("crash-leader", "SIGKILL the leader; restart it after 6 s.", fault.Kill, fault.Leader, crashDuration),
+	newSingleFault("crash-follower", "SIGKILL a follower; restart it after 6 s.", fault.Kill, fault.Follower, crashDuration),
+	newSingleFault("pause-leader", "SIGSTOP the leader for 10 s.", fault.Pause, fault.Leader, silenceDuration),
+	newSingleFault("pause-follower", "SIGSTOP a follower for 10 s.", fault.Pause, fault.Follower, silenceDuration),
+	{
+		Name: "snapshot-storm", Description: "Kill the busiest controller; its agents all stream full snapshots from one survivor.",
+		MinVoterCount: 3, FullSnapshots: true, runFault: runSnapshotStorm, faultDuration: crashDuration + time.Second,
+	},
+	newLaggingMaster("lagging-master", "Kill the busiest controller while a follower's replication lags by 3 s.", false),
+	newLaggingMaster("lagging-master-only", "As lagging-master, and for 4 s its agents reach only the lagging follower.", true),
+	newSingleFault("isolate-master", "Cut the leader off from its peers for 10 s; its agents still reach it.", fault.Isolate, fault.Leader, silenceDuration),
+	newSingleFault("isolate-follower", "As isolate-master, for a follower.", fault.Isolate, fault.Follower, silenceDuration),
+	{
+		Name: "majority-loss", Description: "Kill a majority; one returns after 10 s and the rest 5 s later.",
+		runFault: runMajorityLoss, faultDuration: silenceDuration + 5*time.Second,
+	},
+	{
+		Name: "rolling-restart", Description: "Stop each controller gracefully and restart it, in turn.",
+		MinVoterCount: 3, runFault: runRollingRestart, faultDuration: time.Minute,
+	},
+	{
+		Name: "chaos", Description: "Every fault action once, in a seeded order, overlapping.",
+		MinVoterCount: 5, NeedsProxies: true, NeedsOldDisks: true, SelectPartitionable: selectChaosHypervisors,
+		runFault: runChaos, faultDuration: 45 * time.Second,
+	},
+	{Name: "soak", Description: "SIGSTOP a random controller or fleet for 150 ms about once a second.", DefaultDuration: time.Minute, runScript: runSoak},
+	{Name: "power-loss", Description: "Reboot all controllers at once; they return after 3 s.", runFault: runPowerLoss, faultDuration: 10 * time.Second},
+	{
+		Name: "site-loss", Description: "40% of the controllers, the leader among them, are silent for 10 s and then reboot.",
+		MinVoterCount: 5, runFault: runSiteLoss, faultDuration: 2 * silenceDuration,
+	},
+	{
+		Name: "external", Description: "With --topology: detect the faults that you inject.",
+		DefaultDuration: time.Minute, Remote: true, runScript: runNoFault,
+	},
+	{
+		Name: "external-storm", Description: "As external; if controller-0 fails, its agents all stream full snapshots from controller-1.",
+		DefaultDuration: time.Minute, MinVoterCount: 3, Remote: true, FullSnapshots: true, runScript: prepareExternalStorm,
+	},
+}
+
+func runNoFault(context.Context, *Environment) error { return nil }
+
+func newSingleFault(name, description string, action fault.Action, target fault.Target, duration time.Duration) Scenario {
+	return Scenario{
+		Name: name, Description: description, MinVoterCount: 3, NeedsProxies: action.NeedsProxies(), faultDuration: duration,
+		runFault: func(ctx context.Context, e *Environment) error { return e.injectFault(ctx, action, target, duration) },
+	}
+}
+
+func newIdleFailover() Scenario {
+	scenario := newSingleFault("idle-failover", "Kill the leader with no load; no switch may be written.", fault.Kill, fault.Leader, crashDuration)
+	scenario.Idle = true
+	return scenario
+}
+
+// confineAgents lets the agents of victim reach only victim and survivor. They
+// still reach a current controller, so this suspends no promise.
+func (e *Environment) confineAgents(ctx context.Context, victim, survivor string) (undo func() error, err error) {
+	return e.Agents.InjectFault(ctx, fault.RestrictAgents, e.Placement[victim], []string{victim, survivor})
+}
+
+func runSnapshotStorm(ctx context.Context, e *Environment) error {
+	victim, err := e.Injector.ClaimController(ctx, fault.Busiest)
+	if err != nil {
+		return err
+	}
+	survivor := e.Cluster.Controllers[(victim.Index+1)%len(e.Cluster.Controllers)]
+	undo, err := e.confineAgents(ctx, victim.Name, survivor.Name)
+	if err != nil {
+		return err
+	}
+	// The agents replace their standby connections.
+	if err := fault.Sleep(ctx, time.Second); err != nil {
+		return err
+	}
+	if err := e.Injector.InjectController(ctx, fault.Kill, victim, crashDuration); err != nil {
+		return err
+	}
+	return undo()
+}
+
+func prepareExternalStorm(ctx context.Context, e *Environment) error {
+	_, err := e.confineAgents(ctx, e.Topology.Controllers[0].Name, e.Topology.Controllers[1].Name)
+	return err
+}
+
+func newLaggingMaster(name, description string, restrictAgents bool) Scenario {
+	// The master dies once the lag has built up, and returns before the lag ends.
+	const killOffset = fault.LagDelay + 2*time.Second
+	const lagDuration = killOffset + crashDuration + time.Second
+	runFault := func(ctx context.Context, e *Environment) error {
+		lagging, err := e.Injector.ClaimController(ctx, fault.Follower)
+		if err != nil {
+			return err
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return e.Injector.InjectController(ctx, fault.Lag, lagging, lagDuration) })
+		group.Go(func() error {
+			if err := fault.Sleep(ctx, killOffset); err != nil {
+				return err
+			}
+			victim, err := e.Injector.ClaimController(ctx, fault.Busiest)
+			if err != nil {
+				return err
+			}
+			if restrictAgents {
+				group.Go(func() error {
+					return e.Injector.InjectAgents(ctx, fault.RestrictAgents, e.Placement[victim.Name], []string{victim.Name, lagging.Name}, 4*time.Second)
+				})
+			}
+			return e.Injector.InjectController(ctx, fault.Kill, victim, crashDuration)
+		})
+		return group.Wait()
+	}
+	return Scenario{Name: name, Description: description, MinVoterCount: 5, NeedsProxies: true, runFault: runFault, faultDuration: lagDuration}
+}
+
+// claimVoters claims the leader and voterCount-1 followers.
+func (e *Environment) claimVoters(ctx context.Context, voterCount int) (voters []*cluster.Controller, err error) {
+	for target := fault.Leader; len(voters) < voterCount; target = fault.Follower {
+		voter, err := e.Injector.ClaimController(ctx, target)
+		if err != nil {
+			return nil, err
+		}
+		voters = append(voters, voter)
+	}
+	return voters, nil
+}
+
+// injectTogether applies action to all controllers at once. The first
+// returns after duration, and the others laterBy after it.
+func (e *Environment) injectTogether(ctx context.Context, action fault.Action, controllers []*cluster.Controller, duration, laterBy time.Duration) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index, controller := range controllers {
+		group.Go(func() error {
+			return e.Injector.InjectController(ctx, action, controller, duration+time.Duration(min(index, 1))*laterBy)
+		})
+	}
+	return group.Wait()
+}
+
+func runMajorityLoss(ctx context.Context, e *Environment) error {
+	victims, err := e.claimVoters(ctx, (e.Topology.GetVoterCount()+1)/2)
+	if err != nil {
+		return err
+	}
+	return e.injectTogether(ctx, fault.Kill, victims, silenceDuration, 5*time.Second)
+}
+
+func runPowerLoss(ctx context.Context, e *Environment) error {
+	return e.injectTogether(ctx, fault.Reboot, e.Cluster.Controllers, 3*time.Second, 0)
+}
+
+func runSiteLoss(ctx context.Context, e *Environment) error {
+	voterCount := e.Topology.GetVoterCount()
+	victims, err := e.claimVoters(ctx, voterCount*2/5)
+	if err != nil {
+		return err
+	}
+	nonVoters := e.Cluster.Controllers[voterCount:]
+	return e.injectTogether(ctx, fault.PowerOff, slices.Concat(victims, nonVoters[:(len(nonVoters)*2+2)/5]), silenceDuration, 0)
+}
+
+// runRollingRestart proceeds as an operator would: to the next controller once the last has its agents back.
+func runRollingRestart(ctx context.Context, e *Environment) error {
+	for index, controller := range e.Cluster.Controllers {
+		if index > 0 {
+			if err := e.WaitForBalance(ctx); err != nil {
+				return err
+			}
+		}
+		if err := e.Injector.InjectController(ctx, fault.Stop, controller, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func runSoak(ctx context.Context, e *Environment) error {
+	var processes []interface {
+		Pause()
+		Resume()
+	}
+	for _, controller := range e.Cluster.Controllers {
+		processes = append(processes, controller)
+	}
+	for _, fleet := range e.Fleets {
+		processes = append(processes, fleet)
+	}
+	for {
+		gap := drawDuration(e.Random, 500*time.Millisecond, 1500*time.Millisecond)
+		if time.Since(e.Start)+gap+stallDuration > e.Duration {
+			return nil
+		}
+		if err := fault.Sleep(ctx, gap); err != nil {
+			return err
+		}
+		victim, start := processes[e.Random.IntN(len(processes))], time.Now()
+		victim.Pause()
+		time.Sleep(stallDuration)
+		victim.Resume()
+		e.Stalls = append(e.Stalls, time.Since(start))
+	}
+}
