@@ -140,3 +140,14 @@ func (l *violationLog) listExamples() []Violation {
 	})
 	return examples
 }
+
+// newFirstOnlyReporter returns an addf that ignores all but the first violation of each kind.
+func (l *violationLog) newFirstOnlyReporter() func(kind Kind, format string, arguments ...any) {
+	var reported []Kind
+	return func(kind Kind, format string, arguments ...any) {
+		if !slices.Contains(reported, kind) {
+			reported = append(reported, kind)
+			l.addf(kind, format, arguments...)
+		}
+	}
+}

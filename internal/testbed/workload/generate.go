@@ -48,10 +48,11 @@ type generator struct {
 	random          *rand.Rand
 	hypervisorCount int
 	tenants         []tenant
-	// cumulativeShares[i] is the fraction of changes that fall on tenants[:i+1].
-	cumulativeShares []float64
-	position         float64
-	lastSerial       uint32
+	// cumulativeWeights[i]/totalWeight is the fraction of changes that fall on tenants[:i+1].
+	cumulativeWeights []float64
+	totalWeight       float64
+	position          float64
+	lastSerial        uint32
 }
 
 // Generate returns the initial intent and Rate × Duration evenly spaced changes.
@@ -86,24 +87,26 @@ func Generate(options Options) *Workload {
 func newGenerator(profile Profile, seed uint64) *generator {
 	g := &generator{random: rand.New(rand.NewPCG(seed, 0)), hypervisorCount: profile.Hypervisors}
 	g.position = g.random.Float64()
-	portCount := profile.Ports / profile.Multiple
-	sizes := computeDomainSizes(portCount)
-	networkCounts := apportionNetworks(sizes, profile.Networks/profile.Multiple)
-	var cumulativeShare float64
-	for rank, size := range sizes {
-		hot := slices.Contains(hotRanks, rank)
-		share := (1 - hotShare) * float64(size) / float64(portCount)
-		if hot {
-			share += hotShare / float64(len(hotRanks))
-		}
-		for range profile.Multiple {
-			created := g.newTenant("t"+strconv.Itoa(len(g.tenants)), size, networkCounts[rank])
-			created.hot = hot
-			cumulativeShare += share / float64(profile.Multiple)
-			g.tenants, g.cumulativeShares = append(g.tenants, created), append(g.cumulativeShares, cumulativeShare)
-		}
+	// A larger profile has more tenants of the same sizes: copies of nalora's, and then the remainder.
+	for portsLeft, networksLeft := profile.Ports, profile.Networks; portsLeft > 0; {
+		portCount, networkCount := min(portsLeft, naloraProfile.Ports), min(networksLeft, naloraProfile.Networks)
+		g.addTenants(portCount, networkCount)
+		portsLeft, networksLeft = portsLeft-portCount, networksLeft-networkCount
 	}
 	return g
+}
+
+func (g *generator) addTenants(portCount, networkCount int) {
+	sizes := computeDomainSizes(portCount)
+	networkCounts := apportionNetworks(sizes, networkCount)
+	for rank, size := range sizes {
+		created := g.newTenant("t"+strconv.Itoa(len(g.tenants)), size, networkCounts[rank])
+		g.totalWeight += (1 - hotShare) * float64(size)
+		if created.hot = slices.Contains(hotRanks, rank); created.hot {
+			g.totalWeight += hotShare * float64(portCount) / float64(len(hotRanks))
+		}
+		g.tenants, g.cumulativeWeights = append(g.tenants, created), append(g.cumulativeWeights, g.totalWeight)
+	}
 }
 
 func (g *generator) newTenant(id string, size, networkCount int) tenant {
@@ -119,12 +122,12 @@ func (g *generator) newPort() port {
 	return port{g.lastSerial, g.random.Int32N(int32(g.hypervisorCount))}
 }
 
-// selectTenant steps through the shares by the golden ratio. Unlike random
+// selectTenant steps through the weights by the golden ratio. Unlike random
 // draws, that gives the largest tenants their exact share even in a short run,
 // and they decide the mean and p99 fan-out.
 func (g *generator) selectTenant() *tenant {
 	_, g.position = math.Modf(g.position + math.Phi)
-	return &g.tenants[min(sort.SearchFloat64s(g.cumulativeShares, g.position), len(g.tenants)-1)]
+	return &g.tenants[sort.SearchFloat64s(g.cumulativeWeights, g.position*g.totalWeight)]
 }
 
 // selectPort returns the index of an existing port. Port 0 of a hot tenant is hot too.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"sort"
 	"strconv"
-	"strings"
 )
 
 // Profile is the size of a deployment. Get one from ParseProfile.
@@ -16,31 +16,42 @@ type Profile struct {
 	Hypervisors, Ports, Networks int
 	// Rate is the default number of changes per second.
 	Rate int
-	// Multiple is how many copies of one set of tenants the profile has.
-	Multiple int
 }
 
-const maxMultiple = 100
+var (
+	smallProfile  = Profile{"small", 100, 5_500, 1_500, 200}
+	naloraProfile = Profile{"nalora", 4_000, 220_000, 60_000, 2_000}
+	scalePattern  = regexp.MustCompile(`^nalora-(\d+(?:\.\d+)?)x$`)
+)
 
-// ParseProfile returns the profile small, nalora, or nalora-Nx for N times nalora.
+const minScale, maxScale = 0.01, 100
+
+// ParseProfile returns the profile small, nalora, or nalora-Nx for N times
+// nalora. N may be a fraction, as in nalora-2.5x.
 func ParseProfile(name string) (Profile, error) {
-	if name == "small" {
-		return Profile{name, 100, 5_500, 1_500, 200, 1}, nil
+	switch name {
+	case smallProfile.Name:
+		return smallProfile, nil
+	case naloraProfile.Name:
+		return naloraProfile, nil
 	}
-	multiple := 1
-	if name != "nalora" {
-		multiple, _ = strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(name, "nalora-"), "x"))
-		if multiple < 1 || multiple > maxMultiple || name != fmt.Sprintf("nalora-%dx", multiple) {
-			return Profile{}, fmt.Errorf("profile %q is not small, nalora or nalora-Nx with N from 1 to %d", name, maxMultiple)
-		}
+	var scale float64
+	if match := scalePattern.FindStringSubmatch(name); match != nil {
+		scale, _ = strconv.ParseFloat(match[1], 64)
 	}
-	return Profile{name, 4_000 * multiple, 220_000 * multiple, 60_000 * multiple, 2_000 * multiple, multiple}, nil
+	if scale < minScale || scale > maxScale {
+		return Profile{}, fmt.Errorf("profile %q is not small, nalora or nalora-Nx with N from %v to %v", name, minScale, maxScale)
+	}
+	// Scaling by whole hundredths keeps every count an integer.
+	multiply := func(count int) int { return count * int(math.Round(scale*100)) / 100 }
+	base := naloraProfile
+	return Profile{name, multiply(base.Hypervisors), multiply(base.Ports), multiply(base.Networks), multiply(base.Rate)}, nil
 }
 
 // ValidateShape returns an error if a run of the profile measured less load
-// than the deployment that it models. Only nalora and its multiples have minimums.
+// than the deployment that it models. Only nalora and larger profiles have minimums.
 func (p Profile) ValidateShape(flowsPerSwitchMean, fanOutMean float64, fanOutP99 int) error {
-	if strings.HasPrefix(p.Name, "nalora") && (flowsPerSwitchMean < 30_000 || fanOutMean < 150 || fanOutP99 < 2_000) {
+	if p.Ports >= naloraProfile.Ports && (flowsPerSwitchMean < 30_000 || fanOutMean < 150 || fanOutP99 < 2_000) {
 		return fmt.Errorf("profile %s requires flows_per_switch_mean >= 30000, fan_out_mean >= 150 and fan_out_p99 >= 2000, measured %.0f, %.1f and %d",
 			p.Name, flowsPerSwitchMean, fanOutMean, fanOutP99)
 	}

@@ -1,0 +1,102 @@
+package checker
+
+import (
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
+)
+
+var compiler = pipeline.New()
+
+// appendResourceFlows appends the flows that resource contributes to a partition.
+// It deliberately shares no code with the view package, whose output it checks.
+func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource intent.Resource) []flow.Flow {
+	emit := func(produced entry.Entry) {
+		flows = compiler.AppendFlows(flows, entry.Record{Partition: id, Entry: produced})
+	}
+	switch resource := resource.(type) {
+	case *intent.SecurityGroup:
+		emit(entry.Conjunction{Tenant: resource.Tenant, GroupIndex: resource.Index}.Encode())
+	case *intent.SecurityRule:
+		emitRuleEntries(resource, 0, 0, emit)
+	case *intent.Router:
+		emitRouterEntries(resource, id, emit)
+	case *intent.Port:
+		emitPortEntries(resource, id, emit)
+	}
+	return flows
+}
+
+// emitRuleEntries covers the part of the rule's port range that lies in the
+// block port/prefixLength, by halving the block until it fits.
+func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8, emit func(entry.Entry)) {
+	lastPort := port | 0xffff>>prefixLength
+	switch {
+	case rule.PortMax == 0 || rule.PortMin <= port && lastPort <= rule.PortMax:
+		emit(entry.Rule{
+			Egress: rule.Egress, Protocol: rule.Protocol, Port: port, PortPrefixLength: prefixLength,
+			RemoteCIDR: rule.RemoteCIDR, RemoteGroup: rule.RemoteGroup.Number, RemoteGroupIndex: rule.RemoteGroup.Index,
+		}.Encode())
+	case rule.PortMin <= lastPort && port <= rule.PortMax:
+		emitRuleEntries(rule, port, prefixLength+1, emit)
+		emitRuleEntries(rule, port|0x8000>>prefixLength, prefixLength+1, emit)
+	}
+}
+
+func emitRouterEntries(router *intent.Router, id entry.PartitionID, emit func(entry.Entry)) {
+	if id.Kind() == entry.PartitionNetwork {
+		for _, attachment := range router.Interfaces {
+			if attachment.Network == id.Number() {
+				emit(entry.Neighbor{IP: attachment.IP, MAC: attachment.MAC}.Encode())
+			}
+		}
+		return
+	}
+	for _, attachment := range router.Interfaces {
+		emit(entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
+	}
+	for _, route := range router.ConnectedRoutes {
+		emit(route.Encode())
+	}
+	for _, route := range router.StaticRoutes {
+		emit(route.Encode())
+	}
+}
+
+func emitPortEntries(port *intent.Port, id entry.PartitionID, emit func(entry.Entry)) {
+	switch id.Kind() {
+	case entry.PartitionNetwork:
+		if port.Hypervisor != 0 {
+			emit(entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}.Encode())
+		}
+		for _, ip := range port.IPs {
+			emit(entry.Neighbor{IP: ip, MAC: port.MAC}.Encode())
+		}
+	case entry.PartitionLocalPorts:
+		emit(entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
+		emit(entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
+		emit(entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC}.Encode())
+		for _, ip := range port.IPs {
+			emit(entry.PortIP{Slot: port.Slot, IP: ip, MAC: port.MAC}.Encode())
+		}
+		for _, group := range port.Groups {
+			var lowerCount uint8
+			for _, other := range port.Groups {
+				if other.Number < group.Number {
+					lowerCount++
+				}
+			}
+			emit(entry.PortGroup{Slot: port.Slot, Index: lowerCount, Group: group.Number}.Encode())
+		}
+	default:
+		for _, group := range port.Groups {
+			if group.Number != id.Number() {
+				continue
+			}
+			for _, ip := range port.IPs {
+				emit(entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index}.Encode())
+			}
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/trace"
+)
+
+const (
+	tracedHypervisorCount = 32
+	// Each traced hypervisor's ports send to this many ports of their own tenant, and of other tenants.
+	peersPerHypervisor     = 16
+	strangersPerHypervisor = 3
+	maxServicesPerPair     = 16
+)
+
+// checkForwarding traces packets through the final tables and compares their
+// fate with reachability. The expected tables share the product's mapping from
+// entries to flows, so only this check can find a fault in that mapping. It
+// compiles the tables here, and recompileTables shows that the switches hold them.
+func (c *checker) checkForwarding(final *intent.Snapshot) {
+	expected := c.buildReachability()
+	var hypervisors []string
+	for _, hypervisor := range c.run.Hypervisors {
+		if len(expected.portsByHypervisor[hypervisor]) > 0 {
+			hypervisors = append(hypervisors, hypervisor)
+		}
+	}
+	var mutex sync.Mutex
+	forEachIndex(min(len(hypervisors), tracedHypervisorCount), func(index int, _ *struct{}) {
+		t := &tracer{
+			violations: &c.violations, expected: expected, snapshot: final, switches: map[string]*trace.Switch{},
+			compile: func(hypervisor string) []flow.Flow { return compileTable(final, hypervisor) },
+			random:  rand.New(rand.NewPCG(c.options.Seed, uint64(index))),
+		}
+		t.traceHypervisor(selectElement(t.random, hypervisors))
+		mutex.Lock()
+		defer mutex.Unlock()
+		c.result.Coverage.TracedPackets += t.tracedCount
+		c.result.Coverage.DeliveredPackets += t.deliveredCount
+	})
+}
+
+func selectElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+type tracer struct {
+	violations *violationLog
+	expected   *reachability
+	// snapshot only translates between IDs and slots or tunnel IPs.
+	snapshot *intent.Snapshot
+	compile  func(hypervisor string) []flow.Flow
+	switches map[string]*trace.Switch
+	random   *rand.Rand
+
+	tracedCount, deliveredCount int
+}
+
+// traceHypervisor sends packets from the ports of hypervisor to local ports and
+// to those of one other hypervisor. Indexing a table costs far more than a packet.
+func (t *tracer) traceHypervisor(hypervisor string) {
+	senders := t.expected.portsByHypervisor[hypervisor]
+	peer := selectElement(t.random, t.expected.portsByTenant[t.expected.getTenant(selectElement(t.random, senders))])
+	targets := slices.Concat(senders, t.expected.portsByHypervisor[peer.Hypervisor])
+	peerCount, strangerCount := 0, 0
+	for range 100 * peersPerHypervisor {
+		sender, target := selectElement(t.random, senders), selectElement(t.random, targets)
+		switch sameTenant := t.expected.getTenant(sender) == t.expected.getTenant(target); {
+		case len(sender.Ips) == 0 || len(target.Ips) == 0:
+		case sameTenant && peerCount < peersPerHypervisor && (sender != target || peerCount == 0):
+			peerCount++
+			t.tracePair(sender, target)
+		case !sameTenant && strangerCount < strangersPerHypervisor:
+			strangerCount++
+			t.tracePair(sender, target)
+		}
+	}
+}
+
+// listServices returns a tuple for each protocol, and for the edges of the port ranges of rules.
+func listServices(rules []*holdfastv1.SecurityRule) []trace.Tuple {
+	services := []trace.Tuple{
+		{Protocol: flow.ProtocolICMP},
+		{Protocol: flow.ProtocolTCP, SourcePort: 40000, DestinationPort: 443},
+		{Protocol: flow.ProtocolUDP, SourcePort: 40000, DestinationPort: 53},
+	}
+	for _, rule := range rules {
+		if rule.PortMax == 0 || len(services) >= maxServicesPerPair {
+			continue
+		}
+		for _, port := range []uint32{rule.PortMin - 1, rule.PortMin, rule.PortMax, rule.PortMax + 1} {
+			services = append(services, trace.Tuple{Protocol: protocolNumbers[rule.Protocol], SourcePort: 40000, DestinationPort: uint16(port)})
+		}
+	}
+	return services
+}
+
+// tracePair addresses target directly and through the router, with true and with forged source addresses.
+func (t *tracer) tracePair(sender, target *holdfastv1.Port) {
+	senderMAC, targetMAC := parseMAC(sender.Mac), parseMAC(target.Mac)
+	senderIP, targetIP := parseIP(selectElement(t.random, sender.Ips)), parseIP(selectElement(t.random, target.Ips))
+	gatewayMAC := t.expected.findGatewayMAC(sender.Network)
+	routes := t.expected.routers[sender.Network].GetRoutes()
+	for _, tuple := range listServices(slices.Concat(t.expected.listRules(target), t.expected.listRules(sender))) {
+		tuple.SourceIP, tuple.DestinationIP = senderIP, targetIP
+		t.traceConnection(sender, trace.NewIPPacket(senderMAC, targetMAC, tuple))
+		t.traceConnection(sender, trace.NewIPPacket(senderMAC^1, targetMAC, tuple))
+		forged := tuple
+		forged.SourceIP ^= 1
+		t.traceConnection(sender, trace.NewIPPacket(senderMAC, targetMAC, forged))
+		if gatewayMAC != 0 {
+			t.traceConnection(sender, trace.NewIPPacket(senderMAC, gatewayMAC, tuple))
+		}
+		if len(routes) > 0 && sender == target {
+			tuple.DestinationIP = entry.NewIP(parsePrefix(selectElement(t.random, routes).Destination).Addr())
+			t.traceConnection(sender, trace.NewIPPacket(senderMAC, gatewayMAC, tuple))
+		}
+	}
+
+	request := trace.NewARPRequest(senderMAC, senderIP, targetIP)
+	var answer entry.MAC
+	if result, _ := t.sendPacket(sender, request); result.Verdict == trace.Answered {
+		answer = result.Packet.ARPSenderMAC
+	}
+	if expected := t.expected.resolveAddress(sender, targetIP); answer != expected {
+		t.violations.addf(KindWrongForwarding, "%v from port %q was answered with %v, expected %v (zero: no answer)", request, sender.Id, answer, expected)
+	}
+}
+
+// traceConnection checks the first packet of a connection and, if that arrives, the reply.
+func (t *tracer) traceConnection(sender *holdfastv1.Port, packet trace.Packet) {
+	for _, table := range t.switches {
+		table.ClearConnections()
+	}
+	receiver := t.expected.findReceiver(sender, packet)
+	delivered, matches := t.compareReceiver(sender, packet, receiver)
+	if !matches || receiver == nil || receiver == sender {
+		return
+	}
+	// The reply needs no rule of its own.
+	if reply := delivered.NewReply(); t.expected.forwardPacket(receiver, reply) == sender {
+		t.compareReceiver(receiver, reply, sender)
+	}
+}
+
+func (t *tracer) compareReceiver(sender *holdfastv1.Port, packet trace.Packet, expected *holdfastv1.Port) (delivered trace.Packet, matches bool) {
+	result, receiver := t.sendPacket(sender, packet)
+	if receiver != expected.GetId() {
+		t.violations.addf(KindWrongForwarding, "%v from port %q reached %s (%v), expected %s",
+			packet, sender.Id, cmp.Or(receiver, "no port"), result, cmp.Or(expected.GetId(), "no port"))
+	}
+	return result.Packet, receiver == expected.GetId()
+}
+
+// sendPacket returns the packet's last result, and the ID of the port that received it or "".
+func (t *tracer) sendPacket(sender *holdfastv1.Port, packet trace.Packet) (result trace.Result, receiver string) {
+	port, found := t.snapshot.FindResource(intent.KindPort, sender.Id).(*intent.Port)
+	if !found { // The replay rejected its transaction, and has reported that.
+		return result, ""
+	}
+	t.tracedCount++
+	hypervisor := sender.Hypervisor
+	path, err := trace.FollowPacket(t.getSwitch(hypervisor), uint32(port.Slot), packet, func(tunnelIP entry.IP) (*trace.Switch, error) {
+		if hypervisor = t.snapshot.GetHypervisorIDByTunnelIP(tunnelIP); hypervisor == "" {
+			return nil, fmt.Errorf("no hypervisor has tunnel IP %v", tunnelIP)
+		}
+		return t.getSwitch(hypervisor), nil
+	})
+	if err != nil {
+		t.violations.addf(KindWrongForwarding, "%v from port %q: %v", packet, sender.Id, err)
+	}
+	if result = path.GetLast(); result.Verdict != trace.Delivered {
+		return result, ""
+	}
+	t.deliveredCount++
+	if registered := t.snapshot.FindResource(intent.KindHypervisor, hypervisor); registered != nil {
+		receiver = t.snapshot.GetPortIDBySlot(registered.GetMetadata().Number, uint16(result.Port))
+	}
+	return result, cmp.Or(receiver, "an unused slot")
+}
+
+func (t *tracer) getSwitch(hypervisor string) *trace.Switch {
+	if t.switches[hypervisor] == nil {
+		t.switches[hypervisor] = trace.NewSwitch(t.compile(hypervisor))
+	}
+	return t.switches[hypervisor]
+}

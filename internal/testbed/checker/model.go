@@ -1,0 +1,231 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// buildModel returns the subscriptions of each hypervisor over the whole run.
+//
+// Compiling a whole table for each batch would cost fan-out × table size per
+// change. A table is a union of fragments that many switches share, so the model
+// instead recompiles, from scratch, each fragment that a transaction touches,
+// once. No reference crosses tenants, so they are modeled in parallel.
+func buildModel(replayed *replay) map[string][]subscription {
+	tenants := slices.SortedFunc(maps.Values(replayed.tenants), func(a, b []resourceEvent) int { return cmp.Compare(len(b), len(a)) })
+	var mutex sync.Mutex
+	subscriptions := map[string][]subscription{}
+	forEachIndex(len(tenants), func(index int, flows *[]flow.Flow) {
+		model := &tenantModel{
+			flows: flows, partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{},
+			hypervisors: map[uint32]*hypervisorView{},
+		}
+		model.applyEvents(tenants[index])
+		mutex.Lock()
+		defer mutex.Unlock()
+		for number, view := range model.hypervisors {
+			id := replayed.hypervisorIDs[number]
+			subscriptions[id] = append(subscriptions[id], view.subscriptions...)
+		}
+	})
+	return subscriptions
+}
+
+// partition is the working state behind a fragment. A PartitionLocalPorts
+// partition covers only this tenant's ports.
+type partition struct {
+	id       entry.PartitionID
+	fragment *fragment
+	// resources are those from which the partition's entries derive.
+	resources map[resourceKey]intent.Resource
+	// current maps each present flow to its index in fragment.lifetimes, and
+	// confirmedAt, parallel to those, holds the last step that produced it.
+	current     map[flow.Flow]int
+	confirmedAt []step
+
+	subscriberCount int
+	stale           bool
+}
+
+// hypervisorView is one hypervisor's share of a tenant.
+type hypervisorView struct {
+	subscriptions []subscription
+	current       map[*partition]int // Indexes into subscriptions.
+}
+
+type tenantModel struct {
+	partitions  map[entry.PartitionID]*partition
+	routers     map[uint32]*intent.Router // By attached network.
+	hypervisors map[uint32]*hypervisorView
+	flows       *[]flow.Flow
+
+	// The work of the current step.
+	touched        []*partition
+	changedViews   []uint32
+	allViewsChange bool
+}
+
+func (m *tenantModel) getPartition(kind entry.PartitionKind, number uint32) *partition {
+	id := entry.NewPartitionID(kind, number)
+	if m.partitions[id] == nil {
+		m.partitions[id] = &partition{id: id, fragment: &fragment{}, resources: map[resourceKey]intent.Resource{}, current: map[flow.Flow]int{}}
+	}
+	return m.partitions[id]
+}
+
+func (m *tenantModel) applyEvents(events []resourceEvent) {
+	for index, event := range events {
+		m.applyEvent(event)
+		if index+1 == len(events) || events[index+1].step != event.step {
+			m.finishStep(event.step)
+		}
+	}
+}
+
+func (m *tenantModel) applyEvent(event resourceEvent) {
+	key := resourceKey{event.resource.GetKind(), event.resource.GetMetadata().ID}
+	touch := func(kind entry.PartitionKind, number uint32) {
+		touched := m.getPartition(kind, number)
+		if event.removed {
+			delete(touched.resources, key)
+		} else {
+			touched.resources[key] = event.resource
+		}
+		touched.stale, m.touched = true, append(m.touched, touched)
+	}
+	switch resource := event.resource.(type) {
+	case *intent.SecurityGroup:
+		touch(entry.PartitionSources, resource.Number)
+		touch(entry.PartitionDestinations, resource.Number)
+	case *intent.SecurityRule:
+		touch(entry.PartitionRules, resource.Group)
+		m.allViewsChange = m.allViewsChange || resource.RemoteGroup.Number != 0
+	case *intent.Router:
+		touch(entry.PartitionRouter, resource.Number)
+		for _, attachment := range resource.Interfaces {
+			touch(entry.PartitionNetwork, attachment.Network)
+			if m.routers[attachment.Network] = resource; event.removed {
+				delete(m.routers, attachment.Network)
+			}
+		}
+		m.allViewsChange = true
+	case *intent.Port:
+		touch(entry.PartitionNetwork, resource.Network)
+		for _, group := range resource.Groups {
+			touch(entry.PartitionSources, group.Number)
+			touch(entry.PartitionDestinations, group.Number)
+		}
+		if resource.Hypervisor != 0 {
+			touch(entry.PartitionLocalPorts, resource.Hypervisor)
+			m.changedViews = append(m.changedViews, resource.Hypervisor)
+		}
+	}
+}
+
+func (m *tenantModel) finishStep(now step) {
+	if m.allViewsChange {
+		m.changedViews = slices.AppendSeq(m.changedViews, maps.Keys(m.hypervisors))
+	}
+	slices.Sort(m.changedViews)
+	needed := map[*partition]bool{}
+	for _, hypervisor := range slices.Compact(m.changedViews) {
+		clear(needed)
+		m.collectNeededPartitions(hypervisor, needed)
+		m.updateSubscriptions(hypervisor, needed, now)
+	}
+	for _, touched := range m.touched {
+		// A partition that no switch has stays stale until one subscribes.
+		if touched.stale && touched.subscriberCount > 0 {
+			m.recompileFragment(touched, now)
+		}
+	}
+	m.touched, m.changedViews, m.allViewsChange = m.touched[:0], m.changedViews[:0], false
+}
+
+// collectNeededPartitions is the definition of a view: the networks of the
+// local ports, their routers and the routers' other networks, the rules of the
+// ports' groups, and the members of the groups that those rules name.
+func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*partition]bool) {
+	require := func(kind entry.PartitionKind, number uint32) (required *partition, isNew bool) {
+		required = m.getPartition(kind, number)
+		isNew, needed[required] = !needed[required], true
+		return required, isNew
+	}
+	local, _ := require(entry.PartitionLocalPorts, hypervisor)
+	for _, resource := range local.resources {
+		port := resource.(*intent.Port)
+		if _, isNew := require(entry.PartitionNetwork, port.Network); isNew && m.routers[port.Network] != nil {
+			router := m.routers[port.Network]
+			require(entry.PartitionRouter, router.Number)
+			for _, attachment := range router.Interfaces {
+				require(entry.PartitionNetwork, attachment.Network)
+			}
+		}
+		for _, group := range port.Groups {
+			rules, isNew := require(entry.PartitionRules, group.Number)
+			if !isNew {
+				continue
+			}
+			for _, resource := range rules.resources {
+				if rule := resource.(*intent.SecurityRule); rule.RemoteGroup.Number != 0 && rule.Egress {
+					require(entry.PartitionDestinations, rule.RemoteGroup.Number)
+				} else if rule.RemoteGroup.Number != 0 {
+					require(entry.PartitionSources, rule.RemoteGroup.Number)
+				}
+			}
+		}
+	}
+}
+
+func (m *tenantModel) updateSubscriptions(hypervisor uint32, needed map[*partition]bool, now step) {
+	view := m.hypervisors[hypervisor]
+	if view == nil {
+		view = &hypervisorView{current: map[*partition]int{}}
+		m.hypervisors[hypervisor] = view
+	}
+	for subscribed, index := range view.current {
+		if !needed[subscribed] {
+			view.subscriptions[index].end = now
+			subscribed.subscriberCount--
+			delete(view.current, subscribed)
+		}
+	}
+	for required := range needed {
+		if _, found := view.current[required]; !found {
+			view.current[required] = len(view.subscriptions)
+			view.subscriptions = append(view.subscriptions, subscription{required.fragment, span{now, lastStep}})
+			required.subscriberCount++
+			m.touched = append(m.touched, required)
+		}
+	}
+}
+
+// recompileFragment computes all flows of p, and records which appeared and which disappeared.
+func (m *tenantModel) recompileFragment(p *partition, now step) {
+	flows := (*m.flows)[:0]
+	for _, resource := range p.resources {
+		flows = appendResourceFlows(flows, p.id, resource)
+	}
+	*m.flows, p.stale = flows, false
+	for _, present := range flows {
+		if index, found := p.current[present]; found {
+			p.confirmedAt[index] = now
+			continue
+		}
+		p.current[present] = len(p.confirmedAt)
+		p.confirmedAt = append(p.confirmedAt, now)
+		p.fragment.lifetimes = append(p.fragment.lifetimes, lifetime{present, span{now, lastStep}})
+	}
+	for previous, index := range p.current {
+		if p.confirmedAt[index] != now {
+			p.fragment.lifetimes[index].end = now
+			delete(p.current, previous)
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package checker
+
+import (
+	"cmp"
+	"net"
+	"net/netip"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/trace"
+)
+
+// reachability decides a packet's fate from the resources as the client wrote
+// them. It uses no allocated number, entry or flow.
+type reachability struct {
+	networks       map[string]*holdfastv1.Network
+	routers        map[string]*holdfastv1.Router // By attached network.
+	rulesByGroup   map[string][]*holdfastv1.SecurityRule
+	portsByNetwork map[string][]*holdfastv1.Port
+	portsByTenant  map[string][]*holdfastv1.Port
+	// portsByHypervisor is in ID order. Unbound ports are under "".
+	portsByHypervisor map[string][]*holdfastv1.Port
+}
+
+// buildReachability folds the acknowledged operations into the final intent.
+func (c *checker) buildReachability() *reachability {
+	resources := map[resourceKey]*holdfastv1.Resource{}
+	for _, index := range c.transactions {
+		for _, operation := range c.run.Calls[index].Operations {
+			if put := operation.GetPut(); put != nil {
+				resources[getResourceKey(put)] = put
+			} else if kind, err := intent.ParseKind(operation.GetDelete().GetKind()); err == nil {
+				delete(resources, resourceKey{kind, operation.GetDelete().GetId()})
+			}
+		}
+	}
+	r := &reachability{
+		map[string]*holdfastv1.Network{}, map[string]*holdfastv1.Router{}, map[string][]*holdfastv1.SecurityRule{},
+		map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{},
+	}
+	var ports []*holdfastv1.Port
+	for _, resource := range resources {
+		switch kind := resource.GetKind().(type) {
+		case *holdfastv1.Resource_Network:
+			r.networks[kind.Network.Id] = kind.Network
+		case *holdfastv1.Resource_Router:
+			for _, attachment := range kind.Router.Interfaces {
+				r.routers[attachment.Network] = kind.Router
+			}
+		case *holdfastv1.Resource_SecurityRule:
+			group := kind.SecurityRule.SecurityGroup
+			r.rulesByGroup[group] = append(r.rulesByGroup[group], kind.SecurityRule)
+		case *holdfastv1.Resource_Port:
+			ports = append(ports, kind.Port)
+		}
+	}
+	slices.SortFunc(ports, func(a, b *holdfastv1.Port) int { return cmp.Compare(a.Id, b.Id) })
+	for _, port := range ports {
+		r.portsByNetwork[port.Network] = append(r.portsByNetwork[port.Network], port)
+		r.portsByTenant[r.getTenant(port)] = append(r.portsByTenant[r.getTenant(port)], port)
+		r.portsByHypervisor[port.Hypervisor] = append(r.portsByHypervisor[port.Hypervisor], port)
+	}
+	return r
+}
+
+// The parsers ignore errors, because only acknowledged resources reach them.
+
+func parseMAC(text string) entry.MAC {
+	address, _ := net.ParseMAC(text)
+	return entry.NewMAC(append(address, make([]byte, 6)...))
+}
+
+func parseIP(text string) entry.IP {
+	address, _ := netip.ParseAddr(text)
+	return entry.NewIP(cmp.Or(address, netip.IPv4Unspecified()))
+}
+
+func parsePrefix(text string) netip.Prefix {
+	prefix, _ := netip.ParsePrefix(text)
+	return prefix
+}
+
+func hasIP(port *holdfastv1.Port, ip entry.IP) bool {
+	return slices.ContainsFunc(port.Ips, func(text string) bool { return parseIP(text) == ip })
+}
+
+func findPort(ports []*holdfastv1.Port, matches func(*holdfastv1.Port) bool) *holdfastv1.Port {
+	if index := slices.IndexFunc(ports, matches); index >= 0 {
+		return ports[index]
+	}
+	return nil
+}
+
+func (r *reachability) getTenant(port *holdfastv1.Port) string {
+	return r.networks[port.Network].GetTenant()
+}
+
+// findGatewayMAC returns the MAC of the router interface of network, or 0.
+func (r *reachability) findGatewayMAC(network string) entry.MAC {
+	for _, attachment := range r.routers[network].GetInterfaces() {
+		if attachment.Network == network {
+			return parseMAC(attachment.Mac)
+		}
+	}
+	return 0
+}
+
+// findReceiver returns the port that receives a packet that opens a connection from sender, or nil.
+func (r *reachability) findReceiver(sender *holdfastv1.Port, packet trace.Packet) *holdfastv1.Port {
+	receiver := r.forwardPacket(sender, packet)
+	if receiver == nil || !r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple) ||
+		!r.admitsPacket(receiver, "ingress", packet.SourceIP, packet.Tuple) {
+		return nil
+	}
+	return receiver
+}
+
+// forwardPacket applies port security, routing and switching, but no security group.
+func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packet) *holdfastv1.Port {
+	if packet.SourceMAC != parseMAC(sender.Mac) || !hasIP(sender, packet.SourceIP) {
+		return nil
+	}
+	var receiver *holdfastv1.Port
+	if gateway := r.findGatewayMAC(sender.Network); gateway != 0 && packet.DestinationMAC == gateway {
+		network, nextHop := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
+		receiver = findPort(r.portsByNetwork[network], func(port *holdfastv1.Port) bool { return hasIP(port, nextHop) })
+	} else {
+		receiver = findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
+			return port != sender && parseMAC(port.Mac) == packet.DestinationMAC
+		})
+	}
+	if receiver.GetHypervisor() == "" {
+		return nil
+	}
+	return receiver
+}
+
+// routePacket returns the network and the next hop for destination. The network is "" if there is no route.
+func (r *reachability) routePacket(router *holdfastv1.Router, destination entry.IP) (network string, nextHop entry.IP) {
+	if destination.Addr().IsMulticast() || destination == 1<<32-1 {
+		return "", 0
+	}
+	findConnected := func(ip entry.IP) (network string, prefixLength int) {
+		for _, attachment := range router.Interfaces {
+			for _, cidr := range r.networks[attachment.Network].GetCidrs() {
+				if prefix := parsePrefix(cidr); prefix.Contains(ip.Addr()) {
+					return attachment.Network, prefix.Bits()
+				}
+			}
+		}
+		return "", -1
+	}
+	nextHop = destination
+	network, longest := findConnected(destination)
+	for _, route := range router.Routes {
+		if prefix := parsePrefix(route.Destination); prefix.Contains(destination.Addr()) && prefix.Bits() > longest {
+			nextHop, longest = parseIP(route.NextHop), prefix.Bits()
+			network, _ = findConnected(nextHop)
+		}
+	}
+	return network, nextHop
+}
+
+var protocolNumbers = map[string]uint8{"tcp": flow.ProtocolTCP, "udp": flow.ProtocolUDP, "icmp": flow.ProtocolICMP}
+
+// listRules returns the rules of all of a port's groups.
+func (r *reachability) listRules(port *holdfastv1.Port) []*holdfastv1.SecurityRule {
+	var rules []*holdfastv1.SecurityRule
+	for _, group := range port.SecurityGroups {
+		rules = append(rules, r.rulesByGroup[group]...)
+	}
+	return rules
+}
+
+func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, remote entry.IP, tuple trace.Tuple) bool {
+	return slices.ContainsFunc(r.listRules(port), func(rule *holdfastv1.SecurityRule) bool {
+		protocol, hasProtocol := protocolNumbers[rule.Protocol]
+		switch destinationPort := uint32(tuple.DestinationPort); {
+		case rule.Direction != direction, hasProtocol && protocol != tuple.Protocol,
+			rule.PortMax != 0 && (destinationPort < rule.PortMin || destinationPort > rule.PortMax):
+			return false
+		case rule.RemoteGroup != "":
+			return slices.ContainsFunc(r.portsByTenant[r.getTenant(port)], func(member *holdfastv1.Port) bool {
+				return slices.Contains(member.SecurityGroups, rule.RemoteGroup) && hasIP(member, remote)
+			})
+		}
+		return rule.RemoteCidr == "" || parsePrefix(rule.RemoteCidr).Contains(remote.Addr())
+	})
+}
+
+// resolveAddress returns the MAC with which an ARP request of sender for target is answered, or 0.
+func (r *reachability) resolveAddress(sender *holdfastv1.Port, target entry.IP) entry.MAC {
+	for _, attachment := range r.routers[sender.Network].GetInterfaces() {
+		if attachment.Network == sender.Network && parseIP(attachment.Ip) == target {
+			return parseMAC(attachment.Mac)
+		}
+	}
+	owner := findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool { return hasIP(port, target) })
+	if owner == nil || owner == sender {
+		return 0
+	}
+	return parseMAC(owner.Mac)
+}

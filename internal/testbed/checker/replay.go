@@ -1,0 +1,126 @@
+package checker
+
+import (
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/testbed/history"
+)
+
+// resourceEvent is a resource's entry into or exit from a tenant. A replaced
+// resource exits and enters in one step.
+type resourceEvent struct {
+	resource intent.Resource
+	step     step
+	removed  bool
+}
+
+// replay is the outcome of applying the client's history to a private state machine.
+type replay struct {
+	// tenants holds each tenant's events, in ascending order of step.
+	tenants map[uint32][]resourceEvent
+	// hypervisorIDs maps numbers, which a run never uses twice, to IDs.
+	hypervisorIDs map[uint32]string
+	// snapshots holds the intent at the step of each tableSample.
+	snapshots map[step]*intent.Snapshot
+	final     *intent.Snapshot
+}
+
+func (c *checker) replayTransactions(samples []tableSample) *replay {
+	result := &replay{tenants: map[uint32][]resourceEvent{}, hypervisorIDs: map[uint32]string{}, snapshots: map[step]*intent.Snapshot{}}
+	sampled := map[step]bool{}
+	for _, sample := range samples {
+		sampled[c.findStep(sample.version)] = true
+	}
+	state := intent.NewState()
+	result.snapshots[0] = state.Snapshot()
+	for current := step(1); int(current) <= len(c.transactions); current++ {
+		call := c.getCall(current)
+		outcome := state.Apply(call.Version, time.Time{}, intent.NewTransactionCommand(&holdfastv1.ApplyRequest{Operations: call.Operations}))
+		if err := outcome.Result.GetError(); err != nil {
+			c.violations.addf(KindNotLinearizable, "the transaction acknowledged at version %d is invalid after its predecessors: %v", call.Version, err)
+		}
+		// All exits precede all entries, because a resource may take over what another leaves.
+		for _, change := range outcome.Changes {
+			result.addEvent(resourceEvent{change.Old, current, true})
+		}
+		for _, change := range outcome.Changes {
+			result.addEvent(resourceEvent{change.New, current, false})
+		}
+		if sampled[current] {
+			result.snapshots[current] = state.Snapshot()
+		}
+	}
+	result.final = state.Snapshot()
+	return result
+}
+
+func (r *replay) addEvent(event resourceEvent) {
+	switch resource := event.resource.(type) {
+	case nil, *intent.Network: // A network without ports or a router has no flows.
+	case *intent.Hypervisor:
+		r.hypervisorIDs[resource.Number] = resource.ID
+	default:
+		tenant := resource.GetMetadata().Tenant
+		r.tenants[tenant] = append(r.tenants[tenant], event)
+	}
+}
+
+type resourceKey struct {
+	kind intent.Kind
+	id   string
+}
+
+func getResourceKey(resource *holdfastv1.Resource) resourceKey {
+	switch kind := resource.GetKind().(type) {
+	case *holdfastv1.Resource_Hypervisor:
+		return resourceKey{intent.KindHypervisor, kind.Hypervisor.GetId()}
+	case *holdfastv1.Resource_Network:
+		return resourceKey{intent.KindNetwork, kind.Network.GetId()}
+	case *holdfastv1.Resource_SecurityGroup:
+		return resourceKey{intent.KindSecurityGroup, kind.SecurityGroup.GetId()}
+	case *holdfastv1.Resource_Router:
+		return resourceKey{intent.KindRouter, kind.Router.GetId()}
+	case *holdfastv1.Resource_SecurityRule:
+		return resourceKey{intent.KindSecurityRule, kind.SecurityRule.GetId()}
+	}
+	return resourceKey{intent.KindPort, resource.GetPort().GetId()}
+}
+
+// checkFinalIntent compares the cluster's final List, versions included, with the replay.
+func (c *checker) checkFinalIntent(expected *intent.Snapshot) {
+	if len(c.run.Resources) == 0 {
+		c.violations.addf(KindMissingEvidence, "the run has no final List of resources")
+		return
+	}
+	listed := make(map[resourceKey]bool, len(c.run.Resources))
+	for _, actual := range c.run.Resources {
+		if actual.GetSecurityRule().GetSecurityGroup() == history.ProbeGroup {
+			continue // checkRegisters covers it.
+		}
+		key := getResourceKey(actual)
+		listed[key] = true
+		switch resource, found := expected.Get(key.kind, key.id); {
+		case found && actual.EqualVT(resource):
+		case found && actual.GetVersion() <= resource.GetVersion():
+			c.violations.addf(KindLostChange, "the final intent has {%v}, expected {%v}", actual, resource)
+		case c.isAcknowledgedVersion(actual.GetVersion()):
+			c.violations.addf(KindLostChange, "the final intent has {%v}, although a later deletion was acknowledged", actual)
+		default:
+			c.violations.addf(KindUnexpectedChange, "the final intent has {%v}, which no acknowledged call wrote", actual)
+		}
+	}
+	for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+		for resource := range expected.ScanResources(kind) {
+			if metadata := resource.GetMetadata(); !listed[resourceKey{kind, metadata.ID}] {
+				c.violations.addf(KindLostChange, "the final intent lacks %s %q, acknowledged at version %d", kind, metadata.ID, metadata.Version)
+			}
+		}
+	}
+}
+
+func (c *checker) isAcknowledgedVersion(version uint64) bool {
+	found := c.findStep(version)
+	return found > 0 && c.getCall(found).Version == version
+}
