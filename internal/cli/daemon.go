@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"strings"
@@ -17,7 +18,10 @@ import (
 // addDaemonFlags adds --config, --log-level and --log-format to command and
 // sets its PreRunE, which applies the configuration file and installs the
 // default slog logger. Required flags may come from the file.
-func addDaemonFlags(command *cobra.Command) {
+func addDaemonFlags(command *cobra.Command) { addDaemonFlagsWithOutput(command, os.Stderr) }
+
+// addDaemonFlagsWithOutput is addDaemonFlags with a logger that writes to logOutput.
+func addDaemonFlagsWithOutput(command *cobra.Command, logOutput io.Writer) {
 	flags := command.Flags()
 	configFile := flags.String("config", "", "YAML `file` whose keys are flag names; flags on the command line take precedence")
 	logLevel := flags.String("log-level", "info", "minimum log `level`: debug, info, warn or error")
@@ -28,7 +32,13 @@ func addDaemonFlags(command *cobra.Command) {
 				return err
 			}
 		}
-		return installLogger(*logLevel, *logFormat)
+		return installLogger(logOutput, *logLevel, *logFormat)
+	}
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 }
 
@@ -74,7 +84,7 @@ func applyConfigFile(flags *pflag.FlagSet, path string) error {
 	return nil
 }
 
-func installLogger(levelName, format string) error {
+func installLogger(output io.Writer, levelName, format string) error {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
 		return fmt.Errorf("invalid --log-level %q: expected debug, info, warn or error", levelName)
@@ -82,9 +92,9 @@ func installLogger(levelName, format string) error {
 	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case "text":
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(slog.NewTextHandler(output, options)))
 	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(slog.NewJSONHandler(output, options)))
 	default:
 		return fmt.Errorf("invalid --log-format %q: expected text or json", format)
 	}

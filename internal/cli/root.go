@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 	)
 	addCommandGroup(root, "Servers and testing:",
+		newControllerCommand(),
 		newAgentCommand(),
 		newFleetCommand(),
 		newDevCommand(),
@@ -45,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newDrainCommand(),
 		newUndrainCommand(),
 		newBackupCommand(),
+		newRestoreCommand(),
 		newAdoptCommand(),
 		newVersionCommand(),
 	)

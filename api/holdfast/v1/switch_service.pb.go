@@ -9,7 +9,6 @@ package holdfastv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -126,9 +125,11 @@ type AgentStatus struct {
 	Registered bool   `protobuf:"varint,6,opt,name=registered,proto3" json:"registered,omitempty"`
 	HoldReason string `protobuf:"bytes,7,opt,name=hold_reason,json=holdReason,proto3" json:"hold_reason,omitempty"`
 	// Whether two agents recently used this identity.
-	Duplicate     bool                   `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	RemoteAddress string                 `protobuf:"bytes,9,opt,name=remote_address,json=remoteAddress,proto3" json:"remote_address,omitempty"`
-	ConnectedAt   *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=connected_at,json=connectedAt,proto3" json:"connected_at,omitempty"`
+	Duplicate     bool   `protobuf:"varint,8,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	RemoteAddress string `protobuf:"bytes,9,opt,name=remote_address,json=remoteAddress,proto3" json:"remote_address,omitempty"`
+	FlowCount     uint64 `protobuf:"varint,10,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
+	// The switch's last error, while its table differs from the desired one.
+	SwitchError   string `protobuf:"bytes,11,opt,name=switch_error,json=switchError,proto3" json:"switch_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,11 +227,18 @@ func (x *AgentStatus) GetRemoteAddress() string {
 	return ""
 }
 
-func (x *AgentStatus) GetConnectedAt() *timestamppb.Timestamp {
+func (x *AgentStatus) GetFlowCount() uint64 {
 	if x != nil {
-		return x.ConnectedAt
+		return x.FlowCount
 	}
-	return nil
+	return 0
+}
+
+func (x *AgentStatus) GetSwitchError() string {
+	if x != nil {
+		return x.SwitchError
+	}
+	return ""
 }
 
 type ListFlowsRequest struct {
@@ -930,11 +938,11 @@ var File_api_holdfast_v1_switch_service_proto protoreflect.FileDescriptor
 
 const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\n" +
-	"$api/holdfast/v1/switch_service.proto\x12\vholdfast.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x13\n" +
+	"$api/holdfast/v1/switch_service.proto\x12\vholdfast.v1\"\x13\n" +
 	"\x11ListAgentsRequest\"\x7f\n" +
 	"\x12ListAgentsResponse\x120\n" +
 	"\x06agents\x18\x01 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x127\n" +
-	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\xd0\x02\n" +
+	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\xd3\x02\n" +
 	"\vAgentStatus\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -949,9 +957,11 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\vhold_reason\x18\a \x01(\tR\n" +
 	"holdReason\x12\x1c\n" +
 	"\tduplicate\x18\b \x01(\bR\tduplicate\x12%\n" +
-	"\x0eremote_address\x18\t \x01(\tR\rremoteAddress\x12=\n" +
-	"\fconnected_at\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\vconnectedAt\"L\n" +
+	"\x0eremote_address\x18\t \x01(\tR\rremoteAddress\x12\x1d\n" +
+	"\n" +
+	"flow_count\x18\n" +
+	" \x01(\x04R\tflowCount\x12!\n" +
+	"\fswitch_error\x18\v \x01(\tR\vswitchError\"L\n" +
 	"\x10ListFlowsRequest\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1027,44 +1037,42 @@ func file_api_holdfast_v1_switch_service_proto_rawDescGZIP() []byte {
 
 var file_api_holdfast_v1_switch_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_holdfast_v1_switch_service_proto_goTypes = []any{
-	(*ListAgentsRequest)(nil),     // 0: holdfast.v1.ListAgentsRequest
-	(*ListAgentsResponse)(nil),    // 1: holdfast.v1.ListAgentsResponse
-	(*AgentStatus)(nil),           // 2: holdfast.v1.AgentStatus
-	(*ListFlowsRequest)(nil),      // 3: holdfast.v1.ListFlowsRequest
-	(*ListFlowsResponse)(nil),     // 4: holdfast.v1.ListFlowsResponse
-	(*TraceRequest)(nil),          // 5: holdfast.v1.TraceRequest
-	(*TraceResponse)(nil),         // 6: holdfast.v1.TraceResponse
-	(*TraceHop)(nil),              // 7: holdfast.v1.TraceHop
-	(*TraceStep)(nil),             // 8: holdfast.v1.TraceStep
-	(*VerifyRequest)(nil),         // 9: holdfast.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 10: holdfast.v1.VerifyResponse
-	(*SwitchDifference)(nil),      // 11: holdfast.v1.SwitchDifference
-	(*AdoptRequest)(nil),          // 12: holdfast.v1.AdoptRequest
-	(*AdoptResponse)(nil),         // 13: holdfast.v1.AdoptResponse
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*ListAgentsRequest)(nil),  // 0: holdfast.v1.ListAgentsRequest
+	(*ListAgentsResponse)(nil), // 1: holdfast.v1.ListAgentsResponse
+	(*AgentStatus)(nil),        // 2: holdfast.v1.AgentStatus
+	(*ListFlowsRequest)(nil),   // 3: holdfast.v1.ListFlowsRequest
+	(*ListFlowsResponse)(nil),  // 4: holdfast.v1.ListFlowsResponse
+	(*TraceRequest)(nil),       // 5: holdfast.v1.TraceRequest
+	(*TraceResponse)(nil),      // 6: holdfast.v1.TraceResponse
+	(*TraceHop)(nil),           // 7: holdfast.v1.TraceHop
+	(*TraceStep)(nil),          // 8: holdfast.v1.TraceStep
+	(*VerifyRequest)(nil),      // 9: holdfast.v1.VerifyRequest
+	(*VerifyResponse)(nil),     // 10: holdfast.v1.VerifyResponse
+	(*SwitchDifference)(nil),   // 11: holdfast.v1.SwitchDifference
+	(*AdoptRequest)(nil),       // 12: holdfast.v1.AdoptRequest
+	(*AdoptResponse)(nil),      // 13: holdfast.v1.AdoptResponse
 }
 var file_api_holdfast_v1_switch_service_proto_depIdxs = []int32{
 	2,  // 0: holdfast.v1.ListAgentsResponse.agents:type_name -> holdfast.v1.AgentStatus
-	14, // 1: holdfast.v1.AgentStatus.connected_at:type_name -> google.protobuf.Timestamp
-	7,  // 2: holdfast.v1.TraceResponse.hops:type_name -> holdfast.v1.TraceHop
-	8,  // 3: holdfast.v1.TraceHop.steps:type_name -> holdfast.v1.TraceStep
-	11, // 4: holdfast.v1.VerifyResponse.differences:type_name -> holdfast.v1.SwitchDifference
-	11, // 5: holdfast.v1.AdoptResponse.switches:type_name -> holdfast.v1.SwitchDifference
-	0,  // 6: holdfast.v1.SwitchService.ListAgents:input_type -> holdfast.v1.ListAgentsRequest
-	3,  // 7: holdfast.v1.SwitchService.ListFlows:input_type -> holdfast.v1.ListFlowsRequest
-	5,  // 8: holdfast.v1.SwitchService.Trace:input_type -> holdfast.v1.TraceRequest
-	9,  // 9: holdfast.v1.SwitchService.Verify:input_type -> holdfast.v1.VerifyRequest
-	12, // 10: holdfast.v1.SwitchService.Adopt:input_type -> holdfast.v1.AdoptRequest
-	1,  // 11: holdfast.v1.SwitchService.ListAgents:output_type -> holdfast.v1.ListAgentsResponse
-	4,  // 12: holdfast.v1.SwitchService.ListFlows:output_type -> holdfast.v1.ListFlowsResponse
-	6,  // 13: holdfast.v1.SwitchService.Trace:output_type -> holdfast.v1.TraceResponse
-	10, // 14: holdfast.v1.SwitchService.Verify:output_type -> holdfast.v1.VerifyResponse
-	13, // 15: holdfast.v1.SwitchService.Adopt:output_type -> holdfast.v1.AdoptResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	7,  // 1: holdfast.v1.TraceResponse.hops:type_name -> holdfast.v1.TraceHop
+	8,  // 2: holdfast.v1.TraceHop.steps:type_name -> holdfast.v1.TraceStep
+	11, // 3: holdfast.v1.VerifyResponse.differences:type_name -> holdfast.v1.SwitchDifference
+	11, // 4: holdfast.v1.AdoptResponse.switches:type_name -> holdfast.v1.SwitchDifference
+	0,  // 5: holdfast.v1.SwitchService.ListAgents:input_type -> holdfast.v1.ListAgentsRequest
+	3,  // 6: holdfast.v1.SwitchService.ListFlows:input_type -> holdfast.v1.ListFlowsRequest
+	5,  // 7: holdfast.v1.SwitchService.Trace:input_type -> holdfast.v1.TraceRequest
+	9,  // 8: holdfast.v1.SwitchService.Verify:input_type -> holdfast.v1.VerifyRequest
+	12, // 9: holdfast.v1.SwitchService.Adopt:input_type -> holdfast.v1.AdoptRequest
+	1,  // 10: holdfast.v1.SwitchService.ListAgents:output_type -> holdfast.v1.ListAgentsResponse
+	4,  // 11: holdfast.v1.SwitchService.ListFlows:output_type -> holdfast.v1.ListFlowsResponse
+	6,  // 12: holdfast.v1.SwitchService.Trace:output_type -> holdfast.v1.TraceResponse
+	10, // 13: holdfast.v1.SwitchService.Verify:output_type -> holdfast.v1.VerifyResponse
+	13, // 14: holdfast.v1.SwitchService.Adopt:output_type -> holdfast.v1.AdoptResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_switch_service_proto_init() }

@@ -7,10 +7,8 @@ package holdfastv1
 import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
-	timestamppb1 "github.com/planetscale/vtprotobuf/types/known/timestamppb"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	io "io"
 )
 
@@ -79,7 +77,8 @@ func (m *AgentStatus) CloneVT() *AgentStatus {
 	r.HoldReason = m.HoldReason
 	r.Duplicate = m.Duplicate
 	r.RemoteAddress = m.RemoteAddress
-	r.ConnectedAt = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.ConnectedAt).CloneVT())
+	r.FlowCount = m.FlowCount
+	r.SwitchError = m.SwitchError
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -432,7 +431,10 @@ func (this *AgentStatus) EqualVT(that *AgentStatus) bool {
 	if this.RemoteAddress != that.RemoteAddress {
 		return false
 	}
-	if !(*timestamppb1.Timestamp)(this.ConnectedAt).EqualVT((*timestamppb1.Timestamp)(that.ConnectedAt)) {
+	if this.FlowCount != that.FlowCount {
+		return false
+	}
+	if this.SwitchError != that.SwitchError {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -920,15 +922,17 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ConnectedAt != nil {
-		size, err := (*timestamppb1.Timestamp)(m.ConnectedAt).MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if len(m.SwitchError) > 0 {
+		i -= len(m.SwitchError)
+		copy(dAtA[i:], m.SwitchError)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SwitchError)))
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x5a
+	}
+	if m.FlowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlowCount))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.RemoteAddress) > 0 {
 		i -= len(m.RemoteAddress)
@@ -1685,8 +1689,11 @@ func (m *AgentStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ConnectedAt != nil {
-		l = (*timestamppb1.Timestamp)(m.ConnectedAt).SizeVT()
+	if m.FlowCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FlowCount))
+	}
+	l = len(m.SwitchError)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2380,10 +2387,10 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 			m.RemoteAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConnectedAt", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FlowCount", wireType)
 			}
-			var msglen int
+			m.FlowCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2393,27 +2400,42 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				m.FlowCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + intStringLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.ConnectedAt == nil {
-				m.ConnectedAt = &timestamppb.Timestamp{}
-			}
-			if err := (*timestamppb1.Timestamp)(m.ConnectedAt).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.SwitchError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

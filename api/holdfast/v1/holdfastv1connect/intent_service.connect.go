@@ -56,7 +56,7 @@ type IntentServiceClient interface {
 	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
 	// Get reads one resource, linearizably. It fails with not_found if there is none.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
-	// List reads one page of resources of one kind, in id order. Each page is linearizable.
+	// List reads one page of resources ordered by kind and id. Each page is linearizable.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 	// WaitForVersion returns when every switch that a version affects has
 	// applied it, or when the timeout expires.
@@ -141,7 +141,7 @@ type IntentServiceHandler interface {
 	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
 	// Get reads one resource, linearizably. It fails with not_found if there is none.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
-	// List reads one page of resources of one kind, in id order. Each page is linearizable.
+	// List reads one page of resources ordered by kind and id. Each page is linearizable.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 	// WaitForVersion returns when every switch that a version affects has
 	// applied it, or when the timeout expires.

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/nalora-cloud/holdfast/internal/controller"
+	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/session"
+)
+
+func newControllerCommand() *cobra.Command {
+	var config controller.Config
+	var files pki.Files
+	var auditFile string
+	logWriter := logbuffer.NewWriter(os.Stderr)
+	command := &cobra.Command{
+		Use:   "controller",
+		Short: "Run one controller",
+		Long: `Run one controller.
+
+A founding member's data directory comes from "holdfast controller init" or
+"holdfast restore". A controller with an empty directory never creates a
+cluster: it joins through --peers, once it is a member.
+
+On SIGTERM the controller hands over leadership and its agents, finishes the
+calls in progress and exits.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			defer logWriter.Close()
+			if config.Credentials, err = pki.LoadCredentials(files); err != nil {
+				return err
+			}
+			config.Name = cmp.Or(config.Name, config.Credentials.GetIdentity().Name)
+			config.Logger, config.AuditLogger, config.OnStarted = slog.Default(), slog.Default(), notifyReady
+			config.GetDroppedLogCount = logWriter.GetDroppedCount
+			if auditFile != "" {
+				file, err := os.OpenFile(auditFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+				if err != nil {
+					return fmt.Errorf("open --audit-log: %w", err)
+				}
+				defer file.Close()
+				auditWriter := logbuffer.NewWriter(file)
+				defer auditWriter.Close()
+				config.AuditLogger = slog.New(slog.NewJSONHandler(auditWriter, nil))
+				config.GetDroppedLogCount = func() uint64 { return logWriter.GetDroppedCount() + auditWriter.GetDroppedCount() }
+			}
+			go controller.TuneGarbageCollector(command.Context())
+			return controller.Run(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", "", "member `name` (default: the name in the certificate)")
+	addDirectoryFlags(flags, &config.DataDirectory, &config.RuntimeDirectory)
+	flags.StringVar(&config.APIAddress, "api-address", ":7400", "listen `address` for clients")
+	flags.StringVar(&config.PeerAddress, "peer-address", ":7401", "listen `address` for replication")
+	flags.StringVar(&config.AgentAddress, "agent-address", ":7402", "listen `address` for agents")
+	flags.StringVar(&config.MetricsAddress, "metrics-address", "127.0.0.1:7403", "listen `address` for metrics, health checks, profiles and the status page, without authentication; empty for none")
+	flags.StringSliceVar(&config.Seeds, "peers", nil, "peer `addresses` of members, which a controller with an empty disk joins through")
+	flags.StringToStringVar(&config.PeerRoutes, "peer-route", nil, "dial a member at another peer address, as `NAME=HOST:PORT`")
+	flags.StringVar(&auditFile, "audit-log", "", "append audit records to this `file` as JSON, instead of to the log")
+	addTuningFlags(flags, &config)
+	addCredentialFlags(flags, &files)
+	addDaemonFlagsWithOutput(command, logWriter)
+	requireFlags(command, "data-directory", "runtime-directory", "ca-file", "certificate-file", "key-file")
+	command.AddCommand(newControllerInitCommand(), newRestoreCommand(), newForceQuorumCommand())
+	return command
+}
+
+func addDirectoryFlags(flags *pflag.FlagSet, dataDirectory, runtimeDirectory *string) {
+	flags.StringVar(dataDirectory, "data-directory", "", "`directory` of the log and the checkpoints")
+	flags.StringVar(runtimeDirectory, "runtime-directory", "", "`directory` on a tmpfs that survives restarts but not reboots; it proves that the disk is not an old copy")
+}
+
+func addTuningFlags(flags *pflag.FlagSet, config *controller.Config) {
+	flags.Int64Var(&config.MaxConcurrentWrites, "max-concurrent-writes", controller.DefaultMaxConcurrentWrites, "refuse Apply calls above this `number` in progress")
+	flags.Int64Var(&config.CheckpointLogBytes, "checkpoint-log-bytes", 0, "least log growth between checkpoints, in `bytes` (default 64 MiB)")
+	flags.DurationVar(&config.Tuning.HoldDown, "hold-down", session.DefaultHoldDown, "how long the controller must be current before its agents return")
+	flags.IntVar(&config.Tuning.MessageRate, "message-rate", session.DefaultMessageRate, "`number` of deltas per second above which changes are coalesced")
+	flags.BoolVar(&config.DisableFastElection, "disable-fast-election", false, "for measurements: replace a lost leader only after Raft's election timeout")
+	flags.BoolVar(&config.Tuning.DisableAcquireBatching, "disable-acquire-batching", false, "for measurements: commit each agent's epoch as its own log entry")
+	flags.BoolVar(&config.Tuning.DisableCoalescing, "disable-coalescing", false, "for measurements: send deltas without a rate limit")
+}

@@ -1,0 +1,62 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"strconv"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+)
+
+// maxAuditedOperations bounds the size of an audit record.
+const maxAuditedOperations = 16
+
+// auditCall logs the outcome of a state-changing call with its caller. It calls
+// the handler directly, because slog.Logger would also capture the call site.
+func (c *controller) auditCall(ctx context.Context, method string, err error, details ...slog.Attr) {
+	caller := apiserver.GetCaller(ctx)
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
+	record.AddAttrs(slog.String("method", method), slog.String("caller", caller.Text),
+		slog.String("address", caller.Address), slog.String("outcome", apiserver.GetOutcome(err)))
+	record.AddAttrs(details...)
+	_ = c.config.AuditLogger.Handler().Handle(ctx, record) // The log writer counts what it drops.
+}
+
+// describeOperations returns a text such as "put port/a, delete port/b".
+func describeOperations(operations []*holdfastv1.Operation) string {
+	text := make([]byte, 0, 128)
+	for position, operation := range operations {
+		if position > 0 {
+			text = append(text, ", "...)
+		}
+		if position == maxAuditedOperations {
+			text = append(strconv.AppendInt(append(text, "and "...), int64(len(operations)-position), 10), " more"...)
+			break
+		}
+		action, kind, id := "delete ", operation.GetDelete().GetKind(), operation.GetDelete().GetId()
+		if resource := operation.GetPut(); resource != nil {
+			action = "put "
+			kind, id = getResourceName(resource)
+		}
+		text = append(append(append(append(text, action...), kind...), '/'), id...)
+	}
+	return string(text)
+}
+
+func getResourceName(resource *holdfastv1.Resource) (kind, id string) {
+	switch typed := resource.Kind.(type) {
+	case *holdfastv1.Resource_Hypervisor:
+		return "hypervisor", typed.Hypervisor.GetId()
+	case *holdfastv1.Resource_Network:
+		return "network", typed.Network.GetId()
+	case *holdfastv1.Resource_Port:
+		return "port", typed.Port.GetId()
+	case *holdfastv1.Resource_SecurityGroup:
+		return "security_group", typed.SecurityGroup.GetId()
+	case *holdfastv1.Resource_SecurityRule:
+		return "security_rule", typed.SecurityRule.GetId()
+	}
+	return "router", resource.GetRouter().GetId()
+}

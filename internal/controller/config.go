@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/session"
+)
+
+// DefaultMaxConcurrentWrites holds the calls that arrive during a 400 ms
+// election at 20,000 calls/s.
+const DefaultMaxConcurrentWrites = 8192
+
+// Config configures a controller.
+type Config struct {
+	// Name is the member name, and must equal the name in Credentials.
+	Name string
+	// DataDirectory holds the log and the checkpoints.
+	DataDirectory string
+	// RuntimeDirectory must survive a restart of the process and be lost at a reboot.
+	RuntimeDirectory string
+	Credentials      *pki.Credentials
+
+	// The listen addresses. Without MetricsAddress there is no metrics listener.
+	APIAddress, PeerAddress, AgentAddress, MetricsAddress string
+	// Seeds are the peer addresses that a controller with an empty disk asks for the members.
+	Seeds []string
+	// PeerRoutes overrides the peer address that is dialed for a member name.
+	PeerRoutes map[string]string
+
+	// MaxConcurrentWrites is the number of Apply calls in progress above which further ones are refused.
+	MaxConcurrentWrites int64
+	// CheckpointLogBytes and DisableFastElection are those of consensus.Config.
+	CheckpointLogBytes  int64
+	DisableFastElection bool
+	Tuning              session.Tuning
+
+	// Logger and AuditLogger must not block: see package logbuffer.
+	Logger, AuditLogger *slog.Logger
+	// GetDroppedLogCount returns the number of records that those loggers have dropped.
+	GetDroppedLogCount func() uint64
+	// OnStarted is called once the listeners are open and the disk is loaded.
+	OnStarted func()
+}
+
+func (c *Config) validate() error {
+	if identity := c.Credentials.GetIdentity(); identity != (pki.Identity{Role: pki.RoleController, Name: c.Name}) {
+		return fmt.Errorf("the certificate has identity %s, expected %s/%s", identity, pki.RoleController, c.Name)
+	}
+	if c.MaxConcurrentWrites < 1 {
+		return fmt.Errorf("the limit of concurrent writes is %d, expected at least 1", c.MaxConcurrentWrites)
+	}
+	if c.Tuning.HoldDown < 0 || c.Tuning.MessageRate < 0 || c.CheckpointLogBytes < 0 {
+		return errors.New("the hold-down time, the message rate and the checkpoint size must not be negative")
+	}
+	return nil
+}
+
+// listeners are a controller's sockets. metrics may be nil.
+type listeners struct {
+	api, peer, agent, metrics net.Listener
+}
+
+func openListeners(config *Config) (opened listeners, err error) {
+	listen := func(purpose, address string) (listener net.Listener) {
+		if err == nil {
+			if listener, err = net.Listen("tcp", address); err != nil {
+				err = fmt.Errorf("open the %s listener: %w", purpose, err)
+			}
+		}
+		return listener
+	}
+	opened.api = listen("API", config.APIAddress)
+	opened.peer = listen("peer", config.PeerAddress)
+	opened.agent = listen("agent", config.AgentAddress)
+	if config.MetricsAddress != "" {
+		opened.metrics = listen("metrics", config.MetricsAddress)
+	}
+	return opened, err
+}
+
+func (l listeners) closeAll() {
+	for _, listener := range []io.Closer{l.api, l.peer, l.agent, l.metrics} {
+		if listener != nil {
+			_ = listener.Close() // Its server may have closed it already.
+		}
+	}
+}

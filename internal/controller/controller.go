@@ -1,0 +1,152 @@
+// Package controller assembles one controller process: it applies the
+// replicated log to the intent, publishes the resulting views to the agents'
+// sessions, and serves the public API.
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
+	"github.com/nalora-cloud/holdfast/internal/session"
+)
+
+// controller is what the services and the background loops share.
+type controller struct {
+	config    Config
+	logger    *slog.Logger
+	startedAt time.Time
+
+	node    *consensus.Node
+	machine *stateMachine
+	hub     *session.Hub
+	api     *apiserver.Server
+	peers   *peerClients
+
+	writePool, readPool apiserver.Pool
+	metrics             *monitor.Metrics
+	history             monitor.History
+	progress            progressTracker
+
+	// settingsChanged wakes followMembers.
+	settingsChanged chan struct{}
+	// leaderHint is the value of the Holdfast-Leader header; nil on the leader itself.
+	leaderHint atomic.Pointer[[]string]
+	// caughtUp is set once the replica has been current, and so knows the revocations.
+	caughtUp atomic.Bool
+	// stopping is set while leadership and agents are handed over, and closed after that.
+	stopping, closed atomic.Bool
+}
+
+// Run runs a controller until ctx ends, then hands over its leadership and its
+// agents and returns nil. It returns an error if the controller cannot continue.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	sockets, err := openListeners(&config)
+	defer sockets.closeAll()
+	if err != nil {
+		return err
+	}
+	c := &controller{config: config, logger: config.Logger, startedAt: time.Now(), machine: newStateMachine()}
+	c.settingsChanged = make(chan struct{}, 1)
+	c.node, err = consensus.Start(consensus.Config{
+		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
+		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
+		StateMachine: c.machine, Logger: config.Logger,
+		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
+	})
+	if err != nil {
+		return err
+	}
+	c.hub = session.NewHub(session.Config{
+		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
+		GetClusterID: c.node.GetClusterID, GetCurrency: c.getCurrency, ProposeAcquire: c.proposeAcquire,
+	})
+	c.metrics = monitor.NewMetrics(c.collectMetrics)
+	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c})
+	c.api = c.newAPIServer()
+	c.machine.attach(c.hub, c.applySettings)
+	return errors.Join(c.serve(ctx, sockets), c.node.Close())
+}
+
+func (c *controller) getCurrency() (staleness, currentFor time.Duration) {
+	currency := c.node.GetCurrency()
+	return currency.Staleness, currency.CurrentFor
+}
+
+func (c *controller) isCurrent() bool { return c.node.GetCurrency().CurrentFor > 0 }
+
+// serve runs the listeners and the background loops. They outlive ctx, because
+// the controller keeps working during its handover.
+func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
+	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop(nil)
+	startListener := func(purpose string, serve func() error) {
+		tasks.Go(func() {
+			if err := serve(); err != nil {
+				stop(fmt.Errorf("%s listener: %w", purpose, err))
+			}
+		})
+	}
+	startListener("API", func() error { return c.api.Serve(sockets.api) })
+	startListener("agent", func() error { return c.hub.Serve(running, sockets.agent) })
+	if sockets.metrics != nil {
+		server := &http.Server{Handler: c.newMonitorHandler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
+		context.AfterFunc(running, func() { _ = server.Close() }) // The process is exiting.
+		startListener("metrics", func() error { return server.Serve(sockets.metrics) })
+	}
+	tasks.Go(func() { c.followMembers(running) })
+	tasks.Go(func() { runPeriodically(running, leaderInterval, c.followLeader) })
+	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
+	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleCluster) })
+	c.logger.Info("controller started", "name", c.config.Name, "api_address", sockets.api.Addr().String())
+	c.config.OnStarted()
+
+	select {
+	case <-ctx.Done():
+		c.handOver(running)
+	case <-running.Done():
+		err = context.Cause(running)
+	case <-c.node.Done():
+		err = c.node.Err()
+	}
+	c.finishCalls()
+	c.peers.retainMembers(nil)
+	return err
+}
+
+// runPeriodically calls task every interval until ctx ends.
+func runPeriodically(ctx context.Context, interval time.Duration, task func(context.Context)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			task(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sleep waits for duration, or returns the error of ctx.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

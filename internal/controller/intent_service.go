@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// leaderHeader names the leader's API address. Calling the leader saves the relay.
+const leaderHeader = "Holdfast-Leader"
+
+// intentService implements holdfast.v1.IntentService.
+type intentService struct{ *controller }
+
+func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfastv1.ApplyRequest]) (*connect.Response[holdfastv1.ApplyResponse], error) {
+	started, request := time.Now(), call.Msg
+	if err := checkUnknownFields(request.ProtoReflect()); err != nil {
+		return nil, err
+	}
+	if err := intent.CheckRequest(request); err != nil {
+		return nil, convertError(err)
+	}
+	if request.DryRun {
+		return s.runDry(ctx, request)
+	}
+	if request.RequestId == "" {
+		request.RequestId = rand.Text()
+	}
+	if request.IssuedAt == nil {
+		request.IssuedAt = timestamppb.New(started)
+	}
+	version, err := commitCommand(ctx, s.node.Propose, intent.NewTransactionCommand(request), request.RequestId)
+	s.auditCall(ctx, "Apply", err, slog.String("request_id", request.RequestId),
+		slog.Uint64("version", version), slog.String("operations", describeOperations(request.Operations)))
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.ObserveApply(time.Since(started))
+	response := connect.NewResponse(&holdfastv1.ApplyResponse{Version: version})
+	if hint := s.leaderHint.Load(); hint != nil {
+		response.Header()[leaderHeader] = *hint
+	}
+	return response, nil
+}
+
+func (s intentService) runDry(ctx context.Context, request *holdfastv1.ApplyRequest) (*connect.Response[holdfastv1.ApplyResponse], error) {
+	snapshot, err := s.readSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := snapshot.DryRun(request)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	response := &holdfastv1.ApplyResponse{Version: snapshot.GetVersion()}
+	for _, change := range changes {
+		resource, action := change.New, "update"
+		switch {
+		case change.Old == nil:
+			action = "create"
+		case change.New == nil:
+			resource, action = change.Old, "delete"
+		case change.New.GetMetadata().Version == change.Old.GetMetadata().Version:
+			continue // The transaction does not name the resource; only its references were resolved again.
+		}
+		response.Changes = append(response.Changes,
+			&holdfastv1.ResourceChange{Kind: resource.GetKind().String(), Id: resource.GetMetadata().ID, Action: action})
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s intentService) Get(ctx context.Context, call *connect.Request[holdfastv1.GetRequest]) (*connect.Response[holdfastv1.GetResponse], error) {
+	kind, err := intent.ParseKind(call.Msg.Kind)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	snapshot, err := s.readSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	resource, found := snapshot.Get(kind, call.Msg.Id)
+	if !found {
+		return nil, newError(connect.CodeNotFound, "%s %q does not exist", kind, call.Msg.Id)
+	}
+	return connect.NewResponse(&holdfastv1.GetResponse{Resource: resource, Version: snapshot.GetVersion()}), nil
+}
+
+func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
+	request := call.Msg
+	filter := intent.Filter{Tenant: request.Tenant, Network: request.Network, Hypervisor: request.Hypervisor, SecurityGroup: request.SecurityGroup}
+	if request.Kind != "" {
+		var err error
+		if filter.Kind, err = intent.ParseKind(request.Kind); err != nil {
+			return nil, convertError(err)
+		}
+	}
+	snapshot, err := s.readSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	page, nextPageToken, err := snapshot.List(filter, request.PageToken, int(request.PageSize))
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(&holdfastv1.ListResponse{Resources: page, NextPageToken: nextPageToken, Version: snapshot.GetVersion()}), nil
+}
+
+func newError(code connect.Code, format string, arguments ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}

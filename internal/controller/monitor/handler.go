@@ -1,0 +1,102 @@
+package monitor
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// statusCacheDuration bounds the cost of the status page, however many browsers show it.
+const statusCacheDuration = 500 * time.Millisecond
+
+//go:embed page
+var embeddedFiles embed.FS
+
+// Config connects the endpoint to a controller.
+type Config struct {
+	Metrics *Metrics
+	History *History
+	// CheckHealth fails if a restart would help. CheckReady fails if requests should go elsewhere.
+	CheckHealth, CheckReady func() error
+	GetStatus               func(context.Context) *holdfastv1.GetStatusResponse
+}
+
+// NewHandler returns the handler of the metrics listener.
+func NewHandler(config Config) http.Handler {
+	pageFiles, _ := fs.Sub(embeddedFiles, "page") // The directory name is valid.
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(pageFiles))
+	mux.Handle("GET /status.json", &statusHandler{config: config})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics.registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /healthz", newCheckHandler(config.CheckHealth))
+	mux.Handle("GET /readyz", newCheckHandler(config.CheckReady))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+		response.Header().Set("X-Content-Type-Options", "nosniff")
+		response.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(response, request)
+	})
+}
+
+func newCheckHandler(check func() error) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	}
+}
+
+// statusHandler serves the data of the status page.
+type statusHandler struct {
+	config Config
+
+	mutex    sync.Mutex
+	document []byte
+	expiry   time.Time
+}
+
+func (h *statusHandler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	document, err := h.getDocument(context.WithoutCancel(request.Context()))
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	response.Header().Set("Content-Type", "application/json")
+	_, _ = response.Write(document) // It fails only if the client is gone.
+}
+
+func (h *statusHandler) getDocument(ctx context.Context) ([]byte, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Now().Before(h.expiry) {
+		return h.document, nil
+	}
+	status, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(h.config.GetStatus(ctx))
+	if err != nil {
+		return nil, err
+	}
+	samples, events := h.config.History.copySeries()
+	h.document, err = json.Marshal(map[string]any{
+		"time_ms": time.Now().UnixMilli(), "status": json.RawMessage(status), "samples": samples, "events": events,
+	})
+	if err == nil {
+		h.expiry = time.Now().Add(statusCacheDuration)
+	}
+	return h.document, err
+}

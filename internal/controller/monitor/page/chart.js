@@ -1,0 +1,76 @@
+// A time-series chart in SVG, with a vertical line for each event.
+import { createElement, createShape, createSwatch, formatNumber, formatTime } from "./elements.js";
+
+const margin = { left: 44, right: 6, top: 8, bottom: 20 };
+const gridLineCount = 4;
+const compactFormat = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+
+// Returns the smallest round step with which gridLineCount steps reach maximum.
+function chooseGridStep(maximum) {
+  const step = Math.max(maximum, gridLineCount) / gridLineCount;
+  const magnitude = 10 ** Math.floor(Math.log10(step));
+  return magnitude * [1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10].find((factor) => factor * magnitude >= step);
+}
+
+// Returns path data that is interrupted wherever a point is null.
+function formatPath(points) {
+  return points.map((point, index) => (point ? `${points[index - 1] ? "L" : "M"}${point}h0` : "")).join("");
+}
+
+// Draws series ({name, color, getValue}) into card. getValue returns null for a sample without a value.
+// The legend shows the sample under the pointer, or else the last one.
+export function drawChart(card, { samples, events, start, end }, series, { stacked = false, filled = stacked } = {}) {
+  const svg = card.querySelector("svg");
+  const { width, height } = svg.getBoundingClientRect();
+  const baseline = samples.map(() => 0);
+  const tops = [];
+  for (const { getValue } of series) {
+    tops.push(samples.map((sample, index) => (stacked ? (tops.at(-1) ?? baseline)[index] + getValue(sample) : getValue(sample))));
+  }
+  const step = chooseGridStep(Math.max(0, ...tops.flat()));
+  const getX = (time) => margin.left + ((time - start) / (end - start)) * (width - margin.left - margin.right);
+  const getY = (value) => height - margin.bottom - (value / (step * gridLineCount)) * (height - margin.top - margin.bottom);
+  const getPoints = (values) => values.map((value, index) => (value === null ? null : `${getX(samples[index].time_ms)},${getY(value)}`));
+  const createVerticalLine = (className, time, ...children) =>
+    createShape("line", { class: className, x1: getX(time), x2: getX(time), y1: margin.top, y2: getY(0) }, ...children);
+
+  const shapes = [];
+  for (let line = 0; line <= gridLineCount; line++) {
+    const y = getY(line * step);
+    const time = start + ((end - start) * line) / gridLineCount;
+    const anchor = line === 0 ? "start" : line === gridLineCount ? "end" : "middle";
+    shapes.push(
+      createShape("line", { class: "grid", x1: margin.left, x2: width - margin.right, y1: y, y2: y }),
+      createShape("text", { x: margin.left - 8, y: y + 4, "text-anchor": "end" }, compactFormat.format(line * step)),
+      createShape("text", { x: getX(time), y: height - 3, "text-anchor": anchor }, formatTime(time)),
+    );
+  }
+  series.forEach(({ color }, index) => {
+    const points = getPoints(tops[index]);
+    if (filled) {
+      const bottom = getPoints((stacked && tops[index - 1]) || baseline).reverse();
+      shapes.push(createShape("path", { d: formatPath([...points, ...bottom]), fill: color, "fill-opacity": stacked ? 0.85 : 0.12 }));
+    }
+    if (!stacked) shapes.push(createShape("path", { class: "line", d: formatPath(points), stroke: color }));
+  });
+  for (const event of events) {
+    shapes.push(createVerticalLine(`event ${event.kind}`, event.time_ms, createShape("title", {}, event.text)));
+  }
+  const cursor = createShape("g", {});
+  svg.replaceChildren(...shapes, cursor);
+
+  const updateLegend = () => {
+    const hovered = svg.pointerX === undefined ? undefined : samples.find((sample) => getX(sample.time_ms) >= svg.pointerX);
+    const shown = hovered ?? samples.at(-1);
+    cursor.replaceChildren(...(hovered ? [createVerticalLine("cursor", hovered.time_ms)] : []));
+    card.querySelector(".legend").replaceChildren(...series.map(({ name, color, getValue }) => {
+      const value = shown ? getValue(shown) : null;
+      return createElement("span", "", createSwatch(color), `${name} `, createElement("b", "", value === null ? "–" : formatNumber(value)));
+    }));
+  };
+  svg.onpointermove = svg.onpointerleave = (event) => {
+    svg.pointerX = event.type === "pointermove" ? event.clientX - svg.getBoundingClientRect().left : undefined;
+    updateLegend();
+  };
+  updateLegend();
+}

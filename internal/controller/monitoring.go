@@ -1,0 +1,82 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+func (c *controller) newMonitorHandler() http.Handler {
+	return monitor.NewHandler(monitor.Config{
+		Metrics: c.metrics, History: &c.history, CheckHealth: c.checkHealth, CheckReady: c.checkReady, GetStatus: c.getClusterStatus,
+	})
+}
+
+// checkHealth ignores a lost quorum, which a restart would not repair.
+func (c *controller) checkHealth() error {
+	if err := c.node.Err(); err != nil {
+		return err
+	}
+	return c.progress.checkReplica(time.Now(), c.node.GetStatus().AppliedIndex)
+}
+
+func (c *controller) checkReady() error {
+	switch {
+	case c.stopping.Load():
+		return errors.New("the controller is shutting down")
+	case !c.isCurrent() || !c.hasCaughtUp():
+		return errors.New("the replica is not current with a majority")
+	}
+	if status := c.node.GetStatus(); status.State != consensus.StateProven {
+		return fmt.Errorf("the controller is %s: %s", status.State, status.Detail)
+	}
+	return nil
+}
+
+// sampleCluster feeds the status page. It also keeps the connections to the other members open.
+func (c *controller) sampleCluster(ctx context.Context) {
+	now, reports := time.Now(), map[string]*peerapi.Report{}
+	for _, result := range c.gatherReports(ctx, false) {
+		reports[result.member.Name] = result.report
+	}
+	c.history.Record(now, reports)
+}
+
+func (c *controller) collectMetrics(scrape monitor.Scrape) {
+	node := c.node.GetStatus()
+	scrape.AddFlag("ready", "Whether the controller is proven, current and not shutting down.", c.checkReady() == nil)
+	scrape.AddFlag("is_leader", "Whether this controller leads.", node.Leader == node.Name)
+	scrape.AddFlag("recovering", "Whether the disk is unproven or the controller is rejoining.", node.State != consensus.StateProven)
+	scrape.AddCounter("leader_changes", "Leaders that this process has seen.", node.LeaderChanges)
+	scrape.AddGauge("raft_term", "The Raft term.", float64(node.Term))
+	scrape.AddGauge("commit_index", "The last log index known to be committed.", float64(node.CommitIndex))
+	scrape.AddGauge("applied_index", "The intent version of this replica.", float64(node.AppliedIndex))
+	scrape.AddGauge("checkpoint_index", "The log index of the last checkpoint.", float64(node.CheckpointIndex))
+	scrape.AddGauge("staleness_seconds", "Time since the replica was last known to be current.",
+		min(c.node.GetCurrency().Staleness, time.Since(c.startedAt)).Seconds())
+	scrape.AddGauge("concurrent_writes", "Apply calls in progress.", float64(c.writePool.GetCallCount()))
+	scrape.AddCounter("log_records_dropped", "Log and audit records dropped because their sink was slow or failed.", c.config.GetDroppedLogCount())
+	scrape.AddGauge("certificate_expiry_timestamp_seconds", "When this controller's certificate expires.", float64(c.config.Credentials.GetExpiry().Unix()))
+	scrape.AddGauge("registered_hypervisors", "Hypervisors in the intent.", float64(c.machine.getSnapshot().CountResources(intent.KindHypervisor)))
+
+	agents, hub := summarizeAgents(c.listLocalAgents()), c.hub.GetStatistics()
+	scrape.AddGauge("agent_sessions", "Agents that this controller masters.", float64(hub.Sessions))
+	scrape.AddGauge("agent_connections", "Agent connections, standby connections included.", float64(hub.Connections))
+	scrape.AddGauge("stale_agents", "Mastered agents whose switch may lack a change older than 5 s.", float64(agents.StaleCount))
+	scrape.AddGauge("held_agents", "Mastered agents that hold their table until they are adopted.", float64(agents.HeldCount))
+	scrape.AddGauge("duplicate_agents", "Mastered agents whose identity another agent also uses.", float64(agents.DuplicateCount))
+	scrape.AddCounter("sessions_started", "Epochs granted to agents by this controller.", hub.SessionsStarted)
+	scrape.AddCounter("hellos_refused", "Agents' requests for an epoch that were refused.", hub.HellosRefused)
+	scrape.AddCounter("session_overflows", "Sessions that fell so far behind that they needed a new snapshot.", hub.QueueOverflows)
+	scrape.AddCounter("agent_messages_sent", "Messages sent to agents.", hub.MessagesSent)
+	scrape.AddCounter("agent_sent_bytes", "Bytes sent to agents.", hub.BytesSent)
+	scrape.AddCounter("snapshot_sent_bytes", "Bytes of snapshots sent to agents.", hub.SnapshotBytes)
+	scrape.AddCounter("switch_writes", "Flow adds, modifies and deletes that mastered switches reported.", hub.SwitchWrites)
+}

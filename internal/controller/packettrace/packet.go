@@ -1,0 +1,104 @@
+package packettrace
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/trace"
+)
+
+// defaultSourcePortNumber is the first ephemeral port.
+const defaultSourcePortNumber = 49152
+
+var protocolNumbers = map[string]uint8{"icmp": flow.ProtocolICMP, "tcp": flow.ProtocolTCP, "udp": flow.ProtocolUDP}
+
+func newError(code connect.Code, format string, arguments ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}
+
+// buildPacket returns the packet that request describes, without a destination MAC.
+func buildPacket(snapshot *intent.Snapshot, source *intent.Port, request *holdfastv1.TraceRequest) (packet trace.Packet, err error) {
+	tuple := trace.Tuple{Protocol: protocolNumbers[strings.ToLower(cmp.Or(request.Protocol, "icmp"))]}
+	switch {
+	case tuple.Protocol == 0:
+		return packet, newError(connect.CodeInvalidArgument, "protocol is %q, expected tcp, udp or icmp", request.Protocol)
+	case tuple.Protocol == flow.ProtocolICMP:
+		if request.SourcePortNumber != 0 || request.DestinationPortNumber != 0 {
+			return packet, newError(connect.CodeInvalidArgument, "protocol icmp has no port numbers: expected tcp or udp")
+		}
+	case request.DestinationPortNumber == 0 || max(request.SourcePortNumber, request.DestinationPortNumber) > math.MaxUint16:
+		return packet, newError(connect.CodeInvalidArgument, "destination_port_number is %d and source_port_number is %d, expected 1 to 65535",
+			request.DestinationPortNumber, cmp.Or(request.SourcePortNumber, defaultSourcePortNumber))
+	default:
+		tuple.SourcePort, tuple.DestinationPort = uint16(cmp.Or(request.SourcePortNumber, defaultSourcePortNumber)), uint16(request.DestinationPortNumber)
+	}
+	if tuple.SourceIP, err = resolveAddress(snapshot, "source_ip", cmp.Or(request.SourceIp, source.ID)); err != nil {
+		return packet, err
+	}
+	if tuple.DestinationIP, err = resolveAddress(snapshot, "destination", request.Destination); err != nil {
+		return packet, err
+	}
+	sourceMAC := source.MAC
+	if request.SourceMac != "" {
+		parsed, err := net.ParseMAC(request.SourceMac)
+		if err != nil || len(parsed) != 6 {
+			return packet, newError(connect.CodeInvalidArgument, "source_mac is %q, expected a 48-bit MAC address", request.SourceMac)
+		}
+		sourceMAC = entry.NewMAC(parsed)
+	}
+	return trace.NewIPPacket(sourceMAC, 0, tuple), nil
+}
+
+// resolveAddress returns the first address of the port with the ID text, or else text as an IPv4 address.
+func resolveAddress(snapshot *intent.Snapshot, field, text string) (entry.IP, error) {
+	if port, found := snapshot.FindResource(intent.KindPort, text).(*intent.Port); found {
+		if len(port.IPs) == 0 {
+			return 0, newError(connect.CodeFailedPrecondition, "%s: port %q has no IP address", field, text)
+		}
+		return port.IPs[0], nil
+	}
+	address, err := netip.ParseAddr(text)
+	if err != nil || !address.Is4() {
+		return 0, newError(connect.CodeInvalidArgument, "%s is %q, expected an IPv4 address or the id of a port", field, text)
+	}
+	return entry.NewIP(address), nil
+}
+
+// chooseNextHop returns the address that a guest in network would resolve with
+// ARP: destination if it is in one of the network's CIDRs, and else the router's.
+func chooseNextHop(snapshot *intent.Snapshot, network *intent.Network, destination entry.IP) (nextHop entry.IP, found bool) {
+	if slices.ContainsFunc(network.CIDRs, func(cidr entry.Prefix) bool {
+		return netip.PrefixFrom(cidr.IP.Addr(), int(cidr.Length)).Contains(destination.Addr())
+	}) {
+		return destination, true
+	}
+	if router, attached := snapshot.FindResource(intent.KindRouter, snapshot.GetRouterIDByNetwork(network.Number)).(*intent.Router); attached {
+		for _, attachment := range router.Interfaces {
+			if attachment.Network == network.Number {
+				return attachment.IP, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// findNeighborMAC returns the MAC with which the ARP responder of network answers for ip.
+func findNeighborMAC(snapshot *intent.Snapshot, network uint32, ip entry.IP) (mac entry.MAC, found bool) {
+	for neighbor := range snapshot.ScanNeighbors(network) {
+		if neighbor.IP == ip {
+			return neighbor.MAC, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,171 @@
+// Package packettrace answers SwitchService.Trace. It compiles the tables that
+// an intent calls for, follows a packet through them with package trace, and
+// names the resources behind each step. It performs no I/O.
+package packettrace
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
+	"github.com/nalora-cloud/holdfast/internal/trace"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// TracePacket follows the first packet of the connection that request
+// describes. Its error is a *connect.Error.
+func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest) (*holdfastv1.TraceResponse, error) {
+	source, found := snapshot.FindResource(intent.KindPort, request.SourcePort).(*intent.Port)
+	if !found {
+		return nil, newError(connect.CodeNotFound, "source_port: port %q does not exist", request.SourcePort)
+	}
+	packet, err := buildPacket(snapshot, source, request)
+	if err != nil {
+		return nil, err
+	}
+	response := &holdfastv1.TraceResponse{Verdict: "dropped", Version: snapshot.GetVersion()}
+	if packet.DestinationMAC, response.Reason = resolveFirstHop(snapshot, source, packet.DestinationIP); response.Reason != "" {
+		return response, nil
+	}
+	hops := []*hop{newHop(snapshot, snapshot.GetID(intent.KindHypervisor, source.Hypervisor))}
+	path, err := trace.FollowPacket(hops[0].table, uint32(source.Slot), packet, func(tunnelIP entry.IP) (*trace.Switch, error) {
+		hypervisor := snapshot.GetHypervisorIDByTunnelIP(tunnelIP)
+		if hypervisor == "" {
+			return nil, fmt.Errorf("no hypervisor has the tunnel IP %s", tunnelIP)
+		}
+		hops = append(hops, newHop(snapshot, hypervisor))
+		return hops[len(hops)-1].table, nil
+	})
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err)
+	}
+	for position, result := range path {
+		response.Hops = append(response.Hops, hops[position].explainResult(result))
+	}
+	last, lastHop := path.GetLast(), hops[len(path)-1]
+	if last.Verdict == trace.Delivered {
+		response.Verdict, response.DeliveredPort = "delivered", snapshot.GetPortIDBySlot(lastHop.hypervisor.Number, uint16(last.Port))
+		response.Reason = fmt.Sprintf("Port %s on %s receives the packet.", response.DeliveredPort, lastHop.hypervisor.ID)
+	} else {
+		response.Reason = lastHop.explainDrop(last)
+	}
+	return response, nil
+}
+
+// resolveFirstHop returns the destination MAC that the guest would use, or why it cannot send the packet.
+func resolveFirstHop(snapshot *intent.Snapshot, source *intent.Port, destination entry.IP) (mac entry.MAC, dropReason string) {
+	if source.Hypervisor == 0 {
+		return 0, fmt.Sprintf("Port %s is not bound to a hypervisor.", source.ID)
+	}
+	network := snapshot.FindResource(intent.KindNetwork, snapshot.GetID(intent.KindNetwork, source.Network)).(*intent.Network)
+	nextHop, found := chooseNextHop(snapshot, network, destination)
+	if !found {
+		return 0, fmt.Sprintf("%s is outside network %s, which has no router.", destination, network.ID)
+	}
+	if mac, found = findNeighborMAC(snapshot, network.Number, nextHop); !found {
+		return 0, fmt.Sprintf("ARP for %s gets no answer: no port or router interface of network %s has that IP.", nextHop, network.ID)
+	}
+	return mac, ""
+}
+
+// hop is one switch on the path.
+type hop struct {
+	snapshot   *intent.Snapshot
+	hypervisor *intent.Metadata
+	table      *trace.Switch
+	explainer  *trace.Explainer
+	// resources collects what the current step refers to, each in the form kind/id.
+	resources []string
+}
+
+func newHop(snapshot *intent.Snapshot, hypervisor string) *hop {
+	h := &hop{snapshot: snapshot, hypervisor: snapshot.FindResource(intent.KindHypervisor, hypervisor).GetMetadata()}
+	compiler, records := pipeline.New(), slices.Values(view.Compute(snapshot, hypervisor))
+	h.table = trace.NewSwitch(compiler.Compile(records))
+	h.explainer = trace.NewExplainer(compiler, records, h.lookUpName)
+	return h
+}
+
+// lookUpName is a trace.NameFunc that also records the resource.
+func (h *hop) lookUpName(kindName string, number uint32) (id string) {
+	kind, _ := intent.ParseKind(kindName) // A NameFunc gets only valid kinds.
+	if kind == intent.KindPort {
+		id = h.snapshot.GetPortIDBySlot(h.hypervisor.Number, uint16(number))
+	} else {
+		id = h.snapshot.GetID(kind, number)
+	}
+	h.addResource(kind, id)
+	return id
+}
+
+func (h *hop) addResource(kind intent.Kind, id string) {
+	if name := kind.String() + "/" + id; id != "" && !slices.Contains(h.resources, name) {
+		h.resources = append(h.resources, name)
+	}
+}
+
+// addOwners records the resources that contribute record but whose numbers it does not contain.
+func (h *hop) addOwners(record entry.Record) {
+	switch number := record.Partition.Number(); record.Kind() {
+	case entry.KindNeighbor:
+		h.addResource(h.snapshot.GetIPOwner(number, record.Neighbor().IP))
+	case entry.KindMACLocation:
+		h.addResource(h.snapshot.GetMACOwner(number, record.MACLocation().MAC))
+		h.addResource(intent.KindHypervisor, h.snapshot.GetHypervisorIDByTunnelIP(record.MACLocation().TunnelIP))
+	case entry.KindRule:
+		var update view.Update
+		for _, rule := range h.snapshot.ListRules(number) {
+			update.Reset()
+			if view.DeriveUpdate([]intent.Change{{New: rule}}, &update); slices.Contains(update.Added, record) {
+				h.addResource(intent.KindSecurityRule, rule.ID)
+			}
+		}
+	}
+}
+
+func (h *hop) explainResult(result trace.Result) *holdfastv1.TraceHop {
+	explained := &holdfastv1.TraceHop{Hypervisor: h.hypervisor.ID}
+	for _, step := range result.Steps {
+		h.resources = nil
+		var descriptions []string
+		for _, cause := range h.explainer.ExplainStep(step) {
+			descriptions = append(descriptions, cause.Description)
+			h.addOwners(cause.Record)
+		}
+		explained.Steps = append(explained.Steps, &holdfastv1.TraceStep{
+			Table: uint32(step.Table), Stage: step.Table.Name(), Flow: step.Flow.String(),
+			Explanation: strings.Join(descriptions, "; "), Resources: h.resources,
+		})
+	}
+	return explained
+}
+
+// explainDrop names, for a drop by security groups, the port and the direction in which a rule is missing.
+func (h *hop) explainDrop(result trace.Result) string {
+	reason := result.Table.DropReason()
+	if result.Table == flow.TableGroups {
+		port, direction := "", "egress"
+		for _, step := range result.Steps {
+			if step.Table == flow.TableLocalSwitch {
+				direction = "ingress"
+			}
+			for _, cause := range h.explainer.ExplainStep(step) {
+				if cause.Record.Kind() == entry.KindPortNetwork {
+					port = h.snapshot.GetPortIDBySlot(h.hypervisor.Number, cause.Record.PortNetwork().Slot)
+				}
+			}
+		}
+		resource, _ := h.snapshot.Get(intent.KindPort, port)
+		groups := cmp.Or(strings.Join(resource.GetPort().GetSecurityGroups(), ", "), "none")
+		reason = fmt.Sprintf("no %s rule of port %s admits the connection (its security groups: %s)", direction, port, groups)
+	}
+	return fmt.Sprintf("Dropped on %s in table %d (%s): %s.", h.hypervisor.ID, result.Table, result.Table.Name(), reason)
+}

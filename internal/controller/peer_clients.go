@@ -1,0 +1,136 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi/peerapiconnect"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+)
+
+const (
+	// reportTimeout is how long a dead or paused member delays a status call.
+	reportTimeout = 500 * time.Millisecond
+	// connectionTimeout bounds a dial, a handshake and an unanswered ping.
+	connectionTimeout = 3 * time.Second
+)
+
+type peerClient = peerapiconnect.PeerServiceClient
+
+// peerClients keeps one HTTP/2 connection to each other member's API listener.
+type peerClients struct {
+	localName   string
+	credentials *pki.Credentials
+	local       peerClient
+
+	mutex   sync.Mutex
+	remotes map[string]remotePeer
+}
+
+type remotePeer struct {
+	address   string
+	transport *http.Transport
+	client    peerClient
+}
+
+func newPeerClients(localName string, credentials *pki.Credentials, local peerClient) *peerClients {
+	return &peerClients{localName: localName, credentials: credentials, local: local, remotes: map[string]remotePeer{}}
+}
+
+// getClient returns the client of member. That of this controller uses no connection.
+func (p *peerClients) getClient(member consensus.Member) peerClient {
+	if member.Name == p.localName {
+		return p.local
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	remote := p.remotes[member.Name]
+	if remote.address != member.APIAddress {
+		transport := &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
+			TLSClientConfig:     p.credentials.NewClientConfig(member.Name),
+			TLSHandshakeTimeout: connectionTimeout,
+			ForceAttemptHTTP2:   true,
+			MaxConnsPerHost:     1,
+			IdleConnTimeout:     time.Minute,
+			HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+		}
+		remote = remotePeer{member.APIAddress, transport, peerapiconnect.NewPeerServiceClient(
+			&http.Client{Transport: transport}, "https://"+member.APIAddress, connect.WithCodec(apiserver.BinaryCodec{}))}
+		p.remotes[member.Name] = remote
+	}
+	return remote.client
+}
+
+// retainMembers drops the clients of all controllers but members.
+func (p *peerClients) retainMembers(members []consensus.Member) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for name, remote := range p.remotes {
+		if _, found := findMember(members, name); !found {
+			remote.transport.CloseIdleConnections()
+			delete(p.remotes, name)
+		}
+	}
+}
+
+// memberReport is the answer of one member: either report or err is set.
+type memberReport struct {
+	member consensus.Member
+	report *peerapi.Report
+	err    error
+}
+
+// gatherReports asks all members at once, and returns within reportTimeout.
+func (c *controller) gatherReports(ctx context.Context, includeAgents bool) []memberReport {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	status := c.node.GetStatus()
+	results := make([]memberReport, len(status.Members))
+	var calls sync.WaitGroup
+	for position, member := range status.Members {
+		calls.Go(func() {
+			result := &results[position]
+			result.member = member
+			response, err := c.peers.getClient(member).GetReport(ctx, connect.NewRequest(&peerapi.GetReportRequest{IncludeAgents: includeAgents}))
+			if err != nil {
+				result.err = err
+			} else if clusterID := response.Msg.GetStatus().GetClusterId(); clusterID != "" && clusterID != status.ClusterID {
+				result.err = fmt.Errorf("it belongs to cluster %q, expected %q", clusterID, status.ClusterID)
+			} else {
+				result.report = response.Msg
+			}
+		})
+	}
+	calls.Wait()
+	return results
+}
+
+// callMasters groups hypervisors by the master that the local replica records,
+// and runs call for all groups at once. The group without a master gets nil.
+func (c *controller) callMasters(hypervisors []string, call func(master peerClient, hypervisors []string)) {
+	snapshot, members := c.machine.getSnapshot(), c.node.GetStatus().Members
+	groups := map[string][]string{}
+	for _, hypervisor := range hypervisors {
+		master := snapshot.GetMastership(hypervisor).Controller
+		groups[master] = append(groups[master], hypervisor)
+	}
+	var calls sync.WaitGroup
+	for name, group := range groups {
+		var master peerClient
+		if member, found := findMember(members, name); found {
+			master = c.peers.getClient(member)
+		}
+		calls.Go(func() { call(master, group) })
+	}
+	calls.Wait()
+}

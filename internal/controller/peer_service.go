@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+const (
+	// maxConcurrentQueries paces a fleet-wide query, which makes each agent read its whole table.
+	maxConcurrentQueries = 4
+	// queryTimeout bounds one agent's answer.
+	queryTimeout = 30 * time.Second
+)
+
+// peerService implements holdfast.peerapi.v1.PeerService.
+type peerService struct{ *controller }
+
+func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.GetReportRequest]) (*connect.Response[peerapi.Report], error) {
+	report := &peerapi.Report{
+		Status:             s.getLocalStatus(),
+		SwitchWrites:       s.hub.GetStatistics().SwitchWrites,
+		ApplyLatencyCounts: s.metrics.GetApplyLatencyCounts(),
+	}
+	if call.Msg.IncludeAgents {
+		report.Agents = s.listLocalAgents()
+	}
+	return connect.NewResponse(report), nil
+}
+
+func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(call.Msg.TimeoutMs)*time.Millisecond)
+	defer cancel()
+	return connect.NewResponse(&peerapi.WaitForSwitchesResponse{Reached: s.hub.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}), nil
+}
+
+func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error) {
+	replies := make([]*protocol.Reply, len(call.Msg.Hypervisors))
+	var queries errgroup.Group
+	queries.SetLimit(maxConcurrentQueries)
+	for position, hypervisor := range call.Msg.Hypervisors {
+		queries.Go(func() error {
+			queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
+			defer cancel()
+			reply, err := s.hub.Query(queryContext, hypervisor, &protocol.Query{Kind: call.Msg.Kind})
+			if err != nil {
+				reply = &protocol.Reply{Error: fmt.Sprintf("master %s: %v", s.config.Name, err)}
+			}
+			replies[position] = reply
+			return ctx.Err()
+		})
+	}
+	if err := queries.Wait(); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&peerapi.QuerySwitchesResponse{Replies: replies}), nil
+}

@@ -1,0 +1,3 @@
+// Package peerapi holds the messages that controllers exchange outside the
+// replicated log.
+package peerapi

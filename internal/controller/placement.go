@@ -1,0 +1,116 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+const (
+	// leaderInterval bounds the age of the leader hint.
+	leaderInterval = 20 * time.Millisecond
+	// transferTimeout bounds one attempt to transfer leadership.
+	transferTimeout = 2 * time.Second
+)
+
+// applySettings enforces the revocations. It runs on the apply goroutine.
+func (c *controller) applySettings(settings *intent.Settings) {
+	var hypervisors []string
+	for _, text := range settings.RevokedIdentities {
+		if identity, err := pki.ParseIdentity(text); err == nil && identity.Role == pki.RoleAgent {
+			hypervisors = append(hypervisors, identity.Name)
+		}
+	}
+	c.api.SetRevoked(settings.RevokedIdentities)
+	c.hub.SetRevoked(hypervisors)
+	select {
+	case c.settingsChanged <- struct{}{}:
+	default:
+	}
+}
+
+// followMembers announces the placement to the agents whenever the members or
+// their settings change, until ctx ends.
+func (c *controller) followMembers(ctx context.Context) {
+	for {
+		membersChanged := c.node.MembersChanged()
+		members := c.node.GetStatus().Members
+		c.hub.SetPlacement(computePlacement(members, c.machine.settings.Load()))
+		c.peers.retainMembers(members)
+		select {
+		case <-membersChanged:
+		case <-c.settingsChanged:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// computePlacement makes every member, voting or not, a candidate for mastership.
+func computePlacement(members []consensus.Member, settings *intent.Settings) []protocol.Controller {
+	placement := make([]protocol.Controller, len(members))
+	for position, member := range members {
+		placement[position] = protocol.Controller{
+			Name: member.Name, Address: member.AgentAddress, Weight: float64(getEffectiveWeight(settings, member.Name)),
+		}
+	}
+	return placement
+}
+
+func getEffectiveWeight(settings *intent.Settings, name string) uint32 {
+	if controller := settings.GetController(name); !controller.Drained {
+		return controller.Weight
+	}
+	return 0
+}
+
+func findMember(members []consensus.Member, name string) (member consensus.Member, found bool) {
+	position := slices.IndexFunc(members, func(member consensus.Member) bool { return member.Name == name })
+	if position < 0 {
+		return member, false
+	}
+	return members[position], true
+}
+
+// followLeader updates the leader hint, and gives up leadership while this controller is drained.
+func (c *controller) followLeader(ctx context.Context) {
+	status := c.node.GetStatus()
+	if leader, found := findMember(status.Members, status.Leader); found && leader.Name != c.config.Name {
+		c.leaderHint.Store(&[]string{leader.APIAddress})
+		return
+	}
+	c.leaderHint.Store(nil)
+	if c.machine.settings.Load().GetController(c.config.Name).Drained {
+		if successor := chooseSuccessor(status, c.machine.settings.Load()); successor != "" {
+			c.transferLeadership(ctx, successor)
+		}
+	}
+}
+
+// chooseSuccessor returns the connected, undrained voter with the longest log.
+// It returns "" if there is none, or if the node of status does not lead.
+func chooseSuccessor(status consensus.Status, settings *intent.Settings) string {
+	var best consensus.PeerStatus
+	for _, peer := range status.Peers {
+		member, _ := findMember(status.Members, peer.Name)
+		if member.Voter && member.ID == peer.ID && peer.Connected && peer.Silence < reportTimeout &&
+			peer.MatchIndex > best.MatchIndex && !settings.GetController(peer.Name).Drained {
+			best = peer
+		}
+	}
+	return best.Name
+}
+
+// transferLeadership moves leadership to successor, or to any voter if that is "".
+func (c *controller) transferLeadership(ctx context.Context, successor string) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	if err := c.node.TransferLeadership(ctx, successor); err != nil {
+		c.logger.Warn("leadership transfer failed", "successor", successor, "error", err)
+	}
+}

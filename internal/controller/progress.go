@@ -1,0 +1,103 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/session"
+)
+
+const (
+	sampleInterval = time.Second
+	// staleAfter is the time within which a change must reach its switches.
+	staleAfter = 5 * time.Second
+	// applyStallTimeout is how long committed entries may wait with none being
+	// applied. It allows for loading a large checkpoint.
+	applyStallTimeout = time.Minute
+)
+
+// The values of AgentStatus.state.
+const (
+	agentCurrent     = "current"
+	agentStale       = "stale"
+	agentHeld        = "held"
+	agentUnconnected = "unconnected"
+)
+
+// pendingVersion is a version that should be reached, and when it became due.
+type pendingVersion struct {
+	version uint64
+	since   time.Time
+}
+
+// progressTracker tells a replica or a switch that is stuck from one that
+// merely trails a stream of changes.
+type progressTracker struct {
+	mutex    sync.Mutex
+	replica  pendingVersion
+	switches map[string]pendingVersion
+}
+
+func (c *controller) sampleProgress(context.Context) {
+	status := c.node.GetStatus()
+	c.progress.record(time.Now(), status.AppliedIndex, status.CommitIndex, c.hub.ListSessions())
+}
+
+func (p *progressTracker) record(now time.Time, appliedIndex, commitIndex uint64, sessions []session.Info) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if appliedIndex >= p.replica.version {
+		p.replica = pendingVersion{min(appliedIndex+1, commitIndex), now}
+	}
+	switches := make(map[string]pendingVersion, len(sessions))
+	for _, info := range sessions {
+		pending := p.switches[info.Hypervisor]
+		if info.Version >= pending.version {
+			pending = pendingVersion{info.SentVersion, now}
+		}
+		switches[info.Hypervisor] = pending
+	}
+	p.switches = switches
+}
+
+// checkReplica fails if the apply loop is stuck.
+func (p *progressTracker) checkReplica(now time.Time, appliedIndex uint64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if waited := now.Sub(p.replica.since); appliedIndex < p.replica.version && waited > applyStallTimeout {
+		return fmt.Errorf("committed index %d has not been applied for %s", p.replica.version, waited.Round(time.Second))
+	}
+	return nil
+}
+
+// classifyAgent returns the state of a session on a replica with staleness.
+func (p *progressTracker) classifyAgent(now time.Time, info session.Info, staleness time.Duration) string {
+	p.mutex.Lock()
+	pending := p.switches[info.Hypervisor]
+	p.mutex.Unlock()
+	switch {
+	case info.HoldReason != "":
+		return agentHeld
+	case info.SwitchError != "", max(info.ReportAge, staleness) > staleAfter,
+		info.Version < pending.version && now.Sub(pending.since) > staleAfter:
+		return agentStale
+	}
+	return agentCurrent
+}
+
+// listLocalAgents describes the agents that this controller masters.
+func (c *controller) listLocalAgents() []*holdfastv1.AgentStatus {
+	now, staleness, sessions := time.Now(), c.node.GetCurrency().Staleness, c.hub.ListSessions()
+	agents := make([]*holdfastv1.AgentStatus, len(sessions))
+	for position, info := range sessions {
+		agents[position] = &holdfastv1.AgentStatus{
+			Hypervisor: info.Hypervisor, State: c.progress.classifyAgent(now, info, staleness), Master: c.config.Name,
+			Epoch: info.Epoch, Version: info.Version, HoldReason: info.HoldReason, SwitchError: info.SwitchError,
+			Duplicate: info.DuplicateIdentity, RemoteAddress: info.Address, FlowCount: info.FlowCount,
+		}
+	}
+	return agents
+}

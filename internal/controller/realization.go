@@ -1,0 +1,105 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+const (
+	defaultWaitMilliseconds = 5_000
+	maxWaitMilliseconds     = 300_000
+	// waitRoundTimeout bounds one round, after which agents that moved are looked up again.
+	waitRoundTimeout = 250 * time.Millisecond
+	// waitRoundInterval separates the rounds, because a round without a reachable master ends at once.
+	waitRoundInterval = 25 * time.Millisecond
+)
+
+// WaitForVersion sends each master the names of its own affected hypervisors.
+// Each later round carries only those that still lag.
+func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request[holdfastv1.WaitForVersionRequest]) (*connect.Response[holdfastv1.WaitForVersionResponse], error) {
+	request := call.Msg
+	if request.TimeoutMs > maxWaitMilliseconds {
+		return nil, newError(connect.CodeInvalidArgument, "timeout_ms is %d, expected at most %d", request.TimeoutMs, maxWaitMilliseconds)
+	}
+	deadline := time.Now().Add(time.Duration(cmp.Or(request.TimeoutMs, defaultWaitMilliseconds)) * time.Millisecond)
+	snapshot, err := s.readSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if request.Version == 0 || request.Version > snapshot.GetVersion() {
+		return nil, newError(connect.CodeInvalidArgument, "version is %d, expected 1 to the current version %d", request.Version, snapshot.GetVersion())
+	}
+	lagging := s.findAffectedHypervisors(snapshot, request)
+	affectedCount := len(lagging)
+	for len(lagging) > 0 {
+		s.runWaitRound(ctx, request.Version, lagging, max(min(time.Until(deadline), waitRoundTimeout), 0))
+		if len(lagging) == 0 || !time.Now().Before(deadline) {
+			break
+		}
+		if err := cmp.Or(sleep(ctx, waitRoundInterval), s.checkAvailable()); err != nil {
+			return nil, err
+		}
+	}
+	return connect.NewResponse(&holdfastv1.WaitForVersionResponse{
+		Reached: len(lagging) == 0, AffectedCount: uint32(affectedCount), LaggingHypervisors: slices.Sorted(maps.Keys(lagging)),
+	}), nil
+}
+
+// findAffectedHypervisors returns every registered hypervisor for a version
+// that is older than the hub's history.
+func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, request *holdfastv1.WaitForVersionRequest) map[string]bool {
+	hypervisors, known := s.hub.GetAffectedHypervisors(request.Version)
+	if !known || request.AllHypervisors {
+		hypervisors = listHypervisors(snapshot)
+	}
+	affected := make(map[string]bool, len(hypervisors))
+	for _, hypervisor := range hypervisors {
+		// A deleted hypervisor is not waited for: its host may be gone for good.
+		if snapshot.FindResource(intent.KindHypervisor, hypervisor) != nil {
+			affected[hypervisor] = true
+		}
+	}
+	return affected
+}
+
+// runWaitRound removes from lagging the hypervisors that reach version within timeout.
+func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging map[string]bool, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout+reportTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	s.callMasters(slices.Collect(maps.Keys(lagging)), func(master peerClient, hypervisors []string) {
+		if master == nil {
+			return
+		}
+		response, err := master.WaitForSwitches(ctx, connect.NewRequest(&peerapi.WaitForSwitchesRequest{
+			Version: version, Hypervisors: hypervisors, TimeoutMs: uint32(timeout.Milliseconds()),
+		}))
+		if err != nil {
+			return // These hypervisors keep lagging until a later round finds their master.
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, hypervisor := range response.Msg.Reached {
+			delete(lagging, hypervisor)
+		}
+	})
+}
+
+// listHypervisors returns the IDs of the registered hypervisors, sorted.
+func listHypervisors(snapshot *intent.Snapshot) []string {
+	hypervisors := make([]string, 0, snapshot.CountResources(intent.KindHypervisor))
+	for resource := range snapshot.ScanResources(intent.KindHypervisor) {
+		hypervisors = append(hypervisors, resource.GetMetadata().ID)
+	}
+	return hypervisors
+}

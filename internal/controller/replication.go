@@ -1,0 +1,117 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/session"
+)
+
+// replicationTimeout bounds a write or a read barrier whose caller set no
+// deadline. It is far below intent.RequestRetention, so a repeated proposal is
+// always deduplicated.
+const replicationTimeout = 30 * time.Second
+
+// proposeFunc is consensus.Node.Propose.
+type proposeFunc func(ctx context.Context, command []byte) (consensus.Result, error)
+
+// commitCommand replicates command, which must carry requestID, and returns the
+// version at which it took effect. It proposes again when the leader is lost.
+// Its error is a *connect.Error, and is a refusal only if no proposal can ever
+// take effect.
+func commitCommand(ctx context.Context, propose proposeFunc, command *intent.Command, requestID string) (uint64, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return 0, connect.NewError(connect.CodeInternal, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
+	defer cancel()
+	for isFirst := true; ; isFirst = false {
+		result, err := propose(ctx, encoded)
+		switch {
+		case err == nil:
+			return decodeResult(result)
+		case isFirst && errors.Is(err, consensus.ErrRefused):
+			return 0, convertError(err)
+		case !errors.Is(err, consensus.ErrLeaderLost) || ctx.Err() != nil:
+			// The refusal of a later proposal says nothing about an earlier one.
+			code := connect.CodeUnavailable
+			if errors.Is(err, context.DeadlineExceeded) {
+				code = connect.CodeDeadlineExceeded
+			}
+			return 0, connect.NewError(code, fmt.Errorf("the outcome is unknown; retry with request_id %q: %w", requestID, err))
+		}
+	}
+}
+
+func decodeResult(applied consensus.Result) (uint64, error) {
+	if len(applied.Data) == 0 {
+		return applied.Index, nil
+	}
+	var result intent.Result
+	if err := result.UnmarshalVT(applied.Data); err != nil {
+		return 0, connect.NewError(connect.CodeInternal, err)
+	}
+	switch {
+	case result.Error == nil:
+		return result.Version, nil
+	case result.Error.Field == intent.FieldIssuedAt:
+		// Another attempt of the request may have been applied, so this is not a definite failure.
+		return 0, connect.NewError(connect.CodeOutOfRange, result.Error)
+	}
+	return 0, convertError(result.Error)
+}
+
+// convertError returns the API form of an error of package intent or consensus.
+func convertError(err error) error {
+	if rejection, ok := errors.AsType[*intent.Error](err); ok {
+		return connect.NewError(connect.Code(rejection.Code), rejection)
+	}
+	switch {
+	case errors.Is(err, consensus.ErrTooLarge):
+		return connect.NewError(connect.CodeResourceExhausted, err)
+	case errors.Is(err, consensus.ErrInvalidChange):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	case errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, consensus.ErrRefused):
+		return connect.NewError(connect.CodeDeadlineExceeded, err)
+	case !errors.Is(err, consensus.ErrRefused):
+		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, consensus.ErrOverloaded):
+		return apiserver.NewRefusal(apiserver.ReasonOverloaded, err)
+	case errors.Is(err, consensus.ErrClosed):
+		return apiserver.NewRefusal(apiserver.ReasonShuttingDown, err)
+	}
+	return apiserver.NewRefusal(apiserver.ReasonNoMajority, err)
+}
+
+// readSnapshot returns an intent that contains every write acknowledged before the call.
+func (c *controller) readSnapshot(ctx context.Context) (*intent.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
+	defer cancel()
+	if _, err := c.node.WaitForRead(ctx); err != nil {
+		return nil, convertError(err)
+	}
+	return c.machine.getSnapshot(), nil
+}
+
+// proposeAcquire is session.Config.ProposeAcquire. The hub learns the outcomes from Publish.
+func (c *controller) proposeAcquire(ctx context.Context, requests []session.Acquire) error {
+	acquires := make([]*intent.Acquire, len(requests))
+	for position, request := range requests {
+		acquires[position] = &intent.Acquire{
+			Hypervisor: request.Hypervisor, Controller: c.config.Name, ExpectedEpoch: request.ExpectedEpoch, Nonce: request.Nonce,
+		}
+	}
+	encoded, err := intent.NewAcquireCommand(acquires...).MarshalVT()
+	if err == nil {
+		_, err = c.node.Propose(ctx, encoded)
+	}
+	return err
+}

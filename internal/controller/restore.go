@@ -1,0 +1,35 @@
+package controller
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/backup"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// Restore creates a founding member of a new incarnation from the content of a
+// backup file. The incarnation's ID is options.ClusterID followed by a digest
+// of the backup. It therefore differs from the ID that the agents have pinned,
+// and members that were restored from different backups do not form a cluster.
+func Restore(dataDirectory string, options consensus.CreateOptions, file []byte) (clusterID string, header backup.Header, err error) {
+	header, checkpoint, err := backup.Open(file)
+	if err != nil {
+		return "", header, err
+	}
+	// Decoding it now rejects the backup of a later release before the directory is written.
+	state, err := intent.ReadCheckpoint(checkpoint)
+	if err != nil {
+		return "", header, err
+	}
+	var encoded bytes.Buffer
+	if _, err := state.Snapshot().WriteTo(&encoded); err != nil {
+		return "", header, err
+	}
+	digest := sha256.Sum256(file)
+	options.ClusterID = fmt.Sprintf("%s-%x", options.ClusterID, digest[:4])
+	options.Checkpoint, options.CheckpointIndex = &encoded, state.GetVersion()
+	return options.ClusterID, header, consensus.Create(dataDirectory, options)
+}

@@ -1,0 +1,68 @@
+package controller
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// agentHandoverTimeout bounds the paced handover. Agents that remain fail over as after a crash.
+	agentHandoverTimeout = 20 * time.Second
+	// successorInterval is how often a handover checks that another controller can take the agents.
+	successorInterval = 250 * time.Millisecond
+	// maxSuccessorMisses is the number of consecutive failed checks that ends a handover. An election causes one or two.
+	maxSuccessorMisses = 4
+	// callTimeout bounds the wait for the API calls in progress.
+	callTimeout = 5 * time.Second
+)
+
+// handOver moves leadership and agents to other controllers. The API keeps
+// serving meanwhile.
+func (c *controller) handOver(ctx context.Context) {
+	c.stopping.Store(true)
+	c.logger.Info("handing over before shutdown", "agents", c.hub.GetStatistics().Sessions)
+	c.giveUpLeadership(ctx)
+	c.handOverAgents(ctx)
+	c.giveUpLeadership(ctx) // An election may have returned it.
+}
+
+func (c *controller) giveUpLeadership(ctx context.Context) {
+	status := c.node.GetStatus()
+	// Without settings no voter counts as drained: a drained leader is better than an election.
+	for _, successor := range []string{chooseSuccessor(status, c.machine.settings.Load()), chooseSuccessor(status, nil)} {
+		if successor != "" {
+			c.transferLeadership(ctx, successor)
+			return
+		}
+	}
+}
+
+// handOverAgents gives up early when no other controller is ready, as when the
+// whole cluster is being stopped.
+func (c *controller) handOverAgents(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, agentHandoverTimeout)
+	defer cancel()
+	missCount := 0
+	go runPeriodically(ctx, successorInterval, func(ctx context.Context) {
+		missCount++
+		for _, result := range c.gatherReports(ctx, false) {
+			if result.report.GetStatus().GetReady() {
+				missCount = 0
+			}
+		}
+		if missCount == maxSuccessorMisses {
+			cancel()
+		}
+	})
+	if c.hub.Drain(ctx) != nil {
+		c.logger.Warn("stopping with agents that found no other master", "agents", c.hub.GetStatistics().Sessions)
+	}
+}
+
+// finishCalls refuses new API calls and waits for those in progress.
+func (c *controller) finishCalls() {
+	c.closed.Store(true)
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	c.api.Shutdown(ctx)
+}

@@ -1,0 +1,223 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/buildinfo"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// maxListedAgents bounds each list of an AgentSummary.
+const maxListedAgents = 100
+
+// clusterService implements holdfast.v1.ClusterService.
+type clusterService struct{ *controller }
+
+func (s clusterService) GetLocalStatus(context.Context, *connect.Request[holdfastv1.GetLocalStatusRequest]) (*connect.Response[holdfastv1.LocalStatus], error) {
+	return connect.NewResponse(s.getLocalStatus()), nil
+}
+
+func (s clusterService) GetStatus(ctx context.Context, _ *connect.Request[holdfastv1.GetStatusRequest]) (*connect.Response[holdfastv1.GetStatusResponse], error) {
+	return connect.NewResponse(s.getClusterStatus(ctx)), nil
+}
+
+func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
+	node, currency := c.node.GetStatus(), c.node.GetCurrency()
+	status := &holdfastv1.LocalStatus{
+		Name: c.config.Name, ClusterId: node.ClusterID, Role: getRole(node), Leader: node.Leader, Term: node.Term,
+		CommitIndex: node.CommitIndex, AppliedIndex: node.AppliedIndex,
+		Current:      currency.CurrentFor > 0,
+		StalenessMs:  convertToMilliseconds(min(currency.Staleness, time.Since(c.startedAt))),
+		CurrentForMs: convertToMilliseconds(currency.CurrentFor),
+		SessionCount: uint32(c.hub.GetStatistics().Sessions),
+		Ready:        c.checkReady() == nil,
+		Draining:     c.stopping.Load() || c.machine.settings.Load().GetController(c.config.Name).Drained,
+		BuildVersion: buildinfo.GetVersion(), StartedAt: timestamppb.New(c.startedAt),
+		Members: exportMembers(node.Members), SupportedFeatureVersion: intent.SupportedFeatureVersion,
+	}
+	if node.State != consensus.StateProven {
+		status.RecoveryState = string(node.State)
+		if node.Detail != "" {
+			status.RecoveryState += ": " + node.Detail
+		}
+	}
+	return status
+}
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
+func getRole(node consensus.Status) string {
+	member, _ := findMember(node.Members, node.Name)
+	switch {
+	case node.State != consensus.StateProven:
+		return "recovering"
+	case node.Leader == node.Name:
+		return "leader"
+	case member.Voter:
+		return "follower"
+	}
+	return "non-voter"
+}
+
+func exportMembers(members []consensus.Member) []*holdfastv1.Member {
+	exported := make([]*holdfastv1.Member, len(members))
+	for position, member := range members {
+		exported[position] = exportMember(member)
+	}
+	return exported
+}
+
+func exportMember(member consensus.Member) *holdfastv1.Member {
+	return &holdfastv1.Member{
+		Name: member.Name, Id: member.ID, Voter: member.Voter,
+		PeerAddress: member.PeerAddress, ApiAddress: member.APIAddress, AgentAddress: member.AgentAddress,
+	}
+}
+
+// getClusterStatus needs no quorum: it reads the local replica and the members' own reports.
+func (c *controller) getClusterStatus(ctx context.Context) *holdfastv1.GetStatusResponse {
+	// The log position is read first, so that entries committed during the call do not count as lag.
+	local := c.getLocalStatus()
+	reports := c.gatherReports(ctx, true)
+	snapshot := c.machine.getSnapshot()
+	status := summarizeControllers(local, reports, snapshot.GetSettings())
+	status.Agents = summarizeAgents(mergeAgents(reports, snapshot))
+	status.Warnings = listWarnings(local, status)
+	return status
+}
+
+func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport, settings *intent.Settings) *holdfastv1.GetStatusResponse {
+	status := &holdfastv1.GetStatusResponse{
+		ClusterId: local.ClusterId, ReportedBy: local.Name, Term: local.Term,
+		RevokedIdentities: settings.RevokedIdentities, FeatureVersion: settings.FeatureVersion,
+	}
+	// The committed log is that of the reporting controller if it is current, because the others answer later.
+	commitIndex := local.CommitIndex
+	for _, result := range reports {
+		member, own := settings.GetController(result.member.Name), result.report.GetStatus()
+		controller := &holdfastv1.ControllerStatus{Member: exportMember(result.member), Status: own, Weight: member.Weight, Drained: member.Drained}
+		if result.err != nil {
+			controller.Error = result.err.Error()
+		}
+		status.Controllers = append(status.Controllers, controller)
+		status.Version = max(status.Version, own.GetAppliedIndex())
+		if !local.Current {
+			commitIndex = max(commitIndex, own.GetCommitIndex())
+		}
+		if own.GetCurrent() && (!status.HasQuorum || own.Term > status.Term) {
+			status.HasQuorum, status.Leader, status.Term = true, own.Leader, own.Term
+		}
+	}
+	for _, controller := range status.Controllers {
+		if controller.Status != nil {
+			controller.Lag = commitIndex - min(commitIndex, controller.Status.AppliedIndex)
+		}
+		controller.UnsafeReason = explainUnsafeStop(controller, status.Controllers)
+		controller.SafeToStop = controller.UnsafeReason == ""
+	}
+	return status
+}
+
+// explainUnsafeStop returns "" if the cluster keeps working without candidate.
+func explainUnsafeStop(candidate *holdfastv1.ControllerStatus, controllers []*holdfastv1.ControllerStatus) string {
+	var voterCount, remainingVoterCount, remainingMasterCount int
+	for _, controller := range controllers {
+		remains := controller != candidate && controller.Status.GetReady()
+		if controller.Member.Voter {
+			voterCount++
+			if remains {
+				remainingVoterCount++
+			}
+		}
+		if remains && controller.Weight > 0 && !controller.Drained {
+			remainingMasterCount++
+		}
+	}
+	switch majority := voterCount/2 + 1; {
+	case candidate.Member.Voter && remainingVoterCount < majority:
+		return fmt.Sprintf("%d ready voters would remain, and a majority is %d", remainingVoterCount, majority)
+	case candidate.Status.GetSessionCount() > 0 && remainingMasterCount == 0:
+		return "no other ready controller accepts agents"
+	}
+	return ""
+}
+
+// mergeAgents returns every registered or connected hypervisor, sorted. Of two
+// sessions of one hypervisor, that with the higher epoch counts.
+func mergeAgents(reports []memberReport, snapshot *intent.Snapshot) []*holdfastv1.AgentStatus {
+	agents := make(map[string]*holdfastv1.AgentStatus, snapshot.CountResources(intent.KindHypervisor))
+	for _, result := range reports {
+		for _, agent := range result.report.GetAgents() {
+			if agent.Epoch >= agents[agent.Hypervisor].GetEpoch() {
+				agents[agent.Hypervisor] = agent
+			}
+		}
+	}
+	for _, hypervisor := range listHypervisors(snapshot) {
+		if agents[hypervisor] == nil {
+			agents[hypervisor] = &holdfastv1.AgentStatus{Hypervisor: hypervisor, State: agentUnconnected}
+		}
+		agents[hypervisor].Registered = true
+	}
+	return slices.SortedFunc(maps.Values(agents), func(a, b *holdfastv1.AgentStatus) int { return cmp.Compare(a.Hypervisor, b.Hypervisor) })
+}
+
+func summarizeAgents(agents []*holdfastv1.AgentStatus) *holdfastv1.AgentSummary {
+	summary := &holdfastv1.AgentSummary{}
+	for _, agent := range agents {
+		addIf := func(condition bool, count *uint32, names *[]string) {
+			if condition {
+				if *count++; *count <= maxListedAgents {
+					*names = append(*names, agent.Hypervisor)
+				}
+			}
+		}
+		addIf(agent.State == agentStale, &summary.StaleCount, &summary.Stale)
+		addIf(agent.State == agentHeld, &summary.HeldCount, &summary.Held)
+		addIf(agent.State == agentUnconnected, &summary.UnconnectedCount, &summary.Unconnected)
+		addIf(agent.Duplicate, &summary.DuplicateCount, &summary.Duplicates)
+		if agent.Registered {
+			summary.RegisteredCount++
+		}
+	}
+	summary.ConnectedCount = uint32(len(agents)) - summary.UnconnectedCount
+	return summary
+}
+
+func listWarnings(local *holdfastv1.LocalStatus, status *holdfastv1.GetStatusResponse) (warnings []string) {
+	warnIf := func(condition bool, format string, arguments ...any) {
+		if condition {
+			warnings = append(warnings, fmt.Sprintf(format, arguments...))
+		}
+	}
+	warnIf(!status.HasQuorum, "No quorum: writes are refused, and switches keep their tables.")
+	warnIf(len(status.Controllers) == 0, "%s does not know the members yet (%s).", local.Name, local.RecoveryState)
+	for _, controller := range status.Controllers {
+		switch name, own := controller.Member.Name, controller.Status; {
+		case own == nil:
+			warnIf(true, "%s does not answer.", name)
+		case own.RecoveryState != "":
+			warnIf(true, "%s is recovering (%s).", name, own.RecoveryState)
+		default:
+			warnIf(status.HasQuorum && !own.Current, "%s has not been current for %.1f s.", name, own.StalenessMs/1000)
+		}
+	}
+	agents := status.Agents
+	warnIf(agents.UnconnectedCount > 0, "Registered hypervisors without an agent session: %d.", agents.UnconnectedCount)
+	warnIf(agents.StaleCount > 0, "Switches that may lack changes older than %s: %d.", staleAfter, agents.StaleCount)
+	warnIf(agents.HeldCount > 0, "Agents that hold their tables until `holdfast adopt`: %d.", agents.HeldCount)
+	warnIf(agents.DuplicateCount > 0, "Hypervisor identities in use by two agents: %d.", agents.DuplicateCount)
+	return warnings
+}

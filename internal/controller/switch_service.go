@@ -1,0 +1,184 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/packettrace"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// switchService implements holdfast.v1.SwitchService.
+type switchService struct{ *controller }
+
+func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfastv1.ListAgentsRequest]) (*connect.Response[holdfastv1.ListAgentsResponse], error) {
+	reports := s.gatherReports(ctx, true)
+	response := &holdfastv1.ListAgentsResponse{Agents: mergeAgents(reports, s.machine.getSnapshot())}
+	for _, result := range reports {
+		if result.err != nil {
+			response.UnreachableControllers = append(response.UnreachableControllers, result.member.Name)
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s switchService) ListFlows(ctx context.Context, call *connect.Request[holdfastv1.ListFlowsRequest]) (*connect.Response[holdfastv1.ListFlowsResponse], error) {
+	hypervisor := call.Msg.Hypervisor
+	snapshot, err := s.readSnapshot(ctx)
+	if err == nil {
+		err = checkHypervisors(snapshot, hypervisor)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if call.Msg.Desired {
+		flows := pipeline.New().Compile(slices.Values(view.Compute(snapshot, hypervisor)))
+		return connect.NewResponse(&holdfastv1.ListFlowsResponse{Flows: flow.FormatTable(flows), Version: snapshot.GetVersion()}), nil
+	}
+	reply := s.querySwitches(ctx, protocol.Query_KIND_LIST_FLOWS, []string{hypervisor})[0]
+	if reply.Error != "" {
+		return nil, newError(connect.CodeFailedPrecondition, "cannot read the table of hypervisor %q: %s", hypervisor, reply.Error)
+	}
+	return connect.NewResponse(&holdfastv1.ListFlowsResponse{Flows: reply.Flows, Version: reply.Version}), nil
+}
+
+func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfastv1.TraceRequest]) (*connect.Response[holdfastv1.TraceResponse], error) {
+	snapshot, err := s.readSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, err := packettrace.TracePacket(snapshot, call.Msg)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfastv1.VerifyRequest]) (*connect.Response[holdfastv1.VerifyResponse], error) {
+	snapshot, err := s.readSnapshot(ctx)
+	if err == nil {
+		err = checkHypervisors(snapshot, call.Msg.Hypervisors...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	hypervisors := call.Msg.Hypervisors
+	if len(hypervisors) == 0 {
+		hypervisors = listHypervisors(snapshot)
+	}
+	response := &holdfastv1.VerifyResponse{}
+	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, hypervisors) {
+		difference := reply.exportDifference()
+		if reply.Error == "" && reply.HoldReason != "" {
+			difference.Error = "the agent holds its table: " + reply.HoldReason
+		}
+		if difference.Error == "" && difference.Adds+difference.Modifies+difference.Deletes == 0 {
+			response.MatchingCount++
+		} else {
+			response.Differences = append(response.Differences, difference)
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfastv1.AdoptRequest]) (*connect.Response[holdfastv1.AdoptResponse], error) {
+	snapshot, err := s.readSnapshot(ctx)
+	if err == nil {
+		err = checkHypervisors(snapshot, call.Msg.Hypervisors...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	hypervisors := call.Msg.Hypervisors
+	if len(hypervisors) == 0 {
+		for _, agent := range mergeAgents(s.gatherReports(ctx, true), snapshot) {
+			if agent.State == agentHeld {
+				hypervisors = append(hypervisors, agent.Hypervisor)
+			}
+		}
+	}
+	kind := protocol.Query_KIND_ADOPT
+	if call.Msg.Preview {
+		kind = protocol.Query_KIND_VERIFY
+	}
+	response := &holdfastv1.AdoptResponse{}
+	for _, reply := range s.querySwitches(ctx, kind, hypervisors) {
+		response.Switches = append(response.Switches, reply.exportDifference())
+		if !call.Msg.Preview {
+			var failure error
+			if reply.Error != "" {
+				failure = errors.New(reply.Error)
+			}
+			s.auditCall(ctx, "Adopt", failure, slog.String("hypervisor", reply.hypervisor))
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+// checkHypervisors accepts the hypervisors that are registered or have had an agent.
+func checkHypervisors(snapshot *intent.Snapshot, hypervisors ...string) error {
+	for _, hypervisor := range hypervisors {
+		if snapshot.FindResource(intent.KindHypervisor, hypervisor) == nil && snapshot.GetMastership(hypervisor).Epoch == 0 {
+			return newError(connect.CodeNotFound, "hypervisor %q does not exist", hypervisor)
+		}
+	}
+	return nil
+}
+
+// switchReply is one agent's answer to a query. Error also covers the failure to ask it.
+type switchReply struct {
+	hypervisor string
+	*protocol.Reply
+}
+
+func (r switchReply) exportDifference() *holdfastv1.SwitchDifference {
+	return &holdfastv1.SwitchDifference{
+		Hypervisor: r.hypervisor, Error: r.Error, Adds: r.Writes.GetAdds(), Modifies: r.Writes.GetModifies(), Deletes: r.Writes.GetDeletes(),
+	}
+}
+
+// querySwitches asks each of hypervisors once, through its master, and returns the replies sorted by hypervisor.
+func (s switchService) querySwitches(ctx context.Context, kind protocol.Query_Kind, hypervisors []string) (replies []switchReply) {
+	var mutex sync.Mutex
+	s.callMasters(slices.Compact(slices.Sorted(slices.Values(hypervisors))), func(master peerClient, group []string) {
+		received, err := queryMaster(ctx, master, kind, group)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for position, hypervisor := range group {
+			if err != nil {
+				replies = append(replies, switchReply{hypervisor, &protocol.Reply{Error: err.Error()}})
+			} else {
+				replies = append(replies, switchReply{hypervisor, received[position]})
+			}
+		}
+	})
+	slices.SortFunc(replies, func(a, b switchReply) int { return cmp.Compare(a.hypervisor, b.hypervisor) })
+	return replies
+}
+
+func queryMaster(ctx context.Context, master peerClient, kind protocol.Query_Kind, hypervisors []string) ([]*protocol.Reply, error) {
+	if master == nil {
+		return nil, errors.New("no agent is connected")
+	}
+	response, err := master.QuerySwitches(ctx, connect.NewRequest(&peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: hypervisors}))
+	if err != nil {
+		return nil, fmt.Errorf("the agent's last master does not answer: %w", err)
+	}
+	if len(response.Msg.Replies) != len(hypervisors) {
+		return nil, fmt.Errorf("the master sent %d replies, expected %d", len(response.Msg.Replies), len(hypervisors))
+	}
+	return response.Msg.Replies, nil
+}
