@@ -110,7 +110,7 @@ func (c *Cluster) prepareControllers(ctx context.Context, options Options) (err 
 			Controller:       addresses,
 			Index:            index,
 			DataDirectory:    c.getDataDirectory(addresses.Name),
-			RuntimeDirectory: filepath.Join(cmp.Or(options.RuntimeDirectory, c.Topology.Directory), addresses.Name, "runtime"),
+			RuntimeDirectory: c.getRuntimeDirectory(options, addresses.Name),
 			LogFile:          c.getLogFile(addresses.Name),
 		}
 		controller.Command = append([]string{c.Binary}, c.Topology.BuildControllerArguments(index, controller.DataDirectory, controller.RuntimeDirectory)...)
@@ -132,6 +132,10 @@ func findBinary(path string) (string, error) {
 
 func (c *Cluster) getDataDirectory(name string) string {
 	return filepath.Join(c.Topology.Directory, name, "data")
+}
+
+func (c *Cluster) getRuntimeDirectory(options Options, name string) string {
+	return filepath.Join(cmp.Or(options.RuntimeDirectory, c.Topology.Directory), name, "runtime")
 }
 
 func (c *Cluster) getLogFile(name string) string {
@@ -159,11 +163,8 @@ func (c *Cluster) createTopology(ctx context.Context, options Options) (err erro
 	var group errgroup.Group
 	for index, controller := range c.Topology.Controllers {
 		group.Go(func() error {
-			dataDirectory := c.getDataDirectory(controller.Name)
-			if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
-				return err
-			}
-			output, err := exec.CommandContext(ctx, c.Binary, c.Topology.BuildInitArguments(index, dataDirectory)...).CombinedOutput()
+			arguments := c.Topology.BuildInitArguments(index, c.getDataDirectory(controller.Name), c.getRuntimeDirectory(options, controller.Name))
+			output, err := exec.CommandContext(ctx, c.Binary, arguments...).CombinedOutput()
 			if err != nil {
 				return fmt.Errorf("initialize %s: %w: %s", controller.Name, err, output)
 			}

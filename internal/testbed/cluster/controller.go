@@ -40,9 +40,6 @@ func (c *Controller) Start() error {
 	if c.process != nil && c.process.IsRunning() {
 		return fmt.Errorf("%s is already running", c.Name)
 	}
-	if err := os.MkdirAll(c.RuntimeDirectory, 0o700); err != nil {
-		return err
-	}
 	started, err := process.Start(c.Command, c.LogFile)
 	if err != nil {
 		return err

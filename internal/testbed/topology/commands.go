@@ -2,13 +2,14 @@ package topology
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 )
 
 // BuildInitArguments returns the arguments of the holdfast command that
 // creates the data directory of the controller at index.
-func (t *Topology) BuildInitArguments(index int, dataDirectory string) []string {
-	arguments := []string{"controller", "init", "--data-directory", dataDirectory,
+func (t *Topology) BuildInitArguments(index int, dataDirectory, runtimeDirectory string) []string {
+	arguments := []string{"controller", "init", "--data-directory", dataDirectory, "--runtime-directory", runtimeDirectory,
 		"--name", t.Controllers[index].Name, "--cluster-id", t.ClusterID}
 	for _, controller := range t.Controllers {
 		member := fmt.Sprintf("name=%s,peer=%s,api=%s,agent=%s",
@@ -36,6 +37,7 @@ func (t *Topology) BuildControllerArguments(index int, dataDirectory, runtimeDir
 		"--name", controller.Name,
 		"--data-directory", dataDirectory,
 		"--runtime-directory", runtimeDirectory,
+		"--audit-log", filepath.Clean(dataDirectory) + ".audit.jsonl",
 		"--api-address", GetListenAddress(controller.APIAddress),
 		"--peer-address", GetListenAddress(controller.PeerAddress),
 		"--agent-address", GetListenAddress(controller.AgentAddress),
