@@ -28,10 +28,14 @@ func addAgentFlags(flags *pflag.FlagSet) *agentOptions {
 	options := &agentOptions{}
 	flags.StringSliceVar(&options.seeds, "controllers", nil, "agent `addresses` of some controllers, each host:port or name=host:port; the others are learned")
 	flags.StringVar(&options.listen, "listen", "127.0.0.1:7404", "`address` of the read-only, unauthenticated switch inspection; empty disables it")
-	flags.DurationVar(&options.tuning.MasterTimeout, "master-timeout", agent.DefaultMasterTimeout, "silence after which an agent moves to another controller")
-	flags.StringVar((*string)(&options.tuning.SnapshotEncoding), "snapshot-encoding", string(agent.DefaultSnapshotEncoding), "shortest snapshot `form` to ask for: full, digest or patch")
-	flags.BoolVar(&options.tuning.DisableStandby, "disable-standby", false, "keep no second connection; a failover then includes a TLS handshake")
+	addAgentTuningFlags(flags, &options.tuning)
 	return options
+}
+
+func addAgentTuningFlags(flags *pflag.FlagSet, tuning *agent.Tuning) {
+	flags.DurationVar(&tuning.MasterTimeout, "master-timeout", agent.DefaultMasterTimeout, "silence after which an agent moves to another controller")
+	flags.StringVar((*string)(&tuning.SnapshotEncoding), "snapshot-encoding", string(agent.DefaultSnapshotEncoding), "shortest snapshot `form` to ask for: full, digest or patch")
+	flags.BoolVar(&tuning.DisableStandby, "disable-standby", false, "keep no second connection; a failover then includes a TLS handshake")
 }
 
 func (o *agentOptions) parseSeeds() ([]agent.Controller, error) {

@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newAgentCommand(),
 		newFleetCommand(),
 		newDevCommand(),
+		newBenchCommand(),
 	)
 	addCommandGroup(root, "Administration:",
 		newPKICommand(),

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
+	"github.com/nalora-cloud/holdfast/internal/testbed/report"
+	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
+	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
+	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+)
+
+// benchFlags holds the flags of bench that runner.Options does not take as they are.
+type benchFlags struct {
+	runner.Options
+	profile, scenario, baseline          string
+	workloadDirectory, topologyDirectory string
+	plotFile                             string
+	scale                                float64
+	voterWeight                          uint32
+}
+
+func newBenchCommand() *cobra.Command {
+	var scenarioHelp strings.Builder
+	for _, listed := range scenario.All {
+		fmt.Fprintf(&scenarioHelp, "\n  %-20s %s", listed.Name, listed.Description)
+	}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Drive load and faults at a cluster, check the promises and report",
+		Long: `Start real controller processes and agents, drive an open-loop load, inject
+faults, check every promise and report the latency from each change's scheduled
+time to its last affected switch. The exit code is 7 if a promise is broken.
+
+Scenarios:` + scenarioHelp.String(),
+		Args: cobra.NoArgs,
+	}
+	values, format := addBenchFlags(command.Flags()), addFormatFlag(command)
+	command.MarkFlagsMutuallyExclusive("profile", "scale")
+	for _, name := range []string{"controllers", "non-voters", "fleets", "round-trip", "controller-flag", "keep-directory"} {
+		command.MarkFlagsMutuallyExclusive("topology", name)
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := values.resolveOptions(command.Flags()); err != nil {
+			return exitError{exitInvalid, err}
+		}
+		values.Logger = newProgressLogger(command.ErrOrStderr())
+		result, err := runner.Run(command.Context(), values.Options)
+		if err != nil {
+			return exitError{exitFailure, err}
+		}
+		return writeBenchReport(result, format.value, values.plotFile, command.OutOrStdout())
+	}
+	command.AddCommand(newBenchPrepareCommand(), newBenchControllerCommand(), newBenchFleetCommand())
+	return command
+}
+
+func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
+	f := new(benchFlags)
+	flags.SortFlags = false
+	flags.StringVar(&f.profile, "profile", "small", "size of the deployment: small, nalora or nalora-10x")
+	flags.Float64Var(&f.scale, "scale", 0, "size of the deployment as a `multiple` of nalora")
+	flags.StringVar(&f.scenario, "scenario", "crash-leader", "`name` of the scenario; with --topology the default is external")
+	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the workload and of the faults")
+	flags.IntVar(&f.Rate, "rate", 0, "changes per second (default: the profile's)")
+	flags.DurationVar(&f.Duration, "duration", 0, "least duration of the load (default: the scenario's)")
+	flags.IntVar(&f.FaultCount, "fault-count", 1, "repetitions of the scenario's fault")
+	flags.BoolVar(&f.Fairness, "fairness", false, "add a 10,000-port tenant, and a 10,000-operation transaction every 5 s")
+	flags.StringVar(&f.workloadDirectory, "workload-directory", "", "replay the JSON Lines files in `directory` instead of a profile and a scenario")
+	flags.StringVar(&f.baseline, "baseline", "", "flush: agents flush and reinstall their tables on failover")
+	flags.Float64Var(&f.AgentFraction, "agent-fraction", 1, "share of the hypervisors that get an agent; the intent stays whole")
+
+	flags.IntVar(&f.Local.VoterCount, "controllers", 5, "number of voting controllers")
+	flags.IntVar(&f.Local.NonVoterCount, "non-voters", 0, "number of non-voting controllers")
+	flags.Uint32Var(&f.voterWeight, "voter-weight", 100, "each voter's share of the agents, where a non-voter's is 100")
+	flags.IntVar(&f.Local.FleetCount, "fleets", 0, "number of fleet processes (default: one per 1,000 agents)")
+	flags.DurationVar(&f.Local.RoundTrip, "round-trip", 0, "round-trip time to add between controllers")
+	flags.StringArrayVar(&f.Local.ControllerArguments, "controller-flag", nil, "`flag` for every controller, as --name=value; repeatable")
+	addAgentTuningFlags(flags, &f.AgentTuning)
+	flags.BoolVar(&f.DisableHedging, "disable-hedging", false, "send each change to one controller at a time")
+	flags.StringVar(&f.topologyDirectory, "topology", "", "use the running controllers and fleets of the `directory` that bench prepare wrote")
+
+	flags.StringVar(&f.plotFile, "plot", "", "write latency over time to an SVG `file`")
+	flags.StringVar(&f.Local.Directory, "keep-directory", "", "run in `directory` and keep its logs and data")
+	flags.StringVar(&f.ProfileDirectory, "cpu-profile-directory", "", "write a CPU profile of every process into `directory`")
+	flags.DurationVar(&f.ProfileDuration, "cpu-profile-duration", 10*time.Second, "length of the CPU profiles, from the start of the load")
+	return f
+}
+
+// resolveOptions completes f.Options.
+func (f *benchFlags) resolveOptions(flags *pflag.FlagSet) (err error) {
+	if f.Local.VoterCount < 1 || f.FaultCount < 1 || f.AgentFraction == 0 {
+		return fmt.Errorf("--controllers (%d), --fault-count (%d) and --agent-fraction (%v) must be positive", f.Local.VoterCount, f.FaultCount, f.AgentFraction)
+	}
+	if f.Defect = planted.Defect(f.baseline); f.Defect != "" && f.Defect != planted.Flush {
+		return fmt.Errorf("invalid --baseline %q: expected %s", f.baseline, planted.Flush)
+	}
+	if flags.Changed("voter-weight") {
+		f.VoterWeight = &f.voterWeight
+	}
+	if f.topologyDirectory != "" {
+		if f.Topology, err = topology.Load(f.topologyDirectory); err != nil {
+			return err
+		}
+		if !flags.Changed("scenario") {
+			f.scenario = "external"
+		}
+	}
+	if f.workloadDirectory != "" {
+		f.Replay, err = workload.ReadDirectory(f.workloadDirectory)
+		return err
+	}
+	if flags.Changed("scale") {
+		f.profile = "nalora-" + strconv.FormatFloat(f.scale, 'f', -1, 64) + "x"
+	}
+	if f.Profile, err = workload.ParseProfile(f.profile); err != nil {
+		return err
+	}
+	f.Scenario, err = scenario.Find(f.scenario)
+	return err
+}
+
+// newProgressLogger returns a logger that stamps each line with the time since its creation.
+func newProgressLogger(output io.Writer) *slog.Logger {
+	start := time.Now()
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		switch {
+		case attribute.Key == slog.TimeKey:
+			return slog.String("elapsed", fmt.Sprintf("%.1fs", time.Since(start).Seconds()))
+		case attribute.Key == slog.LevelKey && attribute.Value.Any() == slog.LevelInfo:
+			return slog.Attr{}
+		}
+		return attribute
+	}}))
+}
+
+func writeBenchReport(result *report.Report, format, plotFile string, output io.Writer) (err error) {
+	if format == formatJSON {
+		err = json.NewEncoder(output).Encode(result)
+	} else {
+		err = result.WriteTable(output)
+	}
+	if err != nil {
+		return err
+	}
+	if plotFile != "" {
+		var plot bytes.Buffer
+		if err := errors.Join(result.WritePlot(&plot), os.WriteFile(plotFile, plot.Bytes(), 0o644)); err != nil {
+			return err
+		}
+	}
+	if violationCount := result.CountViolations(); violationCount > 0 {
+		return newExitError(exitCheckFailed, "the run has %s", formatCount(violationCount, "violation"))
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/benchfleet"
+	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+)
+
+func newBenchPrepareCommand() *cobra.Command {
+	var directory string
+	var hosts topology.Hosts
+	command := &cobra.Command{
+		Use:   "prepare --directory DIR --controllers HOST,... --fleets HOST,...",
+		Short: "Write the certificates and addresses of a run on separate machines",
+		Long: `Write the certificates and addresses of a run on separate machines into DIR.
+Copy DIR, which holds private keys, to every machine. A host may be listed
+several times; its processes then get consecutive ports.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			created, err := topology.CreateForHosts(directory, hosts)
+			if err != nil {
+				return err
+			}
+			roles := newTable(command.OutOrStdout(), "ROLE", "INDEX", "ADDRESS")
+			for index, controller := range created.Controllers {
+				roles.addRow("controller", index, controller.APIAddress)
+			}
+			for index, fleet := range created.Fleets {
+				roles.addRow("fleet", index, fleet.Address)
+			}
+			return roles.Flush()
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&directory, "directory", "", "`directory` to create")
+	flags.StringSliceVar(&hosts.Voters, "controllers", nil, "`hosts` of the voting controllers")
+	flags.StringSliceVar(&hosts.NonVoters, "non-voters", nil, "`hosts` of the non-voting controllers")
+	flags.StringSliceVar(&hosts.Fleets, "fleets", nil, "`hosts` of the fleet processes")
+	flags.IntVar(&hosts.FirstPort, "first-port", 7400, "first `port` on each host; a controller takes four and a fleet one")
+	requireBenchFlags(command, "directory", "controllers", "fleets")
+	return command
+}
+
+func requireBenchFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// addBenchRoleFlags adds --directory and --index, and sets RunE to call run with their values.
+func addBenchRoleFlags(command *cobra.Command, run func(cluster *topology.Topology, index int, arguments []string) error) {
+	directory := command.Flags().String("directory", "", "`directory` that bench prepare wrote")
+	index := command.Flags().Int("index", 0, "index of this process among those of its role")
+	requireBenchFlags(command, "directory", "index")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		cluster, err := topology.Load(*directory)
+		if err != nil {
+			return err
+		}
+		return run(cluster, *index, arguments)
+	}
+}
+
+func newBenchFleetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fleet --directory DIR --index N",
+		Short: "Run a share of one run's agents on this machine",
+		Args:  cobra.NoArgs,
+	}
+	addBenchRoleFlags(command, func(cluster *topology.Topology, index int, _ []string) error {
+		return benchfleet.Serve(command.Context(), cluster, index)
+	})
+	return command
+}
+
+func newBenchControllerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "controller --directory DIR --index N --data-directory DIR [--create] [-- CONTROLLER_FLAG...]",
+		Short: "Run one of a run's controllers on this machine",
+	}
+	flags := command.Flags()
+	dataDirectory := flags.String("data-directory", "", "`directory` for the log and the checkpoints")
+	runtimeDirectory := flags.String("runtime-directory", "", "`directory` that a reboot empties (default /dev/shm/holdfast-CLUSTER_ID-NAME)")
+	create := flags.Bool("create", false, "create the data directory first; give it on the first start only")
+	requireBenchFlags(command, "data-directory")
+	addBenchRoleFlags(command, func(cluster *topology.Topology, index int, controllerFlags []string) error {
+		if index < 0 || index >= len(cluster.Controllers) {
+			return newExitError(exitInvalid, "--index %d is out of range: the topology has %d controllers", index, len(cluster.Controllers))
+		}
+		binary, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		if *runtimeDirectory == "" {
+			*runtimeDirectory = filepath.Join("/dev/shm", "holdfast-"+cluster.ClusterID+"-"+cluster.Controllers[index].Name)
+		}
+		if *create {
+			if output, err := exec.Command(binary, cluster.BuildInitArguments(index, *dataDirectory, *runtimeDirectory)...).CombinedOutput(); err != nil {
+				return fmt.Errorf("create the data directory: %w: %s", err, output)
+			}
+		}
+		// The process becomes the plain controller, so that signals reach it directly.
+		arguments := cluster.BuildControllerArguments(index, *dataDirectory, *runtimeDirectory)
+		return syscall.Exec(binary, slices.Concat([]string{binary}, arguments, controllerFlags), os.Environ())
+	})
+	return command
+}

@@ -1,0 +1,123 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/checker"
+	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+	"github.com/nalora-cloud/holdfast/internal/testbed/load"
+	"github.com/nalora-cloud/holdfast/internal/testbed/report"
+	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+)
+
+const (
+	// drainTimeout bounds the wait for the calls that are outstanding at the end of the load.
+	drainTimeout     = 2 * time.Minute
+	progressInterval = 5 * time.Second
+)
+
+// The violations that the runner itself finds.
+const (
+	kindScenarioFailed checker.Kind = "scenario_failed"
+	kindIdleWrite      checker.Kind = "idle_write"
+)
+
+// driveLoad runs the load and the scenario side by side.
+func (r *run) driveLoad(ctx context.Context) error {
+	if r.Scenario.NeedsOldDisks {
+		for _, controller := range r.cluster.Controllers {
+			if err := controller.SaveDisk(); err != nil {
+				return err
+			}
+		}
+	}
+	// A collection of this process's large heap would delay the schedule: do one now, and few later.
+	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(300))
+	before, err := r.measureUsage(ctx)
+	if err != nil {
+		return err
+	}
+
+	callContext, abandonCalls := context.WithCancel(ctx)
+	defer abandonCalls()
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	generator := load.NewGenerator(r.api)
+	r.loadInterval.Start = time.Now()
+	var group sync.WaitGroup
+	group.Go(func() {
+		calls := generator.Run(callContext, r.workload.Changes, r.toRecordTime(r.loadInterval.Start), loadContext.Done())
+		r.evidence.Calls = append(r.evidence.Calls, calls...)
+	})
+	if !r.Scenario.Idle {
+		group.Go(func() { r.evidence.Registers = workload.RunProbe(loadContext, r.api) })
+	}
+	group.Go(func() { r.logProgress(loadContext, generator) })
+	if r.ProfileDirectory != "" {
+		group.Go(func() { r.captureProfiles(ctx) })
+	}
+	r.Logger.Info("load started")
+
+	r.runScenario(ctx)
+	r.loadInterval.End = time.Now()
+	stopLoad()
+	after, err := r.measureUsage(ctx)
+	defer time.AfterFunc(drainTimeout, abandonCalls).Stop()
+	group.Wait()
+	if err != nil {
+		return err
+	}
+
+	r.recordUsage(before, after)
+	if r.cluster == nil {
+		for index, controller := range r.topology.Controllers {
+			r.events = append(r.events, fault.DetectEvents(controller, r.monitor.GetTransitions(index), r.loadInterval)...)
+		}
+		slices.SortFunc(r.events, func(a, b fault.Event) int { return a.Start.Compare(b.Start) })
+	}
+	if r.Scenario.Idle && r.report.SwitchWrites > 0 {
+		message := fmt.Sprintf("the switches were written %d times while the intent did not change", r.report.SwitchWrites)
+		r.report.AddViolation(checker.Violation{Promise: "P2", Kind: kindIdleWrite, Message: message})
+	}
+	return context.Cause(ctx)
+}
+
+func (r *run) runScenario(ctx context.Context) {
+	environment := &scenario.Environment{
+		Topology: r.topology, Cluster: r.cluster, Fleets: r.fleetProcesses,
+		Injector: fault.NewInjector(r.cluster, r.monitor, r.fleets, r.Seed, r.Logger), Agents: r.fleets,
+		Hypervisors: r.hypervisors, Placement: r.buildPlacement(), WaitForBalance: r.waitForBalance,
+		Random: rand.New(rand.NewPCG(r.Seed, 1)),
+		Start:  r.loadInterval.Start, Duration: r.Duration, FaultCount: r.FaultCount,
+	}
+	if err := r.Scenario.Run(ctx, environment); err != nil {
+		r.report.AddViolation(checker.Violation{Kind: kindScenarioFailed, Message: err.Error()})
+	}
+	r.events = environment.Injector.GetEvents()
+	r.report.StallMs = report.NewDistribution(environment.Stalls)
+
+	prepared := r.Scenario.EstimateMaxDuration(r.Duration, r.FaultCount)
+	if elapsed := time.Since(r.loadInterval.Start); r.Replay == nil && !r.Scenario.Idle && elapsed > prepared+time.Second {
+		r.addWarning(fmt.Sprintf("the scenario took %v, but the load ended after %v; give a longer duration", elapsed.Round(time.Second), prepared))
+	}
+}
+
+func (r *run) logProgress(ctx context.Context, generator *load.Generator) {
+	for fault.Sleep(ctx, progressInterval) == nil {
+		sentCount, settledCount := generator.GetCounts()
+		var sessionCounts []uint32
+		for _, sample := range r.monitor.GetSamples() {
+			sessionCounts = append(sessionCounts, sample.Status.GetSessionCount())
+		}
+		r.Logger.Info("load", "sent", sentCount, "outstanding", sentCount-settledCount, "agents_per_controller", sessionCounts)
+	}
+}

@@ -1,0 +1,177 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/testbed/checker"
+	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+	"github.com/nalora-cloud/holdfast/internal/testbed/history"
+	"github.com/nalora-cloud/holdfast/internal/testbed/report"
+)
+
+const (
+	// settleTimeout is longer than the delivery bound, so a change that is still missing after it is a violation.
+	settleTimeout = 6 * time.Second
+	// collectionTimeout bounds the transfer of all evidence.
+	collectionTimeout = 10 * time.Minute
+)
+
+func (r *run) collectEvidence(ctx context.Context) error {
+	r.Logger.Info("collecting the evidence")
+	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
+	defer cancel()
+	var lastVersion uint64
+	for _, call := range r.evidence.Calls {
+		lastVersion = max(lastVersion, call.Version)
+	}
+	// Whether a switch that is still behind lacks a change is for the checker to judge.
+	_ = r.waitForSwitches(ctx, settleTimeout, lastVersion)
+
+	laterOffsets, err := r.measureClockOffsets(ctx)
+	if err != nil {
+		return err
+	}
+	for index, later := range laterOffsets {
+		r.clockOffsets[index] = r.clockOffsets[index].Merge(later)
+	}
+	if r.snapshots, err = r.fleets.FetchSnapshots(ctx, r.clockOffsets); err != nil {
+		return err
+	}
+	if r.evidence.Switches, err = r.fleets.FetchSwitchLogs(ctx, r.clockOffsets); err != nil {
+		return err
+	}
+	r.evidence.Hypervisors = r.hypervisors
+	if err := r.listResources(ctx); err != nil {
+		return fmt.Errorf("list the final intent: %w", err)
+	}
+	statistics := r.api.GetStatistics()
+	r.report.ClientRetries, r.report.ClientHedges = statistics.Retries, statistics.Hedges
+	return nil
+}
+
+func (r *run) listResources(ctx context.Context) error {
+	request := &holdfastv1.ListRequest{PageSize: 10_000}
+	for {
+		response, err := r.api.Intent().List(ctx, connect.NewRequest(request))
+		if err != nil {
+			return err
+		}
+		r.evidence.Resources = append(r.evidence.Resources, response.Msg.Resources...)
+		if request.PageToken = response.Msg.NextPageToken; request.PageToken == "" {
+			return nil
+		}
+	}
+}
+
+// addFaultsToEvidence tells the checker when promises were suspended, and when writes had to be refused.
+func (r *run) addFaultsToEvidence() {
+	voterCount := r.topology.GetVoterCount()
+	for _, loss := range fault.FindPossibleMajorityLoss(r.events, voterCount) {
+		r.evidence.Outages = append(r.evidence.Outages, history.Outage{Start: r.toRecordTime(loss.Start), End: r.toRecordTime(loss.End)})
+	}
+	for _, event := range r.events {
+		if len(event.Hypervisors) > 0 {
+			r.evidence.Outages = append(r.evidence.Outages, history.Outage{
+				Start: r.toRecordTime(event.Start), End: r.toRecordTime(event.Available), Hypervisors: event.Hypervisors,
+			})
+		}
+	}
+	for _, loss := range fault.FindCertainMajorityLoss(r.events, voterCount) {
+		leavesSilence := func(event fault.Event) bool {
+			return event.Controller != "" && !event.Action.IsCrash() && event.Start.Before(loss.End) && event.End.After(loss.Start)
+		}
+		r.evidence.MajorityLosses = append(r.evidence.MajorityLosses, history.MajorityLoss{
+			Start: r.toRecordTime(loss.Start), End: r.toRecordTime(loss.End), RefusalExpected: !slices.ContainsFunc(r.events, leavesSilence),
+		})
+	}
+}
+
+// checkEvidence completes the report.
+func (r *run) checkEvidence() {
+	r.Logger.Info("checking the promises")
+	r.addFaultsToEvidence()
+	var clockUncertainty time.Duration
+	for _, offset := range r.clockOffsets {
+		clockUncertainty = max(clockUncertainty, offset.Uncertainty)
+	}
+	verdict := checker.Check(&r.evidence, checker.Options{Seed: r.Seed, ClockUncertainty: clockUncertainty})
+
+	result := &r.report
+	result.Violations = append(result.Violations, verdict.Violations...)
+	for kind, count := range verdict.ViolationCounts {
+		result.ViolationCounts[kind] += count
+	}
+	result.RedundantWrites, result.RejectedBatches, result.Coverage = verdict.RedundantWrites, verdict.RejectedBatches, verdict.Coverage
+	result.SwitchCount, result.FlowsPerSwitchMean = len(r.hypervisors), roundToHundredths(verdict.FlowsPerSwitchMean)
+	result.FanOutMean, result.FanOutP99 = roundToHundredths(verdict.FanOutMean), verdict.FanOutP99
+	result.ClockUncertaintyMs = report.ToMilliseconds(clockUncertainty)
+	err := r.Profile.ValidateShape(verdict.FlowsPerSwitchMean, verdict.FanOutMean, verdict.FanOutP99)
+	if result.ProfileValid = err == nil; err != nil && !r.Scenario.Idle {
+		r.addWarning(err.Error())
+	}
+	result.AddTimeline(&report.Timeline{
+		Load: r.loadInterval, VoterCount: r.topology.GetVoterCount(), Events: r.events, Elections: r.monitor.GetElections(),
+		Changes: r.measureChanges(verdict.Deliveries), Snapshots: r.measureSnapshots(),
+	})
+}
+
+// measureChanges sets the report's figures of the calls, and returns the latency samples.
+func (r *run) measureChanges(deliveries []checker.Delivery) (changes []report.Change) {
+	var sendDelays, acknowledgements, bulkLatencies []time.Duration
+	start := r.toRecordTime(r.loadInterval.Start)
+	lastReturn, now := start, history.Now()
+	for index, call := range r.evidence.Calls[r.setupCount:] {
+		delivery := deliveries[r.setupCount+index]
+		sendDelays = append(sendDelays, call.Sent.Sub(call.Scheduled))
+		if call.Outcome == history.Acknowledged {
+			acknowledgements = append(acknowledgements, call.Returned.Sub(call.Scheduled))
+			lastReturn = max(lastReturn, call.Returned)
+		}
+		finished := delivery.Arrived
+		switch {
+		case delivery.Undelivered || call.Outcome == history.Unknown:
+			finished = now // A violation, and a sample of at least this length.
+		case delivery.FanOut == 0:
+			finished = call.Returned
+		case finished == 0:
+			continue // No affected hypervisor has an agent.
+		}
+		latency := finished.Sub(call.Scheduled)
+		if r.workload.Changes[index].Bulk {
+			bulkLatencies = append(bulkLatencies, latency)
+		} else {
+			changes = append(changes, report.Change{Scheduled: r.fromRecordTime(call.Scheduled), Latency: latency, FanOut: delivery.FanOut})
+		}
+	}
+	result := &r.report
+	result.SendDelayMs, result.AcknowledgementMs = report.NewDistribution(sendDelays), report.NewDistribution(acknowledgements)
+	result.BulkLatencyMs = report.NewDistribution(bulkLatencies)
+	result.DurationMs = report.ToMilliseconds(r.loadInterval.End.Sub(r.loadInterval.Start))
+	if result.ChangesAcknowledged = len(acknowledgements); result.ChangesAcknowledged > 0 {
+		result.ChangesPerSecond = roundToHundredths(float64(result.ChangesAcknowledged) / lastReturn.Sub(start).Seconds())
+	}
+	return changes
+}
+
+// measureSnapshots sets the cold start time from each switch's first snapshot, and returns the others.
+func (r *run) measureSnapshots() (snapshots []report.Snapshot) {
+	for _, snapshot := range r.snapshots {
+		sweptAt := r.fromRecordTime(snapshot.SweptAt)
+		if snapshot.PreviousMaster == "" {
+			r.report.ColdStartMs = max(r.report.ColdStartMs, report.ToMilliseconds(sweptAt.Sub(r.agentsStart)))
+			continue
+		}
+		snapshots = append(snapshots, report.Snapshot{
+			Hypervisor: snapshot.Hypervisor, SweptAt: sweptAt, PreviousMaster: snapshot.PreviousMaster, Master: snapshot.Master,
+			Preferred: snapshot.Master == r.firstChoice[snapshot.Hypervisor], EntryCount: snapshot.EntryCount, ByteCount: snapshot.ByteCount,
+		})
+	}
+	slices.SortFunc(snapshots, func(a, b report.Snapshot) int { return a.SweptAt.Compare(b.SweptAt) })
+	return snapshots
+}

@@ -1,0 +1,101 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+)
+
+// agentsPerFleet keeps a fleet far below the descriptor limit, and spreads the
+// agents' wake-ups over several network pollers.
+const agentsPerFleet = 1000
+
+// createDirectory sets Local.Directory if it is empty.
+func (r *run) createDirectory() (cleanUp func(failed bool), err error) {
+	if r.Local.Directory != "" {
+		if _, err := topology.Load(r.Local.Directory); err == nil {
+			return nil, fmt.Errorf("directory %s holds the cluster of an earlier run", r.Local.Directory)
+		}
+		return func(bool) {}, nil
+	}
+	if r.Local.Directory, err = os.MkdirTemp("", "holdfast-bench-"); err != nil {
+		return nil, err
+	}
+	return func(failed bool) {
+		files, _ := os.ReadDir(r.Local.Directory) // What cannot be listed stays.
+		for _, file := range files {
+			if !failed || filepath.Ext(file.Name()) != ".log" {
+				os.RemoveAll(filepath.Join(r.Local.Directory, file.Name()))
+			}
+		}
+		if os.Remove(r.Local.Directory) != nil {
+			r.Logger.Info("kept the logs", "directory", r.Local.Directory)
+		}
+	}, nil
+}
+
+// runLocally runs body beside local controllers and fleets. If one of them
+// exits by itself, body is cancelled and that is the error.
+func (r *run) runLocally(ctx context.Context, body func(context.Context) error) (err error) {
+	// As in production, the runtime directories are on tmpfs if there is one.
+	runtimeDirectory, err := os.MkdirTemp("/dev/shm", "holdfast-bench-")
+	if err == nil {
+		defer os.RemoveAll(runtimeDirectory)
+	}
+	options := cluster.Options{
+		Directory: r.Local.Directory, RuntimeDirectory: runtimeDirectory, Binary: r.Local.Binary,
+		VoterCount: r.Local.VoterCount, NonVoterCount: r.Local.NonVoterCount,
+		BenchmarkFleetCount: cmp.Or(r.Local.FleetCount, (len(r.hypervisors)+agentsPerFleet-1)/agentsPerFleet),
+		ControllerArguments: r.Local.ControllerArguments,
+		ProxyPeers:          r.Scenario.NeedsProxies || r.Local.RoundTrip > 0,
+	}
+	r.Logger.Info("starting the cluster", "controllers", options.VoterCount+options.NonVoterCount, "fleets", options.BenchmarkFleetCount)
+	startContext, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	if r.cluster, err = cluster.Start(startContext, options); err != nil {
+		return err
+	}
+	defer r.cluster.Close()
+	r.topology = r.cluster.Topology
+	if r.Local.RoundTrip > 0 {
+		for _, controller := range r.cluster.Controllers {
+			r.cluster.DelayInbound(controller, r.Local.RoundTrip/2)
+		}
+	}
+	for index, fleet := range r.topology.Fleets {
+		child, err := r.cluster.StartChild(fleet.Name, []string{"bench", "fleet", "--directory", r.topology.Directory, "--index", strconv.Itoa(index)})
+		if err != nil {
+			return err
+		}
+		r.fleetProcesses = append(r.fleetProcesses, child)
+	}
+
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	go func() {
+		for fault.Sleep(ctx, 100*time.Millisecond) == nil {
+			if err := r.findCrash(); err != nil {
+				abort(err)
+			}
+		}
+	}()
+	err = body(ctx)
+	return cmp.Or(r.findCrash(), context.Cause(ctx), err)
+}
+
+func (r *run) findCrash() error {
+	for index, fleet := range r.fleetProcesses {
+		if err := fleet.GetExitError(); err != nil {
+			return fmt.Errorf("%s: %w", r.topology.Fleets[index].Name, err)
+		}
+	}
+	return r.cluster.GetCrashError()
+}

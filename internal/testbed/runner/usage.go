@@ -1,0 +1,139 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/benchfleet"
+	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+	"github.com/nalora-cloud/holdfast/internal/testbed/monitor"
+	"github.com/nalora-cloud/holdfast/internal/testbed/report"
+)
+
+// usage holds the cumulative counters of all processes at one time.
+type usage struct {
+	time             time.Time
+	controllers      []monitor.Usage
+	fleets           benchfleet.Progress
+	driverCPUSeconds float64
+}
+
+func (r *run) measureUsage(ctx context.Context) (usage, error) {
+	measured := usage{time: time.Now(), controllers: r.monitor.GetUsage()}
+	self, err := procfs.Self()
+	if err != nil {
+		return measured, err
+	}
+	stat, err := self.Stat()
+	if err != nil {
+		return measured, err
+	}
+	measured.driverCPUSeconds = stat.CPUTime()
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	measured.fleets, err = r.fleets.GetProgress(ctx)
+	return measured, err
+}
+
+func roundToHundredths(value float64) float64 { return math.Round(value*100) / 100 }
+
+func (r *run) recordUsage(before, after usage) {
+	toCores := func(cpuSeconds float64) float64 {
+		return roundToHundredths(cpuSeconds / after.time.Sub(before.time).Seconds())
+	}
+	result := &r.report
+	var totalCPUSeconds float64
+	for index, controller := range after.controllers {
+		cpuSeconds := controller.CPUSeconds - before.controllers[index].CPUSeconds
+		totalCPUSeconds += cpuSeconds
+		result.Controllers = append(result.Controllers, report.Controller{
+			Name: r.topology.Controllers[index].Name, CPUCores: toCores(cpuSeconds), RSSBytesMax: controller.MaxRSSBytes,
+		})
+		result.ControllerCPUCoresMax = max(result.ControllerCPUCoresMax, toCores(cpuSeconds))
+		result.ControllerRSSBytesMax = max(result.ControllerRSSBytesMax, controller.MaxRSSBytes)
+	}
+	result.ControllerCPUCoresMean = toCores(totalCPUSeconds / float64(len(after.controllers)))
+	result.DriverCPUCores = toCores(after.driverCPUSeconds - before.driverCPUSeconds)
+	result.FleetCPUCores = toCores(after.fleets.CPUSeconds - before.fleets.CPUSeconds)
+	result.FleetRSSBytes = after.fleets.MaxRSSBytes
+	result.FleetBytesPerFlow = roundToHundredths(float64(after.fleets.MaxRSSBytes) / float64(max(1, after.fleets.FlowCount)))
+	result.SwitchWrites = after.fleets.WriteCount - before.fleets.WriteCount
+}
+
+// captureProfiles writes a CPU profile of every process. A controller that is killed meanwhile yields none.
+func (r *run) captureProfiles(ctx context.Context) {
+	seconds := max(1, int(r.ProfileDuration.Seconds()))
+	var group errgroup.Group
+	capture := func(name string, write func(io.Writer) error) {
+		group.Go(func() error {
+			path := filepath.Join(r.ProfileDirectory, name+".pprof")
+			if err := writeFile(path, write); err != nil {
+				os.Remove(path)
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	download := func(name, baseURL string) {
+		capture(name, func(file io.Writer) error {
+			return r.downloadURL(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", baseURL, seconds), file)
+		})
+	}
+	for _, controller := range r.topology.Controllers {
+		download(controller.Name, "http://"+controller.MetricsAddress)
+	}
+	for _, fleet := range r.topology.Fleets {
+		download(fleet.Name, "https://"+fleet.Address)
+	}
+	capture("driver", func(file io.Writer) error {
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+		return fault.Sleep(ctx, time.Duration(seconds)*time.Second)
+	})
+	if err := group.Wait(); err != nil {
+		r.Logger.Warn("a CPU profile is missing", "error", err)
+	}
+}
+
+func writeFile(path string, write func(io.Writer) error) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+func (r *run) downloadURL(ctx context.Context, url string, output io.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, r.ProfileDuration+time.Minute)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := r.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	_, err = io.Copy(output, response.Body)
+	return err
+}
