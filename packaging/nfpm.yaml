@@ -12,6 +12,7 @@ description: |-
   Holdfast keeps virtual switches programmed when controllers fail. A failover
   writes nothing to a switch except real intent changes.
 depends: [passwd]
+recommends: [logrotate]
 suggests: [openvswitch-switch]
 umask: 0o022
 contents:
@@ -19,6 +20,7 @@ contents:
   - {src: packaging/systemd/, dst: /lib/systemd/system/}
   - {src: packaging/config/controller.yaml, dst: /etc/holdfast/controller.yaml, type: config|noreplace}
   - {src: packaging/config/agent.yaml, dst: /etc/holdfast/agent.yaml, type: config|noreplace}
+  - {src: packaging/config/logrotate.conf, dst: /etc/logrotate.d/holdfast, type: config|noreplace}
   - {src: packaging/config/client.yaml, dst: /usr/share/doc/holdfast/examples/client.yaml}
   - {src: docs/*.md, dst: /usr/share/doc/holdfast/}
   - {dst: /etc/holdfast/pki, type: dir}

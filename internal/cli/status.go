@@ -36,7 +36,10 @@ func newStatusCommand() *cobra.Command {
 			return newExitError(exitUnavailable, "the cluster has no quorum: writes are refused")
 		}
 		if command.Flags().Changed("safe-to-stop") {
-			return checkSafeToStop(status, *stopCandidate)
+			if err := checkSafeToStop(status, *stopCandidate); err != nil {
+				return err
+			}
+			o.printNotice("%s is safe to stop", *stopCandidate)
 		}
 		return nil
 	})
@@ -113,10 +116,10 @@ func (o *operator) printAgents() error {
 		return err
 	}
 	return o.printResult(response, func(output io.Writer) {
-		agents := newTable(output, "HYPERVISOR", "STATE", "MASTER", "EPOCH", "VERSION", "REGISTERED", "ADDRESS", "HOLD_REASON")
+		agents := newTable(output, "HYPERVISOR", "STATE", "MASTER", "EPOCH", "VERSION", "FLOWS", "REGISTERED", "ADDRESS", "PROBLEM")
 		for _, agent := range response.GetAgents() {
 			agents.addRow(agent.GetHypervisor(), agent.GetState(), agent.GetMaster(), agent.GetEpoch(), agent.GetVersion(),
-				agent.GetRegistered(), agent.GetRemoteAddress(), agent.GetHoldReason())
+				agent.GetFlowCount(), agent.GetRegistered(), agent.GetRemoteAddress(), cmp.Or(agent.GetHoldReason(), agent.GetSwitchError()))
 		}
 		agents.Flush()
 		if unreachable := response.GetUnreachableControllers(); len(unreachable) > 0 {

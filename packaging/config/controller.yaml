@@ -1,7 +1,6 @@
-# Each key is a flag of `holdfast controller --help`.
+# Each key is a flag of `holdfast controller --help`. The member name is the
+# name in the certificate, so this file can be the same on every host.
 
-# The member name. It must equal the name in the certificate.
-name: controller-0
 # Peer addresses of the controllers. A controller with an empty disk joins through them.
 peers:
   - controller-0.example.net:7401
@@ -23,4 +22,5 @@ ca_file: /etc/holdfast/pki/ca.crt
 certificate_file: /etc/holdfast/pki/controller.crt
 key_file: /etc/holdfast/pki/controller.key
 
+audit_log: /var/log/holdfast/audit.log
 log_format: text
