@@ -104,19 +104,8 @@ func (s *largeState) measureCommands(b *testing.B, batchSize int, takeSnapshots 
 
 func BenchmarkLargeState(b *testing.B) {
 	s := newLargeState(b)
-	b.Run("CollectGarbage", func(b *testing.B) {
-		for b.Loop() {
-			runtime.GC()
-		}
-		var statistics runtime.MemStats
-		runtime.ReadMemStats(&statistics)
-		b.ReportMetric(float64(statistics.HeapAlloc)/(1<<20), "heap-MiB")
-		b.ReportMetric(float64(statistics.HeapObjects), "objects")
-		b.ReportMetric(float64(s.Snapshot().CountRequests()), "requests")
-	})
 	migratePort := func() *intent.Command { return s.newCommand(intenttest.Put(s.newPort(s.random.IntN(s.portCount)))) }
 	b.Run("MigratePort", func(b *testing.B) { s.measureCommands(b, 1000, false, migratePort) })
-	b.Run("MigratePortAndSnapshot", func(b *testing.B) { s.measureCommands(b, 1000, true, migratePort) })
 
 	// Each command alternately creates or deletes portCount ports.
 	newToggle := func(portCount int) func() *intent.Command {
@@ -135,7 +124,30 @@ func BenchmarkLargeState(b *testing.B) {
 	}
 	b.Run("CreateOrDeletePort", func(b *testing.B) { s.measureCommands(b, 1000, false, newToggle(1)) })
 	b.Run("CreateOrDelete10000Ports", func(b *testing.B) { s.measureCommands(b, 2, false, newToggle(10000)) })
+	b.Run("Migrate10000PortsOfOneNetwork", func(b *testing.B) {
+		s.measureCommands(b, 1, false, func() *intent.Command {
+			operations := make([]*holdfastv1.Operation, 10000)
+			for i := range operations {
+				port := s.newPort(2*s.portCount + i)
+				port.Network, port.SecurityGroups = "net-0", []string{"group-0"}
+				operations[i] = intenttest.Put(port)
+			}
+			return s.newCommand(operations...)
+		})
+	})
+	// This one comes last because a snapshot makes later writes copy pages.
+	b.Run("MigratePortAndSnapshot", func(b *testing.B) { s.measureCommands(b, 1000, true, migratePort) })
 
+	b.Run("CollectGarbage", func(b *testing.B) {
+		for b.Loop() {
+			runtime.GC()
+		}
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		b.ReportMetric(float64(statistics.HeapAlloc)/(1<<20), "heap-MiB")
+		b.ReportMetric(float64(statistics.HeapObjects), "objects")
+		b.ReportMetric(float64(s.Snapshot().CountRequests()), "requests")
+	})
 	snapshot := s.Snapshot()
 	b.Run("WriteCheckpoint", func(b *testing.B) {
 		for b.Loop() {

@@ -2,12 +2,17 @@ package pagetree
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"runtime"
 	"slices"
 )
 
 const (
 	// pageSize is the number of key and value bytes at which a node is split.
-	pageSize      = 2048
+	pageSize = 2048
+	// mergeSize is the size below which a node is merged with a sibling.
+	mergeSize     = pageSize / 3
 	keyLengthBits = 9
 )
 
@@ -40,21 +45,54 @@ func (n *node) getValue(index int) []byte {
 	return n.data[slot>>keyLengthBits+slot&MaxKeyLength : n.getOffset(index+1)]
 }
 
+// prefetch reads each cache line of n. These loads overlap, whereas the cache
+// misses of a binary search each wait for the one before.
+func (n *node) prefetch() {
+	const cacheLineSize = 64
+	var sum uint32
+	for i := 0; i < len(n.slots); i += cacheLineSize / 4 {
+		sum += n.slots[i]
+	}
+	for i := 0; i < min(len(n.data), pageSize); i += cacheLineSize {
+		sum += uint32(n.data[i])
+	}
+	runtime.KeepAlive(sum)
+}
+
 // find returns the index of the first key that is at least key.
 func (n *node) find(key []byte) (index int, found bool) {
+	if n.children == nil {
+		n.prefetch()
+	}
 	low, high := 0, len(n.slots)
+	head := getHead(key)
 	for low < high {
 		middle := int(uint(low+high) >> 1)
-		switch order := bytes.Compare(n.getKey(middle), key); {
-		case order < 0:
+		other := n.getKey(middle)
+		order := cmp.Compare(getHead(other), head)
+		if order == 0 {
+			if order = bytes.Compare(other, key); order == 0 {
+				return middle, true
+			}
+		}
+		if order < 0 {
 			low = middle + 1
-		case order > 0:
+		} else {
 			high = middle
-		default:
-			return middle, true
 		}
 	}
 	return low, false
+}
+
+// getHead returns the first eight bytes of key, padded with zeros. Unequal heads order their keys.
+func getHead(key []byte) (head uint64) {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	for i, octet := range key {
+		head |= uint64(octet) << (56 - 8*i)
+	}
+	return head
 }
 
 func (n *node) findChild(key []byte) int {

@@ -136,7 +136,7 @@ func (t *Tree) delete(current *node, key []byte) (found bool) {
 	index := current.findChild(key)
 	child := t.acquireNode(&current.children[index])
 	found = t.delete(child, key)
-	if len(child.data) < pageSize/3 && !t.mergeChildren(current, index) {
+	if len(child.data) < mergeSize && !t.mergeChildren(current, index) {
 		t.mergeChildren(current, index-1)
 	}
 	return found
