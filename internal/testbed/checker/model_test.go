@@ -1,0 +1,91 @@
+package checker
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/history"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+)
+
+// Whole-table recompilation after every transaction is the reference for the
+// model's fan-out. The transactions are arbitrary: ports change tenants,
+// networks change routers, and hypervisors change tunnel IPs or are deleted.
+func TestFanOutMatchesRecompilation(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			generator := intenttest.NewGenerator(seed)
+			s := newSimulation(t, intenttest.ListHypervisors()...)
+			var fanOuts []int
+			for range 200 {
+				s.apply(false, generator.GenerateValidRequest().Operations...)
+				fanOuts = append(fanOuts, s.synchronizeAll())
+			}
+			result := Check(s.buildRun(), Options{Seed: seed})
+			assertViolations(t, result)
+			for index, delivery := range result.Deliveries {
+				if delivery.FanOut != fanOuts[index] || (delivery.Arrived != 0) != (delivery.FanOut > 0) {
+					t.Fatalf("call %d has delivery %+v, expected fan-out %d", index, delivery, fanOuts[index])
+				}
+			}
+		})
+	}
+}
+
+// A batch that spans many transactions must write only their net difference.
+func TestCoalescedBatchesAreExact(t *testing.T) {
+	for seed := range uint64(30) {
+		generator, random := intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 0))
+		s := newSimulation(t, intenttest.ListHypervisors()...)
+		for range 300 {
+			s.apply(false, generator.GenerateValidRequest().Operations...)
+			if hypervisor := selectElement(random, s.names); random.IntN(10) == 0 {
+				s.acquire(hypervisor)
+			} else if random.IntN(2) == 0 {
+				s.synchronize(hypervisor)
+			}
+		}
+		s.synchronizeAll()
+		assertViolations(t, Check(s.buildRun(), Options{Seed: seed}))
+	}
+}
+
+func TestFanOutIncludesHypervisorsWithoutAgents(t *testing.T) {
+	s := newSimulation(t, "hv-0", "hv-1")
+	s.applyWorkload(generateWorkload(t, "small", workload.Options{Duration: time.Second}), func() { s.synchronizeAll() })
+	result := Check(s.buildRun(), Options{})
+	assertViolations(t, result)
+	if result.FanOutMean < 10 || result.FanOutP99 < 80 {
+		t.Errorf("fan-out has mean %.1f and p99 %d, expected those of all 100 hypervisors", result.FanOutMean, result.FanOutP99)
+	}
+	if coverage := result.Coverage; coverage.DeliveredPackets == 0 || coverage.DeliveredPackets == coverage.TracedPackets {
+		t.Errorf("coverage is %+v, expected delivered and dropped packets", coverage)
+	}
+}
+
+// BenchmarkCheck reports the shape of each workload, and the time to check it
+// with 40 agents that coalesce the whole load into one batch.
+func BenchmarkCheck(b *testing.B) {
+	for _, load := range []struct {
+		profile       string
+		rate, seconds int
+	}{{"small", 200, 30}, {"nalora", 2_000, 5}, {"nalora", 2_000, 30}, {"nalora", 20_000, 20}, {"nalora-2.5x", 5_000, 20}, {"nalora-10x", 20_000, 20}} {
+		b.Run(fmt.Sprintf("%s/%dx%ds", load.profile, load.rate, load.seconds), func(b *testing.B) {
+			generated := generateWorkload(b, load.profile, workload.Options{Rate: load.rate, Duration: time.Duration(load.seconds) * time.Second})
+			s := newSimulation(b, generated.ListHypervisors()[:40]...)
+			s.applyWorkload(generated, func() {})
+			s.synchronizeAll()
+			run := s.buildRun()
+			run.Outages = []history.Outage{{End: s.now}}
+			for b.Loop() {
+				result := Check(run, Options{})
+				assertViolations(b, result)
+				b.ReportMetric(result.FanOutMean, "fan-out")
+				b.ReportMetric(float64(result.FanOutP99), "fan-out-p99")
+			}
+		})
+	}
+}
