@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -34,14 +35,16 @@ func (c *checker) checkForwarding(final *intent.Snapshot) {
 			hypervisors = append(hypervisors, hypervisor)
 		}
 	}
+	rand.New(rand.NewPCG(c.options.Seed, 0)).Shuffle(len(hypervisors), reflect.Swapper(hypervisors))
 	var mutex sync.Mutex
-	forEachIndex(min(len(hypervisors), tracedHypervisorCount), func(index int, _ *struct{}) {
+	// In a small fleet each hypervisor is traced several times, with different peers.
+	forEachIndex(min(4*len(hypervisors), tracedHypervisorCount), func(index int, _ *struct{}) {
 		t := &tracer{
 			violations: &c.violations, expected: expected, snapshot: final, switches: map[string]*trace.Switch{},
 			compile: func(hypervisor string) []flow.Flow { return compileTable(final, hypervisor) },
 			random:  rand.New(rand.NewPCG(c.options.Seed, uint64(index))),
 		}
-		t.traceHypervisor(selectElement(t.random, hypervisors))
+		t.traceHypervisor(hypervisors[index%len(hypervisors)])
 		mutex.Lock()
 		defer mutex.Unlock()
 		c.result.Coverage.TracedPackets += t.tracedCount
