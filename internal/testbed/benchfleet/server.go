@@ -162,7 +162,7 @@ func (s *server) configureHost(h *host, hypervisor string, settings Settings, au
 	for _, controller := range s.topology.Controllers {
 		h.config.Controllers = append(h.config.Controllers, agent.Controller{Name: controller.Name, Address: controller.AgentAddress})
 	}
-	return planted.ConfigureAgent(settings.Defect, &h.config, authority)
+	return planted.ConfigureAgent(settings.Defect, &h.config)
 }
 
 func (s *server) startAgents(struct{}) (none struct{}, err error) {

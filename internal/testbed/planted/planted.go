@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
-	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 )
 
@@ -36,7 +35,7 @@ const (
 
 // ConfigureAgent plants defect in config, whose Switch must be a *history.Recorder.
 // It leaves config unchanged for a defect that is not an agent's.
-func ConfigureAgent(defect Defect, config *agent.Config, _ *pki.Authority) error {
+func ConfigureAgent(defect Defect, config *agent.Config) error {
 	if defect == "" || defect == AcknowledgeBeforeCommit {
 		return nil
 	}

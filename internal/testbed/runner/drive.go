@@ -47,11 +47,16 @@ func (r *run) driveLoad(ctx context.Context) error {
 		return err
 	}
 
+	api, disconnect, err := r.connectLoad()
+	if err != nil {
+		return err
+	}
+	defer disconnect()
 	callContext, abandonCalls := context.WithCancel(ctx)
 	defer abandonCalls()
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
-	generator := load.NewGenerator(r.api)
+	generator := load.NewGenerator(api)
 	r.loadInterval.Start = time.Now()
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -59,7 +64,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 		r.evidence.Calls = append(r.evidence.Calls, calls...)
 	})
 	if !r.Scenario.Idle {
-		group.Go(func() { r.evidence.Registers = workload.RunProbe(loadContext, r.api) })
+		group.Go(func() { r.evidence.Registers = workload.RunProbe(loadContext, api) })
 	}
 	group.Go(func() { r.logProgress(loadContext, generator) })
 	if r.ProfileDirectory != "" {

@@ -133,12 +133,16 @@ func (r *run) gatherEvidence(ctx context.Context) (err error) {
 }
 
 func (r *run) newClient(disableHedging bool) (*client.Client, error) {
+	return r.newClientFor(r.topology.GetAPIAddresses(), disableHedging)
+}
+
+func (r *run) newClientFor(endpoints []string, disableHedging bool) (*client.Client, error) {
 	files := r.topology.GetAdminFiles()
 	tlsConfig, err := client.LoadTLSConfig(files.CAFile, files.CertificateFile, files.KeyFile)
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Endpoints: r.topology.GetAPIAddresses(), TLS: tlsConfig, DisableHedging: disableHedging})
+	return client.New(client.Config{Endpoints: endpoints, TLS: tlsConfig, DisableHedging: disableHedging})
 }
 
 func (r *run) toRecordTime(instant time.Time) history.Time {

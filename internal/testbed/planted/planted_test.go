@@ -1,0 +1,73 @@
+package planted_test
+
+import (
+	"cmp"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/checker"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
+	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// Every run has the same load and faults: two of three controllers die for
+// 1.5 s, and later a few agents miss a second of changes. The run without a
+// defect shows that the defect alone causes the violations.
+func TestEachDefectIsCaught(t *testing.T) {
+	profile, err := workload.ParseProfile("nalora-0.01x")
+	if err != nil {
+		t.Fatal(err)
+	}
+	replay := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: 50, Duration: 7 * time.Second})
+	replay.Faults = []workload.Fault{
+		{At: 1500 * time.Millisecond, Action: workload.ActionKill, Target: workload.TargetLeader, Duration: 1500 * time.Millisecond},
+		{At: 1500 * time.Millisecond, Action: workload.ActionKill, Target: workload.TargetBusiest, Duration: 1500 * time.Millisecond},
+		{At: 5 * time.Second, Action: workload.ActionPartitionAgents, Target: "hypervisors:0-9", Duration: time.Second},
+	}
+	for defect, expected := range map[planted.Defect][]checker.Kind{
+		"":                              nil,
+		planted.Flush:                   {checker.KindRedundantWrite, checker.KindWrongTable},
+		planted.SweepOnTimer:            {checker.KindRedundantWrite, checker.KindWrongTable},
+		planted.ApplyBeforeEnd:          {checker.KindWrongTable},
+		planted.LaggingReplica:          {checker.KindStaleSnapshot, checker.KindFenceRegression},
+		planted.NoFencing:               {checker.KindSupersededEpoch, checker.KindFenceRegression},
+		planted.AcknowledgeBeforeCommit: {checker.KindNoMajority, checker.KindLostChange},
+	} {
+		t.Run(cmp.Or(string(defect), "none"), func(t *testing.T) {
+			result, err := runner.Run(t.Context(), runner.Options{
+				Replay: replay, Defect: defect, Local: runner.LocalOptions{Binary: clustertest.GetBinary(t), VoterCount: 3},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("violations: %v; redundant writes: %d", result.ViolationCounts, result.RedundantWrites)
+			if defect == "" && len(result.Violations) > 0 {
+				t.Errorf("the run without a defect has violations: %v", result.Violations)
+			}
+			for _, kind := range expected {
+				if result.ViolationCounts[kind] == 0 {
+					t.Errorf("no violation of kind %s among %v", kind, result.Violations)
+				}
+			}
+		})
+	}
+}
+
+func TestProductDoesNotImportTheTestbed(t *testing.T) {
+	const module = "github.com/nalora-cloud/holdfast/"
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", module+"internal/agent", module+"internal/controller").CombinedOutput()
+	if err != nil || !strings.Contains(string(output), module+"internal/reconcile") {
+		t.Fatalf("go list: %v\n%s", err, output)
+	}
+	for dependency := range strings.Lines(string(output)) {
+		if strings.HasPrefix(dependency, module+"internal/testbed") {
+			t.Errorf("the agent or the controller depends on %s", dependency)
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package runner
+
+import (
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
+)
+
+// connectLoad returns the client that carries the load: r.api, unless the run's defect is in the API.
+func (r *run) connectLoad() (api *client.Client, disconnect func(), err error) {
+	if r.Defect != planted.AcknowledgeBeforeCommit {
+		return r.api, func() {}, nil
+	}
+	credentials, err := pki.LoadCredentials(r.topology.GetServerFiles(r.topology.Controllers[0].Name))
+	if err != nil {
+		return nil, nil, err
+	}
+	proxy, err := planted.StartAPIProxy(r.api, credentials)
+	if err != nil {
+		return nil, nil, err
+	}
+	if api, err = r.newClientFor([]string{proxy.Address}, false); err != nil {
+		proxy.Close()
+		return nil, nil, err
+	}
+	return api, func() {
+		api.Close()
+		proxy.Close()
+	}, nil
+}
