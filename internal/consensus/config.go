@@ -1,7 +1,8 @@
 package consensus
 
 import (
-	"io"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"time"
@@ -30,7 +31,7 @@ type Config struct {
 	// DisableFastElection leaves leader failures to Raft's randomized election
 	// timeout. It exists to measure fast election by itself; see journal/fast-election.md.
 	DisableFastElection bool
-	// CheckpointLogBytes is the least log growth between checkpoints; 0 means 64 MiB.
+	// CheckpointLogBytes is the least log growth between checkpoints; 0 means 32 MiB.
 	CheckpointLogBytes int64
 	// FileSystem holds DataDirectory; nil means the operating system's.
 	FileSystem vfs.FS
@@ -38,22 +39,29 @@ type Config struct {
 	GetWallTime func() time.Time
 }
 
-// CreateOptions describes a new cluster. Every founding member must be created
-// with the same ClusterID, Members and checkpoint.
-type CreateOptions struct {
-	// ClusterID names the incarnation. A restored backup needs a new one.
-	ClusterID string
-	// Members are the founding members; their IDs are assigned by Create.
-	// If none has Voter set, all are voters.
-	Members []Member
-	// Name is the member that will own the data directory.
-	Name string
-	// RuntimeDirectory, if set, receives the record that proves the new data
-	// directory. Without it the first start is treated like a start after a
-	// reboot, and waits for n - majority + 2 of the n voters.
-	RuntimeDirectory string
-	// Checkpoint, if set, is the initial state, as written by StateMachine.Checkpoint.
-	Checkpoint io.Reader
-	// CheckpointIndex is the index that is passed to StateMachine.Restore with Checkpoint.
-	CheckpointIndex uint64
+const defaultCheckpointLogBytes = 32 << 20
+
+func (c *Config) validate() error {
+	if c.DataDirectory == "" || c.RuntimeDirectory == "" || c.Listener == nil || c.Credentials == nil || c.StateMachine == nil {
+		return errors.New("DataDirectory, RuntimeDirectory, Listener, Credentials and StateMachine are required")
+	}
+	if identity, expected := c.Credentials.GetIdentity(), (pki.Identity{Role: pki.RoleController, Name: c.Name}); identity != expected {
+		return fmt.Errorf("certificate has the identity %s, expected %s", identity, expected)
+	}
+	return nil
+}
+
+func (c *Config) setDefaults() {
+	if c.Logger == nil {
+		c.Logger = slog.Default()
+	}
+	if c.CheckpointLogBytes <= 0 {
+		c.CheckpointLogBytes = defaultCheckpointLogBytes
+	}
+	if c.FileSystem == nil {
+		c.FileSystem = vfs.Default
+	}
+	if c.GetWallTime == nil {
+		c.GetWallTime = time.Now
+	}
 }

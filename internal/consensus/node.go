@@ -3,71 +3,255 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
 )
 
-// Node is one member's replica. Its implementation follows in the next commit.
-type Node struct{}
+const (
+	inputQueueLength = 4096
+	// maxInputsPerStep bounds the time between two checks of the timers.
+	maxInputsPerStep = 512
+	// closeTimeout bounds Close when the disk is stalled.
+	closeTimeout = 10 * time.Second
+)
 
-// Create initializes an empty data directory as a founding member of a new cluster.
-func Create(dataDirectory string, options CreateOptions) error { return errors.ErrUnsupported }
+// Node is one member of a cluster. Its methods are safe for concurrent use.
+//
+// One goroutine, the Raft loop, owns the replica and never waits for a write,
+// the network or the state machine. Those have goroutines of their own, which
+// report back through inputs.
+type Node struct {
+	config    Config
+	startedAt time.Time
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	workers   sync.WaitGroup
+	closed    chan struct{}
+	closeErr  error
 
-// ForceOptions describes a forced quorum.
-type ForceOptions struct {
-	// ClusterID names the new incarnation and must differ from the old one.
-	ClusterID        string
-	RuntimeDirectory string
+	replica    *replica.Replica
+	inputs     chan func()
+	directory  *dataDirectory
+	recordFile *logstore.RecordFile
+	transport  *transport.Transport
+	writes     *queue[*replica.Write]
+	tasks      *queue[replica.Task]
+	// checkpointSlots limits the checkpoints being sent at once.
+	checkpointSlots chan struct{}
+
+	pendingCount, pendingBytes atomic.Int64
+	currency                   atomic.Pointer[replica.Currency]
+	clusterID                  atomic.Pointer[string]
+	lastStatus                 atomic.Pointer[replica.Status]
+	membersChanged             atomic.Pointer[chan struct{}]
 }
 
-// ForceQuorum makes the stopped member that owns dataDirectory the only voter of a new incarnation.
-func ForceQuorum(dataDirectory string, options ForceOptions) error { return errors.ErrUnsupported }
+// Start opens the data directory and runs the node. It waits neither for a
+// leader nor for the state machine. A corrupt data directory is moved into a
+// subdirectory of itself, and the node continues as with an empty one.
+func Start(config Config) (*Node, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	config.setDefaults()
+	n := &Node{
+		config:          config,
+		closed:          make(chan struct{}),
+		inputs:          make(chan func(), inputQueueLength),
+		writes:          newQueue[*replica.Write](),
+		tasks:           newQueue[replica.Task](),
+		checkpointSlots: make(chan struct{}, maxCheckpointTransfers),
+	}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	record, err := n.openStorage()
+	if err != nil {
+		n.cancel(err)
+		return nil, errors.Join(err, config.Listener.Close())
+	}
+	n.currency.Store(&replica.Currency{})
+	n.clusterID.Store(new(n.directory.disk.State.ClusterId))
+	n.membersChanged.Store(new(make(chan struct{})))
+	n.transport = transport.New(transport.Config{
+		Listener:    config.Listener,
+		Credentials: config.Credentials,
+		Routes:      config.PeerRoutes,
+		Handler:     peerHandler{n},
+		Logger:      config.Logger,
+	})
+	n.transport.SetMembership(n.GetClusterID(), nil)
+	n.startedAt = time.Now()
+	n.replica = replica.New(replica.Config{
+		Name:                config.Name,
+		Host:                host{n},
+		Random:              rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger:              config.Logger,
+		DisableFastElection: config.DisableFastElection,
+	}, n.directory.disk, record)
+	n.directory.disk = replica.Disk{}
+	n.lastStatus.Store(new(n.replica.GetStatus()))
 
-// Start opens the data directory and runs the node. It does not wait for a leader.
-func Start(config Config) (*Node, error) { return nil, errors.ErrUnsupported }
-
-// Propose replicates command and returns once this node has applied it.
-func (n *Node) Propose(ctx context.Context, command []byte) (Result, error) {
-	return Result{}, ErrClosed
+	n.transport.Serve()
+	n.startWorker(n.runLoop)
+	n.startWorker(n.runWriter)
+	n.startWorker((&applier{Node: n}).run)
+	for _, seed := range config.Seeds {
+		n.startWorker(func() error { n.runDiscovery(seed); return nil })
+	}
+	go n.releaseResources()
+	return n, nil
 }
 
-// WaitForRead returns once this node has applied every entry that was committed before the call.
-func (n *Node) WaitForRead(ctx context.Context) (uint64, error) { return 0, ErrClosed }
-
-// GetCurrency is lock-free.
-func (n *Node) GetCurrency() Currency { return Currency{} }
-
-// GetClusterID is lock-free.
-func (n *Node) GetClusterID() string { return "" }
-
-// GetStatus describes the node.
-func (n *Node) GetStatus() Status { return Status{} }
-
-// MembersChanged returns a channel that is closed at the next change of Status.Members.
-// Call it again, before GetStatus, after each change.
-func (n *Node) MembersChanged() <-chan struct{} { return nil }
-
-// AddMember registers a member; with Voter set it is promoted once it has caught up.
-func (n *Node) AddMember(ctx context.Context, member Member) error { return ErrClosed }
-
-// PromoteMember makes a non-voting member a voter once it has caught up.
-func (n *Node) PromoteMember(ctx context.Context, name string) error { return ErrClosed }
-
-// ReplaceMember registers member, which takes the place of oldName in one joint change once it has caught up.
-func (n *Node) ReplaceMember(ctx context.Context, oldName string, member Member) error {
-	return ErrClosed
+func (n *Node) openStorage() (*replica.Record, error) {
+	options := logstore.Options{FileSystem: n.config.FileSystem, Logger: n.config.Logger, OnFailure: n.fail}
+	directory, err := openDataDirectory(n.config.DataDirectory, options, true)
+	if err != nil {
+		return nil, err
+	}
+	if owner := directory.disk.State.Name; owner != "" && owner != n.config.Name {
+		return nil, errors.Join(fmt.Errorf("data directory %s belongs to member %q, not %q", directory.path, owner, n.config.Name), directory.close())
+	}
+	recordFile, record, err := logstore.OpenRecordFile(n.config.RuntimeDirectory)
+	if err != nil {
+		return nil, errors.Join(err, directory.close())
+	}
+	n.directory, n.recordFile = directory, recordFile
+	return record, nil
 }
 
-// RemoveMember removes a member.
-func (n *Node) RemoveMember(ctx context.Context, name string) error { return ErrClosed }
+func (n *Node) startWorker(run func() error) {
+	n.workers.Go(func() {
+		if err := run(); err != nil {
+			n.fail(err)
+		}
+	})
+}
 
-// TransferLeadership moves leadership to name. With an empty name it moves
-// leadership away from this node, and does nothing if this node does not lead.
-func (n *Node) TransferLeadership(ctx context.Context, name string) error { return ErrClosed }
+// convertPanic turns a panic into an error: Raft and Pebble report a failing disk that way.
+func convertPanic(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("consensus: %v\n%s", value, debug.Stack())
+	}
+}
 
-// Done is closed when the node has stopped.
-func (n *Node) Done() <-chan struct{} { return nil }
+// fail stops the node. Its connections close at once, which starts an election if it leads.
+func (n *Node) fail(err error) {
+	if n.ctx.Err() == nil {
+		n.config.Logger.Error("consensus node failed", "error", err)
+	}
+	n.cancel(err)
+}
+
+func (n *Node) releaseResources() {
+	defer close(n.closed)
+	<-n.ctx.Done()
+	n.transport.Close()
+	n.workers.Wait()
+	defer convertPanic(&n.closeErr)
+	n.closeErr = errors.Join(n.recordFile.Close(), n.directory.close())
+}
+
+func (n *Node) runLoop() (err error) {
+	defer convertPanic(&err)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var armedDeadline time.Duration
+	for {
+		select {
+		case <-n.ctx.Done():
+			return nil
+		case input := <-n.inputs:
+			n.replica.SetTime(time.Since(n.startedAt))
+			input()
+		case <-timer.C:
+			n.replica.SetTime(time.Since(n.startedAt))
+			armedDeadline = 0
+		}
+		for range min(len(n.inputs), maxInputsPerStep) {
+			(<-n.inputs)()
+		}
+		if deadline := n.replica.Flush(); armedDeadline == 0 || deadline < armedDeadline {
+			timer.Reset(deadline - time.Since(n.startedAt))
+			armedDeadline = deadline
+		}
+		if currency := n.replica.GetCurrency(); currency != *n.currency.Load() {
+			n.currency.Store(new(currency))
+		}
+	}
+}
+
+// submit runs input in the Raft loop. It returns false if the node has stopped.
+func (n *Node) submit(input func()) bool {
+	select {
+	case n.inputs <- input:
+		return true
+	default:
+	}
+	select {
+	case n.inputs <- input:
+		return true
+	case <-n.ctx.Done():
+		return false
+	}
+}
+
+// query returns the result of read, run in the Raft loop, or false if the node has stopped.
+func query[T any](n *Node, read func() T) (result T, ok bool) {
+	results := make(chan T, 1)
+	n.submit(func() { results <- read() })
+	select {
+	case result = <-results:
+		return result, true
+	case <-n.ctx.Done():
+		return result, false
+	}
+}
+
+// runWriter syncs all the writes that were issued during the previous sync together.
+func (n *Node) runWriter() (err error) {
+	defer convertPanic(&err)
+	for writes := n.writes.takeAll(n.ctx); writes != nil; writes = n.writes.takeAll(n.ctx) {
+		if err := n.directory.log.Write(writes...); err != nil {
+			return fmt.Errorf("write the log: %w", err)
+		}
+		if err := n.recordFile.Update(writes[len(writes)-1].State); err != nil {
+			return fmt.Errorf("write the runtime record: %w", err)
+		}
+		writeCount := len(writes)
+		n.submit(func() {
+			for range writeCount {
+				n.replica.CompleteWrite()
+			}
+		})
+	}
+	return nil
+}
+
+// Done is closed when the node stops, by Close or by a failure.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 
 // Err returns the failure that stopped the node, or nil.
-func (n *Node) Err() error { return nil }
+func (n *Node) Err() error {
+	if err := context.Cause(n.ctx); !errors.Is(err, ErrClosed) {
+		return err
+	}
+	return nil
+}
 
-// Close stops the node.
-func (n *Node) Close() error { return nil }
+// Close stops the node and releases its directories. It does not transfer leadership.
+func (n *Node) Close() error {
+	n.cancel(ErrClosed)
+	select {
+	case <-n.closed:
+		return n.closeErr
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("the disk or the state machine did not finish within %v", closeTimeout)
+	}
+}

@@ -10,29 +10,32 @@ import (
 	"errors"
 	"io"
 	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
 var (
 	// ErrRefused marks a request that can never take effect. Any other error
 	// from Propose leaves the outcome unknown.
-	ErrRefused = errors.New("refused")
+	ErrRefused = replica.ErrRefused
 	// ErrNoMajority accompanies ErrRefused when no leader with a majority is reachable.
-	ErrNoMajority = errors.New("no controller majority is reachable")
+	ErrNoMajority = replica.ErrNoMajority
 	// ErrOverloaded accompanies ErrRefused when a bounded queue is full.
-	ErrOverloaded = errors.New("too many proposals are pending")
+	ErrOverloaded = replica.ErrOverloaded
 	// ErrTooLarge accompanies ErrRefused when a command exceeds MaxCommandSize.
 	ErrTooLarge = errors.New("command is too large")
 	// ErrInvalidChange accompanies ErrRefused when a membership change or a
 	// leadership transfer does not apply to the current members.
-	ErrInvalidChange = errors.New("invalid membership change")
+	ErrInvalidChange = replica.ErrInvalidChange
 	// ErrLeaderLost reports a proposal whose leader was lost; its outcome is unknown.
-	ErrLeaderLost = errors.New("leader was lost before the outcome was known")
+	ErrLeaderLost = replica.ErrLeaderLost
 	// ErrClosed reports that the node has stopped.
 	ErrClosed = errors.New("consensus node is closed")
 )
 
 // MaxCommandSize is the largest command that Propose accepts, in bytes.
-const MaxCommandSize = 32 << 20
+const MaxCommandSize = schema.MaxCommandSize
 
 // Entry is one committed log entry.
 type Entry struct {

@@ -1,0 +1,116 @@
+package consensus
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/checkpoint"
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const (
+	// checkpointSizeRatio bounds checkpoint writes to this multiple of the log's
+	// bytes, and a restart's replay to this fraction of a checkpoint's.
+	checkpointSizeRatio = 4
+	// entryOverheadBytes makes small entries count for what they cost to store and replay.
+	entryOverheadBytes = 32
+)
+
+// applier owns the state machine.
+type applier struct {
+	*Node
+	entries []Entry
+	// logBytes is the log's growth since the last checkpoint.
+	logBytes int64
+	// thresholdFactor differs between members, so that they do not checkpoint together.
+	thresholdFactor     float64
+	checkpointBytes     atomic.Int64
+	isWritingCheckpoint atomic.Bool
+}
+
+func (a *applier) run() error {
+	a.thresholdFactor = 1 + rand.Float64()/2
+	completeTask := a.replica.CompleteTask
+	for tasks := a.tasks.takeAll(a.ctx); tasks != nil; tasks = a.tasks.takeAll(a.ctx) {
+		for _, task := range tasks {
+			if err := a.runTask(task); err != nil {
+				return err
+			}
+			a.submit(completeTask)
+		}
+	}
+	return nil
+}
+
+func (a *applier) runTask(task replica.Task) error {
+	switch {
+	case task.RestoreIndex != 0:
+		size, err := a.directory.checkpoints.Read(task.RestoreIndex, func(payload io.Reader) error {
+			return a.config.StateMachine.Restore(task.RestoreIndex, payload)
+		})
+		if err != nil {
+			return fmt.Errorf("restore checkpoint %d: %w", task.RestoreIndex, err)
+		}
+		a.logBytes = 0
+		a.checkpointBytes.Store(size)
+	case task.PruneIndex != 0:
+		a.startWorker(func() error { return a.directory.checkpoints.Prune(task.PruneIndex) })
+	default:
+		return a.applyEntries(task)
+	}
+	return nil
+}
+
+func (a *applier) applyEntries(task replica.Task) error {
+	for _, stored := range task.Entries {
+		entry := Entry{Index: stored.GetIndex()}
+		if decoded := schema.MustDecodeEntry(stored); decoded.Command != nil {
+			entry.Time, entry.Command = time.Unix(0, decoded.UnixNano), decoded.Command
+		}
+		a.entries = append(a.entries, entry)
+		a.logBytes += int64(len(stored.Data)) + entryOverheadBytes
+	}
+	results := a.config.StateMachine.Apply(a.entries)
+	if len(results) != len(a.entries) {
+		return fmt.Errorf("state machine returned %d results for %d entries", len(results), len(a.entries))
+	}
+	for _, proposal := range task.Proposals {
+		proposal.Finish(results[proposal.Index-a.entries[0].Index], nil)
+	}
+	clear(a.entries)
+	a.entries = a.entries[:0]
+
+	threshold := max(a.config.CheckpointLogBytes, a.checkpointBytes.Load()/checkpointSizeRatio)
+	if float64(a.logBytes) >= float64(threshold)*a.thresholdFactor && !a.isWritingCheckpoint.Swap(true) {
+		a.startCheckpoint(task.Entries[len(task.Entries)-1])
+	}
+	return nil
+}
+
+func (a *applier) startCheckpoint(lastEntry *raftpb.Entry) {
+	header := checkpoint.Header{Index: lastEntry.GetIndex(), Term: lastEntry.GetTerm()}
+	payload := a.config.StateMachine.Checkpoint()
+	a.logBytes = 0
+	a.startWorker(func() error {
+		defer a.isWritingCheckpoint.Store(false)
+		startedAt := time.Now()
+		size, err := a.directory.checkpoints.Write(a.ctx, header, payload)
+		if err != nil {
+			// The log still holds every entry, and the next threshold tries again.
+			if a.ctx.Err() == nil {
+				a.config.Logger.Error("cannot write a checkpoint", "index", header.Index, "error", err)
+			}
+			return nil
+		}
+		a.config.Logger.Info("wrote a checkpoint", "index", header.Index, "bytes", size, "duration", time.Since(startedAt))
+		a.checkpointBytes.Store(size)
+		a.submit(func() { a.replica.RecordCheckpoint(header.Index, header.Term) })
+		return nil
+	})
+}

@@ -1,0 +1,89 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/checkpoint"
+	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const (
+	lockFileName            = "lock"
+	logDirectoryName        = "log"
+	checkpointDirectoryName = "checkpoints"
+)
+
+// dataDirectory is a locked, verified data directory.
+type dataDirectory struct {
+	path        string
+	options     logstore.Options
+	lock        io.Closer
+	log         *logstore.Store
+	checkpoints *checkpoint.Store
+	disk        replica.Disk
+}
+
+// openDataDirectory opens or creates path. If its content is corrupt and
+// replaceCorrupt is set, the content moves to a subdirectory and the result is empty.
+func openDataDirectory(path string, options logstore.Options, replaceCorrupt bool) (*dataDirectory, error) {
+	fileSystem := options.FileSystem
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(path, lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s, which a running controller may hold: %w", path, err)
+	}
+	directory := &dataDirectory{path: path, options: options, lock: lock}
+	err = directory.load()
+	if errors.Is(err, schema.ErrCorrupt) && replaceCorrupt {
+		if err = directory.quarantine(err); err == nil {
+			err = directory.load()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", path, err), lock.Close())
+	}
+	return directory, nil
+}
+
+func (d *dataDirectory) load() (err error) {
+	fileSystem := d.options.FileSystem
+	if d.checkpoints, err = checkpoint.Open(fileSystem, fileSystem.PathJoin(d.path, checkpointDirectoryName)); err != nil {
+		return err
+	}
+	if d.log, d.disk, err = logstore.Open(fileSystem.PathJoin(d.path, logDirectoryName), d.options); err != nil {
+		return err
+	}
+	if index := d.disk.State.CheckpointIndex; index > 0 {
+		if _, err := d.checkpoints.Read(index, nil); err != nil {
+			return errors.Join(err, d.log.Close())
+		}
+	}
+	return nil
+}
+
+// quarantine keeps corrupt content for the operator, who may have no other copy.
+func (d *dataDirectory) quarantine(cause error) error {
+	fileSystem := d.options.FileSystem
+	target := fileSystem.PathJoin(d.path, "corrupt-"+time.Now().UTC().Format("20060102T150405.000000"))
+	d.options.Logger.Error("data directory is corrupt; continuing with an empty one", "moved_to", target, "error", cause)
+	if err := fileSystem.MkdirAll(target, 0o700); err != nil {
+		return err
+	}
+	for _, name := range []string{logDirectoryName, checkpointDirectoryName} {
+		err := fileSystem.Rename(fileSystem.PathJoin(d.path, name), fileSystem.PathJoin(target, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return checkpoint.SyncDirectory(fileSystem, d.path)
+}
+
+func (d *dataDirectory) close() error { return errors.Join(d.log.Close(), d.lock.Close()) }

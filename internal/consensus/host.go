@@ -1,0 +1,135 @@
+package consensus
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const (
+	maxCheckpointTransfers = 4
+	// checkpointRetryDelay separates the transfers to a member that cannot store one.
+	checkpointRetryDelay = 250 * time.Millisecond
+	discoveryInterval    = 200 * time.Millisecond
+)
+
+// host implements replica.Host. Its methods run in the Raft loop.
+type host struct{ *Node }
+
+func (h host) Send(name string, message schema.Message) bool { return h.transport.Send(name, message) }
+
+func (h host) Write(write *replica.Write) { h.writes.push(write) }
+
+func (h host) Apply(task replica.Task) { h.tasks.push(task) }
+
+func (h host) GetWallTime() time.Time { return h.config.GetWallTime() }
+
+func (h host) ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	return h.directory.log.ReadEntries(low, high, maxBytes)
+}
+
+func (h host) SetMembership(clusterID string, membership *schema.Membership) {
+	h.clusterID.Store(&clusterID)
+	h.transport.SetMembership(clusterID, membership)
+	close(*h.membersChanged.Swap(new(make(chan struct{}))))
+}
+
+func (h host) SendCheckpoint(name string, message *raftpb.Message) {
+	h.startWorker(func() error {
+		err := h.transferCheckpoint(name, message)
+		if err != nil && h.ctx.Err() == nil {
+			h.config.Logger.Warn("cannot send a checkpoint", "peer", name, "error", err)
+			if err := h.verifyCheckpoint(); err != nil {
+				return err
+			}
+			h.sleep(checkpointRetryDelay)
+		}
+		h.submit(func() { h.replica.ReportCheckpointSent(message.GetTo(), err == nil) })
+		return nil
+	})
+}
+
+func (n *Node) transferCheckpoint(name string, message *raftpb.Message) error {
+	select {
+	case n.checkpointSlots <- struct{}{}:
+		defer func() { <-n.checkpointSlots }()
+	case <-n.ctx.Done():
+		return ErrClosed
+	}
+	file, size, err := n.directory.checkpoints.OpenFile(message.Snapshot.Metadata.GetIndex())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return n.transport.SendCheckpoint(name, message, file, size)
+}
+
+// verifyCheckpoint returns an error if the current checkpoint was damaged since
+// the start. A leader must then stop, because no member can catch up from it.
+func (n *Node) verifyCheckpoint() error {
+	index := n.GetStatus().CheckpointIndex
+	_, err := n.directory.checkpoints.Read(index, nil)
+	if errors.Is(err, schema.ErrCorrupt) && n.GetStatus().CheckpointIndex == index {
+		return err
+	}
+	return nil
+}
+
+// sleep returns false if the node stops first.
+func (n *Node) sleep(duration time.Duration) bool {
+	select {
+	case <-n.ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// runDiscovery asks seed for the membership while the replica cannot find its cluster.
+func (n *Node) runDiscovery(seed string) {
+	for isRunning := true; isRunning; isRunning = n.sleep(discoveryInterval) {
+		if isSearching, _ := query(n, n.replica.IsSearching); !isSearching {
+			continue
+		}
+		report, err := n.transport.Discover(seed)
+		if err != nil {
+			n.config.Logger.Debug("seed did not answer", "seed", seed, "error", err)
+			continue
+		}
+		n.submit(func() { n.replica.ReportDiscovery(report.ClusterId, report.Membership) })
+	}
+}
+
+// peerHandler implements transport.Handler.
+type peerHandler struct{ *Node }
+
+func (h peerHandler) Receive(name string, message schema.Message) {
+	h.submit(func() { h.replica.Receive(name, message) })
+}
+
+func (h peerHandler) ReceiveCheckpoint(name string, message *raftpb.Message, content io.Reader) error {
+	metadata := message.Snapshot.GetMetadata()
+	if err := h.directory.checkpoints.Receive(h.ctx, metadata.GetIndex(), metadata.GetTerm(), content); err != nil {
+		h.config.Logger.Warn("cannot receive a checkpoint", "peer", name, "error", err)
+		return err
+	}
+	h.Receive(name, schema.Message{Raft: message})
+	return nil
+}
+
+func (h peerHandler) ReportConnected(name string) {
+	h.submit(func() { h.replica.ReportConnected(name) })
+}
+
+func (h peerHandler) ReportDisconnected(name string) {
+	h.submit(func() { h.replica.ReportDisconnected(name) })
+}
+
+func (h peerHandler) ReportSendFailure(name string) {
+	h.submit(func() { h.replica.ReportSendFailure(name) })
+}

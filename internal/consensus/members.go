@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const (
+	transferTimeout      = 3 * time.Second
+	transferPollInterval = 2 * time.Millisecond
+)
+
+func encodeMember(member Member) *schema.Member {
+	return &schema.Member{Name: member.Name, PeerAddress: member.PeerAddress, ApiAddress: member.APIAddress, AgentAddress: member.AgentAddress}
+}
+
+// GetClusterID returns the incarnation, or "" until a node with an empty disk has joined. It is lock-free.
+func (n *Node) GetClusterID() string { return *n.clusterID.Load() }
+
+// GetStatus describes the node. Once the node has stopped, it repeats its last answer.
+func (n *Node) GetStatus() Status {
+	if current, ok := query(n, n.replica.GetStatus); ok {
+		n.lastStatus.Store(&current)
+	}
+	last := n.lastStatus.Load()
+	status := Status{
+		Name: n.config.Name, ID: last.ID, ClusterID: last.ClusterID, State: StateProven, Detail: last.Detail,
+		Leader: last.Leader, Term: last.Term, LeaderChanges: last.LeaderChangeCount,
+		FirstIndex: last.FirstIndex, LastIndex: last.LastIndex, CommitIndex: last.CommitIndex,
+		AppliedIndex: last.AppliedIndex, CheckpointIndex: last.CheckpointIndex,
+	}
+	if !last.IsProven {
+		status.State = StateUnproven
+	} else if last.IsJoining {
+		status.State = StateJoining
+	}
+	for _, member := range last.Membership.GetMembers() {
+		status.Members = append(status.Members, Member{
+			ID: member.Id, Name: member.Name, Voter: member.Voter,
+			PeerAddress: member.PeerAddress, APIAddress: member.ApiAddress, AgentAddress: member.AgentAddress,
+		})
+	}
+	for _, peer := range last.Peers {
+		status.Peers = append(status.Peers, PeerStatus{
+			Name: peer.Name, ID: peer.ID, Connected: n.transport.IsConnected(peer.Name), Silence: peer.Silence, MatchIndex: peer.MatchIndex,
+		})
+	}
+	return status
+}
+
+// MembersChanged returns a channel that is closed at the next change of Status.Members.
+// Call it again, before GetStatus, after each change.
+func (n *Node) MembersChanged() <-chan struct{} { return *n.membersChanged.Load() }
+
+// AddMember registers member, which then joins when it starts with an empty data
+// directory. With Voter set, it is promoted once it has caught up.
+func (n *Node) AddMember(ctx context.Context, member Member) error {
+	added := encodeMember(member)
+	added.Promote = member.Voter
+	return n.submitChange(ctx, &schema.Change{Action: &schema.Change_Add{Add: added}})
+}
+
+// ReplaceMember registers member under a new name. Once it has caught up, one
+// joint change makes it a voter and removes the voter oldName.
+func (n *Node) ReplaceMember(ctx context.Context, oldName string, member Member) error {
+	added := encodeMember(member)
+	added.Promote, added.Replaces = true, oldName
+	return n.submitChange(ctx, &schema.Change{Action: &schema.Change_Add{Add: added}})
+}
+
+// PromoteMember records that the non-voting member name becomes a voter once it has caught up.
+func (n *Node) PromoteMember(ctx context.Context, name string) error {
+	return n.submitChange(ctx, &schema.Change{Action: &schema.Change_Promote{Promote: name}})
+}
+
+// RemoveMember removes the member name, unless the remaining voters would have no reachable majority.
+func (n *Node) RemoveMember(ctx context.Context, name string) error {
+	return n.submitChange(ctx, &schema.Change{Action: &schema.Change_Remove{Remove: name}})
+}
+
+func (n *Node) submitChange(ctx context.Context, change *schema.Change) error {
+	if err := change.Validate(); err != nil {
+		return replica.Refuse(fmt.Errorf("%w: %w", ErrInvalidChange, err))
+	}
+	_, err := n.submitProposal(ctx, &replica.Proposal{Change: change})
+	return err
+}
+
+// TransferLeadership moves leadership to the voter name, and returns once this
+// node sees it lead. With an empty name it moves leadership away from this node,
+// and does nothing if this node does not lead or is the only voter.
+func (n *Node) TransferLeadership(ctx context.Context, name string) error {
+	status := n.GetStatus()
+	isTarget := func(candidate string) bool {
+		return candidate == name && name != "" || name == "" && candidate != "" && candidate != n.config.Name
+	}
+	hasTarget := slices.ContainsFunc(status.Members, func(member Member) bool { return member.Voter && isTarget(member.Name) })
+	if name == "" && (status.Leader != n.config.Name || !hasTarget) {
+		return nil
+	}
+	if !hasTarget {
+		return replica.Refuse(fmt.Errorf("%w: %q is not a voter", ErrInvalidChange, name))
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	for !isTarget(n.GetStatus().Leader) {
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("no voter that is reachable and caught up took over leadership: %w", err)
+		}
+		n.submit(func() { n.replica.RequestTransfer(name) })
+		if !n.sleep(transferPollInterval) {
+			return ErrClosed
+		}
+	}
+	return nil
+}

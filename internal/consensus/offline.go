@@ -1,0 +1,128 @@
+package consensus
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/checkpoint"
+	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// CreateOptions describes a new cluster. Every founding member must be created
+// with the same ClusterID, Members and checkpoint.
+type CreateOptions struct {
+	// ClusterID names the incarnation. A restored backup needs a new one.
+	ClusterID string
+	// Members are the founding members; their IDs are assigned by Create.
+	// If none has Voter set, all are voters.
+	Members []Member
+	// Name is the member that will own the data directory.
+	Name string
+	// RuntimeDirectory, if set, receives the record that proves the new data
+	// directory. Without it the first start is treated like a start after a
+	// reboot, and waits for n - majority + 2 of the n voters.
+	RuntimeDirectory string
+	// Checkpoint, if set, is the initial state, as written by StateMachine.Checkpoint.
+	Checkpoint io.Reader
+	// CheckpointIndex is the index that is passed to StateMachine.Restore with Checkpoint.
+	CheckpointIndex uint64
+}
+
+// Create initializes an empty data directory as a founding member of a new cluster.
+func Create(dataDirectoryPath string, options CreateOptions) error {
+	header := checkpoint.Header{Index: max(1, options.CheckpointIndex), Term: 1, IsInitial: options.Checkpoint == nil}
+	membership := &schema.Membership{Index: header.Index}
+	hasVoters := slices.ContainsFunc(options.Members, func(member Member) bool { return member.Voter })
+	for _, member := range options.Members {
+		founder := encodeMember(member)
+		founder.Voter = member.Voter || !hasVoters
+		membership.Members = append(membership.Members, founder)
+	}
+	membership.SortMembers()
+	for i, member := range membership.Members {
+		member.Id = uint64(i + 1)
+	}
+	if err := errors.Join(validateClusterID(options.ClusterID), membership.Validate()); err != nil {
+		return err
+	}
+	self := membership.FindMember(options.Name)
+	if self == nil {
+		return fmt.Errorf("name %q is not among the members", options.Name)
+	}
+	return rewriteDataDirectory(dataDirectoryPath, options.RuntimeDirectory, func(directory *dataDirectory) (*replica.Write, error) {
+		if clusterID := directory.disk.State.ClusterId; clusterID != "" {
+			return nil, fmt.Errorf("data directory %s already belongs to cluster %q", dataDirectoryPath, clusterID)
+		}
+		var payload io.WriterTo
+		if options.Checkpoint != nil {
+			payload = bufio.NewReader(options.Checkpoint)
+		}
+		_, err := directory.checkpoints.Write(context.Background(), header, payload)
+		state := replica.NewFoundingState(options.ClusterID, self, header.Index, replica.NewID(rand.Uint64()))
+		return &replica.Write{State: state, Membership: membership}, err
+	})
+}
+
+// ForceOptions describes a forced quorum.
+type ForceOptions struct {
+	// ClusterID names the new incarnation and must differ from the old one.
+	ClusterID string
+	// RuntimeDirectory is optional.
+	RuntimeDirectory string
+}
+
+// ForceQuorum makes the stopped member that owns the data directory the only voter
+// of a new incarnation, and commits its whole log. Entries that it lacks are lost.
+// The other members stay registered: each rejoins, in its former role, once it
+// is started with an empty data directory.
+func ForceQuorum(dataDirectoryPath string, options ForceOptions) error {
+	if err := validateClusterID(options.ClusterID); err != nil {
+		return err
+	}
+	return rewriteDataDirectory(dataDirectoryPath, options.RuntimeDirectory, func(directory *dataDirectory) (*replica.Write, error) {
+		return replica.ForceQuorum(directory.disk, options.ClusterID, replica.NewID(rand.Uint64()))
+	})
+}
+
+func validateClusterID(clusterID string) error {
+	if clusterID == "" || !utf8.ValidString(clusterID) {
+		return fmt.Errorf("cluster ID %q must be valid UTF-8 and not empty", clusterID)
+	}
+	return nil
+}
+
+// rewriteDataDirectory applies one write to the data directory of a stopped member.
+func rewriteDataDirectory(path, runtimeDirectory string, buildWrite func(*dataDirectory) (*replica.Write, error)) (err error) {
+	directory, err := openDataDirectory(path, logstore.Options{
+		FileSystem: vfs.Default,
+		Logger:     slog.Default(),
+		OnFailure:  func(err error) { slog.Error("log store failed", "error", err) },
+	}, false)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.close()) }()
+	write, err := buildWrite(directory)
+	if err != nil {
+		return err
+	}
+	if err := directory.log.Write(write); err != nil || runtimeDirectory == "" {
+		return err
+	}
+	recordFile, _, err := logstore.OpenRecordFile(runtimeDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(recordFile.Update(write.State), recordFile.Close())
+}

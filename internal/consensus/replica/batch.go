@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const (
+	// A batch is appended at once while fewer than maxEagerBatches are uncommitted.
+	// Otherwise it grows for up to batchInterval, because the cost is per batch.
+	maxEagerBatches = 2
+	batchInterval   = time.Millisecond
+	// maxChangeDelay is how long an operator's change waits for the changes before it.
+	maxChangeDelay = 3 * time.Second
+)
+
+// batchState is the leader's side of proposals.
+type batchState struct {
+	// batch holds accepted relays that are not appended yet.
+	batch []acceptedRelay
+	// changes holds membership changes, which are appended one at a time.
+	changes     []acceptedRelay
+	nextBatchAt time.Duration
+	// batchEndIndexes has the last index of the latest batches, oldest first.
+	batchEndIndexes [maxEagerBatches]uint64
+}
+
+type acceptedRelay struct {
+	from       *peer
+	nonce      uint64
+	proposals  []*schema.RelayedProposal
+	acceptedAt time.Duration
+}
+
+func (r *Replica) receiveRelay(from *peer, relay *schema.Relay) {
+	accepted := acceptedRelay{from: from, nonce: relay.Nonce, proposals: relay.Proposals, acceptedAt: r.now}
+	// Without a majority, an appended entry would have an unknown outcome instead of being refused.
+	if r.role != raft.StateLeader || relay.Term != r.term || !r.hasResponsiveMajority() {
+		r.refuseRelay(accepted, schema.Reason_REASON_RETRY, "")
+		return
+	}
+	commands := accepted
+	commands.proposals = make([]*schema.RelayedProposal, 0, len(relay.Proposals))
+	for i, proposal := range relay.Proposals {
+		if proposal.Change == nil {
+			commands.proposals = append(commands.proposals, proposal)
+			continue
+		}
+		accepted.proposals = relay.Proposals[i : i+1]
+		r.changes = append(r.changes, accepted)
+	}
+	if len(commands.proposals) > 0 {
+		r.batch = append(r.batch, commands)
+	}
+	if len(r.changes) > 0 {
+		r.reconcileMembership()
+	}
+}
+
+func (r *Replica) refuseRelay(relay acceptedRelay, reason schema.Reason, detail string) {
+	refusal := &schema.Refusal{Nonce: relay.nonce, Reason: reason, Detail: detail}
+	for _, proposal := range relay.proposals {
+		refusal.Sequences = append(refusal.Sequences, proposal.Sequence)
+	}
+	if relay.from == r.self {
+		r.receiveRefusal(refusal)
+	} else {
+		r.sendControl(relay.from, &schema.Control{Body: &schema.Control_Refusal{Refusal: refusal}})
+	}
+}
+
+// refuseBatch returns everything that was accepted but not appended to its proposers.
+func (r *Replica) refuseBatch() {
+	for _, relay := range append(r.batch, r.changes...) {
+		r.refuseRelay(relay, schema.Reason_REASON_RETRY, "")
+	}
+	r.batchState = batchState{}
+}
+
+// appendBatch appends the batch if it is due, and returns the next deadline of proposals.
+func (r *Replica) appendBatch() time.Duration {
+	wakeAt := never
+	if len(r.batch) > 0 && r.now < r.nextBatchAt && r.state.CommitIndex < r.batchEndIndexes[0] {
+		wakeAt = r.nextBatchAt
+	} else if len(r.batch) > 0 {
+		r.proposeBatch()
+	}
+	if len(r.queued) > 0 && r.leader != nil {
+		wakeAt = min(wakeAt, r.dispatchAt)
+	}
+	return wakeAt
+}
+
+func (r *Replica) proposeBatch() {
+	batch := r.batch
+	r.batch = nil
+	var entries []*raftpb.Entry
+	unixNano := r.Host.GetWallTime().UnixNano()
+	for _, relay := range batch {
+		for _, proposal := range relay.proposals {
+			header := schema.EntryHeader{UnixNano: unixNano, Nonce: relay.nonce, Sequence: proposal.Sequence}
+			entries = append(entries, schema.NewCommandEntry(header, proposal.Command))
+		}
+	}
+	if !r.proposeEntries(entries...) {
+		reason := schema.Reason_REASON_OVERLOADED
+		if r.raft.BasicStatus().LeadTransferee != raft.None {
+			reason = schema.Reason_REASON_RETRY
+		}
+		for _, relay := range batch {
+			r.refuseRelay(relay, reason, "")
+		}
+		return
+	}
+	r.processReady()
+	copy(r.batchEndIndexes[:], r.batchEndIndexes[1:])
+	r.batchEndIndexes[maxEagerBatches-1] = r.state.LastIndex
+	r.nextBatchAt = r.now + batchInterval
+}
+
+// proposeEntries appends all of entries or none.
+func (r *Replica) proposeEntries(entries ...*raftpb.Entry) bool {
+	return r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.self.id), Entries: entries}) == nil
+}

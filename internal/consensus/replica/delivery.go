@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const (
+	maxTasksInFlight = 4
+	maxTaskBytes     = 256 << 10
+)
+
+// Task is work for the state machine. One of RestoreIndex, PruneIndex and Entries is set.
+type Task struct {
+	// RestoreIndex names the checkpoint to load.
+	RestoreIndex uint64
+	// PruneIndex names the current checkpoint; older ones can be deleted.
+	PruneIndex uint64
+	Entries    []*raftpb.Entry
+	// Proposals are this replica's proposals among Entries, in order.
+	Proposals []*Proposal
+}
+
+// deliveryState decouples the state machine from Raft. Raft considers an entry
+// applied as soon as it is committed, and the state machine reads the log at its
+// own pace, so a slow state machine blocks neither an election nor a membership change.
+type deliveryState struct {
+	// committedIndex is committed and durable here; committedTerm is the term
+	// of the last such entry seen by this process.
+	committedIndex, committedTerm uint64
+	deliveredIndex, appliedIndex  uint64
+	// taskEndIndexes has the applied index after each task in flight.
+	taskEndIndexes []uint64
+}
+
+func (r *Replica) handleCommittedEntries(message *raftpb.Message) {
+	wasInCurrentTerm := r.committedTerm == r.term
+	changesMembership := false
+	for _, entry := range message.Entries {
+		r.committedIndex = entry.GetIndex()
+		if entry.GetTerm() > r.committedTerm {
+			r.committedTerm = entry.GetTerm()
+			r.requeueSupersededProposals()
+		}
+		decoded := schema.MustDecodeEntry(entry)
+		if decoded.Nonce == r.nonce {
+			r.markProposalCommitted(decoded.Sequence, entry.GetIndex())
+		}
+		if decoded.Membership.GetIndex() > r.membership.GetIndex() {
+			r.applyMembership(decoded.Membership)
+			changesMembership = true
+		}
+	}
+	r.deliverResponses(message.Responses)
+	if changesMembership || !wasInCurrentTerm {
+		r.refreshRole()
+		r.reconcileMembership()
+	}
+}
+
+func (r *Replica) submitTask(task Task) {
+	r.taskEndIndexes = append(r.taskEndIndexes, r.deliveredIndex)
+	r.Host.Apply(task)
+}
+
+func (r *Replica) restoreCheckpoint(index uint64) {
+	r.deliveredIndex = index
+	r.committedIndex = max(r.committedIndex, index)
+	r.submitTask(Task{RestoreIndex: index})
+}
+
+func (r *Replica) deliverEntries() {
+	// While a checkpoint is being installed, the entries before it may be gone.
+	for r.deliveredIndex >= r.state.CompactedIndex && r.deliveredIndex < r.committedIndex && len(r.taskEndIndexes) < maxTasksInFlight {
+		entries, err := raftStorage{r}.Entries(r.deliveredIndex+1, r.committedIndex+1, maxTaskBytes)
+		if err != nil {
+			panic(fmt.Errorf("read committed entry %d: %w", r.deliveredIndex+1, err))
+		}
+		r.deliveredIndex += uint64(len(entries))
+		r.submitTask(Task{Entries: entries, Proposals: r.takeCommittedProposals(r.deliveredIndex)})
+	}
+}
+
+// CompleteTask reports that the oldest task in flight has finished.
+func (r *Replica) CompleteTask() {
+	r.appliedIndex = r.taskEndIndexes[0]
+	r.taskEndIndexes = r.taskEndIndexes[1:]
+	r.completeReadRounds()
+}

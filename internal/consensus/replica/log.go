@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// The cache covers a follower that lags by 3 s at 20,000 entries/s.
+const (
+	maxCachedEntries = 1 << 16
+	maxCachedBytes   = 64 << 20
+)
+
+// Log indexes the durable log: the term of every entry, every membership entry,
+// and a cache of the latest entries.
+type Log struct {
+	compactedIndex, lastIndex uint64
+	// termStarts has the first position of each term, starting at or before compactedIndex.
+	termStarts  []position
+	memberships []*schema.Membership
+	cache       []*raftpb.Entry
+	cacheBytes  int
+}
+
+// position identifies an entry.
+type position struct{ term, index uint64 }
+
+// isBefore orders the ends of two logs as Raft's vote restriction does.
+func (p position) isBefore(other position) bool {
+	return p.term < other.term || (p.term == other.term && p.index < other.index)
+}
+
+// NewLog returns an empty log that follows the given entry.
+func NewLog(compactedIndex, compactedTerm uint64) *Log {
+	return &Log{
+		compactedIndex: compactedIndex,
+		lastIndex:      compactedIndex,
+		termStarts:     []position{{compactedTerm, compactedIndex}},
+	}
+}
+
+// Append adds a validated entry, and discards the entries at and after its index.
+func (l *Log) Append(entry *raftpb.Entry) {
+	index := entry.GetIndex()
+	if index <= l.lastIndex {
+		l.termStarts = slices.DeleteFunc(l.termStarts, func(p position) bool { return p.index >= index })
+		l.memberships = slices.DeleteFunc(l.memberships, func(m *schema.Membership) bool { return m.Index >= index })
+		keptCount := max(0, len(l.cache)-int(l.lastIndex-index+1))
+		for _, discarded := range l.cache[keptCount:] {
+			l.cacheBytes -= len(discarded.Data)
+		}
+		l.cache = l.cache[:keptCount]
+	}
+	if entry.GetTerm() != l.termStarts[len(l.termStarts)-1].term {
+		l.termStarts = append(l.termStarts, position{entry.GetTerm(), index})
+	}
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		l.memberships = append(l.memberships, schema.MustDecodeEntry(entry).Membership)
+	}
+	l.lastIndex = index
+	l.cache = append(l.cache, entry)
+	l.cacheBytes += len(entry.Data)
+	for len(l.cache) > maxCachedEntries || l.cacheBytes > maxCachedBytes {
+		l.evictOldestEntry()
+	}
+}
+
+func (l *Log) evictOldestEntry() {
+	l.cacheBytes -= len(l.cache[0].Data)
+	l.cache[0] = nil
+	l.cache = l.cache[1:]
+}
+
+func (l *Log) compact(index uint64) {
+	l.termStarts = l.termStarts[l.findTermStart(index):]
+	l.memberships = l.getMembershipsAfter(index)
+	l.compactedIndex = index
+	for len(l.cache) > 0 && l.cache[0].GetIndex() <= index {
+		l.evictOldestEntry()
+	}
+}
+
+func (l *Log) findTermStart(index uint64) int {
+	return sort.Search(len(l.termStarts), func(i int) bool { return l.termStarts[i].index > index }) - 1
+}
+
+func (l *Log) getTerm(index uint64) uint64 { return l.termStarts[l.findTermStart(index)].term }
+
+func (l *Log) getEnd() position { return position{l.getTerm(l.lastIndex), l.lastIndex} }
+
+func (l *Log) getMembershipsAfter(index uint64) []*schema.Membership {
+	return slices.DeleteFunc(slices.Clone(l.memberships), func(m *schema.Membership) bool { return m.Index <= index })
+}
+
+// raftStorage implements raft.Storage.
+type raftStorage struct{ *Replica }
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hardState := &raftpb.HardState{Term: new(s.state.Term), Vote: new(s.state.Vote), Commit: new(s.state.CommitIndex)}
+	return hardState, s.membership.BuildConfState(), nil
+}
+
+func (s raftStorage) FirstIndex() (uint64, error) { return s.log.compactedIndex + 1, nil }
+
+func (s raftStorage) LastIndex() (uint64, error) { return s.log.lastIndex, nil }
+
+func (s raftStorage) Term(index uint64) (uint64, error) {
+	if index < s.log.compactedIndex {
+		return 0, raft.ErrCompacted
+	}
+	if index > s.log.lastIndex {
+		return 0, raft.ErrUnavailable
+	}
+	return s.log.getTerm(index), nil
+}
+
+func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if low <= s.log.compactedIndex {
+		return nil, raft.ErrCompacted
+	}
+	if high > s.log.lastIndex+1 {
+		return nil, raft.ErrUnavailable
+	}
+	firstCached := s.log.lastIndex + 1 - uint64(len(s.log.cache))
+	if low < firstCached {
+		return s.Host.ReadEntries(low, high, maxBytes)
+	}
+	entries := s.log.cache[low-firstCached : high-firstCached]
+	size := uint64(0)
+	for i, entry := range entries {
+		if size += uint64(len(entry.Data)); i > 0 && size > maxBytes {
+			entries = entries[:i]
+			break
+		}
+	}
+	return slices.Clone(entries), nil
+}
+
+// Snapshot pairs the last checkpoint with the current membership, which may be
+// newer. Raft ignores a snapshot that does not list its receiver, so a joining
+// member would otherwise have to wait for a new checkpoint.
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{
+		Data: schema.MustMarshal(s.membership),
+		Metadata: &raftpb.SnapshotMetadata{
+			Index:     new(s.durableState.CheckpointIndex),
+			Term:      new(s.durableState.CheckpointTerm),
+			ConfState: s.membership.BuildConfState(),
+		},
+	}, nil
+}

@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// learnerAppendInterval is the least time between appends to a non-voting member.
+// It bounds the leader's cost per member at any proposal rate.
+const learnerAppendInterval = 2 * time.Millisecond
+
+// peer is the state kept per member name, this replica's included.
+type peer struct {
+	name string
+	// id is the member ID in the peer's last Raft message or join request.
+	id             uint64
+	isVoter        bool
+	isDisconnected bool
+	heardAt        time.Duration
+	// respondedAt is the time of the last response to this leader in respondedTerm.
+	respondedAt   time.Duration
+	respondedTerm uint64
+
+	// heldAppend and heldAcknowledgement absorb the messages that follow them.
+	heldAppend          *raftpb.Message
+	heldAppendBytes     int
+	heldAcknowledgement *raftpb.Message
+	nextAppendAt        time.Duration
+
+	heldPreVote   *raftpb.Message
+	heldPreVoteAt time.Duration
+	// yieldedTerm is the last term in which this replica postponed its campaign for the peer's.
+	yieldedTerm uint64
+
+	readRequest *schema.ReadRequest
+	joinRequest *schema.JoinRequest
+	report      *schema.Report
+	reportAt    time.Duration
+}
+
+type peerTable struct {
+	self *peer
+	// peers gives a deterministic order.
+	peers       []*peer
+	peersByName map[string]*peer
+	// peersByID holds the IDs of the applied membership.
+	peersByID map[uint64]*peer
+	// isTicking is set while the periodic heartbeats are sent.
+	isTicking bool
+}
+
+func (r *Replica) getPeer(name string) *peer {
+	p := r.peersByName[name]
+	if p == nil {
+		p = &peer{name: name}
+		r.peersByName[name] = p
+		r.peers = append(r.peers, p)
+	}
+	return p
+}
+
+// bindID records that from uses id, unless id belongs to another name. An
+// unknown id is accepted: this replica's membership may be the older one.
+func (r *Replica) bindID(from *peer, id uint64) bool {
+	if owner := r.peersByID[id]; owner != nil && owner != from {
+		return false
+	}
+	from.id = id
+	return true
+}
+
+func (r *Replica) findPeer(id uint64) *peer {
+	if id == raft.None {
+		return nil
+	}
+	if p := r.peersByID[id]; p != nil {
+		return p
+	}
+	for _, p := range r.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// ReportConnected reports a new connection from the member called name.
+func (r *Replica) ReportConnected(name string) {
+	r.getPeer(name).isDisconnected = false
+}
+
+// ReportDisconnected reports, after its last message, the end of a connection from the member called name.
+func (r *Replica) ReportDisconnected(name string) {
+	p := r.getPeer(name)
+	p.isDisconnected, p.respondedTerm = true, 0
+	if p == r.leader && p != r.self && !r.DisableFastElection {
+		r.forgetLeader("its connection closed")
+	}
+}
+
+// ReportSendFailure reports that messages queued for the member called name may have been lost.
+func (r *Replica) ReportSendFailure(name string) {
+	p := r.getPeer(name)
+	if r.role == raft.StateLeader {
+		r.raft.ReportUnreachable(p.id)
+	} else if p == r.leader {
+		r.limitInflightProposals()
+	}
+}
+
+func (r *Replica) sendControl(to *peer, control *schema.Control) bool {
+	return r.Host.Send(to.name, schema.Message{Control: control})
+}
+
+func (r *Replica) sendRaft(message *raftpb.Message) {
+	to := r.findPeer(message.GetTo())
+	if to == nil || to == r.self {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgSnap:
+		r.Host.SendCheckpoint(to.name, message)
+	case raftpb.MsgApp:
+		// A retired ID shares its name with the learner that replaces it. Its
+		// entries are withheld, and a heartbeat response would request them again.
+		if to.id == message.GetTo() || to.respondedTerm != message.GetTerm() {
+			r.holdAppend(to, message)
+		}
+	case raftpb.MsgAppResp:
+		r.holdAcknowledgement(to, message)
+	case raftpb.MsgHeartbeat:
+		// Heartbeats outside a tick confirm a read, for which only voters count.
+		if r.isTicking || to.isVoter {
+			r.transmit(to, message)
+		}
+	default:
+		r.transmit(to, message)
+	}
+}
+
+func (r *Replica) transmit(to *peer, message *raftpb.Message) {
+	if !r.Host.Send(to.name, schema.Message{Raft: message}) && message.GetType() == raftpb.MsgApp && r.role == raft.StateLeader {
+		r.raft.ReportUnreachable(message.GetTo())
+	}
+}
+
+// holdAppend merges message into the held append if it continues it.
+func (r *Replica) holdAppend(to *peer, message *raftpb.Message) {
+	size := schema.Message{Raft: message}.GetPayloadSize()
+	held := to.heldAppend
+	if held != nil && held.GetTerm() == message.GetTerm() && held.GetTo() == message.GetTo() &&
+		held.GetIndex()+uint64(len(held.Entries)) == message.GetIndex() && to.heldAppendBytes+size <= maxAppendBytes {
+		held.Entries, held.Commit = append(held.Entries, message.Entries...), message.Commit
+		to.heldAppendBytes += size
+		return
+	}
+	if held != nil {
+		r.transmit(to, held)
+	}
+	message.Entries = slices.Clip(message.Entries)
+	to.heldAppend, to.heldAppendBytes = message, size
+}
+
+// holdAcknowledgement drops an acknowledgement that the next one implies.
+func (r *Replica) holdAcknowledgement(to *peer, message *raftpb.Message) {
+	held := to.heldAcknowledgement
+	if held != nil && (held.GetReject() || message.GetReject() || held.GetTerm() != message.GetTerm() ||
+		held.GetFrom() != message.GetFrom() || held.GetIndex() > message.GetIndex()) {
+		r.transmit(to, held)
+	}
+	to.heldAcknowledgement = message
+}
+
+// flushPeers sends the held messages and returns when the remaining ones are due.
+func (r *Replica) flushPeers() time.Duration {
+	wakeAt := never
+	for _, p := range r.peers {
+		if p.heldAcknowledgement != nil {
+			r.transmit(p, p.heldAcknowledgement)
+			p.heldAcknowledgement = nil
+		}
+		if p.heldAppend == nil {
+			continue
+		}
+		if !p.isVoter && r.now < p.nextAppendAt {
+			wakeAt = min(wakeAt, p.nextAppendAt)
+			continue
+		}
+		r.transmit(p, p.heldAppend)
+		// Aligned deadlines let one wake-up serve all non-voting members.
+		p.heldAppend, p.nextAppendAt = nil, (r.now + learnerAppendInterval).Truncate(learnerAppendInterval)
+	}
+	return wakeAt
+}
+
+// isResponsive reports whether member id has recently answered this leader.
+func (r *Replica) isResponsive(id uint64) bool {
+	p := r.peersByID[id]
+	if p == nil || p.id != id {
+		return false
+	}
+	return p == r.self || (p.respondedTerm == r.term && r.now-p.respondedAt < leaderSilenceTimeout)
+}
+
+func getMajoritySize(voterCount int) int { return voterCount/2 + 1 }
+
+// hasMajority reports whether a majority of each voter set satisfies predicate.
+func hasMajority(voterSets [][]*schema.Member, predicate func(id uint64) bool) bool {
+	for _, voters := range voterSets {
+		if countVoters(voters, predicate) < getMajoritySize(len(voters)) {
+			return false
+		}
+	}
+	return true
+}
+
+func countVoters(voters []*schema.Member, predicate func(id uint64) bool) (count int) {
+	for _, voter := range voters {
+		if predicate(voter.Id) {
+			count++
+		}
+	}
+	return count
+}

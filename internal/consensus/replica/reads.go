@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const (
+	// PromptTimeout is the staleness beyond which a replica is not current.
+	PromptTimeout = 100 * time.Millisecond
+	// confirmationInterval is the least time between confirmations that no caller waits for.
+	confirmationInterval = 5 * time.Millisecond
+)
+
+// Read is a linearizable read barrier.
+type Read struct {
+	// Finish is called exactly once, with the applied index or an error. It must not block.
+	Finish func(index uint64, err error)
+
+	submittedAt time.Duration
+	// sequence is the first round that starts after the read was submitted.
+	sequence uint64
+}
+
+// readRound is one request for the commit index.
+type readRound struct {
+	sequence uint64
+	// startedAt is real time: currency must include the stalls of this process.
+	startedAt time.Duration
+	// index is 0 until the leader has answered.
+	index uint64
+}
+
+// Currency describes the last completed round, in the time base of SetTime.
+type Currency struct {
+	IsValid bool
+	// RoundStartedAt is a time at which nothing was committed that is not applied now.
+	RoundStartedAt time.Duration
+	// CurrentSince is the last time that staleness fell below PromptTimeout.
+	CurrentSince time.Duration
+}
+
+// readState has both sides of reads. Members send their own ReadRequest instead
+// of Raft's MsgReadIndex, for which the leader would broadcast a heartbeat each
+// time: quadratic in the number of members.
+type readState struct {
+	reads             []*Read
+	readRounds        []readRound
+	lastRoundSequence uint64
+	needsReadRound    bool
+	currency          Currency
+
+	// confirming holds the requests that confirmation number confirmationCount will answer.
+	confirming         []confirmingRequest
+	confirmationCount  uint64
+	nextConfirmationAt time.Duration
+	hasReadRequests    bool
+	hasUrgentRequests  bool
+}
+
+type confirmingRequest struct {
+	from    *peer
+	request *schema.ReadRequest
+}
+
+// Read submits read. The caller bounds the number of unfinished reads.
+func (r *Replica) Read(read *Read) {
+	if r.leader == nil && r.isMajorityLost() {
+		read.Finish(0, Refuse(ErrNoMajority))
+		return
+	}
+	read.submittedAt, read.sequence = r.now, r.lastRoundSequence+1
+	r.reads = append(r.reads, read)
+	r.needsReadRound = true
+}
+
+// GetCurrency returns the result of the last completed round.
+func (r *Replica) GetCurrency() Currency { return r.currency }
+
+// startReadRound runs on every tick, so a lost request needs no retry of its own.
+func (r *Replica) startReadRound(isTick bool) {
+	if r.leader == nil || (!isTick && !r.needsReadRound) {
+		return
+	}
+	r.lastRoundSequence++
+	r.readRounds = append(r.readRounds, readRound{sequence: r.lastRoundSequence, startedAt: r.realNow})
+	request := &schema.ReadRequest{Nonce: r.nonce, Sequence: r.lastRoundSequence, Urgent: r.needsReadRound}
+	r.needsReadRound = false
+	if r.leader == r.self {
+		r.receiveReadRequest(r.self, request)
+	} else {
+		r.sendControl(r.leader, &schema.Control{Body: &schema.Control_ReadRequest{ReadRequest: request}})
+	}
+}
+
+// receiveReadResponse also answers all earlier rounds, which started before this one.
+func (r *Replica) receiveReadResponse(response *schema.ReadResponse) {
+	if response.Nonce != r.nonce {
+		return
+	}
+	for i := range r.readRounds {
+		round := &r.readRounds[i]
+		if round.sequence > response.Sequence {
+			break
+		}
+		if round.index == 0 {
+			round.index = response.Index
+		}
+		// The minimum follows the network, not the wait for a batched confirmation.
+		if sample := min(r.realNow-round.startedAt, maxRoundTripSample); round.sequence == response.Sequence {
+			r.roundTrip = min(sample, r.roundTrip+(sample-r.roundTrip)/16)
+		}
+	}
+	r.completeReadRounds()
+}
+
+func (r *Replica) completeReadRounds() {
+	for len(r.readRounds) > 0 && r.readRounds[0].index != 0 && r.readRounds[0].index <= r.appliedIndex {
+		round := r.readRounds[0]
+		r.readRounds = r.readRounds[1:]
+		if !r.currency.IsValid || r.realNow-r.currency.RoundStartedAt > PromptTimeout {
+			r.currency.CurrentSince = r.realNow
+		}
+		r.currency.IsValid, r.currency.RoundStartedAt = true, round.startedAt
+		for len(r.reads) > 0 && r.reads[0].sequence <= round.sequence {
+			r.finishOldestRead(r.appliedIndex, nil)
+		}
+	}
+}
+
+func (r *Replica) finishOldestRead(index uint64, err error) {
+	r.reads[0].Finish(index, err)
+	r.reads[0] = nil
+	r.reads = r.reads[1:]
+}
+
+func (r *Replica) expireReads() {
+	for len(r.reads) > 0 && (r.isMajorityLost() || r.now-r.reads[0].submittedAt > requestTimeout) {
+		if r.leader != nil && r.now-r.reads[0].submittedAt < majorityTimeout {
+			break // A leader that was just elected has not been confirmed yet.
+		}
+		r.finishOldestRead(0, Refuse(ErrNoMajority))
+	}
+	for len(r.readRounds) > 0 && r.realNow-r.readRounds[0].startedAt > requestTimeout {
+		r.readRounds = r.readRounds[1:]
+	}
+}
+
+func (r *Replica) receiveReadRequest(from *peer, request *schema.ReadRequest) {
+	if r.role == raft.StateLeader {
+		from.readRequest, r.hasReadRequests = request, true
+		r.hasUrgentRequests = r.hasUrgentRequests || request.Urgent
+	}
+}
+
+// confirmReads starts one Raft ReadIndex for all waiting requests, and returns its next deadline.
+// It waits for a commit in this term, which Raft omits when it is the only voter.
+func (r *Replica) confirmReads() time.Duration {
+	if !r.hasReadRequests || len(r.confirming) > 0 || r.committedTerm != r.term {
+		return never
+	}
+	if !r.hasUrgentRequests && r.now < r.nextConfirmationAt {
+		return r.nextConfirmationAt
+	}
+	for _, p := range r.peers {
+		if p.readRequest != nil {
+			r.confirming = append(r.confirming, confirmingRequest{p, p.readRequest})
+			p.readRequest = nil
+		}
+	}
+	r.hasReadRequests, r.hasUrgentRequests = false, false
+	r.nextConfirmationAt = r.now + confirmationInterval
+	r.confirmationCount++
+	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.confirmationCount))
+	return never
+}
+
+func (r *Replica) answerReads(states []raft.ReadState) {
+	for _, state := range states {
+		if decodeCounter(state.RequestCtx) != r.confirmationCount {
+			continue
+		}
+		for _, waiting := range r.confirming {
+			response := &schema.ReadResponse{Nonce: waiting.request.Nonce, Sequence: waiting.request.Sequence, Index: state.Index}
+			if waiting.from == r.self {
+				r.receiveReadResponse(response)
+			} else {
+				r.sendControl(waiting.from, &schema.Control{Body: &schema.Control_ReadResponse{ReadResponse: response}})
+			}
+		}
+		r.confirming = r.confirming[:0]
+	}
+}
+
+// resetConfirmations forgets the requests of the previous leadership, as Raft does.
+func (r *Replica) resetConfirmations() {
+	for _, p := range r.peers {
+		p.readRequest = nil
+	}
+	r.confirming, r.hasReadRequests, r.hasUrgentRequests = nil, false, false
+}
+
+func decodeCounter(context []byte) uint64 {
+	if len(context) < 8 {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(context)
+}

@@ -1,0 +1,287 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// An unproven disk may have forgotten votes and acknowledgements. It returns in one of two ways.
+//
+// If a leader exists, the replica takes a new member ID, which has promised
+// nothing, and joins as a learner. It keeps its log, since any prefix of Raft's
+// history is valid under any ID, and remembers its previous IDs until the swap
+// has committed.
+//
+// Otherwise it resumes an old ID after a recovery, in which enough disks answer to
+// outvote one that is old:
+//
+//  1. It chooses a fence term above every term in which it can have voted.
+//  2. It waits for enough reports whose durable term has reached the fence. Their
+//     senders no longer help an earlier leader to commit, so the best of their logs
+//     holds every entry that a forgotten acknowledgement can ever have committed.
+//  3. It votes and campaigns only with logs that reach the end of that log, the
+//     vote floor. Once its own log does, the disk is proven.
+const (
+	probeInterval = 2 * tickInterval
+	// leaderlessProbeDelay keeps probes out of an ordinary election.
+	leaderlessProbeDelay = 300 * time.Millisecond
+	reportLifetime       = 500 * time.Millisecond
+	// electionWaitTimeout is how long a recovery defers to running voters that seem able to elect a leader.
+	electionWaitTimeout = time.Second
+	maxPreviousIDs      = 8
+)
+
+type recoveryState struct {
+	unprovenReason string
+	// recoveryDetail says what a recovery waits for.
+	recoveryDetail string
+	nextProbeAt    time.Duration
+	// fenceTerm is chosen once per process: all forgotten votes precede its start.
+	fenceTerm uint64
+	voteFloor position
+	// isSwitchingID is set until a new member ID is durable.
+	isSwitchingID bool
+}
+
+func (r *Replica) isLogBelowFloor() bool { return r.log.getEnd().isBefore(r.voteFloor) }
+
+// IsSearching reports whether the replica needs news of its cluster. The host
+// then asks its seeds and calls ReportDiscovery.
+func (r *Replica) IsSearching() bool {
+	if r.raft == nil {
+		return true
+	}
+	isListed := r.membership.FindMember(r.Name).HasID(r.self.id)
+	return r.leader == nil && (!isListed || r.now-max(r.leaderHeardAt, r.raftStartedAt) > leaderlessProbeDelay)
+}
+
+// ReportDiscovery reports the membership that a seed returned.
+func (r *Replica) ReportDiscovery(clusterID string, membership *schema.Membership) {
+	if r.state.ClusterId == "" || r.state.ClusterId == clusterID {
+		r.noteMembership(clusterID, membership)
+	}
+}
+
+func (r *Replica) tickRecovery() {
+	if !r.IsSearching() {
+		r.recoveryDetail = ""
+		return
+	}
+	if r.now >= r.nextProbeAt {
+		r.sendProbes()
+	}
+	r.advanceRecovery()
+}
+
+func (r *Replica) sendProbes() {
+	r.nextProbeAt = r.now + probeInterval
+	probe := &schema.Control{Body: &schema.Control_Probe{Probe: &schema.Probe{Nonce: r.nonce, FenceTerm: r.fenceTerm}}}
+	isVoter := r.newestMembership.FindMember(r.Name).GetVoter()
+	for _, p := range r.peers {
+		// A member that is not listed, or is about to be promoted, may be the leader by now.
+		member := r.newestMembership.FindMember(p.name)
+		if p != r.self && (member == nil || member.Voter || member.Promote || (isVoter && r.raft == nil)) {
+			r.sendControl(p, probe)
+		}
+	}
+}
+
+func (r *Replica) receiveProbe(from *peer, probe *schema.Probe) {
+	if r.state.ClusterId == "" {
+		return
+	}
+	sendReport := func() {
+		r.sendControl(from, &schema.Control{Body: &schema.Control_Report{Report: r.buildReport(probe.Nonce)}})
+	}
+	// While a leader exists, the prober joins it instead of deposing it.
+	if r.leader == nil && probe.FenceTerm > r.term {
+		r.raiseTerm(probe.FenceTerm)
+		r.runWhenDurable(sendReport)
+		return
+	}
+	sendReport()
+}
+
+// getCountedIDs returns the IDs for which a disk may answer in a recovery, newest first.
+func getCountedIDs(state *schema.DiskState) []uint64 {
+	if state.Condition == schema.Condition_CONDITION_LOST {
+		return nil
+	}
+	return append([]uint64{state.MemberId}, state.PreviousIds...)
+}
+
+func (r *Replica) buildReport(nonce uint64) *schema.Report {
+	end := r.log.getEnd()
+	report := &schema.Report{
+		Nonce:              nonce,
+		ClusterId:          r.state.ClusterId,
+		CountedIds:         getCountedIDs(r.state),
+		HasLeader:          r.leader != nil,
+		IsLeader:           r.role == raft.StateLeader && r.hasResponsiveMajority(),
+		Term:               r.durableState.Term,
+		LastTerm:           end.term,
+		LastIndex:          end.index,
+		Membership:         r.membership,
+		PendingMemberships: r.log.getMembershipsAfter(r.membership.GetIndex()),
+	}
+	if r.raft != nil {
+		report.RunningId = r.self.id
+	}
+	return report
+}
+
+func (r *Replica) receiveReport(from *peer, report *schema.Report) {
+	if report.Nonce != r.nonce || (r.state.ClusterId != "" && report.ClusterId != r.state.ClusterId) {
+		return
+	}
+	from.report, from.reportAt = report, r.now
+	r.noteMembership(report.ClusterId, report.Membership)
+	if !r.IsSearching() {
+		return
+	}
+	r.advanceRecovery()
+	if report.IsLeader {
+		r.joinLeader(from, report)
+	}
+}
+
+func (r *Replica) joinLeader(leader *peer, report *schema.Report) {
+	member := report.Membership.FindMember(r.Name)
+	if member == nil {
+		r.recoveryDetail = fmt.Sprintf("%q is not a member of cluster %q; add it with a member command", r.Name, report.ClusterId)
+		return
+	}
+	r.recoveryDetail = ""
+	if r.isSwitchingID || (r.raft != nil && member.HasID(r.self.id)) {
+		return
+	}
+	sendRequest := func() {
+		request := &schema.JoinRequest{Id: r.state.MemberId, ExpectedId: member.Id, ExpectedJoiningId: member.JoiningId}
+		r.sendControl(leader, &schema.Control{Body: &schema.Control_JoinRequest{JoinRequest: request}})
+	}
+	if r.state.Condition == schema.Condition_CONDITION_PROVEN {
+		sendRequest()
+		return
+	}
+	r.state.ClusterId = report.ClusterId
+	r.Host.SetMembership(report.ClusterId, r.newestMembership)
+	if r.state.Lineage == 0 {
+		r.state.Lineage = r.drawID()
+	}
+	r.switchID(r.drawID(), position{})
+	r.Logger.Warn("joining as a learner under a new member ID", "id", r.state.MemberId, "leader", leader.name)
+	r.runWhenDurable(sendRequest)
+}
+
+// switchID restarts Raft as id, voting only for logs that reach voteFloor.
+func (r *Replica) switchID(id uint64, voteFloor position) {
+	r.stopRaft()
+	previousIDs := slices.DeleteFunc(getCountedIDs(r.state), func(previous uint64) bool { return previous == id })
+	if len(previousIDs) > maxPreviousIDs {
+		// The oldest is the one that may still be a voter.
+		previousIDs = slices.Delete(previousIDs, maxPreviousIDs-1, len(previousIDs)-1)
+	}
+	r.state.MemberId, r.state.PreviousIds = id, previousIDs
+	r.voteFloor, r.isSwitchingID = voteFloor, true
+	r.state.Condition = schema.Condition_CONDITION_PROVEN
+	if r.isLogBelowFloor() {
+		r.state.Condition = schema.Condition_CONDITION_UNVERIFIED
+	}
+	r.issueWrite(&Write{})
+	r.runWhenDurable(r.finishSwitch)
+}
+
+func (r *Replica) finishSwitch() {
+	if len(r.writes) > 0 {
+		r.runWhenDurable(r.finishSwitch)
+		return
+	}
+	r.isSwitchingID = false
+	r.startRaft()
+}
+
+// finishRecovery proves the disk once its log has reached the vote floor.
+func (r *Replica) finishRecovery() {
+	if r.raft == nil || r.state.Condition != schema.Condition_CONDITION_UNVERIFIED || r.isLogBelowFloor() {
+		return
+	}
+	r.state.Condition = schema.Condition_CONDITION_PROVEN
+	r.issueWrite(&Write{})
+}
+
+// advanceRecovery takes the next step of a recovery without a leader.
+func (r *Replica) advanceRecovery() {
+	isSettled := r.state.Condition == schema.Condition_CONDITION_PROVEN && len(r.state.PreviousIds) == 0
+	if isSettled || r.isSwitchingID {
+		return
+	}
+	reports := []*schema.Report{r.buildReport(r.nonce)}
+	for _, p := range r.peers {
+		if p.report != nil && r.now-p.reportAt < reportLifetime && p.report.ClusterId == r.state.ClusterId {
+			reports = append(reports, p.report)
+		}
+	}
+	if r.fenceTerm == 0 {
+		r.startFence(evaluateReports(reports))
+		return
+	}
+	if reports[0].Term < r.fenceTerm {
+		return
+	}
+	result := evaluateReports(slices.DeleteFunc(reports, func(report *schema.Report) bool { return report.Term < r.fenceTerm }))
+	id := r.chooseRecoveryID(result)
+	switch {
+	case id == raft.None:
+	case r.raft != nil && id == r.self.id:
+		// The only holder of the previous floor may have failed since.
+		r.voteFloor = result.bestLogEnd
+		r.finishRecovery()
+	default:
+		r.Logger.Warn("recovered without a leader", "id", id, "fence_term", r.fenceTerm,
+			"floor_term", result.bestLogEnd.term, "floor_index", result.bestLogEnd.index)
+		r.switchID(id, result.bestLogEnd)
+	}
+}
+
+func (r *Replica) startFence(result evaluation) {
+	if r.chooseRecoveryID(result) == raft.None || result.hasLeader {
+		return
+	}
+	if result.hasRunningMajority && r.now-r.majoritySeenAt < electionWaitTimeout {
+		return
+	}
+	// A candidate's term is at most one above the durable term of a majority
+	// (see admitPreVote), of which one disk that is not old has reported.
+	r.fenceTerm = result.highestTerm + 2
+	r.raiseTerm(r.fenceTerm)
+	r.runWhenDurable(r.advanceRecovery)
+	r.sendProbes()
+}
+
+// chooseRecoveryID returns the voter ID to resume, or raft.None if no recovery is possible or needed.
+func (r *Replica) chooseRecoveryID(result evaluation) uint64 {
+	if r.recoveryDetail == "" || !result.hasLeader {
+		r.recoveryDetail = result.shortfall
+	}
+	if result.shortfall != "" {
+		return raft.None
+	}
+	countedIDs := getCountedIDs(r.state)
+	for _, voters := range slices.Backward(result.voterSets) {
+		for _, voter := range voters {
+			if !slices.Contains(countedIDs, voter.Id) {
+				continue
+			}
+			if voter.Id == r.state.MemberId && r.state.Condition == schema.Condition_CONDITION_PROVEN {
+				return raft.None
+			}
+			return voter.Id
+		}
+	}
+	return raft.None
+}

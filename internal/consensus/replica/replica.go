@@ -1,0 +1,330 @@
+// Package replica holds every decision of a consensus member: Raft, elections,
+// proposal relay, reads, membership and disk recovery. It performs no I/O and
+// takes time and randomness as arguments, so a simulation runs the same code
+// as a controller.
+//
+// A Replica is used from one goroutine, in steps of SetTime, any number of
+// inputs, and Flush.
+package replica
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const (
+	// tickInterval is the period of heartbeats and of ReadIndex rounds.
+	tickInterval = 25 * time.Millisecond
+	// quorumCheckTicks is the period in which a leader must hear from a quorum.
+	quorumCheckTicks = 10
+	// stallThreshold is the lateness of a wake-up that counts as a stall of this process.
+	stallThreshold = 10 * time.Millisecond
+
+	maxAppendBytes      = 256 << 10
+	maxInflightMessages = 4096
+	maxInflightBytes    = 16 << 20
+	maxUncommittedBytes = 64 << 20
+)
+
+// Host performs a replica's I/O. No method may block or call the replica.
+type Host interface {
+	// Send queues message for the member called name, at most once. It returns
+	// false if the message was dropped and can never arrive.
+	Send(name string, message schema.Message) bool
+	// SendCheckpoint streams the checkpoint that message names, then calls ReportCheckpointSent.
+	SendCheckpoint(name string, message *raftpb.Message)
+	// Write makes write durable, in order, then calls CompleteWrite.
+	Write(write *Write)
+	// Apply runs task, in order, then calls CompleteTask.
+	Apply(task Task)
+	// ReadEntries returns the durable entries in [low, high), at least one and
+	// otherwise at most maxBytes. It is only called for entries that left the cache.
+	ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
+	// SetMembership announces the newest membership that the replica has seen.
+	SetMembership(clusterID string, membership *schema.Membership)
+	// GetWallTime returns the time to stamp on entries.
+	GetWallTime() time.Time
+}
+
+// Config configures a Replica.
+type Config struct {
+	Name                string
+	Host                Host
+	Random              *rand.Rand
+	Logger              *slog.Logger
+	DisableFastElection bool
+}
+
+// Replica is one member's protocol state.
+type Replica struct {
+	Config
+	// nonce identifies this process, so that answers to an earlier one are ignored.
+	nonce uint64
+
+	// realNow is monotonic time. now excludes the stalls of this process, so that
+	// a stall never makes a peer or the disk appear silent.
+	realNow, now time.Duration
+	nextTickAt   time.Duration
+	deadline     time.Duration
+
+	// raft is nil while the disk is unproven; term, role and leader mirror it.
+	raft   *raft.RawNode
+	term   uint64
+	role   raft.StateType
+	leader *peer
+
+	// membership is the applied one; newestMembership may come from a peer.
+	membership, newestMembership *schema.Membership
+	newestClusterID              string
+	voterSets                    [][]*schema.Member
+	// hasPendingMembership is set while this leader's membership entry is not applied.
+	hasPendingMembership bool
+
+	peerTable
+	storageState
+	deliveryState
+	electionState
+	proposalState
+	batchState
+	readState
+	recoveryState
+}
+
+// New returns a replica at time 0. It takes ownership of disk. record is nil
+// if the runtime directory holds none.
+func New(config Config, disk Disk, record *Record) *Replica {
+	r := &Replica{Config: config, nonce: config.Random.Uint64() | 1}
+	r.peersByName, r.peersByID = map[string]*peer{}, map[uint64]*peer{}
+	r.self = r.getPeer(config.Name)
+	r.state, r.log = disk.State, disk.Log
+	r.state.Name = config.Name
+	r.durableState = r.state.CloneVT()
+	r.term = r.state.Term
+	r.committedIndex = r.state.CommitIndex
+	r.setMembership(disk.Membership)
+	for _, pending := range r.log.getMembershipsAfter(disk.Membership.GetIndex()) {
+		if pending.Index <= r.committedIndex {
+			r.setMembership(pending)
+			r.isMembershipDirty = true
+		}
+	}
+	if r.state.CheckpointIndex > 0 {
+		r.restoreCheckpoint(r.state.CheckpointIndex)
+	}
+	r.classifyDisk(record)
+	return r
+}
+
+// SetTime starts a step. realNow is the monotonic time since New.
+func (r *Replica) SetTime(realNow time.Duration) {
+	elapsed := realNow - r.realNow
+	if realNow-r.deadline > stallThreshold {
+		elapsed = max(0, r.deadline-r.realNow)
+		r.stallEndedAt = r.now + elapsed
+	}
+	r.realNow = realNow
+	r.now += elapsed
+}
+
+// Flush ends a step: it runs the timers and passes all resulting work to the
+// host. It returns the time by which the next step must start.
+func (r *Replica) Flush() (deadline time.Duration) {
+	isTick := r.now >= r.nextTickAt
+	if isTick {
+		r.nextTickAt = r.now + tickInterval
+	}
+	r.processReady()
+	if isTick {
+		r.tickLeader()
+		r.expireProposals()
+		r.expireReads()
+		r.tickRecovery()
+	}
+	wakeAt := min(r.nextTickAt, r.runElectionTimers())
+	r.dispatchProposals()
+	r.startReadRound(isTick)
+	wakeAt = min(wakeAt, r.appendBatch(), r.confirmReads())
+	r.processReady()
+	r.deliverEntries()
+	wakeAt = min(wakeAt, r.flushPeers())
+	r.deadline = r.realNow + max(0, wakeAt-r.now)
+	return r.deadline
+}
+
+// never is a deadline that does not expire.
+const never = time.Duration(1<<63 - 1)
+
+// startRaft runs Raft under the durable member ID. No write may be in flight.
+func (r *Replica) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.state.MemberId,
+		ElectionTick:              quorumCheckTicks,
+		HeartbeatTick:             1,
+		Storage:                   raftStorage{r},
+		Applied:                   r.committedIndex,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		// canChangeMembership validates; Raft would substitute an empty entry silently.
+		DisableConfChangeValidation: true,
+		StepDownOnRemoval:           true,
+		Logger:                      quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+	})
+	if err != nil {
+		panic(fmt.Errorf("start Raft as member %x: %w", r.state.MemberId, err))
+	}
+	r.raft = node
+	r.self.id = r.state.MemberId
+	r.term, r.role = r.state.Term, raft.StateFollower
+	r.raftStartedAt = r.now
+	r.scheduleFirstCampaign()
+}
+
+// stopRaft discards Raft's volatile state, as a crash would.
+func (r *Replica) stopRaft() {
+	if r.raft == nil {
+		return
+	}
+	r.raft, r.role = nil, raft.StateFollower
+	r.heldVotes = nil
+	r.setLeader(nil)
+	r.failInflightProposals()
+}
+
+// quietLogger skips Raft's routine messages, which repeat on every campaign.
+// Panicf still panics with its message.
+type quietLogger struct{ *raft.DefaultLogger }
+
+func (quietLogger) Infof(string, ...any)    {}
+func (quietLogger) Warningf(string, ...any) {}
+
+// stepRaft passes message to Raft. The only possible errors name an unknown
+// sender, whose message is to be ignored.
+func (r *Replica) stepRaft(message *raftpb.Message) {
+	_ = r.raft.Step(message)
+}
+
+func (r *Replica) processReady() {
+	for r.raft != nil && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		r.answerReads(ready.ReadStates)
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				r.handleStorageAppend(message)
+			case raft.LocalApplyThread:
+				r.handleCommittedEntries(message)
+			default:
+				r.sendRaft(message)
+			}
+		}
+		if ready.SoftState != nil {
+			r.refreshRole()
+		}
+	}
+}
+
+// Receive handles a validated message from the member called name. For a
+// snapshot message, the checkpoint must already be durable.
+func (r *Replica) Receive(name string, message schema.Message) {
+	from := r.getPeer(name)
+	if from == r.self {
+		return
+	}
+	from.heardAt, from.isDisconnected = r.now, false
+	if message.Raft != nil {
+		r.receiveRaft(from, message.Raft)
+		return
+	}
+	switch body := message.Control.Body.(type) {
+	case *schema.Control_Relay:
+		r.receiveRelay(from, body.Relay)
+	case *schema.Control_Refusal:
+		r.receiveRefusal(body.Refusal)
+	case *schema.Control_ReadRequest:
+		r.receiveReadRequest(from, body.ReadRequest)
+	case *schema.Control_ReadResponse:
+		r.receiveReadResponse(body.ReadResponse)
+	case *schema.Control_Resignation:
+		r.receiveResignation(from, body.Resignation.Term)
+	case *schema.Control_TransferRequest:
+		r.startTransfer(body.TransferRequest.Name)
+	case *schema.Control_Probe:
+		r.receiveProbe(from, body.Probe)
+	case *schema.Control_Report:
+		r.receiveReport(from, body.Report)
+	case *schema.Control_JoinRequest:
+		r.receiveJoinRequest(from, body.JoinRequest)
+	}
+}
+
+func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
+	if r.raft == nil || message.GetTo() != r.self.id || !r.bindID(from, message.GetFrom()) {
+		return
+	}
+	isFromLeader := false
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		isFromLeader = message.GetTerm() >= r.term
+		if isFromLeader && !r.admitLeaderMessage(message) {
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if message.GetTerm() == r.term {
+			if !r.isPlausibleResponse(message) {
+				return
+			}
+			from.respondedAt, from.respondedTerm = r.now, r.term
+		}
+	default:
+		if !r.admitElectionMessage(from, message) {
+			return
+		}
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		r.stepSnapshot(message)
+	} else {
+		r.stepRaft(message)
+	}
+	if message.GetTerm() > r.term || r.leader == nil || message.GetType() == raftpb.MsgTimeoutNow {
+		r.refreshRole()
+	}
+	if isFromLeader {
+		r.leaderHeardAt, r.majoritySeenAt = r.now, r.now
+	}
+}
+
+// admitLeaderMessage filters a message from the leader of the current or a later term.
+func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
+	if message.GetTerm() == r.resignedTerm {
+		return false // Overtaken by the resignation, which uses another connection.
+	}
+	// A heartbeat's commit index never exceeds what this member acknowledged.
+	if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.log.lastIndex {
+		r.markDiskLost(fmt.Sprintf("it acknowledged index %d but its log ends at %d", message.GetCommit(), r.log.lastIndex))
+		return false
+	}
+	return true
+}
+
+// isPlausibleResponse rejects an acknowledgement of something never sent, on which Raft would panic.
+func (r *Replica) isPlausibleResponse(message *raftpb.Message) bool {
+	if message.GetType() == raftpb.MsgAppResp {
+		return message.GetIndex() <= r.state.LastIndex
+	}
+	return decodeCounter(message.Context) <= r.confirmationCount
+}

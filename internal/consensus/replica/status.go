@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// Status describes a replica. Its messages are shared and must not be modified.
+type Status struct {
+	ID        uint64
+	ClusterID string
+	// IsProven is false while the disk is unproven; IsJoining is true until a new member ID is in place.
+	IsProven, IsJoining bool
+	Detail              string
+	Leader              string
+	Term                uint64
+	FirstIndex          uint64
+	LastIndex           uint64
+	CommitIndex         uint64
+	AppliedIndex        uint64
+	CheckpointIndex     uint64
+	LeaderChangeCount   uint64
+	Membership          *schema.Membership
+	Peers               []PeerStatus
+}
+
+// PeerStatus describes another member.
+type PeerStatus struct {
+	Name       string
+	ID         uint64
+	Silence    time.Duration
+	MatchIndex uint64
+}
+
+// GetStatus describes the replica.
+func (r *Replica) GetStatus() Status {
+	status := Status{
+		ID:                r.state.MemberId,
+		ClusterID:         r.state.ClusterId,
+		IsProven:          r.raft != nil && r.state.Condition == schema.Condition_CONDITION_PROVEN,
+		IsJoining:         r.newestMembership.FindMember(r.Name).GetId() != r.state.MemberId || r.membership.FindMember(r.Name).GetId() != r.state.MemberId,
+		Detail:            r.recoveryDetail,
+		Term:              r.term,
+		FirstIndex:        r.log.compactedIndex + 1,
+		LastIndex:         r.log.lastIndex,
+		CommitIndex:       r.committedIndex,
+		AppliedIndex:      r.appliedIndex,
+		CheckpointIndex:   r.durableState.CheckpointIndex,
+		LeaderChangeCount: r.leaderChangeCount,
+		Membership:        r.newestMembership,
+	}
+	if !status.IsProven && status.Detail != "" {
+		status.Detail = r.unprovenReason + "; " + status.Detail
+	} else if !status.IsProven {
+		status.Detail = r.unprovenReason
+	}
+	if r.leader != nil {
+		status.Leader = r.leader.name
+	}
+	matchIndexes := map[uint64]uint64{}
+	if r.role == raft.StateLeader {
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { matchIndexes[id] = progress.Match })
+	}
+	for _, member := range status.Membership.GetMembers() {
+		if member.Name == r.Name {
+			continue
+		}
+		id := member.Id
+		if member.JoiningId != raft.None {
+			id = member.JoiningId
+		}
+		status.Peers = append(status.Peers, PeerStatus{Name: member.Name, ID: id, Silence: r.now - r.getPeer(member.Name).heardAt, MatchIndex: matchIndexes[id]})
+	}
+	return status
+}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// Disk is the content of a data directory.
+type Disk struct {
+	State *schema.DiskState
+	// Membership is nil until a checkpoint has been installed.
+	Membership *schema.Membership
+	Log        *Log
+}
+
+// NewEmptyDisk returns the content of an empty data directory.
+func NewEmptyDisk() Disk { return Disk{State: &schema.DiskState{}, Log: NewLog(0, 0)} }
+
+// Write is one atomic update of the disk. The host stores Entries, discards the
+// entries outside (State.CompactedIndex, State.LastIndex], syncs, and then
+// updates the runtime record.
+type Write struct {
+	State   *schema.DiskState
+	Entries []*raftpb.Entry
+	// Membership is nil if it is unchanged.
+	Membership *schema.Membership
+
+	issuedAt time.Duration
+	// installsCheckpoint is set when a received checkpoint replaces the log.
+	installsCheckpoint bool
+	// responses belong to raft, and are dropped if that instance has stopped.
+	raft      *raft.RawNode
+	responses []*raftpb.Message
+	callbacks []func()
+}
+
+type storageState struct {
+	// state is as of the last issued write, except for a later commit index.
+	state, durableState *schema.DiskState
+	log                 *Log
+	// writes are in flight, oldest first.
+	writes            []*Write
+	isMembershipDirty bool
+	// syncLatency is a moving average of the duration of a write.
+	syncLatency time.Duration
+}
+
+// issueWrite persists the current state together with the content of write.
+func (r *Replica) issueWrite(write *Write) {
+	r.state.Sequence++
+	write.State = r.state.CloneVT()
+	if r.isMembershipDirty {
+		write.Membership, r.isMembershipDirty = r.membership, false
+	}
+	write.issuedAt = r.now
+	r.writes = append(r.writes, write)
+	r.Host.Write(write)
+}
+
+// runWhenDurable calls callback once every issued write has completed.
+func (r *Replica) runWhenDurable(callback func()) {
+	if len(r.writes) == 0 {
+		callback()
+		return
+	}
+	last := r.writes[len(r.writes)-1]
+	last.callbacks = append(last.callbacks, callback)
+}
+
+func (r *Replica) handleStorageAppend(message *raftpb.Message) {
+	needsWrite := len(message.Entries) > 0 || message.Snapshot != nil
+	if message.Term != nil {
+		needsWrite = needsWrite || message.GetTerm() != r.state.Term || message.GetVote() != r.state.Vote
+		r.state.Term, r.state.Vote, r.state.CommitIndex = message.GetTerm(), message.GetVote(), message.GetCommit()
+	}
+	switch {
+	case needsWrite:
+		write := &Write{Entries: message.Entries, raft: r.raft, responses: message.Responses}
+		if message.Snapshot != nil {
+			r.installSnapshot(message.Snapshot)
+			write.installsCheckpoint = true
+		}
+		if count := len(message.Entries); count > 0 {
+			r.state.LastIndex = message.Entries[count-1].GetIndex()
+		}
+		r.issueWrite(write)
+	case len(r.writes) > 0:
+		// A new commit index alone is not worth a sync; the next write carries it.
+		last := r.writes[len(r.writes)-1]
+		last.raft, last.responses = r.raft, append(last.responses, message.Responses...)
+	default:
+		r.deliverResponses(message.Responses)
+	}
+}
+
+func (r *Replica) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == r.self.id {
+			r.stepRaft(response)
+		} else {
+			r.sendRaft(response)
+		}
+	}
+}
+
+// CompleteWrite reports that the oldest write in flight is durable and recorded.
+func (r *Replica) CompleteWrite() {
+	// Raft must hand over its pending work against the log that it was computed from.
+	r.processReady()
+	write := r.writes[0]
+	r.writes[0] = nil
+	r.writes = r.writes[1:]
+	r.syncLatency += (min(r.now-write.issuedAt, maxSyncLatencySample) - r.syncLatency) / 4
+
+	hasNewCheckpoint := write.State.CheckpointIndex > r.durableState.CheckpointIndex
+	r.durableState = write.State
+	if write.installsCheckpoint {
+		r.log = NewLog(write.State.CompactedIndex, write.State.CompactedTerm)
+		r.restoreCheckpoint(write.State.CheckpointIndex)
+	}
+	if hasNewCheckpoint {
+		r.submitTask(Task{PruneIndex: write.State.CheckpointIndex})
+	}
+	for _, entry := range write.Entries {
+		r.log.Append(entry)
+	}
+	if r.raft != nil && write.raft == r.raft {
+		r.deliverResponses(write.responses)
+	}
+	for _, callback := range write.callbacks {
+		callback()
+	}
+	r.releaseHeldVotes()
+	r.finishRecovery()
+}
+
+// stepSnapshot passes a snapshot to Raft without moving the membership backwards.
+func (r *Replica) stepSnapshot(message *raftpb.Message) {
+	r.processReady()
+	membership := mustDecodeMembership(message.Snapshot)
+	if membership.Index < r.membership.GetIndex() {
+		membership = r.membership
+	}
+	snapshot := &raftpb.Snapshot{Data: schema.MustMarshal(membership), Metadata: &raftpb.SnapshotMetadata{
+		Index:     new(message.Snapshot.GetMetadata().GetIndex()),
+		Term:      new(message.Snapshot.GetMetadata().GetTerm()),
+		ConfState: membership.BuildConfState(),
+	}}
+	r.stepRaft(&raftpb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term, Snapshot: snapshot})
+	r.processReady()
+}
+
+func mustDecodeMembership(snapshot *raftpb.Snapshot) *schema.Membership {
+	membership, err := schema.DecodeMembership(snapshot.Data)
+	if err != nil {
+		panic(fmt.Errorf("decode the membership of a validated snapshot: %w", err))
+	}
+	return membership
+}
+
+func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
+	index, term := snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm()
+	r.Logger.Info("installing a checkpoint from the leader", "index", index, "last_index", r.state.LastIndex)
+	r.state.CheckpointIndex, r.state.CheckpointTerm = index, term
+	r.state.CompactedIndex, r.state.CompactedTerm = index, term
+	r.state.LastIndex = index
+	r.setMembership(mustDecodeMembership(snapshot))
+	r.isMembershipDirty = true
+	// The checkpoint may contain these proposals, but not their results.
+	r.failInflightProposals()
+	r.failCommittedProposals()
+}
+
+// RecordCheckpoint reports a durable checkpoint of the state machine at index.
+// The log is compacted only to the checkpoint before it, so that a member that
+// lags, or is receiving that checkpoint, can still catch up from the log.
+func (r *Replica) RecordCheckpoint(index, term uint64) {
+	r.processReady()
+	if index <= r.state.CheckpointIndex {
+		return
+	}
+	r.state.CompactedIndex, r.state.CompactedTerm = r.durableState.CheckpointIndex, r.durableState.CheckpointTerm
+	r.log.compact(r.state.CompactedIndex)
+	r.state.CheckpointIndex, r.state.CheckpointTerm = index, term
+	r.issueWrite(&Write{})
+}
+
+// ReportCheckpointSent reports the end of the SendCheckpoint call for member id.
+func (r *Replica) ReportCheckpointSent(id uint64, succeeded bool) {
+	if r.raft == nil {
+		return
+	}
+	status := raft.SnapshotFailure
+	if succeeded {
+		status = raft.SnapshotFinish
+	}
+	r.raft.ReportSnapshot(id, status)
+}

@@ -1,0 +1,116 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// transferIdleTimeout ends a checkpoint transfer that makes no progress.
+const transferIdleTimeout = 20 * time.Second
+
+// progressConnection extends the deadline with every read and write.
+type progressConnection struct {
+	conn   net.Conn
+	reader io.Reader
+}
+
+func (c progressConnection) Read(data []byte) (int, error) {
+	if err := c.conn.SetDeadline(time.Now().Add(transferIdleTimeout)); err != nil {
+		return 0, err
+	}
+	return c.reader.Read(data)
+}
+
+func (c progressConnection) Write(data []byte) (int, error) {
+	if err := c.conn.SetDeadline(time.Now().Add(transferIdleTimeout)); err != nil {
+		return 0, err
+	}
+	return c.conn.Write(data)
+}
+
+// SendCheckpoint sends a snapshot message and size bytes of content on a new
+// connection. It returns once the receiver has stored them.
+func (t *Transport) SendCheckpoint(name string, message *raftpb.Message, content io.Reader, size int64) error {
+	t.mutex.Lock()
+	address := t.findAddress(name)
+	t.mutex.Unlock()
+	if address == "" {
+		return fmt.Errorf("member %q has no known address", name)
+	}
+	conn, err := t.dial(name, address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	stream := progressConnection{conn, conn}
+	if err := writeFrames(stream, t.buildHello(schema.Purpose_PURPOSE_CHECKPOINT, 0), schema.Message{Raft: message}); err != nil {
+		return err
+	}
+	if err := binary.Write(stream, binary.LittleEndian, size); err != nil {
+		return err
+	}
+	if _, err := io.CopyN(stream, content, size); err != nil {
+		return err
+	}
+	_, err = io.ReadFull(stream, make([]byte, 1))
+	return err
+}
+
+func (t *Transport) serveCheckpoint(conn connection, reader *frameReader, name string, hello *schema.Hello) error {
+	if isSameCluster, err := t.compareClusterID(hello.ClusterId); !isSameCluster {
+		return err
+	}
+	message, err := reader.readMessage()
+	if err != nil {
+		return err
+	}
+	if message.Raft.GetType() != raftpb.MsgSnap {
+		return fmt.Errorf("%w: checkpoint without its snapshot message", errMalformedFrame)
+	}
+	stream := progressConnection{conn, reader.reader}
+	var size int64
+	if err := binary.Read(stream, binary.LittleEndian, &size); err != nil {
+		return err
+	}
+	if err := t.Handler.ReceiveCheckpoint(name, message.Raft, io.LimitReader(stream, size)); err != nil {
+		return err
+	}
+	_, err = stream.Write([]byte{0})
+	return err
+}
+
+// Discover asks the controller at address for its cluster ID and membership.
+func (t *Transport) Discover(address string) (*schema.Report, error) {
+	conn, err := t.dial("", address)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	stream := progressConnection{conn, conn}
+	if err := writeFrames(stream, t.buildHello(schema.Purpose_PURPOSE_DISCOVERY, 0)); err != nil {
+		return nil, err
+	}
+	message, err := (&frameReader{reader: stream}).readMessage()
+	if err != nil {
+		return nil, err
+	}
+	report := message.Control.GetReport()
+	if report.GetClusterId() == "" || report.Membership == nil {
+		return nil, fmt.Errorf("the controller at %s has not joined a cluster", address)
+	}
+	return report, nil
+}
+
+func (t *Transport) serveDiscovery(conn connection) error {
+	t.mutex.Lock()
+	report := &schema.Report{ClusterId: t.clusterID, Membership: t.membership}
+	t.mutex.Unlock()
+	return writeFrames(progressConnection{conn, conn}, schema.Message{Control: &schema.Control{Body: &schema.Control_Report{Report: report}}})
+}

@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+)
+
+// rejectionDelay slows the redialing of a peer that is rejected every time.
+const rejectionDelay = time.Second
+
+var errOtherCluster = errors.New("peer belongs to another cluster")
+
+// Serve starts accepting connections.
+func (t *Transport) Serve() {
+	serverConfig := t.Credentials.NewServerConfig(pki.RoleController)
+	t.goroutines.Go(func() {
+		for t.ctx.Err() == nil {
+			raw, err := t.Listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			} else if err != nil {
+				t.Logger.Warn("cannot accept a peer connection", "error", err)
+				t.sleep(maxRedialDelay)
+				continue
+			}
+			t.goroutines.Go(func() { t.serveConnection(tls.Server(raw, serverConfig)) })
+		}
+	})
+}
+
+func (t *Transport) sleep(duration time.Duration) {
+	select {
+	case <-t.ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func (t *Transport) serveConnection(tlsConnection *tls.Conn) {
+	conn, err := t.shakeHands(tlsConnection)
+	if err != nil {
+		t.Logger.Debug("peer handshake failed", "address", conn.RemoteAddr(), "error", err)
+		return
+	}
+	defer conn.Close()
+	identity, err := pki.GetPeerIdentity(conn.ConnectionState())
+	if err == nil {
+		err = t.servePeer(conn, identity.Name)
+	}
+	if errors.Is(err, errMalformedFrame) || errors.Is(err, errOtherCluster) {
+		t.Logger.Warn("closing a peer connection", "peer", identity.Name, "error", err)
+	}
+	if errors.Is(err, errOtherCluster) {
+		t.sleep(rejectionDelay)
+	}
+}
+
+func (t *Transport) servePeer(conn connection, name string) error {
+	reader := &frameReader{reader: bufio.NewReaderSize(conn, 16<<10)}
+	if err := conn.SetReadDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	message, err := reader.readMessage()
+	if err != nil {
+		return err
+	}
+	hello := message.Control.GetHello()
+	if hello.GetVersion() != protocolVersion || hello.Lane >= laneCount {
+		return fmt.Errorf("%w: expected a hello of version %d, received version %d", errMalformedFrame, protocolVersion, hello.GetVersion())
+	}
+	if _, err := t.compareClusterID(hello.ClusterId); err != nil {
+		return err
+	}
+	switch hello.Purpose {
+	case schema.Purpose_PURPOSE_STREAM:
+		return t.serveStream(conn, reader, name, hello)
+	case schema.Purpose_PURPOSE_CHECKPOINT:
+		return t.serveCheckpoint(conn, reader, name, hello)
+	case schema.Purpose_PURPOSE_DISCOVERY:
+		return t.serveDiscovery(conn)
+	default:
+		return fmt.Errorf("%w: unknown purpose %d", errMalformedFrame, hello.Purpose)
+	}
+}
+
+// compareClusterID reports whether a peer is in this member's cluster. It is not
+// an error if either has no cluster yet.
+func (t *Transport) compareClusterID(peerClusterID string) (isSameCluster bool, err error) {
+	clusterID := t.getClusterID()
+	if clusterID == "" || peerClusterID == "" {
+		return false, nil
+	}
+	if clusterID != peerClusterID {
+		return false, fmt.Errorf("%w: its cluster ID is %q, expected %q", errOtherCluster, peerClusterID, clusterID)
+	}
+	return true, nil
+}
+
+func (t *Transport) serveStream(conn connection, reader *frameReader, name string, hello *schema.Hello) error {
+	if err := conn.SetReadDeadline(time.Time{}); err != nil {
+		return err
+	}
+	key := streamKey{name, hello.Lane}
+	t.registerStream(key, conn.Conn, hello.PeerAddress)
+	t.Handler.ReportConnected(name)
+	defer func() {
+		if t.unregisterStream(key, conn.Conn) {
+			t.Handler.ReportDisconnected(name)
+		}
+	}()
+	for {
+		message, err := reader.readMessage()
+		if err != nil {
+			return err
+		}
+		if repeated := message.Control.GetHello(); repeated != nil {
+			hello = repeated
+			continue
+		}
+		if message.Raft.GetType() == raftpb.MsgSnap {
+			return fmt.Errorf("%w: snapshot message without its checkpoint", errMalformedFrame)
+		}
+		isSameCluster, err := t.compareClusterID(hello.ClusterId)
+		if err != nil {
+			return err
+		}
+		// A member with an empty disk can only ask for reports.
+		if isSameCluster || message.Control.GetProbe() != nil || message.Control.GetReport() != nil {
+			t.Handler.Receive(name, message)
+		}
+	}
+}
+
+func (t *Transport) registerStream(key streamKey, conn *tls.Conn, peerAddress string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if previous := t.inboundStreams[key]; previous != nil {
+		previous.Close()
+	}
+	t.inboundStreams[key] = conn.NetConn()
+	if key.lane == controlLane && peerAddress != "" {
+		t.advertisedAddresses[key.name] = peerAddress
+	}
+	// The peer is up, so the reverse stream need not wait for its redial delay.
+	if s := t.getSender(key); s != nil {
+		s.signal()
+	}
+}
+
+// unregisterStream returns false if a newer stream has replaced conn.
+func (t *Transport) unregisterStream(key streamKey, conn *tls.Conn) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.inboundStreams[key] != conn.NetConn() {
+		return false
+	}
+	delete(t.inboundStreams, key)
+	if key.lane == controlLane {
+		delete(t.advertisedAddresses, key.name)
+	}
+	return true
+}

@@ -1,0 +1,186 @@
+// Package transport carries messages and checkpoints between members over mutual TLS.
+//
+// A member dials two one-way streams to each peer: one for appends and relayed
+// proposals, and one for everything else, so that a large entry never delays a
+// heartbeat. A message is delivered at most once.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+)
+
+const (
+	dialTimeout = time.Second
+	// handshakeTimeout admits a link with a delay of several seconds each way.
+	handshakeTimeout = 20 * time.Second
+	// unacknowledgedTimeout ends a connection whose data is not acknowledged. A new
+	// one works as soon as a partition heals; retransmission would back off for longer.
+	unacknowledgedTimeout = 2 * time.Second
+)
+
+// Handler receives a transport's input, from many goroutines. Its methods may
+// block, which slows down that one connection.
+type Handler interface {
+	Receive(name string, message schema.Message)
+	// ReceiveCheckpoint stores content and handles the snapshot message.
+	ReceiveCheckpoint(name string, message *raftpb.Message, content io.Reader) error
+	ReportConnected(name string)
+	// ReportDisconnected follows the last message of a stream that no newer one has replaced.
+	ReportDisconnected(name string)
+	// ReportSendFailure reports that accepted messages may have been lost.
+	ReportSendFailure(name string)
+}
+
+// Config configures a Transport.
+type Config struct {
+	Listener    net.Listener
+	Credentials *pki.Credentials
+	// Routes overrides the address dialed for a member name.
+	Routes  map[string]string
+	Handler Handler
+	Logger  *slog.Logger
+}
+
+// Transport is one member's connections. It is safe for concurrent use.
+type Transport struct {
+	Config
+	name       string
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex      sync.Mutex
+	clusterID  string
+	membership *schema.Membership
+	// advertisedAddresses come from the hellos of connected peers.
+	advertisedAddresses map[string]string
+	senders             map[streamKey]*sender
+	inboundStreams      map[streamKey]net.Conn
+}
+
+type streamKey struct {
+	name string
+	lane uint32
+}
+
+const (
+	controlLane = iota
+	bulkLane
+	laneCount
+)
+
+// New returns a transport that can send. Serve makes it receive.
+func New(config Config) *Transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{
+		Config: config, name: config.Credentials.GetIdentity().Name, ctx: ctx, cancel: cancel,
+		advertisedAddresses: map[string]string{},
+		senders:             map[streamKey]*sender{},
+		inboundStreams:      map[streamKey]net.Conn{},
+	}
+}
+
+// Close closes the listener and all connections, and waits for the calls to the handler.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.Listener.Close()
+	t.goroutines.Wait()
+}
+
+// SetMembership sets the cluster ID and the peers' addresses. Voters connect to
+// everyone in advance, so that an election needs no handshake.
+func (t *Transport) SetMembership(clusterID string, membership *schema.Membership) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.clusterID, t.membership = clusterID, membership
+	isVoter := membership.FindMember(t.name).GetVoter()
+	for _, member := range membership.GetMembers() {
+		if member.Name != t.name && (isVoter || member.Voter) {
+			t.getSender(streamKey{member.Name, controlLane})
+			t.getSender(streamKey{member.Name, bulkLane})
+		}
+	}
+}
+
+// findAddress returns the address of name, or "" if it is neither a member nor connected.
+// The mutex must be held.
+func (t *Transport) findAddress(name string) string {
+	address := t.advertisedAddresses[name]
+	if member := t.membership.FindMember(name); member != nil {
+		address = member.PeerAddress
+	}
+	if route := t.Routes[name]; route != "" && address != "" {
+		return route
+	}
+	return address
+}
+
+func (t *Transport) getClusterID() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.clusterID
+}
+
+func (t *Transport) buildHello(purpose schema.Purpose, lane uint32) schema.Message {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return schema.Message{Control: &schema.Control{Body: &schema.Control_Hello{Hello: &schema.Hello{
+		Version:     protocolVersion,
+		ClusterId:   t.clusterID,
+		Purpose:     purpose,
+		Lane:        lane,
+		PeerAddress: t.membership.FindMember(t.name).GetPeerAddress(),
+	}}}}
+}
+
+// connection is a TLS connection that closes with the transport.
+type connection struct {
+	*tls.Conn
+	stopWatching func() bool
+}
+
+// Close skips the TLS close alert, whose write could block.
+func (c connection) Close() error {
+	c.stopWatching()
+	return c.NetConn().Close()
+}
+
+// shakeHands completes the TLS handshake, and closes the connection if that fails.
+func (t *Transport) shakeHands(tlsConnection *tls.Conn) (connection, error) {
+	conn := connection{tlsConnection, context.AfterFunc(t.ctx, func() { tlsConnection.NetConn().Close() })}
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	err := conn.HandshakeContext(ctx)
+	if err != nil {
+		conn.Close()
+	}
+	return conn, err
+}
+
+// dial connects to the controller called name, or to any controller if name is empty.
+func (t *Transport) dial(name, address string) (connection, error) {
+	dialer := net.Dialer{
+		Timeout:         dialTimeout,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3},
+		Control:         func(_, _ string, socket syscall.RawConn) error { return setUnacknowledgedTimeout(socket) },
+	}
+	raw, err := dialer.DialContext(t.ctx, "tcp", address)
+	if err != nil {
+		return connection{}, err
+	}
+	return t.shakeHands(tls.Client(raw, t.Credentials.NewClientConfig(name)))
+}
