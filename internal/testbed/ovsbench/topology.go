@@ -10,7 +10,8 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovscluster"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 )
 
 // networksText has one line for each hypervisor, with the network of each of its
@@ -71,7 +72,7 @@ func newUnboundPort(network int, ip entry.IP) *holdfastv1.Port {
 // buildIntent returns the initial intent. Each of paddingCount unbound ports adds
 // one flow to every switch, because network 0 spans all hypervisors.
 func (t *topology) buildIntent(paddingCount int) (operations []*holdfastv1.Operation) {
-	put := func(resource any) { operations = append(operations, ovscluster.NewPut(resource)) }
+	put := func(resource any) { operations = append(operations, intenttest.Put(resource)) }
 	for network := range len(t.networkHosts) {
 		name := getName(network)
 		put(&holdfastv1.Network{Id: name, Tenant: name, Cidrs: []string{"10.0.0.0/8", "100.64.0.0/10"}})
@@ -108,14 +109,14 @@ func (c change) buildOperation() *holdfastv1.Operation {
 	ruleID := fmt.Sprintf("rule-%x", uint32(c.marker))
 	switch isPort := c.marker%2 == 0; {
 	case isPort && c.isAddition:
-		return ovscluster.NewPut(newUnboundPort(c.network, c.marker))
+		return intenttest.Put(newUnboundPort(c.network, c.marker))
 	case isPort:
-		return ovscluster.NewDelete("port", getPortID(c.marker))
+		return intenttest.Delete(intent.KindPort, getPortID(c.marker))
 	case c.isAddition:
-		return ovscluster.NewPut(&holdfastv1.SecurityRule{Id: ruleID, SecurityGroup: getName(c.network),
+		return intenttest.Put(&holdfastv1.SecurityRule{Id: ruleID, SecurityGroup: getName(c.network),
 			Direction: "ingress", RemoteCidr: c.marker.String() + "/32"})
 	}
-	return ovscluster.NewDelete("security_rule", ruleID)
+	return intenttest.Delete(intent.KindSecurityRule, ruleID)
 }
 
 func buildOperations(changes []change) []*holdfastv1.Operation {

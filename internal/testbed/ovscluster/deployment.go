@@ -113,30 +113,3 @@ func (d *Deployment) WaitForVersion(ctx context.Context, version uint64) error {
 	}
 	return nil
 }
-
-// NewPut returns the operation that puts value, a pointer to one of the six resource types.
-func NewPut(value any) *holdfastv1.Operation {
-	resource := &holdfastv1.Resource{}
-	switch value := value.(type) {
-	case *holdfastv1.Hypervisor:
-		resource.Kind = &holdfastv1.Resource_Hypervisor{Hypervisor: value}
-	case *holdfastv1.Network:
-		resource.Kind = &holdfastv1.Resource_Network{Network: value}
-	case *holdfastv1.Port:
-		resource.Kind = &holdfastv1.Resource_Port{Port: value}
-	case *holdfastv1.SecurityGroup:
-		resource.Kind = &holdfastv1.Resource_SecurityGroup{SecurityGroup: value}
-	case *holdfastv1.SecurityRule:
-		resource.Kind = &holdfastv1.Resource_SecurityRule{SecurityRule: value}
-	case *holdfastv1.Router:
-		resource.Kind = &holdfastv1.Resource_Router{Router: value}
-	default:
-		panic(fmt.Sprintf("type %T is not a resource", value))
-	}
-	return &holdfastv1.Operation{Action: &holdfastv1.Operation_Put{Put: resource}}
-}
-
-// NewDelete returns the operation that deletes the resource id of kind.
-func NewDelete(kind, id string) *holdfastv1.Operation {
-	return &holdfastv1.Operation{Action: &holdfastv1.Operation_Delete{Delete: &holdfastv1.ResourceReference{Kind: kind, Id: id}}}
-}

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 )
@@ -31,10 +33,10 @@ func newLoadedSite(t *testing.T) *loadedSite {
 	s := &loadedSite{site: newSite(t)}
 	operations := append(newGroup("red", "peers",
 		&holdfastv1.SecurityRule{Direction: "ingress", RemoteGroup: "peers"}, &holdfastv1.SecurityRule{Direction: "egress"}),
-		NewPut(&holdfastv1.Network{Id: "red", Tenant: "red", Cidrs: []string{"10.0.0.0/8"}}),
-		NewPut(&holdfastv1.Hypervisor{Id: "hv-absent", TunnelIp: getTunnelIP(2)}))
+		intenttest.Put(&holdfastv1.Network{Id: "red", Tenant: "red", Cidrs: []string{"10.0.0.0/8"}}),
+		intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-absent", TunnelIp: getTunnelIP(2)}))
 	for index := range remotePortCount {
-		operations = append(operations, NewPut(newPort("red", netip.AddrFrom4([4]byte{10, 1, byte(index >> 8), byte(index)}), "hv-absent", "peers")))
+		operations = append(operations, intenttest.Put(newPort("red", netip.AddrFrom4([4]byte{10, 1, byte(index >> 8), byte(index)}), "hv-absent", "peers")))
 	}
 	s.applyIntent(t, operations...)
 	for index := range s.machines {
@@ -54,7 +56,7 @@ func newLoadedSite(t *testing.T) *loadedSite {
 // addUnboundPort commits a change that adds one flow, which matches an address in 10.2.0.0/16, to each switch.
 func (s *loadedSite) addUnboundPort(t *testing.T) (version uint64) {
 	s.changeCount++
-	version, err := s.Commit(s.ctx, NewPut(newPort("red", netip.AddrFrom4([4]byte{10, 2, 0, byte(s.changeCount)}), "")))
+	version, err := s.Commit(s.ctx, intenttest.Put(newPort("red", netip.AddrFrom4([4]byte{10, 2, 0, byte(s.changeCount)}), "")))
 	require.NoError(t, err)
 	return version
 }
@@ -272,6 +274,6 @@ func TestAdoptionIsExplicitAndLosesNoPacket(t *testing.T) {
 	source.requireConnection(t, destination, 80)
 	require.Zero(t, stopStream().lostCount)
 
-	s.applyIntent(t, NewDelete("security_rule", "red-open-0"))
+	s.applyIntent(t, intenttest.Delete(intent.KindSecurityRule, "red-open-0"))
 	source.requireNoConnection(t, destination, 80)
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 )
 
 func TestConnectivity(t *testing.T) {
@@ -62,7 +64,7 @@ func TestSecurityGroups(t *testing.T) {
 	})
 	t.Run("NewMember", func(t *testing.T) {
 		nonMember.port.SecurityGroups = append(nonMember.port.SecurityGroups, "clients")
-		s.applyIntent(t, NewPut(nonMember.port))
+		s.applyIntent(t, intenttest.Put(nonMember.port))
 		nonMember.requireConnection(t, server, 80)
 	})
 }
@@ -84,7 +86,7 @@ func TestPortSecurity(t *testing.T) {
 	source.MustRun(t, "ip address add %s/24 dev eth0", otherIP)
 	require.False(t, source.canSendDatagram(t, otherIP, destination, silenceDuration), "unassigned source IP")
 	source.port.Ips = append(source.port.Ips, otherIP.String())
-	s.applyIntent(t, NewPut(source.port))
+	s.applyIntent(t, intenttest.Put(source.port))
 	require.True(t, source.canSendDatagram(t, otherIP, destination, deliveryTimeout))
 
 	source.MustRun(t, "ip link set eth0 address 02:00:00:00:00:99")
@@ -136,7 +138,7 @@ func TestRevocationCutsEstablishedConnections(t *testing.T) {
 	allowedOnce, allowedTwice := client.requireConnection(t, server, 80), client.requireConnection(t, server, 81)
 	require.NoError(t, exchangeData(allowedOnce, 1000, deliveryTimeout))
 
-	s.applyIntent(t, NewDelete("security_rule", "web-0"))
+	s.applyIntent(t, intenttest.Delete(intent.KindSecurityRule, "web-0"))
 	require.NoError(t, exchangeData(allowedTwice, 1000, deliveryTimeout))
 	require.ErrorIs(t, exchangeData(allowedOnce, 1000, silenceDuration), os.ErrDeadlineExceeded)
 }

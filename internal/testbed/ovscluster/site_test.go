@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
@@ -41,7 +42,7 @@ func newSiteWithoutAgents(t *testing.T) *site {
 		namespace.MustRun(t, "ip link set underlay arp off up")
 		namespace.MustRun(t, "ip address add %s/24 dev br-phy", getTunnelIP(index))
 		namespace.MustRun(t, "ip link set br-phy up")
-		operations = append(operations, NewPut(&holdfastv1.Hypervisor{Id: fmt.Sprint("hv-", index), TunnelIp: getTunnelIP(index)}))
+		operations = append(operations, intenttest.Put(&holdfastv1.Hypervisor{Id: fmt.Sprint("hv-", index), TunnelIp: getTunnelIP(index)}))
 	}
 	var err error
 	s.Deployment, err = New(clustertest.Start(t, cluster.Options{VoterCount: 3}))
@@ -90,19 +91,19 @@ func newTenant(name string) []*holdfastv1.Operation {
 	router := &holdfastv1.Router{Id: name, Tenant: name}
 	for number := 1; number <= 2; number++ {
 		network := fmt.Sprint(name, "-", number)
-		operations = append(operations, NewPut(&holdfastv1.Network{Id: network, Tenant: name, Cidrs: []string{fmt.Sprintf("10.0.%d.0/24", number)}}))
+		operations = append(operations, intenttest.Put(&holdfastv1.Network{Id: network, Tenant: name, Cidrs: []string{fmt.Sprintf("10.0.%d.0/24", number)}}))
 		address := netip.AddrFrom4([4]byte{10, 0, byte(number), 1})
 		router.Interfaces = append(router.Interfaces, &holdfastv1.RouterInterface{Network: network, Ip: address.String(), Mac: getMAC(address)})
 	}
-	return append(operations, NewPut(router))
+	return append(operations, intenttest.Put(router))
 }
 
 // newGroup names the rules GROUP-0, GROUP-1 and so on.
 func newGroup(tenant, group string, rules ...*holdfastv1.SecurityRule) []*holdfastv1.Operation {
-	operations := []*holdfastv1.Operation{NewPut(&holdfastv1.SecurityGroup{Id: group, Tenant: tenant})}
+	operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.SecurityGroup{Id: group, Tenant: tenant})}
 	for index, rule := range rules {
 		rule.Id, rule.SecurityGroup = fmt.Sprint(group, "-", index), group
-		operations = append(operations, NewPut(rule))
+		operations = append(operations, intenttest.Put(rule))
 	}
 	return operations
 }
@@ -139,7 +140,7 @@ func (s *site) plugMachine(t *testing.T, m *machine, hostIndex int) {
 	host.Namespace.MustRun(t, "ip link set %s up", m.device)
 	host.MustRun(t, "ovs-vsctl add-port br-int %[1]s -- set Interface %[1]s external_ids:iface-id=%s", m.device, m.port.Id)
 	m.port.Hypervisor = fmt.Sprint("hv-", hostIndex)
-	s.applyIntent(t, NewPut(m.port))
+	s.applyIntent(t, intenttest.Put(m.port))
 	inPort := host.MustRun(t, "ovs-vsctl get Interface %s ofport", m.device)
 	if len(s.Agents) > 0 {
 		ovstest.WaitUntil(t, m.device+" has an input flow", func() bool {
