@@ -1,7 +1,6 @@
 package intent_test
 
 import (
-	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -34,7 +33,6 @@ func TestAcquireIsACompareAndSwap(t *testing.T) {
 	expected := intent.Mastership{Controller: "c", Epoch: 7, Nonce: 3}
 	snapshot := restoreCopy(t, state).Snapshot()
 	require.Equal(t, expected, snapshot.GetMastership("hv"))
-	require.Equal(t, map[string]intent.Mastership{"hv": expected}, maps.Collect(snapshot.ScanMasterships()))
 }
 
 func TestSettingsChanges(t *testing.T) {
@@ -72,11 +70,11 @@ func TestResetIncarnationKeepsResourcesAndSettings(t *testing.T) {
 	state := newPopulatedState(200)
 	before := state.Snapshot()
 	require.NotZero(t, before.CountRequests())
-	require.NotEmpty(t, maps.Collect(before.ScanMasterships()))
+	require.NotZero(t, before.GetMastership("hv-0"))
 	state.ResetIncarnation()
 	after := restoreCopy(t, state).Snapshot()
 	require.Zero(t, after.CountRequests())
-	require.Empty(t, maps.Collect(after.ScanMasterships()))
+	require.Zero(t, after.GetMastership("hv-0"))
 	require.Equal(t, listAll(t, before, intent.Filter{}, 1000), listAll(t, after, intent.Filter{}, 1000))
 	require.True(t, before.GetSettings().EqualVT(after.GetSettings()))
 }

@@ -72,9 +72,6 @@ func decodeRequestRecord(stored []byte) requestRecord {
 	return record
 }
 
-// CountRequests returns the number of request_ids whose outcome is retained.
-func (s *Snapshot) CountRequests() int { return s.tables[tableRequests].Len() }
-
 // executeOnce calls execute unless requestID has a recorded outcome or
 // issuedAt is unacceptable, and records the outcome.
 func (s *State) executeOnce(requestID string, issuedAt *timestamppb.Timestamp, payloadHash uint64, execute func() *Error) *Result {

@@ -7,3 +7,6 @@ func (s *State) CountTableItems() (count int) {
 	}
 	return count
 }
+
+// CountRequests returns the number of request_ids whose outcome is retained.
+func (s *Snapshot) CountRequests() int { return s.tables[tableRequests].Len() }

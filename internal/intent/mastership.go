@@ -1,10 +1,6 @@
 package intent
 
-import (
-	"iter"
-
-	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
-)
+import "github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 
 // Mastership is the last granted Acquire of a hypervisor.
 type Mastership struct {
@@ -28,21 +24,6 @@ type Acquisition struct {
 // GetMastership returns the mastership of hypervisor, or the zero value if it has had none.
 func (s *Snapshot) GetMastership(hypervisor string) Mastership {
 	stored, _ := s.tables[tableMasterships].Get([]byte(hypervisor))
-	return decodeMastership(stored)
-}
-
-// ScanMasterships iterates over the hypervisors that have had a master, in ID order.
-func (s *Snapshot) ScanMasterships() iter.Seq2[string, Mastership] {
-	return func(yield func(string, Mastership) bool) {
-		for hypervisor, stored := range s.tables[tableMasterships].Ascend(nil) {
-			if !yield(string(hypervisor), decodeMastership(stored)) {
-				return
-			}
-		}
-	}
-}
-
-func decodeMastership(stored []byte) Mastership {
 	d := decoder{remaining: stored}
 	return Mastership{Epoch: d.readVarint(), Nonce: d.readVarint(), Controller: string(d.readBytes())}
 }

@@ -13,10 +13,11 @@ import (
 	"sync/atomic"
 )
 
-// Size limits of one item. Callers must respect them.
+// Size limits of one item, which keep every offset and key length within a
+// 32-bit slot. Callers must respect them.
 const (
 	MaxKeyLength   = 1<<keyLengthBits - 1
-	MaxValueLength = 1 << 20
+	MaxValueLength = 1 << 19
 )
 
 // Tree is an ordered map. The zero value is empty. A Tree may be copied only
