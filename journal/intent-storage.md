@@ -2,7 +2,7 @@
 
 ## Problem
 
-A checkpoint, a list or a dry run must not stall the apply loop, so the state needs O(1) snapshots. The heap must also have few pointers: at ten times Nalora there are 5.3 million resources, more index items than that, and 3.8 million request records, and marking them competes with the apply loop for CPU. The goals were 20 µs per one-port transaction, 20 ms per 10,000 operations, and a restore of 220,000 ports in 1 s.
+A checkpoint, a list or a dry run must not stall the apply loop, so the state needs O(1) snapshots. The heap must also have few pointers: at ten times Nalora there are 5.2 million resources, more index items than that, and 3.8 million request records, and marking them competes with the apply loop for CPU. The goals were 20 µs per one-port transaction, 20 ms per 10,000 operations, and a restore of 220,000 ports in 1 s.
 
 All figures come from a shared 32-vCPU AMD EPYC virtual machine at a load average of 2 to 6, so differences under about 15% are noise.
 

@@ -94,6 +94,7 @@ func TestRepeatedRequestGetsTheRecordedOutcome(t *testing.T) {
 }
 
 func TestPayloadHashDistinguishesGeneratedRequests(t *testing.T) {
+	t.Parallel()
 	generator := intenttest.NewGenerator(1)
 	var requests []*holdfastv1.ApplyRequest
 	for len(requests) < 150 {
@@ -143,6 +144,7 @@ func TestRecordsAreEvicted(t *testing.T) {
 }
 
 func TestClockJumpsNeitherRepeatRequestsNorBlockWritersAfterwards(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{year, -year, 20 * time.Minute, -20 * time.Minute, 2 * time.Minute, -2 * time.Minute} {
 		for _, clocks := range []string{"leader", "client", "both"} {
 			for _, duration := range []time.Duration{10 * time.Second, 10 * time.Minute} {
@@ -190,6 +192,7 @@ func TestClientClockInTheFutureAffectsNoOtherClient(t *testing.T) {
 }
 
 func TestRangeAheadOfTheClockIsDroppedAfterADay(t *testing.T) {
+	t.Parallel()
 	f := newClockFixture()
 	f.leaderOffset, f.clientOffset = 30*time.Hour, 30*time.Hour
 	f.runLoad(time.Hour)
@@ -199,6 +202,7 @@ func TestRangeAheadOfTheClockIsDroppedAfterADay(t *testing.T) {
 }
 
 func TestNoRequestExecutesTwiceUnderRandomClocks(t *testing.T) {
+	t.Parallel()
 	offsets := []time.Duration{0, 0, 0, 50 * time.Second, -4 * time.Minute, 4 * time.Minute, time.Hour, -time.Hour, year, -year}
 	for seed := range uint64(10) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newClockFixture()

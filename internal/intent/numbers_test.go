@@ -60,6 +60,7 @@ func TestReverseLookups(t *testing.T) {
 }
 
 func TestSlotsWrapAroundAndAreLimited(t *testing.T) {
+	t.Parallel()
 	state := intent.NewState()
 	applyValid(t, state, "hypervisor: {id: hv, tunnel_ip: 192.0.2.1}\nnetwork: {id: net, tenant: t, cidrs: [10.0.0.0/8]}\nsecurity_group: {id: g, tenant: t}")
 	putPort := func(number int) *holdfastv1.Operation {
@@ -88,6 +89,7 @@ func TestSlotsWrapAroundAndAreLimited(t *testing.T) {
 }
 
 func TestGroupsPerTenantAreLimited(t *testing.T) {
+	t.Parallel()
 	state := intent.NewState()
 	var operations []*holdfastv1.Operation
 	for number := range intent.MaxGroupsPerTenant {
@@ -100,6 +102,7 @@ func TestGroupsPerTenantAreLimited(t *testing.T) {
 }
 
 func TestRouterOfMaximumSizeSurvivesACheckpoint(t *testing.T) {
+	t.Parallel()
 	const cidrsPerNetwork = intent.MaxCIDRsPerRouter / intent.MaxInterfacesPerRouter
 	router := &holdfastv1.Router{Id: "r", Tenant: "t"}
 	operations := []*holdfastv1.Operation{intenttest.Put(router)}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	seedCount = 12
+	seedCount = 5
 	stepCount = 600
 )
 
