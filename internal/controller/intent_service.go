@@ -60,6 +60,13 @@ func (s intentService) runDry(ctx context.Context, request *holdfastv1.ApplyRequ
 	if err != nil {
 		return nil, convertError(err)
 	}
+	putResources := map[[2]string]bool{}
+	for _, operation := range request.Operations {
+		if resource := operation.GetPut(); resource != nil {
+			kind, id := getResourceName(resource)
+			putResources[[2]string{kind, id}] = true
+		}
+	}
 	response := &holdfastv1.ApplyResponse{Version: snapshot.GetVersion()}
 	for _, change := range changes {
 		resource, action := change.New, "update"
@@ -68,7 +75,7 @@ func (s intentService) runDry(ctx context.Context, request *holdfastv1.ApplyRequ
 			action = "create"
 		case change.New == nil:
 			resource, action = change.Old, "delete"
-		case change.New.GetMetadata().Version == change.Old.GetMetadata().Version:
+		case !putResources[[2]string{resource.GetKind().String(), resource.GetMetadata().ID}]:
 			continue // The transaction does not name the resource; only its references were resolved again.
 		}
 		response.Changes = append(response.Changes,

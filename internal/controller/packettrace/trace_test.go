@@ -1,0 +1,101 @@
+package packettrace
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+)
+
+func newSnapshot(t *testing.T) *intent.Snapshot {
+	newPort := func(id, network, ip, hypervisor string, groups ...string) *holdfastv1.Port {
+		return &holdfastv1.Port{Id: id, Network: network, Mac: "02:00:00:00:00:0" + ip[len(ip)-1:], Ips: []string{ip}, Hypervisor: hypervisor, SecurityGroups: groups}
+	}
+	request := intenttest.NewRequest()
+	for _, resource := range []any{
+		&holdfastv1.Hypervisor{Id: "hv-0", TunnelIp: "192.0.2.1"},
+		&holdfastv1.Hypervisor{Id: "hv-1", TunnelIp: "192.0.2.2"},
+		&holdfastv1.Network{Id: "front", Tenant: "acme", Cidrs: []string{"10.0.0.0/24"}},
+		&holdfastv1.Network{Id: "back", Tenant: "acme", Cidrs: []string{"10.0.1.0/24"}},
+		&holdfastv1.Network{Id: "isolated", Tenant: "acme", Cidrs: []string{"10.0.2.0/24"}},
+		&holdfastv1.Router{Id: "gateway", Tenant: "acme", Interfaces: []*holdfastv1.RouterInterface{
+			{Network: "front", Ip: "10.0.0.1", Mac: "02:00:00:00:01:00"}, {Network: "back", Ip: "10.0.1.1", Mac: "02:00:00:00:01:01"},
+		}},
+		&holdfastv1.SecurityGroup{Id: "web", Tenant: "acme"},
+		&holdfastv1.SecurityGroup{Id: "database", Tenant: "acme"},
+		&holdfastv1.SecurityRule{Id: "web-out", SecurityGroup: "web", Direction: "egress"},
+		&holdfastv1.SecurityRule{Id: "sql", SecurityGroup: "database", Direction: "ingress", Protocol: "tcp", PortMin: 5432, PortMax: 5439, RemoteGroup: "web"},
+		&holdfastv1.SecurityRule{Id: "ssh", SecurityGroup: "database", Direction: "ingress", Protocol: "tcp", PortMin: 22, PortMax: 22, RemoteCidr: "10.0.0.0/24"},
+		newPort("web-1", "front", "10.0.0.2", "hv-0", "web"),
+		newPort("db-1", "back", "10.0.1.3", "hv-1", "database"),
+		newPort("db-2", "front", "10.0.0.4", "hv-0", "database"),
+		newPort("unbound", "front", "10.0.0.5", "", "web"),
+		newPort("alone", "isolated", "10.0.2.6", "hv-0", "web"),
+	} {
+		request.Operations = append(request.Operations, intenttest.Put(resource))
+	}
+	state := intent.NewState()
+	if err := intenttest.Apply(state, request).Result.Error; err != nil {
+		t.Fatal(err)
+	}
+	return state.Snapshot()
+}
+
+func newRequest(source, destination string, portNumber uint32) *holdfastv1.TraceRequest {
+	return &holdfastv1.TraceRequest{SourcePort: source, Destination: destination, Protocol: "TCP", DestinationPortNumber: portNumber}
+}
+
+func TestDeliveredPacketNamesTheIntentBehindItsPath(t *testing.T) {
+	response, err := TracePacket(newSnapshot(t), newRequest("web-1", "db-1", 5433))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if response.Verdict != "delivered" || response.DeliveredPort != "db-1" || len(response.Hops) != 2 {
+		t.Fatalf("unexpected trace %v", response)
+	}
+	for index, expected := range [][]string{
+		{"port/web-1", "security_rule/web-out", "router/gateway", "network/back", "port/db-1", "hypervisor/hv-1"},
+		{"port/db-1", "security_group/database", "security_group/web", "security_rule/sql"},
+	} {
+		var resources []string
+		for _, step := range response.Hops[index].Steps {
+			resources = append(resources, step.Resources...)
+		}
+		for _, name := range expected {
+			if !slices.Contains(resources, name) || slices.Contains(resources, "security_rule/ssh") {
+				t.Errorf("hop %d names %q, expected %s and not security_rule/ssh", index, resources, name)
+			}
+		}
+	}
+}
+
+func TestVerdictsAndErrors(t *testing.T) {
+	snapshot := newSnapshot(t)
+	for request, expected := range map[*holdfastv1.TraceRequest]string{
+		newRequest("web-1", "10.0.0.4", 22):                                     "delivered: Port db-2 on hv-0",
+		newRequest("web-1", "db-1", 80):                                         "dropped: Dropped on hv-1 in table 30 (security groups): no ingress rule of port db-1 admits the connection (its security groups: database)",
+		newRequest("web-1", "db-2", 80):                                         "no ingress rule of port db-2",
+		newRequest("db-1", "web-1", 80):                                         "no egress rule of port db-1",
+		newRequest("web-1", "203.0.113.1", 80):                                  "no route matches",
+		newRequest("web-1", "10.0.0.99", 80):                                    "ARP for 10.0.0.99 gets no answer",
+		newRequest("web-1", "unbound", 80):                                      "no bound port",
+		newRequest("unbound", "web-1", 80):                                      "not bound to a hypervisor",
+		newRequest("alone", "web-1", 80):                                        "which has no router",
+		{SourcePort: "web-1", Destination: "db-1", SourceIp: "10.0.0.77"}:       "port security",
+		{SourcePort: "web-1", Destination: "db-1", SourceMac: "02:00"}:          "invalid_argument: source_mac",
+		{SourcePort: "web-1", Destination: "db-1", Protocol: "sctp"}:            "invalid_argument: protocol",
+		{SourcePort: "web-1", Destination: "db-1", DestinationPortNumber: 5432}: "invalid_argument: protocol icmp has no port numbers",
+		newRequest("web-1", "db-1", 65536):                                      "invalid_argument: destination_port_number",
+		newRequest("web-1", "2001:db8::1", 80):                                  "invalid_argument: destination",
+		newRequest("absent", "db-1", 80):                                        "not_found",
+	} {
+		response, err := TracePacket(snapshot, request)
+		if actual := fmt.Sprintf("%s: %s %v", response.GetVerdict(), response.GetReason(), err); !strings.Contains(actual, expected) {
+			t.Errorf("trace of %v gives %q, expected %q", request, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+# Example Prometheus alert rules. They expect one scrape job per cluster, named
+# "holdfast", whose targets are the metrics addresses of all its controllers.
+groups:
+  - name: holdfast
+    rules:
+      - alert: HoldfastNoQuorum
+        expr: (sum(holdfast_ready{job="holdfast"}) or vector(0)) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No controller is current with a majority. Writes are refused; switches keep their tables.
+
+      - alert: HoldfastControllerDown
+        expr: up{job="holdfast"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Check `holdfast status` before stopping another controller."
+
+      - alert: HoldfastControllerNotReady
+        expr: holdfast_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lags, is cut off or is recovering its disk."
+
+      - alert: HoldfastFrequentElections
+        expr: max(increase(holdfast_leader_changes_total[15m])) > 6
+        labels: {severity: warning}
+        annotations:
+          summary: Leadership changed more often than a rolling restart explains. Look for stalls of the network, the disks or the CPUs.
+
+      - alert: HoldfastSlowWrites
+        expr: histogram_quantile(0.99, sum by (le) (rate(holdfast_apply_duration_seconds_bucket[5m]))) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 commit latency is above 25 ms.
+
+      - alert: HoldfastOverloaded
+        expr: sum(rate(holdfast_api_calls_total{outcome="overloaded"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Calls are being refused because the load is above capacity.
+
+      - alert: HoldfastAgentsUnconnected
+        expr: max(holdfast_registered_hypervisors) - sum(holdfast_agent_sessions) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hypervisors have no master and receive no changes."
+
+      - alert: HoldfastSwitchesStale
+        expr: sum(holdfast_stale_agents) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} switches may lack changes that are older than 5 s."
+
+      - alert: HoldfastAgentsHeld
+        expr: sum(holdfast_held_agents) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} agents hold their tables and apply no changes until `holdfast adopt`."
+
+      - alert: HoldfastDuplicateAgents
+        expr: sum(max_over_time(holdfast_duplicate_agents[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Two agents use one hypervisor identity. `holdfast status` names it.
+
+      - alert: HoldfastCertificateExpiring
+        expr: holdfast_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+
+      - alert: HoldfastLogRecordsDropped
+        expr: increase(holdfast_log_records_dropped_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} dropped log or audit records because their sink was slow or full."
