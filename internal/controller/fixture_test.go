@@ -263,18 +263,17 @@ func (f *fixture) readResponse(response *http.Response, err error) (statusCode i
 // fetchMonitor reads path from the metrics listener of controller.
 func (f *fixture) fetchMonitor(controller *cluster.Controller, path string) (statusCode int, body string) {
 	f.t.Helper()
-	return f.readResponse(http.Get("http://" + controller.MetricsAddress + path)) //nolint:bodyclose // readResponse closes it.
+	return f.readResponse(http.Get("http://" + controller.MetricsAddress + path))
 }
 
 func (f *fixture) postJSON(httpClient *http.Client, controller *cluster.Controller, procedure, request string) (statusCode int, body string) {
 	f.t.Helper()
-	return f.readResponse(httpClient.Post(controller.GetAPIURL()+procedure, "application/json", strings.NewReader(request))) //nolint:bodyclose // readResponse closes it.
+	return f.readResponse(httpClient.Post(controller.GetAPIURL()+procedure, "application/json", strings.NewReader(request)))
 }
 
-func (f *fixture) runHoldfast(arguments ...string) (output string, err error) {
-	combined, err := exec.CommandContext(f.ctx, f.Binary, arguments...).CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("%w: %s", err, combined)
+func (f *fixture) runHoldfast(arguments ...string) error {
+	if output, err := exec.CommandContext(f.ctx, f.Binary, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
 	}
-	return string(combined), err
+	return nil
 }

@@ -112,14 +112,25 @@ func TestVoterIsReplacedOnline(t *testing.T) {
 	f.Controllers[2].Kill()
 	replacement, member := f.prepareController()
 	f.startController(replacement)
-	mustCall(f, admin.ReplaceMember, &holdfastv1.ReplaceMemberRequest{Name: f.Controllers[2].Name, Replacement: member})
-	f.waitForStatus(replacement, func(status *holdfastv1.GetStatusResponse) bool {
-		return len(status.Controllers) == 3 && findController(status, member.Name).GetMember().GetVoter() && len(status.Warnings) == 0
-	})
+	for range 2 { // The call is idempotent.
+		members := mustCall(f, admin.ReplaceMember, &holdfastv1.ReplaceMemberRequest{Name: f.Controllers[2].Name, Replacement: member}).Members
+		if len(members) != 3 || members[2].Name != member.Name || !members[2].Voter {
+			t.Fatalf("unexpected members after ReplaceMember returned: %v", members)
+		}
+	}
+	f.waitForStatus(replacement, func(status *holdfastv1.GetStatusResponse) bool { return len(status.Warnings) == 0 })
 	stopLoad()
 	f.Controllers[1].Kill() // The replacement now completes the majority.
 	f.apply(putNetwork("after", "10.0.0.0/24"))
 	f.requireOutcome(getCallError(f, admin.RemoveMember, &holdfastv1.RemoveMemberRequest{Name: "absent"}), "failed_precondition", "absent")
+}
+
+func TestPromoteMemberReturnsOnceTheMemberVotes(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
+	members := mustCall(f, f.dial(f.Controllers[0]).PromoteMember, &holdfastv1.PromoteMemberRequest{Name: f.Controllers[1].Name}).Members
+	if !members[1].Voter {
+		t.Fatalf("unexpected members after PromoteMember returned: %v", members)
+	}
 }
 
 func TestDrainMovesLeadershipAndOnlyThatControllersAgents(t *testing.T) {
@@ -181,8 +192,7 @@ func TestRollingRestartFailsNoWriteAndRewritesNothing(t *testing.T) {
 func (f *fixture) saveBackup() (path string) {
 	f.t.Helper()
 	path = filepath.Join(f.t.TempDir(), "intent.backup")
-	_, err := f.runHoldfast("backup", path, "--config", f.ClientConfigFile)
-	f.requireNoError(err)
+	f.requireNoError(f.runHoldfast("backup", path, "--config", f.ClientConfigFile))
 	return path
 }
 
@@ -219,8 +229,7 @@ func TestRestoredBackupIsANewIncarnationThatAgentsMustAdopt(t *testing.T) {
 	}
 	restore := func(index int, path string) error {
 		flags := f.Topology.BuildInitArguments(index, f.Controllers[index].DataDirectory, f.Controllers[index].RuntimeDirectory)[2:]
-		_, err := f.runHoldfast(append([]string{"restore", path}, flags...)...)
-		return err
+		return f.runHoldfast(append([]string{"restore", path}, flags...)...)
 	}
 	content, err := os.ReadFile(path)
 	f.requireNoError(err)
@@ -248,10 +257,8 @@ func TestForcedQuorumKeepsTheIntent(t *testing.T) {
 		controller.Kill()
 	}
 	arguments := []string{"controller", "force-quorum", "--data-directory", survivor.DataDirectory, "--cluster-id", "forced"}
-	_, err := f.runHoldfast(arguments...)
-	f.requireContains(fmt.Sprint(err), "--accept-data-loss")
-	_, err = f.runHoldfast(append(arguments, "--accept-data-loss")...)
-	f.requireNoError(err)
+	f.requireContains(fmt.Sprint(f.runHoldfast(arguments...)), "--accept-data-loss")
+	f.requireNoError(f.runHoldfast(append(arguments, "--accept-data-loss")...))
 	f.requireNoError(survivor.Start())
 	f.requireNoError(f.WaitUntilReady(f.ctx, survivor))
 	if count := f.adoptHeldAgents(writeCount); count != 0 {

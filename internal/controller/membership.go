@@ -80,7 +80,11 @@ func (s clusterService) AddMember(ctx context.Context, call *connect.Request[hol
 }
 
 func (s clusterService) PromoteMember(ctx context.Context, call *connect.Request[holdfastv1.PromoteMemberRequest]) (*memberChangeResponse, error) {
-	return s.finishMemberChange(ctx, "PromoteMember", s.node.PromoteMember(ctx, call.Msg.Name), slog.String("controller", call.Msg.Name))
+	err := s.node.PromoteMember(ctx, call.Msg.Name)
+	if err == nil {
+		err = s.waitUntilVoter(ctx, call.Msg.Name, "")
+	}
+	return s.finishMemberChange(ctx, "PromoteMember", err, slog.String("controller", call.Msg.Name))
 }
 
 func (s clusterService) RemoveMember(ctx context.Context, call *connect.Request[holdfastv1.RemoveMemberRequest]) (*memberChangeResponse, error) {
@@ -89,8 +93,33 @@ func (s clusterService) RemoveMember(ctx context.Context, call *connect.Request[
 
 func (s clusterService) ReplaceMember(ctx context.Context, call *connect.Request[holdfastv1.ReplaceMemberRequest]) (*memberChangeResponse, error) {
 	member, err := s.prepareMember(ctx, call.Msg.Replacement)
-	if err == nil {
-		err = s.node.ReplaceMember(ctx, call.Msg.Name, member)
+	members := s.node.GetStatus().Members
+	_, isOldMember := findMember(members, call.Msg.Name)
+	// A repeated call finds the replacement complete.
+	if replacement, _ := findMember(members, member.Name); err == nil && (isOldMember || !replacement.Voter) {
+		if err = s.node.ReplaceMember(ctx, call.Msg.Name, member); err == nil {
+			err = s.waitUntilVoter(ctx, member.Name, call.Msg.Name)
+		}
 	}
 	return s.finishMemberChange(ctx, "ReplaceMember", err, slog.String("controller", call.Msg.Name), slog.String("replacement", member.Name))
+}
+
+// waitUntilVoter returns when the leader has promoted the member called name, and removed replacedName.
+func (s clusterService) waitUntilVoter(ctx context.Context, name, replacedName string) error {
+	for {
+		changed := s.node.MembersChanged()
+		members := s.node.GetStatus().Members
+		member, isMember := findMember(members, name)
+		if _, remains := findMember(members, replacedName); member.Voter && !remains {
+			return nil
+		}
+		if !isMember {
+			return newError(connect.CodeAborted, "controller %q was removed before it became a voter", name)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("controller %q has not caught up; it becomes a voter when it has: %w", name, ctx.Err())
+		}
+	}
 }

@@ -15,7 +15,8 @@ import (
 
 func (c *controller) newMonitorHandler() http.Handler {
 	return monitor.NewHandler(monitor.Config{
-		Metrics: c.metrics, History: &c.history, CheckHealth: c.checkHealth, CheckReady: c.checkReady, GetStatus: c.getClusterStatus,
+		Metrics: c.metrics, History: &c.history, CheckHealth: c.checkHealth, GetStatus: c.getClusterStatus,
+		CheckReady: func() error { return c.checkReady(c.node.GetStatus()) },
 	})
 }
 
@@ -27,15 +28,14 @@ func (c *controller) checkHealth() error {
 	return c.progress.checkReplica(time.Now(), c.node.GetStatus().AppliedIndex)
 }
 
-func (c *controller) checkReady() error {
+func (c *controller) checkReady(status consensus.Status) error {
 	switch {
 	case c.stopping.Load():
 		return errors.New("the controller is shutting down")
+	case status.State != consensus.StateProven:
+		return fmt.Errorf("the controller is %s: %s", status.State, status.Detail)
 	case !c.isCurrent() || !c.hasCaughtUp():
 		return errors.New("the replica is not current with a majority")
-	}
-	if status := c.node.GetStatus(); status.State != consensus.StateProven {
-		return fmt.Errorf("the controller is %s: %s", status.State, status.Detail)
 	}
 	return nil
 }
@@ -51,7 +51,7 @@ func (c *controller) sampleCluster(ctx context.Context) {
 
 func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	node := c.node.GetStatus()
-	scrape.AddFlag("ready", "Whether the controller is proven, current and not shutting down.", c.checkReady() == nil)
+	scrape.AddFlag("ready", "Whether the controller is proven, current and not shutting down.", c.checkReady(node) == nil)
 	scrape.AddFlag("is_leader", "Whether this controller leads.", node.Leader == node.Name)
 	scrape.AddFlag("recovering", "Whether the disk is unproven or the controller is rejoining.", node.State != consensus.StateProven)
 	scrape.AddCounter("leader_changes", "Leaders that this process has seen.", node.LeaderChanges)

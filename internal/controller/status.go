@@ -40,7 +40,7 @@ func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
 		StalenessMs:  convertToMilliseconds(min(currency.Staleness, time.Since(c.startedAt))),
 		CurrentForMs: convertToMilliseconds(currency.CurrentFor),
 		SessionCount: uint32(c.hub.GetStatistics().Sessions),
-		Ready:        c.checkReady() == nil,
+		Ready:        c.checkReady(node) == nil,
 		Draining:     c.stopping.Load() || c.machine.settings.Load().GetController(c.config.Name).Drained,
 		BuildVersion: buildinfo.GetVersion(), StartedAt: timestamppb.New(c.startedAt),
 		Members: exportMembers(node.Members), SupportedFeatureVersion: intent.SupportedFeatureVersion,
