@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -180,6 +181,25 @@ func TestFlushAndReinstallLosesPackets(t *testing.T) {
 	})
 	require.Positive(t, lostCount)
 	require.Equal(t, 2*int(flowCount), otherWriteCount)
+}
+
+func TestControllerFailoverDumpsNoTable(t *testing.T) {
+	s := newSite(t)
+	s.hosts[0].MustRun(t, "ovs-appctl vlog/set vconn:file:dbg")
+	hasLoggedDump := func() bool {
+		log, err := os.ReadFile(filepath.Join(s.hosts[0].Directory, "ovs-vswitchd.log"))
+		require.NoError(t, err)
+		return strings.Contains(string(log), "OFPST_FLOW request")
+	}
+	master, epoch := s.findMaster(t)
+	master.Kill()
+	s.applyIntent(t, newTenant("red")...)
+	require.Greater(t, s.getSwitch(t, 0).Epoch, epoch)
+	require.False(t, hasLoggedDump())
+
+	_, err := s.Agents[0].ListFlows(s.ctx, "hv-0")
+	require.NoError(t, err)
+	ovstest.WaitUntil(t, "the log shows the dump of ListFlows", hasLoggedDump)
 }
 
 func TestRepairsNeedNoController(t *testing.T) {

@@ -39,6 +39,8 @@ func newSiteWithoutAgents(t *testing.T) *site {
 		s.hosts[index] = ovstest.NewHost(t, namespace)
 		// The userspace datapath routes tunnel packets only through an address on one of its bridges.
 		s.hosts[index].MustRun(t, "ovs-vsctl add-br br-phy -- set Bridge br-phy datapath_type=netdev -- add-port br-phy underlay")
+		// applyIntent waits for rounds of revalidation, which are 500 ms apart by default.
+		s.hosts[index].MustRun(t, "ovs-vsctl set Open_vSwitch . other_config:max-revalidator=100")
 		namespace.MustRun(t, "ip link set underlay arp off up")
 		namespace.MustRun(t, "ip address add %s/24 dev br-phy", getTunnelIP(index))
 		namespace.MustRun(t, "ip link set br-phy up")
