@@ -1,11 +1,14 @@
 package controller_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -77,7 +80,9 @@ func TestNonVoterJoinsDrainsAndLeavesOnline(t *testing.T) {
 	invalid := member.CloneVT()
 	invalid.ApiAddress = "0.0.0.0:7400"
 	f.requireOutcome(getCallError(f, admin.AddMember, &holdfastv1.AddMemberRequest{Member: invalid}), "invalid_argument", "0.0.0.0:7400")
-	mustCall(f, admin.AddMember, &holdfastv1.AddMemberRequest{Member: member})
+	for range 2 { // The call is idempotent.
+		mustCall(f, admin.AddMember, &holdfastv1.AddMemberRequest{Member: member})
+	}
 	f.startController(joiner)
 	if status := findController(f.waitForSessions(joiner.Name, true), joiner.Name); status.Status.Role != "non-voter" || !status.SafeToStop {
 		t.Fatalf("unexpected status of the non-voter: %v", status)
@@ -111,9 +116,19 @@ func TestVoterIsReplacedOnline(t *testing.T) {
 	stopLoad, admin := f.startLoad(), f.dial(f.Controllers[0])
 	f.Controllers[2].Kill()
 	replacement, member := f.prepareController()
+	request := &holdfastv1.ReplaceMemberRequest{Name: f.Controllers[2].Name, Replacement: member}
+	interrupted, cancel := context.WithCancel(f.ctx)
+	result := make(chan error)
+	go func() {
+		_, err := admin.ReplaceMember(interrupted, connect.NewRequest(request))
+		result <- err
+	}()
+	f.waitForStatus(f.Controllers[0], func(status *holdfastv1.GetStatusResponse) bool { return len(status.Controllers) == 4 })
+	cancel()
+	f.requireOutcome(<-result, "canceled") // The replacement has not started, so the call cannot have succeeded.
 	f.startController(replacement)
 	for range 2 { // The call is idempotent.
-		members := mustCall(f, admin.ReplaceMember, &holdfastv1.ReplaceMemberRequest{Name: f.Controllers[2].Name, Replacement: member}).Members
+		members := mustCall(f, admin.ReplaceMember, request).Members
 		if len(members) != 3 || members[2].Name != member.Name || !members[2].Voter {
 			t.Fatalf("unexpected members after ReplaceMember returned: %v", members)
 		}

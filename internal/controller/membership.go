@@ -71,18 +71,25 @@ func (s clusterService) finishMemberChange(ctx context.Context, method string, e
 	return connect.NewResponse(&holdfastv1.MemberChangeResponse{Members: exportMembers(s.node.GetStatus().Members)}), nil
 }
 
+// hasMember reports whether an earlier call has added member with the same addresses.
+func (s clusterService) hasMember(member consensus.Member) bool {
+	existing, _ := findMember(s.node.GetStatus().Members, member.Name)
+	existing.ID, existing.Voter = member.ID, member.Voter
+	return existing == member
+}
+
 func (s clusterService) AddMember(ctx context.Context, call *connect.Request[holdfastv1.AddMemberRequest]) (*memberChangeResponse, error) {
 	member, err := s.prepareMember(ctx, call.Msg.Member)
-	if err == nil {
+	if err == nil && !s.hasMember(member) {
 		err = s.node.AddMember(ctx, member)
 	}
 	return s.finishMemberChange(ctx, "AddMember", err, slog.String("controller", member.Name))
 }
 
 func (s clusterService) PromoteMember(ctx context.Context, call *connect.Request[holdfastv1.PromoteMemberRequest]) (*memberChangeResponse, error) {
-	err := s.node.PromoteMember(ctx, call.Msg.Name)
+	_, err := s.readSnapshot(ctx)
 	if err == nil {
-		err = s.waitUntilVoter(ctx, call.Msg.Name, "")
+		err = s.promoteMember(ctx, call.Msg.Name)
 	}
 	return s.finishMemberChange(ctx, "PromoteMember", err, slog.String("controller", call.Msg.Name))
 }
@@ -93,24 +100,51 @@ func (s clusterService) RemoveMember(ctx context.Context, call *connect.Request[
 
 func (s clusterService) ReplaceMember(ctx context.Context, call *connect.Request[holdfastv1.ReplaceMemberRequest]) (*memberChangeResponse, error) {
 	member, err := s.prepareMember(ctx, call.Msg.Replacement)
-	members := s.node.GetStatus().Members
-	_, isOldMember := findMember(members, call.Msg.Name)
-	// A repeated call finds the replacement complete.
-	if replacement, _ := findMember(members, member.Name); err == nil && (isOldMember || !replacement.Voter) {
-		if err = s.node.ReplaceMember(ctx, call.Msg.Name, member); err == nil {
-			err = s.waitUntilVoter(ctx, member.Name, call.Msg.Name)
-		}
+	if err == nil {
+		err = s.replaceMember(ctx, call.Msg.Name, member)
 	}
 	return s.finishMemberChange(ctx, "ReplaceMember", err, slog.String("controller", call.Msg.Name), slog.String("replacement", member.Name))
 }
 
-// waitUntilVoter returns when the leader has promoted the member called name, and removed replacedName.
-func (s clusterService) waitUntilVoter(ctx context.Context, name, replacedName string) error {
+// replaceMember continues where an earlier call with the same arguments ended.
+func (s clusterService) replaceMember(ctx context.Context, oldName string, replacement consensus.Member) (err error) {
+	switch {
+	case oldName == replacement.Name:
+		return newError(connect.CodeInvalidArgument, "the replacement has the name %q of the old controller, expected a new name", oldName)
+	case s.hasMember(replacement):
+		err = s.promoteMember(ctx, replacement.Name)
+	default:
+		if err = s.node.ReplaceMember(ctx, oldName, replacement); err == nil {
+			err = s.waitUntilVoter(ctx, replacement.Name)
+		}
+	}
+	// The promotion has removed the old member, unless AddMember registered the replacement.
+	if _, remains := findMember(s.node.GetStatus().Members, oldName); err == nil && remains {
+		return s.node.RemoveMember(ctx, oldName)
+	}
+	return err
+}
+
+func (s clusterService) promoteMember(ctx context.Context, name string) error {
+	isVoter := func() bool {
+		member, _ := findMember(s.node.GetStatus().Members, name)
+		return member.Voter
+	}
+	if !isVoter() {
+		// The leader may complete an earlier promotion meanwhile, and then rejects this one.
+		if err := s.node.PromoteMember(ctx, name); err != nil && !isVoter() {
+			return err
+		}
+	}
+	return s.waitUntilVoter(ctx, name)
+}
+
+// waitUntilVoter returns when the leader has promoted the member called name.
+func (s clusterService) waitUntilVoter(ctx context.Context, name string) error {
 	for {
 		changed := s.node.MembersChanged()
-		members := s.node.GetStatus().Members
-		member, isMember := findMember(members, name)
-		if _, remains := findMember(members, replacedName); member.Voter && !remains {
+		member, isMember := findMember(s.node.GetStatus().Members, name)
+		if member.Voter {
 			return nil
 		}
 		if !isMember {

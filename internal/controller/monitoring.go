@@ -61,6 +61,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("checkpoint_index", "The log index of the last checkpoint.", float64(node.CheckpointIndex))
 	scrape.AddGauge("staleness_seconds", "Time since the replica was last known to be current.",
 		min(c.node.GetCurrency().Staleness, time.Since(c.startedAt)).Seconds())
+	scrape.AddCounter("transactions", "Successful transactions that this replica has applied, log replay included.", c.machine.transactionCount.Load())
 	scrape.AddGauge("concurrent_writes", "Apply calls in progress.", float64(c.writePool.GetCallCount()))
 	scrape.AddCounter("log_records_dropped", "Log and audit records dropped because their sink was slow or failed.", c.config.GetDroppedLogCount())
 	scrape.AddGauge("certificate_expiry_timestamp_seconds", "When this controller's certificate expires.", float64(c.config.Credentials.GetExpiry().Unix()))

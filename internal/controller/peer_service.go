@@ -26,6 +26,7 @@ func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.
 	report := &peerapi.Report{
 		Status:             s.getLocalStatus(),
 		SwitchWrites:       s.hub.GetStatistics().SwitchWrites,
+		TransactionCount:   s.machine.transactionCount.Load(),
 		ApplyLatencyCounts: s.metrics.GetApplyLatencyCounts(),
 	}
 	if call.Msg.IncludeAgents {

@@ -17,6 +17,8 @@ import (
 // intent and publishes its effect on the views.
 type stateMachine struct {
 	settings atomic.Pointer[intent.Settings]
+	// transactionCount counts the successful transactions that this process has applied.
+	transactionCount atomic.Uint64
 
 	// A reader holds mutex only for the constant time of State.Snapshot.
 	mutex    sync.Mutex
@@ -78,6 +80,9 @@ func (m *stateMachine) applyEntry(entry consensus.Entry) *intent.Result {
 		panic(fmt.Errorf("%w: upgrade this controller", outcome.Fatal))
 	}
 	m.snapshot = nil
+	if command.GetTransaction() != nil && outcome.Result.Error == nil && !outcome.Result.Duplicate {
+		m.transactionCount.Add(1)
+	}
 	if outcome.SettingsChanged {
 		m.publishSettings()
 	}

@@ -92,15 +92,16 @@ func (h *History) Record(now time.Time, reports map[string]*peerapi.Report) {
 // addIncrease adds what one process counted between two of its reports.
 func (s *sample) addIncrease(before, after *peerapi.Report, elapsed time.Duration, latencyCounts []uint64) {
 	s.SwitchWritesPerSecond += float64(after.SwitchWrites-before.SwitchWrites) / elapsed.Seconds()
+	// Every replica applies every transaction; one that is catching up applies them faster than they arrive.
+	if before.Status.Current && after.Status.Current {
+		s.ChangesPerSecond = max(s.ChangesPerSecond, float64(after.TransactionCount-before.TransactionCount)/elapsed.Seconds())
+	}
 	if len(before.ApplyLatencyCounts) != len(latencyCounts) || len(after.ApplyLatencyCounts) != len(latencyCounts) {
 		return
 	}
-	var increase uint64
 	for index := range latencyCounts {
-		increase = after.ApplyLatencyCounts[index] - before.ApplyLatencyCounts[index]
-		latencyCounts[index] += increase
+		latencyCounts[index] += after.ApplyLatencyCounts[index] - before.ApplyLatencyCounts[index]
 	}
-	s.ChangesPerSecond += float64(increase) / elapsed.Seconds() // The last count is the total.
 }
 
 func (h *History) recordLeader(now time.Time, reports map[string]*peerapi.Report) {

@@ -23,9 +23,10 @@ func recordFailover(start time.Time, leaderName string) *History {
 		}
 		return &peerapi.Report{
 			Status: &holdfastv1.LocalStatus{
-				Name: name, Role: role, Term: term, SessionCount: 50, StartedAt: timestamppb.New(start.Add(time.Duration(startSecond) * time.Second)),
+				Name: name, Role: role, Term: term, Current: true, SessionCount: 50, StartedAt: timestamppb.New(start.Add(time.Duration(startSecond) * time.Second)),
 			},
-			SwitchWrites: uint64(1000 * (second - startSecond)), ApplyLatencyCounts: metrics.GetApplyLatencyCounts(),
+			TransactionCount: uint64(100 * (second - startSecond)),
+			SwitchWrites:     uint64(1000 * (second - startSecond)), ApplyLatencyCounts: metrics.GetApplyLatencyCounts(),
 		}
 	}
 	history := &History{}
@@ -47,7 +48,7 @@ func TestHistoryAcrossAFailoverAndACounterReset(t *testing.T) {
 	samples, events := history.copySeries()
 	for second, countingControllers := range []float64{0, 2, 2, 2, 1, 1, 1, 1, 2, 2} {
 		current := samples[second]
-		if current.ChangesPerSecond != 100*countingControllers || current.SwitchWritesPerSecond != 1000*countingControllers ||
+		if current.ChangesPerSecond != 100*min(countingControllers, 1) || current.SwitchWritesPerSecond != 1000*countingControllers ||
 			math.Abs(current.P50Milliseconds-4*min(countingControllers, 1)) > 1e-9 {
 			t.Errorf("second %d has the unexpected sample %+v", second, current)
 		}

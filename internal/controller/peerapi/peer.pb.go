@@ -79,8 +79,10 @@ type Report struct {
 	// The histogram of successful Apply calls: the cumulative count at each
 	// bucket bound, followed by the total count.
 	ApplyLatencyCounts []uint64 `protobuf:"varint,4,rep,packed,name=apply_latency_counts,json=applyLatencyCounts,proto3" json:"apply_latency_counts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The transactions that this replica has applied, whichever controller received them.
+	TransactionCount uint64 `protobuf:"varint,5,opt,name=transaction_count,json=transactionCount,proto3" json:"transaction_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -139,6 +141,13 @@ func (x *Report) GetApplyLatencyCounts() []uint64 {
 		return x.ApplyLatencyCounts
 	}
 	return nil
+}
+
+func (x *Report) GetTransactionCount() uint64 {
+	if x != nil {
+		return x.TransactionCount
+	}
+	return 0
 }
 
 type WaitForSwitchesRequest struct {
@@ -348,12 +357,13 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
 	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"9\n" +
 	"\x10GetReportRequest\x12%\n" +
-	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\xc3\x01\n" +
+	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\xf0\x01\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
 	"\rswitch_writes\x18\x03 \x01(\x04R\fswitchWrites\x120\n" +
-	"\x14apply_latency_counts\x18\x04 \x03(\x04R\x12applyLatencyCounts\"s\n" +
+	"\x14apply_latency_counts\x18\x04 \x03(\x04R\x12applyLatencyCounts\x12+\n" +
+	"\x11transaction_count\x18\x05 \x01(\x04R\x10transactionCount\"s\n" +
 	"\x16WaitForSwitchesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1d\n" +

@@ -44,6 +44,7 @@ func (m *Report) CloneVT() *Report {
 	}
 	r := new(Report)
 	r.SwitchWrites = m.SwitchWrites
+	r.TransactionCount = m.TransactionCount
 	if rhs := m.Status; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.LocalStatus }); ok {
 			r.Status = vtpb.CloneVT()
@@ -235,6 +236,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.TransactionCount != that.TransactionCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -439,6 +443,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TransactionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.ApplyLatencyCounts) > 0 {
 		var pksize2 int
@@ -762,6 +771,9 @@ func (m *Report) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.TransactionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransactionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1126,6 +1138,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ApplyLatencyCounts", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionCount", wireType)
+			}
+			m.TransactionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransactionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -49,7 +49,7 @@ export function drawChart(card, { samples, events, start, end }, series, { stack
     const points = getPoints(tops[index]);
     if (filled) {
       const bottom = getPoints((stacked && tops[index - 1]) || baseline).reverse();
-      shapes.push(createShape("path", { d: formatPath([...points, ...bottom]), fill: color, "fill-opacity": stacked ? 0.85 : 0.12 }));
+      shapes.push(createShape("path", { d: formatPath([...points, ...bottom]), fill: color, "fill-opacity": stacked ? 0.7 : 0.12 }));
     }
     if (!stacked) shapes.push(createShape("path", { class: "line", d: formatPath(points), stroke: color }));
   });
