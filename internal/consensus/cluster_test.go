@@ -25,7 +25,7 @@ const testTimeout = 20 * time.Second
 
 // listMachine appends every command to a list.
 type listMachine struct {
-	t *testing.T
+	t testing.TB
 	// applyGate blocks Apply, and checkpointGate a checkpoint's WriteTo, while locked.
 	applyGate, checkpointGate sync.Mutex
 
@@ -91,7 +91,7 @@ func (m *listMachine) getCommands() []string {
 // testMember is a member across its restarts.
 type testMember struct {
 	*Node
-	t       *testing.T
+	t       testing.TB
 	config  Config
 	address string
 	// listener stays open across restarts, so that no other process can take the port.
@@ -102,7 +102,7 @@ type testMember struct {
 }
 
 type testCluster struct {
-	t         *testing.T
+	t         testing.TB
 	authority *pki.Authority
 	configure func(*Config)
 	members   []*testMember
@@ -111,7 +111,7 @@ type testCluster struct {
 }
 
 // newTestCluster creates the data directories of voterCount voters without starting them.
-func newTestCluster(t *testing.T, voterCount int, configure func(*Config)) *testCluster {
+func newTestCluster(t testing.TB, voterCount int, configure func(*Config)) *testCluster {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	c := &testCluster{t: t, authority: authority, configure: configure}
@@ -124,7 +124,7 @@ func newTestCluster(t *testing.T, voterCount int, configure func(*Config)) *test
 	return c
 }
 
-func startTestCluster(t *testing.T, voterCount int, configure func(*Config)) *testCluster {
+func startTestCluster(t testing.TB, voterCount int, configure func(*Config)) *testCluster {
 	c := newTestCluster(t, voterCount, configure)
 	startMembers(c.members...)
 	c.waitForLeader()
@@ -199,8 +199,12 @@ func (m *testMember) rejectConnections() {
 func (m *testMember) start() {
 	m.stopRejecting()
 	m.machine = &listMachine{t: m.t, lastIndex: 1}
-	m.config.StateMachine, m.config.Listener = m.machine, m.duplicateListener()
-	node, err := Start(m.config)
+	config := m.config
+	config.Listener = m.duplicateListener()
+	if config.StateMachine == nil {
+		config.StateMachine = m.machine
+	}
+	node, err := Start(config)
 	require.NoError(m.t, err)
 	m.Node = node
 }
@@ -236,7 +240,7 @@ func (m *testMember) removeDataDirectory() {
 }
 
 // saveDirectory copies path and returns a function that puts the copy back.
-func saveDirectory(t *testing.T, path string) (restore func()) {
+func saveDirectory(t testing.TB, path string) (restore func()) {
 	saved := t.TempDir()
 	require.NoError(t, os.CopyFS(saved, os.DirFS(path)))
 	return func() {
@@ -245,7 +249,7 @@ func saveDirectory(t *testing.T, path string) (restore func()) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "timeout waiting until %s", description)
@@ -318,7 +322,7 @@ func (c *testCluster) checkConvergence() []string {
 }
 
 // requireRefusals checks that no member accepts a proposal or a read.
-func requireRefusals(t *testing.T, members ...*testMember) {
+func requireRefusals(t testing.TB, members ...*testMember) {
 	t.Helper()
 	errs := make([]error, 2*len(members))
 	var group sync.WaitGroup

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -153,7 +152,6 @@ func (r *Replica) receiveReport(from *peer, report *schema.Report) {
 func (r *Replica) joinLeader(leader *peer, report *schema.Report) {
 	member := report.Membership.FindMember(r.Name)
 	if member == nil {
-		r.recoveryDetail = fmt.Sprintf("%q is not a member of cluster %q; add it with a member command", r.Name, report.ClusterId)
 		return
 	}
 	r.recoveryDetail = ""

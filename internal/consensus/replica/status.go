@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -53,7 +54,9 @@ func (r *Replica) GetStatus() Status {
 		LeaderChangeCount: r.leaderChangeCount,
 		Membership:        r.newestMembership,
 	}
-	if !status.IsProven && status.Detail != "" {
+	if r.newestMembership != nil && r.newestMembership.FindMember(r.Name) == nil {
+		status.Detail = fmt.Sprintf("%q is not a member of cluster %q; add it with a member command", r.Name, r.newestClusterID)
+	} else if !status.IsProven && status.Detail != "" {
 		status.Detail = r.unprovenReason + "; " + status.Detail
 	} else if !status.IsProven {
 		status.Detail = r.unprovenReason

@@ -1,0 +1,259 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const simulatedCheckpointInterval = 40
+
+// simulatedDisk is immutable, so assigning it makes a copy.
+type simulatedDisk struct {
+	state      *schema.DiskState
+	membership *schema.Membership
+	// entries holds (state.CompactedIndex, state.LastIndex].
+	entries []*raftpb.Entry
+}
+
+func (d simulatedDisk) withWrite(write *Write) simulatedDisk {
+	firstWritten := write.State.LastIndex + 1 - uint64(len(write.Entries))
+	d.entries = slices.DeleteFunc(slices.Clone(d.entries), func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() <= write.State.CompactedIndex || entry.GetIndex() >= firstWritten
+	})
+	d.state, d.entries = write.State, append(d.entries, write.Entries...)
+	checkInvariant(uint64(len(d.entries)) == d.state.LastIndex-d.state.CompactedIndex, "%d stored entries do not match %v", len(d.entries), d.state)
+	if write.Membership != nil {
+		d.membership = write.Membership
+	}
+	return d
+}
+
+// simulatedNode is one machine. It implements Host.
+type simulatedNode struct {
+	*simulation
+	name                          string
+	disk, savedDisk, foundingDisk simulatedDisk
+	record                        *Record
+	// isDamaged is set from the loss of data until the cluster no longer depends on it.
+	isDamaged  bool
+	startCount int
+
+	process
+}
+
+// process is what a crash discards.
+type process struct {
+	replica               *Replica
+	startedAt, timerAt    time.Duration
+	isPaused              bool
+	pausedInputs          []func()
+	pendingWrites         []*Write
+	isSyncing             bool
+	diskStalledUntil      time.Duration
+	appliedIndex          uint64
+	lastCheckpointAtIndex uint64
+	unfinishedCount       int
+}
+
+func (n *simulatedNode) start() {
+	if n.replica != nil {
+		return
+	}
+	n.rule.alterStart(n)
+	disk := Disk{State: n.disk.state.CloneVT(), Membership: n.disk.membership, Log: NewLog(n.disk.state.CompactedIndex, n.disk.state.CompactedTerm)}
+	for _, entry := range n.disk.entries {
+		disk.Log.Append(entry)
+	}
+	disk.Log.cache, disk.Log.cacheBytes = nil, 0 // Exercises ReadEntries.
+	n.startedAt = n.now
+	n.startCount++
+	n.replica = New(Config{
+		Name: n.name, Host: n, Logger: n.logger.With("node", n.name), DisableFastElection: n.disableFastElection,
+		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)),
+	}, disk, n.record)
+	n.runStep(func() {})
+	n.connect()
+}
+
+func (n *simulatedNode) connect() {
+	for _, other := range n.nodes {
+		if other != n && other.replica != nil {
+			n.transmit(n, other, func() { other.replica.ReportConnected(n.name) })
+			n.transmit(other, n, func() { n.replica.ReportConnected(other.name) })
+		}
+	}
+}
+
+// crash ends the process. Writes in flight may be durable without being recorded.
+func (n *simulatedNode) crash(closesConnections bool) {
+	if n.replica == nil {
+		return
+	}
+	for _, write := range n.pendingWrites[:n.random.IntN(len(n.pendingWrites)+1)] {
+		n.disk = n.disk.withWrite(write)
+	}
+	n.process = process{}
+	for _, other := range n.nodes {
+		if other != n && closesConnections {
+			n.transmit(n, other, func() { other.replica.ReportDisconnected(n.name) })
+		}
+	}
+}
+
+// pause stops the process for duration. It then runs its timers before it reads its inputs.
+func (n *simulatedNode) pause(duration time.Duration) {
+	if n.replica == nil || n.isPaused {
+		return
+	}
+	n.isPaused = true
+	paused := n.replica
+	n.schedule(duration, func() {
+		if n.replica != paused {
+			return
+		}
+		inputs := n.pausedInputs
+		n.isPaused, n.pausedInputs = false, nil
+		n.runStep(func() {})
+		for _, input := range inputs {
+			n.runStep(input)
+		}
+	})
+}
+
+func (n *simulatedNode) runStep(input func()) {
+	if n.replica == nil {
+		return
+	}
+	if n.isPaused {
+		n.pausedInputs = append(n.pausedInputs, input)
+		return
+	}
+	n.replica.SetTime(n.now - n.startedAt)
+	input()
+	if timerAt := n.startedAt + n.replica.Flush(); n.timerAt <= n.now || timerAt < n.timerAt {
+		timerAt = max(timerAt, n.now+time.Microsecond)
+		n.timerAt = timerAt
+		n.schedule(timerAt-n.now, func() {
+			if n.timerAt == timerAt {
+				n.runStep(func() {})
+			}
+		})
+	}
+}
+
+// scheduleStep runs input after delay, unless the process has ended by then.
+func (n *simulatedNode) scheduleStep(delay time.Duration, input func()) {
+	startCount := n.startCount
+	n.schedule(delay, func() {
+		if n.startCount == startCount {
+			n.runStep(input)
+		}
+	})
+}
+
+func (n *simulatedNode) Send(name string, message schema.Message) bool {
+	err := message.Validate()
+	checkInvariant(err == nil, "%s sent an invalid message: %v", n.name, err)
+	to := n.findNode(name)
+	if to.replica == nil && n.replica.getPeer(name).isDisconnected {
+		return false
+	}
+	hasCluster := n.replica.state.ClusterId != ""
+	n.transmit(n, to, func() {
+		if (hasCluster && to.replica.state.ClusterId != "") || message.Control.GetProbe() != nil || message.Control.GetReport() != nil {
+			to.replica.Receive(n.name, n.rule.alterMessage(n, to, message))
+		}
+	})
+	return true
+}
+
+func (n *simulatedNode) SendCheckpoint(name string, message *raftpb.Message) {
+	to := n.findNode(name)
+	isSent := n.transmit(n, to, func() { to.replica.Receive(n.name, schema.Message{Raft: message}) })
+	n.scheduleStep(20*time.Millisecond, func() { n.replica.ReportCheckpointSent(message.GetTo(), isSent) })
+}
+
+func (n *simulatedNode) Write(write *Write) {
+	n.pendingWrites = append(n.pendingWrites, write)
+	n.startSync()
+}
+
+func (n *simulatedNode) startSync() {
+	writeCount := len(n.pendingWrites)
+	if n.isSyncing || writeCount == 0 {
+		return
+	}
+	n.isSyncing = true
+	n.scheduleStep(max(0, n.diskStalledUntil-n.now)+n.addJitter(n.syncDuration), func() {
+		for _, write := range n.pendingWrites[:writeCount] {
+			n.disk = n.disk.withWrite(write)
+		}
+		if record, isRecorded := NewRecord(n.disk.state); isRecorded {
+			n.record = &record
+		}
+		n.pendingWrites, n.isSyncing = n.pendingWrites[writeCount:], false
+		n.startSync()
+		for range writeCount {
+			n.replica.CompleteWrite()
+		}
+	})
+}
+
+func (n *simulatedNode) Apply(task Task) {
+	n.scheduleStep(20*time.Microsecond, func() {
+		if task.RestoreIndex != 0 {
+			n.appliedIndex, n.lastCheckpointAtIndex = task.RestoreIndex, task.RestoreIndex
+		}
+		for _, entry := range task.Entries {
+			n.applyEntry(entry)
+		}
+		for _, proposal := range task.Proposals {
+			proposal.Finish(nil, nil)
+		}
+		n.replica.CompleteTask()
+		if index := n.appliedIndex; index >= n.lastCheckpointAtIndex+simulatedCheckpointInterval {
+			n.lastCheckpointAtIndex = index
+			term := n.history[index].term
+			n.scheduleStep(n.drawDuration(50*time.Millisecond), func() { n.replica.RecordCheckpoint(index, term) })
+		}
+	})
+}
+
+func (n *simulatedNode) applyEntry(entry *raftpb.Entry) {
+	index, applied := entry.GetIndex(), appliedEntry{entry.GetTerm(), string(entry.Data)}
+	checkInvariant(index == n.appliedIndex+1, "%s applied entry %d after entry %d", n.name, index, n.appliedIndex)
+	n.appliedIndex = index
+	if committed, exists := n.history[index]; exists {
+		checkInvariant(committed == applied, "committed entry %d of term %d is lost: %s applied one of term %d", index, committed.term, n.name, applied.term)
+		return
+	}
+	n.history[index], n.highestIndex = applied, max(n.highestIndex, index)
+	if command := schema.MustDecodeEntry(entry).Command; command != nil {
+		previousIndex, exists := n.commandIndexes[string(command)]
+		checkInvariant(!exists, "command %s is applied at index %d, and was refused (0) or applied at %d", command, index, previousIndex)
+		n.commandIndexes[string(command)] = index
+	}
+}
+
+func (n *simulatedNode) ReadEntries(low, high, _ uint64) ([]*raftpb.Entry, error) {
+	offset := n.disk.state.CompactedIndex + 1
+	return slices.Clone(n.disk.entries[low-offset : high-offset]), nil
+}
+
+func (n *simulatedNode) SetMembership(string, *schema.Membership) {}
+
+func (n *simulatedNode) GetWallTime() time.Time { return time.Unix(0, int64(n.now)) }
+
+// isHealthy reports whether the node is a proven member under its final ID.
+func (n *simulatedNode) isHealthy() bool {
+	if n.replica == nil {
+		return false
+	}
+	status := n.replica.GetStatus()
+	return status.IsProven && !status.IsJoining && status.Leader != "" && !status.Membership.IsJoint()
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// wrongRule is a simpler recovery rule. Each is imposed from outside the
+// replica, by altering what it reads from its disk or its peers.
+type wrongRule string
+
+const (
+	correctRules     wrongRule = ""
+	trustEveryDisk   wrongRule = "trust_every_disk"
+	emptyDiskKeepsID wrongRule = "empty_disk_keeps_its_id"
+	majoritySuffices wrongRule = "majority_of_answers_suffices"
+	lostDisksCount   wrongRule = "lost_disks_count"
+	noVoteFloor      wrongRule = "no_vote_floor"
+	noFence          wrongRule = "no_fence"
+)
+
+func (rule wrongRule) alterStart(n *simulatedNode) {
+	isEmpty := n.disk.state.ClusterId == ""
+	if rule == emptyDiskKeepsID && isEmpty {
+		n.disk = n.foundingDisk
+	}
+	if (rule == emptyDiskKeepsID && isEmpty) || (rule == trustEveryDisk && !isEmpty) {
+		record, _ := NewRecord(n.disk.state)
+		n.record = &record
+	}
+}
+
+func (rule wrongRule) alterMessage(from, to *simulatedNode, message schema.Message) schema.Message {
+	if rule == correctRules || message.Control == nil {
+		return message
+	}
+	control := message.Control.CloneVT()
+	if probe := control.GetProbe(); probe != nil && rule == noFence {
+		probe.FenceTerm = 0
+	}
+	report := control.GetReport()
+	if report == nil {
+		return schema.Message{Control: control}
+	}
+	switch rule {
+	case majoritySuffices:
+		// One fixed voter is always counted, which lowers the quorum by one.
+		report.CountedIds = append(report.CountedIds, report.Membership.FindMember("node-00").GetId())
+	case lostDisksCount:
+		for _, other := range from.nodes {
+			if other.replica != nil && other.replica.state.Condition == schema.Condition_CONDITION_LOST && !from.getLink(other, to).isBlocked {
+				report.CountedIds = append(report.CountedIds, report.Membership.FindMember(other.name).GetId())
+			}
+		}
+	case noVoteFloor:
+		report.LastTerm, report.LastIndex = 0, 0
+	case noFence:
+		report.Term = max(report.Term, to.replica.fenceTerm)
+	}
+	return schema.Message{Control: control}
+}
+
+func TestSimulationCatchesWrongRules(t *testing.T) {
+	if isRaceDetectorEnabled() {
+		t.Skip("the search is too slow under the race detector, and each schedule is one goroutine")
+	}
+	for _, rule := range []wrongRule{trustEveryDisk, emptyDiskKeepsID, majoritySuffices, lostDisksCount, noVoteFloor} {
+		t.Run(string(rule), func(t *testing.T) {
+			err := findFailure(20000, rule, func(err error) bool { return errors.As(err, &invariantViolation{}) })
+			require.Error(t, err)
+			t.Log(err)
+		})
+	}
+}
+
+// The window of this counterexample is too narrow for the random schedules: an
+// entry reaches its majority with the old disk's forgotten acknowledgement after
+// the last member of that majority has reported.
+func TestFenceStopsALateCommit(t *testing.T) {
+	runScenario := func(rule wrongRule) {
+		s, leader, followers := startSimulation(t, 1, nil)
+		s.rule = rule
+		victim, witness, rebooted, lagging := followers[0], followers[1], followers[2], followers[3]
+		oldDisk := victim.disk
+		s.partition(leader, victim, witness)
+		s.getLink(leader, witness).extraDelay = 100 * time.Millisecond
+		s.propose(leader, nil)
+		s.runFor(3 * time.Millisecond)
+
+		s.partition(leader)
+		s.getLink(witness, leader).isBlocked = false
+		victim.crash(false)
+		rebooted.crash(false)
+		victim.disk, victim.record, rebooted.record = oldDisk, nil, nil
+		for _, n := range []*simulatedNode{witness, lagging} {
+			n.runStep(func() { n.replica.ReportDisconnected(leader.name) })
+		}
+		s.startAll()
+		require.True(t, s.runUntil(90*time.Millisecond, func() bool { return victim.replica.raft != nil && rebooted.replica.raft != nil }))
+		s.partition(leader, witness)
+		s.runFor(time.Second)
+		require.NoError(t, s.proposeAndWait(victim))
+	}
+	runScenario(correctRules)
+	require.ErrorContains(t, catchPanic(func() error { runScenario(noFence); return nil }), "committed entry 3")
+}
