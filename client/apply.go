@@ -91,8 +91,9 @@ type call struct {
 	pending []*endpoint // have an attempt in progress
 	failed  []*endpoint // have failed in this round
 	// isUncertain is set once an attempt has ended with an unknown outcome.
-	isUncertain bool
-	lastError   error
+	isUncertain      bool
+	lastAttemptStart time.Duration
+	lastError        error
 }
 
 type attemptResult struct {
@@ -161,7 +162,7 @@ func (c *call) startNextAttempt(ctx context.Context) bool {
 }
 
 func (c *call) startAttempt(ctx context.Context, target *endpoint) {
-	c.pending = append(c.pending, target)
+	c.pending, c.lastAttemptStart = append(c.pending, target), getMonotonicTime()
 	go func() {
 		result := c.sendAttempt(ctx, target)
 		select {
@@ -186,6 +187,7 @@ func (c *call) sendAttempt(ctx context.Context, target *endpoint) attemptResult 
 	switch {
 	case result.outcome == outcomeFinal:
 		now := getMonotonicTime()
+		target.lastCompletedStart.Store(int64(start))
 		target.lastCompletion.Store(int64(now))
 		c.client.latency.addSample(now - start)
 		if err == nil {

@@ -159,6 +159,30 @@ func TestHedgesStayWithinBudgetWhileNoControllerCompletesCalls(t *testing.T) {
 	assert.LessOrEqual(t, float64(apiClient.GetStatistics().Hedges), budget)
 }
 
+// Controllers that answer in batches, each at its own times, look silent between batches.
+func TestHedgesStayWithinBudgetWhileControllersAnswerInBatches(t *testing.T) {
+	const batchInterval = 100 * time.Millisecond
+	cluster := startFakeCluster(t, 5)
+	apiClient := cluster.newClient(t, false)
+	start := time.Now()
+	for index, controller := range cluster.controllers {
+		controller.setBehavior(func(context.Context) error {
+			phase := (time.Since(start) + time.Duration(index)*batchInterval/5) % batchInterval
+			time.Sleep(6*batchInterval - phase)
+			return nil
+		})
+	}
+	const callCount = 2000
+	var calls sync.WaitGroup
+	for range callCount {
+		calls.Go(func() { assert.NoError(t, applyWithTimeout(t, apiClient, 30*time.Second)) })
+		time.Sleep(time.Millisecond)
+	}
+	calls.Wait()
+	budget := client.HedgeBudgetBurst + client.HedgeBudgetPerSecond*time.Since(start).Seconds()
+	assert.LessOrEqual(t, float64(apiClient.GetStatistics().Hedges), budget+callCount/10)
+}
+
 func TestStubFailsOverAndReportsLastRefusal(t *testing.T) {
 	cluster := startFakeCluster(t, 3)
 	stub := cluster.newClient(t, false).Intent()

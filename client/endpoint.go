@@ -48,8 +48,9 @@ type endpoint struct {
 
 	connection atomic.Pointer[http.ClientConn]
 	health     atomic.Int32
-	// lastCompletion is the getMonotonicTime at which an Apply last completed here.
-	lastCompletion atomic.Int64
+	// lastCompletedStart and lastCompletion are the getMonotonicTime values at
+	// which the last completed attempt on this endpoint started and ended.
+	lastCompletedStart, lastCompletion atomic.Int64
 	// member is the controller behind address; nil until it is known.
 	member atomic.Pointer[holdfastv1.Member]
 	// connectError is why the endpoint is disconnected; nil before the first failure.

@@ -35,28 +35,30 @@ func (l *latencyEstimator) getHedgeDelay() time.Duration {
 // steers new calls away from silent endpoints, and returns the endpoint for an
 // additional attempt, or nil.
 //
-// A hedge is free if there is evidence that it helps: the call's endpoints
-// complete nothing while another endpoint does. Any other hedge is speculative
-// and needs budget, so an overloaded cluster, where every endpoint is slow but
-// completes calls, receives at most hedgeBudgetPerSecond additional requests.
+// A hedge is free if there is evidence that it helps: another endpoint has
+// served a whole call, from request to response, during which this call's
+// endpoints completed nothing. Under overload a whole call takes long, so a gap
+// between two batches of responses is no evidence. Any other hedge is
+// speculative and needs budget.
 func (c *call) selectHedgeTarget() *endpoint {
 	threshold := getMonotonicTime() - c.hedgeDelay
-	areAllSilent := true
+	silentSince := c.lastAttemptStart
 	for _, pending := range c.pending {
 		if pending.getLastCompletion() < threshold {
 			pending.demote(healthSilent)
-		} else {
-			areAllSilent = false
 		}
-	}
-	if areAllSilent {
-		isIdleOrPending := func(e *endpoint) bool { return e.getLastCompletion() < threshold || c.isPending(e) }
-		if target := c.client.pool.selectEndpoint(isIdleOrPending); target != nil {
-			return target
-		}
+		silentSince = max(silentSince, pending.getLastCompletion())
 	}
 	if len(c.pending) >= maximumPendingAttempts {
 		return nil
+	}
+	if silentSince < threshold {
+		lacksEvidence := func(e *endpoint) bool {
+			return time.Duration(e.lastCompletedStart.Load()) <= silentSince || c.isPending(e)
+		}
+		if target := c.client.pool.selectEndpoint(lacksEvidence); target != nil {
+			return target
+		}
 	}
 	if target := c.client.pool.selectEndpoint(c.isPendingOrFailed); target != nil && c.client.hedgeBudget.Allow() {
 		return target
