@@ -35,7 +35,7 @@ func (c *checker) checkCompleteness(log *history.SwitchLog, batches []history.Ba
 //
 // An epoch is the Raft index of its Acquire, and an agent leaves an epoch before
 // it asks for the next. So no batch of an epoch has a version at or above the
-// next epoch, or is applied after that index is known to be committed.
+// next epoch, or is applied after a client or the switch has seen that index committed.
 func (c *checker) checkFencing(hypervisor string, batches []history.Batch) {
 	epochs := slices.Clone(c.grants[hypervisor])
 	for index, batch := range batches {
@@ -47,7 +47,7 @@ func (c *checker) checkFencing(hypervisor string, batches []history.Batch) {
 
 	report := c.violations.newFirstOnlyReporter()
 	var previous history.Batch
-	var nextEpoch uint64
+	var nextEpoch, highestEpoch uint64
 	var supersededAt history.Time
 	for index, batch := range batches {
 		if index == 0 || batch.Epoch != previous.Epoch {
@@ -64,13 +64,13 @@ func (c *checker) checkFencing(hypervisor string, batches []history.Batch) {
 			report(KindStaleSnapshot, "%s applied version %d in epoch %d, from a replica that had not applied the Acquire",
 				hypervisor, batch.Version, batch.Epoch)
 		}
-		if nextEpoch != 0 && batch.Version >= nextEpoch {
+		if nextEpoch != 0 && max(batch.Version, highestEpoch) >= nextEpoch {
 			report(KindSupersededEpoch, "%s applied version %d in epoch %d, which epoch %d had superseded",
 				hypervisor, batch.Version, batch.Epoch, nextEpoch)
 		} else if batch.Time.Add(-c.options.ClockUncertainty) > supersededAt {
 			report(KindSupersededEpoch, "%s applied a batch of epoch %d at least %s after epoch %d was committed",
 				hypervisor, batch.Epoch, batch.Time.Sub(supersededAt), nextEpoch)
 		}
-		previous = batch
+		previous, highestEpoch = batch, max(highestEpoch, batch.Epoch)
 	}
 }

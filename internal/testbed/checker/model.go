@@ -15,8 +15,8 @@ import (
 //
 // Compiling a whole table for each batch would cost fan-out × table size per
 // change. A table is a union of fragments that many switches share, so the model
-// instead recompiles, from scratch, each fragment that a transaction touches,
-// once. No reference crosses tenants, so they are modeled in parallel.
+// instead recompiles each fragment that a transaction touches, once.
+// No reference crosses tenants, so they are modeled in parallel.
 func buildModel(replayed *replay) map[string][]subscription {
 	tenants := slices.SortedFunc(maps.Values(replayed.tenants), func(a, b []resourceEvent) int { return cmp.Compare(len(b), len(a)) })
 	var mutex sync.Mutex
@@ -24,7 +24,7 @@ func buildModel(replayed *replay) map[string][]subscription {
 	forEachIndex(len(tenants), func(index int, flows *[]flow.Flow) {
 		model := &tenantModel{
 			flows: flows, partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{},
-			hypervisors: map[uint32]*hypervisorView{},
+			hypervisors: map[uint32]*hypervisorView{}, references: map[[2]*partition]int{},
 		}
 		model.applyEvents(tenants[index])
 		mutex.Lock()
@@ -35,22 +35,6 @@ func buildModel(replayed *replay) map[string][]subscription {
 		}
 	})
 	return subscriptions
-}
-
-// partition is the working state behind a fragment. A PartitionLocalPorts
-// partition covers only this tenant's ports.
-type partition struct {
-	id       entry.PartitionID
-	fragment *fragment
-	// resources are those from which the partition's entries derive.
-	resources map[resourceKey]intent.Resource
-	// current maps each present flow to its index in fragment.lifetimes, and
-	// confirmedAt, parallel to those, holds the last step that produced it.
-	current     map[flow.Flow]int
-	confirmedAt []step
-
-	subscriberCount int
-	stale           bool
 }
 
 // hypervisorView is one hypervisor's share of a tenant.
@@ -66,15 +50,17 @@ type tenantModel struct {
 	flows       *[]flow.Flow
 
 	// The work of the current step.
-	touched        []*partition
-	changedViews   []uint32
-	allViewsChange bool
+	touched      []*partition
+	changedViews []uint32
+	// references is the net change in the references of routers to networks and
+	// of rules to remote groups. Any change may alter every view.
+	references map[[2]*partition]int
 }
 
 func (m *tenantModel) getPartition(kind entry.PartitionKind, number uint32) *partition {
 	id := entry.NewPartitionID(kind, number)
 	if m.partitions[id] == nil {
-		m.partitions[id] = &partition{id: id, fragment: &fragment{}, resources: map[resourceKey]intent.Resource{}, current: map[flow.Flow]int{}}
+		m.partitions[id] = newPartition(id)
 	}
 	return m.partitions[id]
 }
@@ -89,32 +75,34 @@ func (m *tenantModel) applyEvents(events []resourceEvent) {
 }
 
 func (m *tenantModel) applyEvent(event resourceEvent) {
-	key := resourceKey{event.resource.GetKind(), event.resource.GetMetadata().ID}
-	touch := func(kind entry.PartitionKind, number uint32) {
+	touch := func(kind entry.PartitionKind, number uint32) *partition {
 		touched := m.getPartition(kind, number)
-		if event.removed {
-			delete(touched.resources, key)
-		} else {
-			touched.resources[key] = event.resource
+		touched.recordEvent(event)
+		m.touched = append(m.touched, touched)
+		return touched
+	}
+	countReference := func(from, to *partition) {
+		reference := [2]*partition{from, to}
+		if m.references[reference] += event.getSign(); m.references[reference] == 0 {
+			delete(m.references, reference)
 		}
-		touched.stale, m.touched = true, append(m.touched, touched)
 	}
 	switch resource := event.resource.(type) {
 	case *intent.SecurityGroup:
 		touch(entry.PartitionSources, resource.Number)
 		touch(entry.PartitionDestinations, resource.Number)
 	case *intent.SecurityRule:
-		touch(entry.PartitionRules, resource.Group)
-		m.allViewsChange = m.allViewsChange || resource.RemoteGroup.Number != 0
+		if rules := touch(entry.PartitionRules, resource.Group); resource.RemoteGroup.Number != 0 {
+			countReference(rules, m.getPartition(getRemoteKind(resource), resource.RemoteGroup.Number))
+		}
 	case *intent.Router:
-		touch(entry.PartitionRouter, resource.Number)
+		router := touch(entry.PartitionRouter, resource.Number)
 		for _, attachment := range resource.Interfaces {
-			touch(entry.PartitionNetwork, attachment.Network)
+			countReference(router, touch(entry.PartitionNetwork, attachment.Network))
 			if m.routers[attachment.Network] = resource; event.removed {
 				delete(m.routers, attachment.Network)
 			}
 		}
-		m.allViewsChange = true
 	case *intent.Port:
 		touch(entry.PartitionNetwork, resource.Network)
 		for _, group := range resource.Groups {
@@ -129,7 +117,8 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 }
 
 func (m *tenantModel) finishStep(now step) {
-	if m.allViewsChange {
+	if len(m.references) > 0 {
+		clear(m.references)
 		m.changedViews = slices.AppendSeq(m.changedViews, maps.Keys(m.hypervisors))
 	}
 	slices.Sort(m.changedViews)
@@ -140,12 +129,12 @@ func (m *tenantModel) finishStep(now step) {
 		m.updateSubscriptions(hypervisor, needed, now)
 	}
 	for _, touched := range m.touched {
-		// A partition that no switch has stays stale until one subscribes.
-		if touched.stale && touched.subscriberCount > 0 {
-			m.recompileFragment(touched, now)
+		// A partition that no switch has keeps its events until one subscribes.
+		if len(touched.pending) > 0 && touched.subscriberCount > 0 {
+			*m.flows = touched.updateFragment(now, *m.flows)
 		}
 	}
-	m.touched, m.changedViews, m.allViewsChange = m.touched[:0], m.changedViews[:0], false
+	m.touched, m.changedViews = m.touched[:0], m.changedViews[:0]
 }
 
 // collectNeededPartitions is the definition of a view: the networks of the
@@ -173,14 +162,19 @@ func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*par
 				continue
 			}
 			for _, resource := range rules.resources {
-				if rule := resource.(*intent.SecurityRule); rule.RemoteGroup.Number != 0 && rule.Egress {
-					require(entry.PartitionDestinations, rule.RemoteGroup.Number)
-				} else if rule.RemoteGroup.Number != 0 {
-					require(entry.PartitionSources, rule.RemoteGroup.Number)
+				if rule := resource.(*intent.SecurityRule); rule.RemoteGroup.Number != 0 {
+					require(getRemoteKind(rule), rule.RemoteGroup.Number)
 				}
 			}
 		}
 	}
+}
+
+func getRemoteKind(rule *intent.SecurityRule) entry.PartitionKind {
+	if rule.Egress {
+		return entry.PartitionDestinations
+	}
+	return entry.PartitionSources
 }
 
 func (m *tenantModel) updateSubscriptions(hypervisor uint32, needed map[*partition]bool, now step) {
@@ -202,30 +196,6 @@ func (m *tenantModel) updateSubscriptions(hypervisor uint32, needed map[*partiti
 			view.subscriptions = append(view.subscriptions, subscription{required.fragment, span{now, lastStep}})
 			required.subscriberCount++
 			m.touched = append(m.touched, required)
-		}
-	}
-}
-
-// recompileFragment computes all flows of p, and records which appeared and which disappeared.
-func (m *tenantModel) recompileFragment(p *partition, now step) {
-	flows := (*m.flows)[:0]
-	for _, resource := range p.resources {
-		flows = appendResourceFlows(flows, p.id, resource)
-	}
-	*m.flows, p.stale = flows, false
-	for _, present := range flows {
-		if index, found := p.current[present]; found {
-			p.confirmedAt[index] = now
-			continue
-		}
-		p.current[present] = len(p.confirmedAt)
-		p.confirmedAt = append(p.confirmedAt, now)
-		p.fragment.lifetimes = append(p.fragment.lifetimes, lifetime{present, span{now, lastStep}})
-	}
-	for previous, index := range p.current {
-		if p.confirmedAt[index] != now {
-			p.fragment.lifetimes[index].end = now
-			delete(p.current, previous)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
@@ -33,6 +35,25 @@ func TestFanOutMatchesRecompilation(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The bulk tenant's partitions are above maxRecompiledResources.
+func TestLargePartitionsAreExact(t *testing.T) {
+	generated := generateWorkload(t, "nalora-0.01x", workload.Options{Rate: 1, Duration: 3 * time.Second, Fairness: true})
+	s := newSimulation(t, "hv-0")
+	s.applyWorkload(generated, func() { s.synchronizeAll() })
+	for _, operation := range generated.Initial[len(generated.Initial)-5:] {
+		port := operation.GetPut().GetPort()
+		twin := port.CloneVT() // It has the same entries, except for its name.
+		twin.Id += "-twin"
+		for _, operations := range [][]*holdfastv1.Operation{
+			{intenttest.Delete(intent.KindPort, port.Id), intenttest.Put(twin)}, {intenttest.Delete(intent.KindPort, twin.Id)}, {operation},
+		} {
+			s.apply(false, operations...)
+			s.synchronizeAll()
+		}
+	}
+	assertViolations(t, Check(s.buildRun(), Options{}))
 }
 
 // A batch that spans many transactions must write only their net difference.

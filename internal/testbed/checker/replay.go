@@ -16,6 +16,14 @@ type resourceEvent struct {
 	removed  bool
 }
 
+// getSign returns 1 for an entry and -1 for an exit.
+func (e resourceEvent) getSign() int {
+	if e.removed {
+		return -1
+	}
+	return 1
+}
+
 // replay is the outcome of applying the client's history to a private state machine.
 type replay struct {
 	// tenants holds each tenant's events, in ascending order of step.

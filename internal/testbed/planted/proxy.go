@@ -35,7 +35,10 @@ func StartAPIProxy(cluster *client.Client, credentials *pki.Credentials) (*APIPr
 	if err != nil {
 		return nil, err
 	}
-	_, handler := holdfastv1connect.NewIntentServiceHandler(&prematureService{cluster: cluster})
+	handler := http.NewServeMux()
+	handler.Handle(holdfastv1connect.NewIntentServiceHandler(&prematureService{cluster: cluster}))
+	// A client's status call gets an error, so that it discovers no way around the proxy.
+	handler.Handle(holdfastv1connect.NewClusterServiceHandler(holdfastv1connect.UnimplementedClusterServiceHandler{}))
 	config := credentials.NewServerConfig(pki.RoleAdmin)
 	config.NextProtos = []string{"h2"}
 	proxy := &APIProxy{listener.Addr().String(), &http.Server{Handler: handler}}
