@@ -19,6 +19,26 @@ func encodeMember(member Member) *schema.Member {
 	return &schema.Member{Name: member.Name, PeerAddress: member.PeerAddress, ApiAddress: member.APIAddress, AgentAddress: member.AgentAddress}
 }
 
+func decodeMember(member *schema.Member) Member {
+	return Member{
+		ID: member.Id, Name: member.Name, Voter: member.Voter,
+		PeerAddress: member.PeerAddress, APIAddress: member.ApiAddress, AgentAddress: member.AgentAddress,
+	}
+}
+
+// GetLeader returns the leader, or false if none is known. It is lock-free.
+func (n *Node) GetLeader() (Member, bool) {
+	if leader := n.leader.Load(); leader != nil {
+		return decodeMember(leader), true
+	}
+	return Member{}, false
+}
+
+// SetRevoked closes and rejects the peer connections of the named controllers.
+// It does not block. A current member is exempt: a node that lags could otherwise
+// cut itself off from the leader that would tell it of a later reinstatement.
+func (n *Node) SetRevoked(names []string) { n.transport.SetRevoked(names) }
+
 // GetClusterID returns the incarnation, or "" until a node with an empty disk has joined. It is lock-free.
 func (n *Node) GetClusterID() string { return *n.clusterID.Load() }
 
@@ -40,10 +60,7 @@ func (n *Node) GetStatus() Status {
 		status.State = StateJoining
 	}
 	for _, member := range last.Membership.GetMembers() {
-		status.Members = append(status.Members, Member{
-			ID: member.Id, Name: member.Name, Voter: member.Voter,
-			PeerAddress: member.PeerAddress, APIAddress: member.ApiAddress, AgentAddress: member.AgentAddress,
-		})
+		status.Members = append(status.Members, decodeMember(member))
 	}
 	for _, peer := range last.Peers {
 		status.Peers = append(status.Peers, PeerStatus{

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
 )
 
@@ -50,6 +51,7 @@ type Node struct {
 	pendingCount, pendingBytes atomic.Int64
 	currency                   atomic.Pointer[replica.Currency]
 	clusterID                  atomic.Pointer[string]
+	leader                     atomic.Pointer[schema.Member]
 	lastStatus                 atomic.Pointer[replica.Status]
 	membersChanged             atomic.Pointer[chan struct{}]
 }
@@ -183,6 +185,9 @@ func (n *Node) runLoop() (err error) {
 		}
 		if currency := n.replica.GetCurrency(); currency != *n.currency.Load() {
 			n.currency.Store(new(currency))
+		}
+		if leader := n.replica.GetLeader(); leader != n.leader.Load() {
+			n.leader.Store(leader)
 		}
 	}
 }

@@ -207,6 +207,10 @@ func TestTransferLeadership(t *testing.T) {
 	require.NotEqual(t, leader.config.Name, leader.GetStatus().Leader)
 	require.NoError(t, followers[0].TransferLeadership(t.Context(), leader.config.Name))
 	require.Equal(t, leader.config.Name, followers[0].GetStatus().Leader)
+	waitUntil(t, "GetLeader agrees", func() bool {
+		member, isKnown := followers[0].GetLeader()
+		return isKnown && member.PeerAddress == leader.address
+	})
 	require.ErrorIs(t, leader.TransferLeadership(t.Context(), "absent"), ErrInvalidChange)
 	c.propose(followers[1], 1)
 }

@@ -48,6 +48,19 @@ type Options struct {
 // Open opens or creates the store in directory, and reads and checks all of it.
 // Damage is reported as schema.ErrCorrupt.
 func Open(directory string, options Options) (*Store, replica.Disk, error) {
+	store, disk, err := openOnce(directory, options)
+	if err != nil || disk.State.Sequence > 0 {
+		return store, disk, err
+	}
+	// Pebble creates a new store's first WAL before it raises the format version,
+	// so that WAL lacks the sync offsets that expose damage. Reopening replaces it.
+	if err := store.Close(); err != nil {
+		return nil, disk, err
+	}
+	return openOnce(directory, options)
+}
+
+func openOnce(directory string, options Options) (*Store, replica.Disk, error) {
 	pebbleOptions := &pebble.Options{
 		FS: options.FileSystem,
 		// Earlier formats take damage in the middle of the WAL for its end, and drop what follows.

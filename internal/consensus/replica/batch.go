@@ -38,8 +38,8 @@ type acceptedRelay struct {
 
 func (r *Replica) receiveRelay(from *peer, relay *schema.Relay) {
 	accepted := acceptedRelay{from: from, nonce: relay.Nonce, proposals: relay.Proposals, acceptedAt: r.now}
-	// Without a majority, an appended entry would have an unknown outcome instead of being refused.
-	if r.role != raft.StateLeader || relay.Term != r.term || !r.hasResponsiveMajority() {
+	// Without a majority, or for a removed member, an appended entry would have an unknown outcome.
+	if r.role != raft.StateLeader || relay.Term != r.term || !from.isMember || !r.hasResponsiveMajority() {
 		r.refuseRelay(accepted, schema.Reason_REASON_RETRY, "")
 		return
 	}

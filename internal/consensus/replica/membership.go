@@ -19,11 +19,11 @@ func (r *Replica) setMembership(membership *schema.Membership) {
 	r.membership, r.voterSets = membership, membership.GetVoterSets()
 	clear(r.peersByID)
 	for _, p := range r.peers {
-		p.isVoter = false
+		p.isMember, p.isVoter = false, false
 	}
 	for _, member := range slices.Concat(membership.Outgoing, membership.Members) {
 		p := r.getPeer(member.Name)
-		p.isVoter = p.isVoter || member.Voter
+		p.isMember, p.isVoter = true, p.isVoter || member.Voter
 		r.peersByID[member.Id], r.peersByID[member.JoiningId] = p, p
 	}
 	delete(r.peersByID, raft.None)

@@ -18,10 +18,10 @@ const learnerAppendInterval = 2 * time.Millisecond
 type peer struct {
 	name string
 	// id is the member ID in the peer's last Raft message or join request.
-	id             uint64
-	isVoter        bool
-	isDisconnected bool
-	heardAt        time.Duration
+	id                uint64
+	isMember, isVoter bool
+	isDisconnected    bool
+	heardAt           time.Duration
 	// respondedAt is the time of the last response to this leader in respondedTerm.
 	respondedAt   time.Duration
 	respondedTerm uint64

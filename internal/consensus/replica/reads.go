@@ -151,7 +151,7 @@ func (r *Replica) expireReads() {
 }
 
 func (r *Replica) receiveReadRequest(from *peer, request *schema.ReadRequest) {
-	if r.role == raft.StateLeader {
+	if r.role == raft.StateLeader && from.isMember {
 		from.readRequest, r.hasReadRequests = request, true
 		r.hasUrgentRequests = r.hasUrgentRequests || request.Urgent
 	}

@@ -37,6 +37,14 @@ type PeerStatus struct {
 	MatchIndex uint64
 }
 
+// GetLeader returns the leader, or nil if none is known.
+func (r *Replica) GetLeader() *schema.Member {
+	if r.leader == nil {
+		return nil
+	}
+	return r.newestMembership.FindMember(r.leader.name)
+}
+
 // GetStatus describes the replica.
 func (r *Replica) GetStatus() Status {
 	status := Status{

@@ -53,12 +53,17 @@ func (t *Transport) serveConnection(tlsConnection *tls.Conn) {
 	defer conn.Close()
 	identity, err := pki.GetPeerIdentity(conn.ConnectionState())
 	if err == nil {
+		err = t.admitConnection(conn.NetConn(), identity.Name)
+	}
+	if err == nil {
+		defer t.releaseConnection(conn.NetConn())
 		err = t.servePeer(conn, identity.Name)
 	}
-	if errors.Is(err, errMalformedFrame) || errors.Is(err, errOtherCluster) {
+	isRejected := errors.Is(err, errOtherCluster) || errors.Is(err, errRevoked)
+	if isRejected || errors.Is(err, errMalformedFrame) {
 		t.Logger.Warn("closing a peer connection", "peer", identity.Name, "error", err)
 	}
-	if errors.Is(err, errOtherCluster) {
+	if isRejected {
 		t.sleep(rejectionDelay)
 	}
 }

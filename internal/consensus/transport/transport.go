@@ -68,6 +68,9 @@ type Transport struct {
 	advertisedAddresses map[string]string
 	senders             map[streamKey]*sender
 	inboundStreams      map[streamKey]net.Conn
+	// inboundNames has the peer of every accepted connection.
+	inboundNames map[net.Conn]string
+	revokedNames []string
 }
 
 type streamKey struct {
@@ -89,6 +92,7 @@ func New(config Config) *Transport {
 		advertisedAddresses: map[string]string{},
 		senders:             map[streamKey]*sender{},
 		inboundStreams:      map[streamKey]net.Conn{},
+		inboundNames:        map[net.Conn]string{},
 	}
 }
 
@@ -107,6 +111,7 @@ func (t *Transport) SetMembership(clusterID string, membership *schema.Membershi
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.clusterID, t.membership = clusterID, membership
+	t.closeRevokedConnections()
 	isVoter := membership.FindMember(t.name).GetVoter()
 	for _, member := range membership.GetMembers() {
 		if member.Name != t.name && (isVoter || member.Voter) {

@@ -162,6 +162,22 @@ func TestBadConnectionIsClosedAndOthersContinue(t *testing.T) {
 	require.Error(t, err, "the server's name must be checked")
 }
 
+func TestRevokedPeerIsDisconnectedAndRejected(t *testing.T) {
+	_, sender, receiver := startConnectedPair(t)
+	receiver.SetMembership("test", &schema.Membership{Members: []*schema.Member{{Name: "a", PeerAddress: sender.Listener.Addr().String()}}})
+	receiver.SetRevoked([]string{"a"})
+	sender.sendToB(t, newRaftMessage(raftpb.MsgHeartbeat))
+	require.Equal(t, "a", receiveValue(t, receiver.messages).name, "a member is exempt")
+
+	receiver.SetMembership("test", &schema.Membership{Members: []*schema.Member{{Name: "b", PeerAddress: receiver.Listener.Addr().String(), Id: 2, Voter: true}}})
+	require.Equal(t, "a", receiveValue(t, receiver.disconnections))
+	_, err := sender.Discover(receiver.Listener.Addr().String())
+	require.Error(t, err)
+	receiver.SetRevoked(nil)
+	_, err = sender.Discover(receiver.Listener.Addr().String())
+	require.NoError(t, err)
+}
+
 func FuzzReadMessage(f *testing.F) {
 	membership := &schema.Membership{Members: []*schema.Member{{Name: "a", PeerAddress: "a:1", Id: 1, Voter: true}}}
 	f.Add(encodeFrames(f, newRaftMessage(raftpb.MsgHeartbeat)))
