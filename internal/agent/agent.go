@@ -167,13 +167,14 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() { a.table.repairContinuously(ctx) })
 
 	for failureCount := 0; sleep(ctx, a.getRetryDelay(failureCount), nil); failureCount++ {
-		link := a.selector.takeLink(ctx)
+		isLastResort := failureCount >= immediateAttemptCount
+		link := a.selector.takeLink(ctx, isLastResort)
 		if link == nil {
 			continue
 		}
 		// One session at a time: it has ended, and its last batch has finished,
 		// before the next Hello is sent. This is what fences a superseded epoch.
-		duration, err := a.runSession(ctx, link)
+		duration, err := a.runSession(ctx, link, isLastResort)
 		if ctx.Err() != nil {
 			break
 		}
@@ -196,16 +197,21 @@ func (a *Agent) Run(ctx context.Context) error {
 	return nil
 }
 
-// maxFailureCount is the number of failures at which the retry delay stops growing.
-const maxFailureCount = 8
+const (
+	// immediateAttemptCount is the number of attempts to find a current controller.
+	// Later ones are delayed, and settle for any: when the whole cluster is slow,
+	// a lagging master is better than none.
+	immediateAttemptCount = 3
+	// maxFailureCount is the number of failures at which the retry delay stops growing.
+	maxFailureCount = 8
+)
 
 // getRetryDelay is zero for the first attempts after a lasting session, then doubles up to about 0.8 s.
 func (a *Agent) getRetryDelay(failureCount int) time.Duration {
-	const immediateCount = 3
-	if failureCount < immediateCount {
+	if failureCount < immediateAttemptCount {
 		return 0
 	}
-	return a.jitter.apply(25 * time.Millisecond << (min(failureCount, maxFailureCount) - immediateCount))
+	return a.jitter.apply(25 * time.Millisecond << (min(failureCount, maxFailureCount) - immediateAttemptCount))
 }
 
 // jitter spreads the timers of different agents. It is seeded by the

@@ -19,7 +19,7 @@ var (
 )
 
 const (
-	// troubledReadTimeout is the read timeout while the agent looks for another master.
+	// troubledReadTimeout is the read timeout while the master is silent.
 	troubledReadTimeout = 10 * time.Millisecond
 	// minSuspicion lets a master that was stalled together with the agent resume.
 	minSuspicion = 40 * time.Millisecond
@@ -71,7 +71,7 @@ type health struct {
 
 func (h *health) getReadDeadline(now time.Time) time.Time {
 	deadline, earliest := h.lastHeard.Add(h.masterTimeout-minSuspicion), now.Add(troubledReadTimeout)
-	if !h.troubleStart.IsZero() || deadline.Before(earliest) {
+	if deadline.Before(earliest) {
 		return earliest
 	}
 	return deadline
@@ -112,31 +112,33 @@ func (h *health) getTrouble(now time.Time) error {
 	return nil
 }
 
-// decide returns whether the agent should look for another controller, and the
+// decide returns how the agent should search for another controller, and the
 // reason to leave now, if any. alternative is the latest offer, or nil.
-func (h *health) decide(now time.Time, alternative *offer) (troubled bool, reason error) {
+func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, reason error) {
 	trouble := h.getTrouble(now)
 	if trouble == nil {
 		h.troubleStart = time.Time{}
 		if h.swept && alternative != nil && alternative.status.AcceptsReturn {
-			return false, errReturning
+			return searchRoutine, errReturning
 		}
-		return false, nil
+		return searchRoutine, nil
 	}
 	if h.troubleStart.IsZero() {
 		h.troubleStart = now
 	}
 	shouldLeave := alternative != nil && !alternative.requested.Before(h.troubleStart)
+	mode = searchStandby
 	switch trouble { //nolint:errorlint // getTrouble wraps nothing.
 	case errSilent:
+		mode = searchUrgent
 		shouldLeave = (shouldLeave && h.silence >= h.masterTimeout || h.silence >= abandonTimeout) && now.Sub(h.troubleStart) >= minSuspicion
 	case errStale:
 		shouldLeave = shouldLeave && alternative.status.CurrentMs >= minCurrentMs && h.lastStatus.After(alternative.answered)
 	case errStalled:
-		shouldLeave = true
+		shouldLeave = shouldLeave || h.snapshotSize > 0
 	}
 	if !shouldLeave {
-		return true, nil
+		return mode, nil
 	}
-	return true, trouble
+	return mode, trouble
 }

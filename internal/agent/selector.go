@@ -7,18 +7,39 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
 const (
 	// penaltyDuration is how long a controller that failed or lagged is tried after the others.
 	penaltyDuration = 4 * time.Second
-	// The delays after which a search also tries the next controller.
-	urgentStagger  = 100 * time.Millisecond
-	routineStagger = 2 * time.Second
+	// A handshake costs about thirty times as much as a delta. Unless an agent has
+	// no master, it dials at most dialBurst times and then once per dialInterval,
+	// so that searching cannot overload a cluster that is already slow.
+	dialBurst    = 4
+	dialInterval = 2 * time.Second
 	// unreachableLogInterval spaces the warnings of an agent that reaches no controller.
 	unreachableLogInterval = 30 * time.Second
 )
+
+// searchMode says how much a search for another controller hurries.
+type searchMode int32
+
+const (
+	// searchRoutine looks for the best-ranked controller.
+	searchRoutine searchMode = iota
+	// searchStandby asks the standby first.
+	searchStandby
+	// searchUrgent asks the standby first, and does not wait long for it.
+	searchUrgent
+)
+
+// getStagger returns the silence after which a search also contacts the next controller.
+func (m searchMode) getStagger() time.Duration {
+	return [...]time.Duration{2 * time.Second, time.Second, 100 * time.Millisecond}[m]
+}
 
 // selector ranks the controllers and keeps a standby connection to the best
 // one besides the master. One goroutine at a time uses it, except for setPlacement.
@@ -29,6 +50,7 @@ type selector struct {
 	penalties       map[string]time.Time
 	hadMaster       bool
 	lastUnreachable time.Time
+	dialLimiter     *rate.Limiter
 	jitter          jitter
 
 	mutex sync.Mutex
@@ -42,7 +64,10 @@ func newSelector(config Config) *selector {
 		ranked[index].Weight = 1
 	}
 	protocol.RankControllers(config.Hypervisor, ranked)
-	return &selector{config: config, penalties: map[string]time.Time{}, ranked: ranked, jitter: newJitter(config.Hypervisor, 1)}
+	return &selector{
+		config: config, penalties: map[string]time.Time{}, ranked: ranked,
+		dialLimiter: rate.NewLimiter(rate.Every(dialInterval), dialBurst), jitter: newJitter(config.Hypervisor, 1),
+	}
 }
 
 // setPlacement ranks the announced controllers. Seeds with other addresses remain as last choices.
@@ -96,19 +121,19 @@ func (s *selector) closeStandby() {
 }
 
 // takeLink returns the connection for the next Hello: the standby, without
-// waiting for any answer, or else a new one. It returns nil if the first
-// controller that answers cannot serve, or if none answers.
-func (s *selector) takeLink(ctx context.Context) *link {
+// waiting for any answer, or else a new one. It returns nil if no controller
+// answers, or if the first one cannot serve and isLastResort is false.
+func (s *selector) takeLink(ctx context.Context, isLastResort bool) *link {
 	switch {
 	case s.standby != nil && !s.isPenalized(s.standby.controller):
 	case s.hadMaster:
-		s.search(ctx, "", true)
+		s.search(ctx, "", searchUrgent)
 	// The first answer brings the placement, which may name a better first choice than the seeds did.
-	case s.search(ctx, "", false) != nil && !s.isFirstChoice(s.standby.controller.Name):
-		s.search(ctx, "", false)
+	case s.search(ctx, "", searchRoutine) != nil && !s.isFirstChoice(s.standby.controller.Name):
+		s.search(ctx, "", searchRoutine)
 	}
 	taken := s.standby
-	if taken == nil || s.isPenalized(taken.controller) {
+	if taken == nil || s.isPenalized(taken.controller) && !isLastResort {
 		return nil
 	}
 	s.standby, s.hadMaster = nil, true
@@ -116,14 +141,14 @@ func (s *selector) takeLink(ctx context.Context) *link {
 }
 
 // getCandidates orders the controllers other than master for a search.
-func (s *selector) getCandidates(master string, urgent bool) []Controller {
+func (s *selector) getCandidates(master string, mode searchMode) []Controller {
 	candidates := slices.DeleteFunc(slices.Clone(s.getRanked()), func(controller Controller) bool {
 		return master != "" && controller.Name == master
 	})
 	now := time.Now()
 	getPriority := func(controller Controller) time.Duration {
 		penalty := max(0, s.penalties[controller.Address].Sub(now))
-		if penalty == 0 && urgent && s.isStandby(controller) {
+		if penalty == 0 && mode != searchRoutine && s.isStandby(controller) {
 			return -1
 		}
 		return penalty
@@ -149,12 +174,8 @@ var errIsMaster = errors.New("the address leads to the master")
 // search contacts the candidates in order, each when the previous ones have
 // failed or been silent for a while, until one answers. If that one can serve,
 // it becomes the standby and search returns its status.
-func (s *selector) search(ctx context.Context, master string, urgent bool) *protocol.Status {
-	stagger := routineStagger
-	if urgent {
-		stagger = urgentStagger
-	}
-	candidates := s.getCandidates(master, urgent)
+func (s *selector) search(ctx context.Context, master string, mode searchMode) *protocol.Status {
+	candidates := s.getCandidates(master, mode)
 	searchCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan answer)
@@ -162,13 +183,17 @@ func (s *selector) search(ctx context.Context, master string, urgent bool) *prot
 	var failures []error
 	for runningCount := 0; ; {
 		var nextStart <-chan time.Time
+		// A refused connection is cheap, so only a completed handshake spends a token.
+		if master != "" && s.dialLimiter.Tokens() < 1 {
+			candidates = slices.DeleteFunc(candidates, func(candidate Controller) bool { return !s.isStandby(candidate) })
+		}
 		if len(candidates) > 0 && searchCtx.Err() == nil {
 			contacted := answer{candidate: candidates[0]}
 			if s.isStandby(contacted.candidate) {
 				contacted.link = s.standby
 			}
 			go func() { answers <- s.contact(searchCtx, contacted, master) }()
-			candidates, runningCount, nextStart = candidates[1:], runningCount+1, time.After(stagger)
+			candidates, runningCount, nextStart = candidates[1:], runningCount+1, time.After(mode.getStagger())
 		}
 		if runningCount == 0 {
 			break
@@ -200,6 +225,9 @@ func (s *selector) search(ctx context.Context, master string, urgent bool) *prot
 func (s *selector) contact(ctx context.Context, contacted answer, master string) answer {
 	if contacted.link == nil {
 		contacted.link, contacted.err = dialLink(ctx, &s.config, contacted.candidate, s.setPlacement)
+		if contacted.err == nil {
+			s.dialLimiter.Allow()
+		}
 	}
 	if contacted.err == nil && contacted.link.controller.Name == master {
 		contacted.err = errIsMaster

@@ -15,17 +15,21 @@ import (
 const (
 	probeInterval = 500 * time.Millisecond
 	// The periods of the search for an alternative, normally and while the master has trouble.
-	routineSearchInterval = time.Second
-	urgentSearchInterval  = 25 * time.Millisecond
+	routineSearchInterval  = time.Second
+	troubledSearchInterval = protocol.HeartbeatInterval
+	// futileSearchInterval applies after a search found no controller that can serve.
+	// Without a majority, or under overload, all agents search at once.
+	futileSearchInterval = 2 * time.Second
 	// duplicateAlarmDuration is how long an agent reports that it was superseded.
 	duplicateAlarmDuration = time.Minute
 )
 
 // session is one Hello and what follows it, on one link.
 type session struct {
-	agent  *Agent
-	link   *link
-	health health
+	agent        *Agent
+	link         *link
+	health       health
+	isLastResort bool
 	// granted is set once the snapshot has begun.
 	granted   bool
 	sweepTime time.Time
@@ -35,15 +39,15 @@ type session struct {
 	background      sync.WaitGroup
 
 	// These fields connect the read loop and searchAlternatives.
-	troubled      atomic.Bool
+	searchMode    atomic.Int32
 	troubleSignal chan struct{}
 	alternative   atomic.Pointer[offer]
 }
 
 // runSession returns why the session ended, and for how long it streamed. By
 // then the link is closed and nothing that it delivered can be applied any more.
-func (a *Agent) runSession(ctx context.Context, link *link) (time.Duration, error) {
-	s := &session{agent: a, link: link, troubleSignal: make(chan struct{}, 1)}
+func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (time.Duration, error) {
+	s := &session{agent: a, link: link, isLastResort: isLastResort, troubleSignal: make(chan struct{}, 1)}
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, link.close)
 	err := s.sendHello()
@@ -68,7 +72,7 @@ func (s *session) sendHello() error {
 	encoding := a.config.Tuning.SnapshotEncoding
 	hello := &protocol.Hello{
 		ProtocolVersion: protocol.Version, Hypervisor: a.config.Hypervisor,
-		ExpectedEpoch: a.expectedEpoch, AcceptsPatches: encoding == SnapshotPatch,
+		ExpectedEpoch: a.expectedEpoch, AcceptsPatches: encoding == SnapshotPatch, LastResort: s.isLastResort,
 	}
 	if encoding != SnapshotFull && !a.needsFullSnapshot {
 		hello.Partitions, hello.Digests = a.table.getInventory()
@@ -102,11 +106,11 @@ func (s *session) readFrames() error {
 			return err
 		}
 		now := time.Now()
-		troubled, reason := s.health.decide(now, s.alternative.Load())
+		mode, reason := s.health.decide(now, s.alternative.Load())
 		if reason != nil {
 			return reason
 		}
-		if wasTroubled := s.troubled.Swap(troubled); troubled && !wasTroubled {
+		if previous := s.searchMode.Swap(int32(mode)); mode > searchMode(previous) {
 			select {
 			case s.troubleSignal <- struct{}{}:
 			default:
@@ -245,29 +249,30 @@ func (s *session) handleQuery(payload []byte) error {
 // searchAlternatives keeps the standby connection, and publishes the offers of other controllers.
 func (s *session) searchAlternatives(ctx context.Context) {
 	selector, master := s.agent.selector, s.link.controller.Name
-	failureCount := 0
+	wasFutile := false
 	for delay := selector.jitter.apply(routineSearchInterval); sleep(ctx, delay, s.troubleSignal); {
-		urgent := s.troubled.Load()
+		mode := searchMode(s.searchMode.Load())
 		delay = selector.jitter.apply(routineSearchInterval)
-		if !urgent && s.agent.config.Tuning.DisableStandby && selector.isFirstChoice(master) {
+		if mode == searchRoutine && s.agent.config.Tuning.DisableStandby && selector.isFirstChoice(master) {
 			selector.closeStandby()
 			continue
 		}
 		requested := time.Now()
-		status := selector.search(ctx, master, urgent)
+		status := selector.search(ctx, master, mode)
 		if status == nil {
 			s.alternative.Store(nil)
-			// Without a majority no controller can serve, and all agents search.
-			// Only the first failures are followed by another search at once.
-			if failureCount++; urgent && failureCount <= 2 {
+			if wasFutile {
+				delay = selector.jitter.apply(futileSearchInterval)
+			} else if mode == searchUrgent {
 				delay = 0
 			}
+			wasFutile = true
 			continue
 		}
-		failureCount = 0
+		wasFutile = false
 		s.alternative.Store(&offer{status, requested, time.Now()})
-		if urgent {
-			delay = urgentSearchInterval
+		if mode != searchRoutine {
+			delay = troubledSearchInterval
 		}
 	}
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,9 +30,13 @@ type stateMachine struct {
 	hub        *session.Hub
 	onSettings func(*intent.Settings)
 
-	update       view.Update
-	acquisitions []session.Acquisition
+	// publications holds the entries that are applied but not yet published.
+	publications []session.Publication
+	updates      [maxPublicationCount]view.Update
 }
+
+// maxPublicationCount bounds how long Apply holds its own lock and the hub's.
+const maxPublicationCount = 32
 
 func newStateMachine() *stateMachine {
 	m := &stateMachine{state: intent.NewState()}
@@ -53,12 +58,21 @@ func (m *stateMachine) attach(hub *session.Hub, onSettings func(*intent.Settings
 // Apply returns an encoded intent.Result for each entry, or nil for an entry
 // that succeeded at its own index.
 func (m *stateMachine) Apply(entries []consensus.Entry) [][]byte {
-	results := make([][]byte, len(entries))
-	for position, entry := range entries {
-		result := m.applyEntry(entry)
-		if result.GetError() != nil || result.GetDuplicate() {
-			results[position], _ = result.MarshalVT() // It has no field that can fail to marshal.
+	results := make([][]byte, 0, len(entries))
+	for group := range slices.Chunk(entries, maxPublicationCount) {
+		m.mutex.Lock()
+		for _, entry := range group {
+			var encoded []byte
+			if result := m.applyEntry(entry); result.GetError() != nil || result.GetDuplicate() {
+				encoded, _ = result.MarshalVT() // It has no field that can fail to marshal.
+			}
+			results = append(results, encoded)
 		}
+		if m.hub != nil {
+			m.hub.Publish(m.publications...)
+		}
+		m.publications = m.publications[:0]
+		m.mutex.Unlock()
 	}
 	return results
 }
@@ -73,8 +87,6 @@ func (m *stateMachine) applyEntry(entry consensus.Entry) *intent.Result {
 			panic(fmt.Errorf("decode log entry %d: %w", entry.Index, err))
 		}
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	outcome := m.state.Apply(entry.Index, entry.Time, command)
 	if outcome.Fatal != nil {
 		panic(fmt.Errorf("%w: upgrade this controller", outcome.Fatal))
@@ -87,23 +99,22 @@ func (m *stateMachine) applyEntry(entry consensus.Entry) *intent.Result {
 		m.publishSettings()
 	}
 	if m.hub != nil {
-		m.publishOutcome(entry.Index, &outcome)
+		m.addPublication(entry.Index, &outcome)
 	}
 	return outcome.Result
 }
 
-func (m *stateMachine) publishOutcome(index uint64, outcome *intent.Outcome) {
-	var update *view.Update
+func (m *stateMachine) addPublication(index uint64, outcome *intent.Outcome) {
+	publication := session.Publication{Version: index}
 	if len(outcome.Changes) > 0 {
-		update = &m.update
-		update.Reset()
-		view.DeriveUpdate(outcome.Changes, update)
+		publication.Update = &m.updates[len(m.publications)]
+		publication.Update.Reset()
+		view.DeriveUpdate(outcome.Changes, publication.Update)
 	}
-	m.acquisitions = m.acquisitions[:0]
 	for _, acquisition := range outcome.Acquisitions {
-		m.acquisitions = append(m.acquisitions, session.Acquisition(acquisition))
+		publication.Acquisitions = append(publication.Acquisitions, session.Acquisition(acquisition))
 	}
-	m.hub.Publish(index, update, m.acquisitions)
+	m.publications = append(m.publications, publication)
 }
 
 func (m *stateMachine) publishSettings() {

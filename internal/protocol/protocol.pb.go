@@ -531,8 +531,10 @@ type Hello struct {
 	Partitions     []uint64 `protobuf:"varint,4,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	Digests        []uint64 `protobuf:"fixed64,5,rep,packed,name=digests,proto3" json:"digests,omitempty"`
 	AcceptsPatches bool     `protobuf:"varint,6,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The agent has found no current controller. This one should try although it lags.
+	LastResort    bool `protobuf:"varint,7,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -603,6 +605,13 @@ func (x *Hello) GetDigests() []uint64 {
 func (x *Hello) GetAcceptsPatches() bool {
 	if x != nil {
 		return x.AcceptsPatches
+	}
+	return false
+}
+
+func (x *Hello) GetLastResort() bool {
+	if x != nil {
+		return x.LastResort
 	}
 	return false
 }
@@ -1071,7 +1080,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"current_ms\x18\x03 \x01(\rR\tcurrentMs\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12%\n" +
 	"\x0eaccepts_return\x18\x05 \x01(\bR\racceptsReturn\x12%\n" +
-	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\"\xdc\x01\n" +
+	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\"\xfd\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -1082,7 +1091,9 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\x04R\n" +
 	"partitions\x12\x18\n" +
 	"\adigests\x18\x05 \x03(\x06R\adigests\x12'\n" +
-	"\x0faccepts_patches\x18\x06 \x01(\bR\x0eacceptsPatches\"\x87\x02\n" +
+	"\x0faccepts_patches\x18\x06 \x01(\bR\x0eacceptsPatches\x12\x1f\n" +
+	"\vlast_resort\x18\a \x01(\bR\n" +
+	"lastResort\"\x87\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

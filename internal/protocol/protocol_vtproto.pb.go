@@ -138,6 +138,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Hypervisor = m.Hypervisor
 	r.ExpectedEpoch = m.ExpectedEpoch
 	r.AcceptsPatches = m.AcceptsPatches
+	r.LastResort = m.LastResort
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -479,6 +480,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		}
 	}
 	if this.AcceptsPatches != that.AcceptsPatches {
+		return false
+	}
+	if this.LastResort != that.LastResort {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1021,6 +1025,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastResort {
+		i--
+		if m.LastResort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.AcceptsPatches {
 		i--
@@ -1585,6 +1599,9 @@ func (m *Hello) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Digests)*8)) + len(m.Digests)*8
 	}
 	if m.AcceptsPatches {
+		n += 2
+	}
+	if m.LastResort {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2740,6 +2757,26 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsPatches = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastResort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastResort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

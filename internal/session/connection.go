@@ -36,6 +36,8 @@ type connection struct {
 	address    string
 	transport  *queuedConn
 	tls        *tls.Conn
+	// hasSentHello belongs to the goroutine that reads the connection.
+	hasSentHello bool
 
 	// Hub.mutex guards the following fields.
 	state        state
@@ -101,7 +103,7 @@ func (c *connection) register() error {
 	h.acceptedCount++
 	c.sender = h.senders[h.acceptedCount%len(h.senders)]
 	c.sender.connections = append(c.sender.connections, c)
-	c.queueFrames(h.encodeWelcome())
+	c.write(h.encodeWelcome())
 	return nil
 }
 
@@ -143,12 +145,16 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 		if err := probe.UnmarshalVT(frame.Payload); err != nil {
 			return err
 		}
-		c.handleProbe(probe)
+		if !c.hasSentHello {
+			return c.answerProbe(probe)
+		}
+		c.recordProbe(probe)
 	case protocol.TypeHello:
 		hello := &protocol.Hello{}
 		if err := hello.UnmarshalVT(frame.Payload); err != nil {
 			return err
 		}
+		c.hasSentHello = true
 		return c.hub.handleHello(c, hello)
 	case protocol.TypeReply:
 		reply := &protocol.Reply{}
@@ -162,29 +168,23 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 	return nil
 }
 
-// handleProbe answers at once on a standby connection. In a session, the next heartbeat answers.
-func (c *connection) handleProbe(probe *protocol.Probe) {
+// answerProbe serves a standby connection. It takes no lock: when a master has
+// trouble, all its agents probe at once, and must not delay the apply loop.
+func (c *connection) answerProbe(probe *protocol.Probe) error {
 	h := c.hub
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	previous := c.probe
-	c.probe, c.lastProbe = probe, time.Now()
-	if c.state != stateStandby {
-		h.recordProbe(c, previous)
-		c.releaseWaiters()
-		return
-	}
 	status := h.getStatus()
 	status.Nonce, status.Leaving = probe.Nonce, h.isLeaving()
 	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving &&
 		time.Duration(status.CurrentMs)*time.Millisecond >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
-	c.queueFrames(protocol.AppendMessage(nil, status))
+	_, err := c.tls.Write(protocol.AppendMessage(nil, status))
+	c.transport.waitUntilDrained()
+	return err
 }
 
 // getStatus returns the fields of a Status that are the same for all agents.
 func (h *Hub) getStatus() *protocol.Status {
 	staleness, currentFor := h.config.GetCurrency()
-	if h.store == nil {
+	if !h.hasState.Load() {
 		staleness, currentFor = time.Hour, 0
 	}
 	return &protocol.Status{

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -67,6 +68,9 @@ type Hub struct {
 	returnLimiter *rate.Limiter
 	leaveLimiter  *rate.Limiter
 	acquireSignal chan struct{}
+	// Standby connections read these without mutex. drained means that the
+	// placement gives this controller no weight.
+	hasState, drained, stopping atomic.Bool
 	// subscriptionMutex admits one goroutine at a time to mutex for the longer
 	// operations on subscribers, so that Publish waits for at most one of them.
 	subscriptionMutex sync.Mutex
@@ -77,8 +81,6 @@ type Hub struct {
 	clusterID string
 	placement []protocol.Controller
 	revoked   map[string]bool
-	drained   bool // The placement gives this controller no weight.
-	stopping  bool
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
 	// acquiring holds the connections with an open Hello, by nonce.
@@ -121,9 +123,9 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	for _, sender := range h.senders {
 		group.Go(func() { sender.run(ctx) })
 	}
-	// A handshake costs about half a millisecond. The limit keeps a burst of
-	// them from taking more than half of the CPU away from Raft and sessions.
-	handshakeLimiter := rate.NewLimiter(rate.Limit(1000*runtime.GOMAXPROCS(0)), runtime.GOMAXPROCS(0))
+	// A handshake costs about a millisecond. The limit keeps a burst of them from
+	// taking more than a third of the CPU, or four cores, from Raft and sessions.
+	handshakeLimiter := rate.NewLimiter(rate.Limit(min(4000, 333*runtime.GOMAXPROCS(0))), 16)
 	for handshakeLimiter.Wait(ctx) == nil {
 		raw, err := listener.Accept()
 		switch {
@@ -140,21 +142,32 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
-// Publish advances the views to version. The update and acquisitions are those
-// of the log entry at that index, and may be empty.
-func (h *Hub) Publish(version uint64, update *view.Update, acquisitions []Acquisition) {
+// Publication is the effect of the log entry at Version. Update may be nil.
+type Publication struct {
+	Version      uint64
+	Update       *view.Update
+	Acquisitions []Acquisition
+}
+
+// Publish advances the views by consecutive log entries. It takes several at
+// once, so that a replica that is behind does not wait for the lock per entry.
+func (h *Hub) Publish(publications ...Publication) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.store == nil {
-		h.clusterID = h.config.GetClusterID()
-		h.store = view.NewStore(entry.NewSeed(h.clusterID), version-1, nil)
+	now := time.Now()
+	for _, publication := range publications {
+		if h.store == nil {
+			h.clusterID = h.config.GetClusterID()
+			h.store = view.NewStore(entry.NewSeed(h.clusterID), publication.Version-1, nil)
+			h.hasState.Store(true)
+		}
+		// A superseded session ends under the same lock that advances the version,
+		// so it never receives a version from the later epoch.
+		for _, acquisition := range publication.Acquisitions {
+			h.applyAcquisition(acquisition)
+		}
+		h.store.Apply(publication.Version, publication.Update, now)
 	}
-	// A superseded session ends under the same lock that advances the version,
-	// so it never receives a version from the later epoch.
-	for _, acquisition := range acquisitions {
-		h.applyAcquisition(acquisition)
-	}
-	h.store.Apply(version, update, time.Now())
 }
 
 // Reset replaces the views by the whole-state update at version. It ends all
@@ -171,6 +184,7 @@ func (h *Hub) Reset(version uint64, update *view.Update) {
 		c.subscriber = nil
 	}
 	h.store, h.clusterID = store, clusterID
+	h.hasState.Store(true)
 }
 
 // getConnections iterates over all connections. The caller holds mutex.
@@ -193,9 +207,9 @@ func (h *Hub) SetPlacement(controllers []protocol.Controller) {
 		return
 	}
 	h.placement = slices.Clone(controllers)
-	h.drained = !slices.ContainsFunc(controllers, func(controller protocol.Controller) bool {
+	h.drained.Store(!slices.ContainsFunc(controllers, func(controller protocol.Controller) bool {
 		return controller.Name == h.config.Name && controller.Weight > 0
-	})
+	}))
 	welcome := h.encodeWelcome()
 	for c := range h.getConnections {
 		c.leaving = c.leaving && h.isLeaving()
@@ -203,7 +217,7 @@ func (h *Hub) SetPlacement(controllers []protocol.Controller) {
 	}
 }
 
-func (h *Hub) isLeaving() bool { return h.drained || h.stopping }
+func (h *Hub) isLeaving() bool { return h.drained.Load() || h.stopping.Load() }
 
 func (h *Hub) encodeWelcome() []byte {
 	welcome := &protocol.Welcome{ProtocolVersion: protocol.Version}
@@ -233,11 +247,11 @@ func (h *Hub) SetRevoked(hypervisors []string) {
 // Drain refuses new sessions for good and asks the agents to move, paced. It
 // returns when none is left, or with the error of ctx.
 func (h *Hub) Drain(ctx context.Context) error {
+	h.stopping.Store(true)
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
 		h.mutex.Lock()
-		h.stopping = true
 		remaining := len(h.sessions) + len(h.acquiring)
 		h.mutex.Unlock()
 		if remaining == 0 {

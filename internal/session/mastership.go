@@ -14,6 +14,7 @@ import (
 const (
 	maxAcquireBatchSize = 1000
 	acquireTimeout      = time.Second
+	laggingRetryDelay   = 25 * time.Millisecond
 	acquireRetryDelay   = 2 * time.Millisecond
 )
 
@@ -68,17 +69,18 @@ func (h *Hub) checkHello(c *connection, hello *protocol.Hello) *protocol.Refusal
 			Detail: fmt.Sprintf("the certificate of %q does not admit hypervisor %q", c.hypervisor, hello.Hypervisor),
 		}
 	}
-	if h.stopping {
+	if h.stopping.Load() {
 		return &protocol.Refusal{Reason: protocol.Refusal_REASON_UNAVAILABLE, Detail: "the controller is stopping"}
 	}
-	return h.checkLag()
-}
-
-func (h *Hub) checkLag() *protocol.Refusal {
-	if staleness, _ := h.config.GetCurrency(); h.store == nil || staleness > protocol.LagLimit {
+	if h.store == nil || h.isLagging() && !hello.LastResort {
 		return &protocol.Refusal{Reason: protocol.Refusal_REASON_UNAVAILABLE, Detail: "the controller's replica is not current"}
 	}
 	return nil
+}
+
+func (h *Hub) isLagging() bool {
+	staleness, _ := h.config.GetCurrency()
+	return staleness > protocol.LagLimit
 }
 
 // proposeAcquires commits the queued requests. Those that arrive during one
@@ -102,20 +104,13 @@ func (h *Hub) proposeAcquires(ctx context.Context) {
 	}
 }
 
-// takeOpenAcquires empties the queue. It leaves out abandoned requests, and
-// refuses all if the controller has fallen behind meanwhile.
+// takeOpenAcquires empties the queue. It leaves out abandoned requests.
 func (h *Hub) takeOpenAcquires() []Acquire {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	queue, refusal := h.acquireQueue, h.checkLag()
+	queue := h.acquireQueue
 	h.acquireQueue = nil
-	return slices.DeleteFunc(queue, func(request Acquire) bool {
-		c := h.acquiring[request.Nonce]
-		if c != nil && refusal != nil {
-			c.refuse(refusal)
-		}
-		return c == nil || refusal != nil
-	})
+	return slices.DeleteFunc(queue, func(request Acquire) bool { return h.acquiring[request.Nonce] == nil })
 }
 
 func (h *Hub) proposeBatch(ctx context.Context, batch []Acquire) {
@@ -123,6 +118,9 @@ func (h *Hub) proposeBatch(ctx context.Context, batch []Acquire) {
 	defer cancel()
 	if h.config.ProposeAcquire(ctx, batch) == nil {
 		return
+	}
+	if h.isLagging() {
+		time.Sleep(laggingRetryDelay)
 	}
 	time.Sleep(acquireRetryDelay)
 	h.mutex.Lock()

@@ -70,15 +70,20 @@ func (h *Hub) GetStatistics() Statistics {
 	return statistics
 }
 
-// recordProbe counts the switch's writes between previous and c.probe. An agent
-// reports its counters right after its Hello, so a snapshot's writes are included.
-func (h *Hub) recordProbe(c *connection, previous *protocol.Probe) {
+// recordProbe stores a session's report; the next heartbeat echoes its nonce. An
+// agent reports right after its Hello, so a snapshot's writes are counted too.
+func (c *connection) recordProbe(probe *protocol.Probe) {
 	getTotal := func(writes *protocol.Writes) uint64 {
 		return writes.GetAdds() + writes.GetModifies() + writes.GetDeletes()
 	}
-	if before, after := getTotal(previous.Writes), getTotal(c.probe.Writes); previous.Writes != nil && after > before {
+	h := c.hub
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if before, after := getTotal(c.probe.Writes), getTotal(probe.Writes); c.probe.Writes != nil && after > before {
 		h.statistics.SwitchWrites += after - before
 	}
+	c.probe, c.lastProbe = probe, time.Now()
+	c.releaseWaiters()
 }
 
 // waiter is one call of WaitForVersion.

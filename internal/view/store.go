@@ -108,7 +108,7 @@ func (s *Store) Apply(version uint64, update *Update, now time.Time) {
 
 // resetScratch empties scratch, and frees it after a large update.
 func resetScratch[T any](scratch []T) []T {
-	if cap(scratch) > 1<<16 {
+	if cap(scratch) > 1<<12 {
 		return nil
 	}
 	clear(scratch)

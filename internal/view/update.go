@@ -33,11 +33,11 @@ type Root struct {
 	Partition  entry.PartitionID
 }
 
-// Reset empties the update and keeps its capacity.
+// Reset empties the update. It keeps its capacity unless that is large.
 func (u *Update) Reset() {
 	*u = Update{
-		u.Removed[:0], u.Added[:0],
-		u.RemovedDependencies[:0], u.AddedDependencies[:0],
-		u.RemovedRoots[:0], u.AddedRoots[:0],
+		resetScratch(u.Removed), resetScratch(u.Added),
+		resetScratch(u.RemovedDependencies), resetScratch(u.AddedDependencies),
+		resetScratch(u.RemovedRoots), resetScratch(u.AddedRoots),
 	}
 }

@@ -166,7 +166,7 @@ func (c *controller) applyLog(ctx context.Context, log *replicatedLog, hub *sess
 		for _, acquisition := range outcome.Acquisitions {
 			acquisitions = append(acquisitions, session.Acquisition(acquisition))
 		}
-		hub.Publish(index, &update, acquisitions)
+		hub.Publish(session.Publication{Version: index, Update: &update, Acquisitions: acquisitions})
 	}
 }
 
