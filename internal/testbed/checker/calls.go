@@ -21,7 +21,7 @@ type commit struct {
 	knownAt history.Time
 }
 
-// orderCalls sets transactions and commits, and checks the outcome of each call.
+// orderCalls sets transactions, versions and commits, and checks the outcome of each call.
 func (c *checker) orderCalls() {
 	for index, call := range c.run.Calls {
 		switch call.Outcome {
@@ -45,6 +45,10 @@ func (c *checker) orderCalls() {
 	}
 	slices.SortStableFunc(c.transactions, func(a, b int) int { return cmp.Compare(c.run.Calls[a].Version, c.run.Calls[b].Version) })
 	slices.SortFunc(c.commits, func(a, b commit) int { return cmp.Compare(a.version, b.version) })
+	c.versions = make([]uint64, 1, len(c.transactions)+1)
+	for _, index := range c.transactions {
+		c.versions = append(c.versions, c.run.Calls[index].Version)
+	}
 	c.checkCommitOrder()
 }
 
@@ -71,7 +75,7 @@ func (c *checker) getCall(s step) *history.Call { return &c.run.Calls[c.transact
 
 // findStep returns the step of the intent at version.
 func (c *checker) findStep(version uint64) step {
-	return step(sort.Search(len(c.transactions), func(index int) bool { return c.getCall(step(index+1)).Version > version }))
+	return step(sort.Search(len(c.transactions), func(index int) bool { return c.versions[index+1] > version }))
 }
 
 // findCommitTime returns a time by which a client knew that the Raft entry at index was committed.

@@ -26,9 +26,11 @@ type checker struct {
 	// every acknowledged write. Both are in version order.
 	transactions []int
 	commits      []commit
-	grants       map[string][]uint64
-	logs         map[string]*history.SwitchLog
-	tallies      []deliveryTally // Indexed by step.
+	// versions is indexed by step. It spares the hot loops a cache miss in run.Calls.
+	versions []uint64
+	grants   map[string][]uint64
+	logs     map[string]*history.SwitchLog
+	tallies  []deliveryTally // Indexed by step.
 }
 
 // Check returns the verdict on run, which it does not modify. It uses all cores.

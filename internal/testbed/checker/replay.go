@@ -130,5 +130,5 @@ func (c *checker) checkFinalIntent(expected *intent.Snapshot) {
 
 func (c *checker) isAcknowledgedVersion(version uint64) bool {
 	found := c.findStep(version)
-	return found > 0 && c.getCall(found).Version == version
+	return found > 0 && c.versions[found] == version
 }

@@ -98,7 +98,7 @@ func (c *checker) buildTimeline(t *timeline, subscriptions []subscription) {
 		}
 		endsStep := position+1 == len(t.sortKeys) || step(t.sortKeys[position+1]>>32) != event.step
 		if endsStep && digest != t.states[len(t.states)-1].digest {
-			t.states = append(t.states, tableState{event.step, c.getCall(event.step).Version, digest, len(t.events)})
+			t.states = append(t.states, tableState{event.step, c.versions[event.step], digest, len(t.events)})
 		}
 	}
 }

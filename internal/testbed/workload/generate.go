@@ -34,7 +34,11 @@ const (
 // The ranks are fixed because a draw would make the fan-out depend on the seed.
 var hotRanks = []int{20, 40, 80, 160, 320, 640}
 
-const hotShare = 0.12
+const (
+	hotShare = 0.12
+	// minHotSize keeps a hot tenant of a small profile from being a single ordering key.
+	minHotSize = 10
+)
 
 // The cumulative percentages of the change mix. The rest are route changes.
 const (
@@ -102,7 +106,7 @@ func (g *generator) addTenants(portCount, networkCount int) {
 	for rank, size := range sizes {
 		created := g.newTenant("t"+strconv.Itoa(len(g.tenants)), size, networkCounts[rank])
 		g.totalWeight += (1 - hotShare) * float64(size)
-		if created.hot = slices.Contains(hotRanks, rank); created.hot {
+		if created.hot = size >= minHotSize && slices.Contains(hotRanks, rank); created.hot {
 			g.totalWeight += hotShare * float64(portCount) / float64(len(hotRanks))
 		}
 		g.tenants, g.cumulativeWeights = append(g.tenants, created), append(g.cumulativeWeights, g.totalWeight)

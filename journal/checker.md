@@ -1,0 +1,59 @@
+# Checker design
+
+## Problem
+
+A run must show that no batch made a redundant write, and must know which switches each change affects, without asking the product. The direct method compiles the whole table of a switch for each of its batches. At `nalora` a 30 s run has 60,000 changes × 183 switches = 11 million non-empty tables of 31,000 flows. At an estimated few milliseconds each, that is hours of CPU, which is why the plan was to check only a sample of switches.
+
+## Options
+
+| Option | Cost per change | Verdict |
+|---|---|---|
+| Whole table for each batch | fan-out × table size | Kept as the reference in unit tests, and for the final and sampled tables of each run. |
+| The product's `view.Store`, replayed | changed entries | Not built: it would check the incremental code against itself. |
+| Recompile each touched fragment once | size of the fragment | Chosen. |
+
+An entry's flows depend only on the entry and its partition, so a table is a disjoint union of fragments that switches share. The model stores, for each fragment, the steps during which each flow exists, and for each switch, the steps during which it has each fragment. Intersecting the two gives the expected table of every switch at every version, in memory proportional to the number of changes and not to their fan-out. Every batch of every switch is therefore checked at every size, and sampling remains only for the second opinion of `view.Compute`.
+
+Differences are counted on flow keys, not per fragment. When a network moves to another router, a flow leaves one fragment and enters another under the same key, which is one modification and not two writes.
+
+The first version recompiled every touched fragment from scratch. A replayed workload may have 50,000 ports in one network, and tenants are modeled on one goroutine each, so by my estimate it would have taken minutes. Partitions of over 1,024 resources now compile only the changed ones. All of `small` (largest tenant: 534 ports) is still from scratch.
+
+## Evidence
+
+A switch logs its own counter increments and an order-independent 64-bit digest of its table, not the flows. If the digests before and after a batch are the expected ones, each differing key took at least one write, so the excess over the expected difference is exactly the number of redundant writes. The log is delta-encoded as it is written, so the same bytes serve in memory and between processes.
+
+An empty batch took 74 ns on the plain switch and 227 ns with the recorder, on a shared machine. The aim was a few tens of nanoseconds. The recorder adds two locks, a clock read and a copy of the state; at 400,000 batches/s that is 0.06 cores, so I left it.
+
+P3 needs no log of `Acquire` entries. An epoch is a Raft index, so a client's acknowledgement at or above that index bounds the time at which it was committed.
+
+## Linearizability
+
+Transactions return their version, so their order needs no search: it must only agree with real time and replay without error. Porcupine checks a small probe workload with reads and conditional writes. Each write with an unknown outcome can double its search, so one that no read observed is omitted, together with the later failed conditions on that register, which it could explain. This weakens the check of those rejections only.
+
+## Measured
+
+`go test ./internal/testbed/checker -run '^$' -bench Check -benchtime 1x`, one run each on a shared 32-core AMD EPYC, before the incremental path for large partitions. It models all switches but has logs for only 40, so a real run adds the decoding of its batches and one recompilation per switch.
+
+| Profile | Changes | Check |
+|---|---|---|
+| `nalora` | 60,000 | 6.8 s |
+| `nalora` | 400,000 | 17.8 s |
+| `nalora-10x` | 400,000 | 81 s; the process peaked at 16.6 GB |
+
+The replay through `intent.State` is sequential and took about 3.6 s of a `nalora` check. Modeling 1.2 million changes (600 s of `nalora`) took 320 core-seconds and 4.9 GB, workload generation included. I did not run a one-hour history.
+
+## Planted defects
+
+The agent-side defects are wrappers around the recording switch under the real agent. They reproduce what such an agent would write at a real handover; they are not a second agent with faulty protocol logic. One run each, with 40 agents:
+
+| Defect | Switches or calls flagged |
+|---|---|
+| None | 0 |
+| Flush | 29 `wrong_table`, 29 `redundant_write`; 204,097 redundant writes |
+| Sweep on a timer | 29 `wrong_table`, 29 `redundant_write` |
+| Apply before the end marker | 27 `wrong_table`, 27 `redundant_write` |
+| Lagging replica | 29 `stale_snapshot`, 29 `fence_regression` |
+| No fencing | 29 `fence_regression`; `superseded_epoch` on 5, then 29 |
+| Acknowledge before commit | 111 `acknowledged_without_majority`, 72 `lost_change` |
+
+The no-fencing run found a gap. The delayed batch had a version below the new epoch and came before any client had seen that index, so neither rule for `superseded_epoch` applied on 24 switches. The switch's own earlier batch of the new epoch now counts as evidence too.
