@@ -1,0 +1,122 @@
+package runner_test
+
+import (
+	"bytes"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/report"
+	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
+	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func getSmallProfile(t *testing.T) workload.Profile {
+	profile, err := workload.ParseProfile("small")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return profile
+}
+
+// runAndCheck runs the benchmark and fails the test on any broken promise.
+func runAndCheck(t *testing.T, options runner.Options) *report.Report {
+	t.Helper()
+	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	if options.Topology == nil {
+		options.Local.Binary, options.Local.Directory = clustertest.GetBinary(t), t.TempDir()
+		t.Cleanup(func() { clustertest.PrintLogsOnFailure(t, options.Local.Directory) })
+	}
+	result, err := runner.Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var table bytes.Buffer
+	if err := result.WriteTable(&table); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("\n%s", &table)
+	if len(result.Violations) > 0 || result.RedundantWrites > 0 {
+		t.Errorf("%d violations and %d redundant writes, expected none", result.CountViolations(), result.RedundantWrites)
+	}
+	return result
+}
+
+func TestScenarios(t *testing.T) {
+	t.Parallel()
+	for _, tested := range scenario.All {
+		if strings.HasPrefix(tested.Name, "external") {
+			continue // See TestSeparateRoles.
+		}
+		t.Run(tested.Name, func(t *testing.T) {
+			t.Parallel()
+			options := runner.Options{Profile: getSmallProfile(t), Scenario: tested, Seed: 1, Duration: 8 * time.Second}
+			if tested.Name == "site-loss" {
+				options.Local.NonVoterCount = 2
+			}
+			result := runAndCheck(t, options)
+
+			if isLoaded := result.ChangesAcknowledged > 0 && result.SwitchWrites > 0; isLoaded == tested.Idle {
+				t.Errorf("%d changes and %d switch writes with Idle=%v", result.ChangesAcknowledged, result.SwitchWrites, tested.Idle)
+			}
+			switch tested.Name {
+			case "steady":
+			case "soak":
+				if result.StallMs.Count == 0 {
+					t.Error("no process was stalled")
+				}
+			case "majority-loss", "power-loss":
+				if result.NoMajorityMs == 0 || result.Coverage.RefusedWrites == 0 {
+					t.Errorf("no majority for %v ms and %d refused writes, expected both above 0", result.NoMajorityMs, result.Coverage.RefusedWrites)
+				}
+			default:
+				if len(result.Faults) == 0 || result.AgentsMoved == 0 {
+					t.Errorf("%d faults moved %d agents, expected both above 0", len(result.Faults), result.AgentsMoved)
+				}
+			}
+		})
+	}
+}
+
+func TestReplayWithEveryAction(t *testing.T) {
+	t.Parallel()
+	generated := workload.Generate(workload.Options{Profile: getSmallProfile(t), Seed: 2, Duration: 26 * time.Second})
+	for index, planned := range []workload.Fault{
+		{Action: workload.ActionKill, Target: workload.TargetLeader},
+		{Action: workload.ActionRestartAgent, Target: "hypervisors:0-19"},
+		{Action: workload.ActionWipeDisk, Target: workload.TargetFollower},
+		{Action: workload.ActionPartitionAgents, Target: "hypervisors:10-29"},
+		{Action: workload.ActionPause, Target: workload.TargetBusiest},
+		{Action: workload.ActionRestoreOldDisk, Target: workload.TargetLeader},
+		{Action: workload.ActionIsolate, Target: workload.TargetLeader},
+		{Action: workload.ActionLag, Target: workload.TargetFollower},
+		{Action: workload.ActionReboot, Target: workload.TargetBusiest},
+	} {
+		planned.At, planned.Duration = time.Duration(index+1)*2500*time.Millisecond, 3*time.Second
+		generated.Faults = append(generated.Faults, planned)
+	}
+	directory := t.TempDir()
+	if err := generated.WriteDirectory(directory); err != nil {
+		t.Fatal(err)
+	}
+	replayed, err := workload.ReadDirectory(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := runAndCheck(t, runner.Options{Replay: replayed})
+
+	if result.ChangesAcknowledged != len(generated.Changes) {
+		t.Errorf("%d changes acknowledged, expected %d", result.ChangesAcknowledged, len(generated.Changes))
+	}
+	for _, planned := range generated.Faults {
+		if !slices.ContainsFunc(result.Faults, func(injected report.Fault) bool { return string(injected.Action) == string(planned.Action) }) {
+			t.Errorf("the report has no %s fault", planned.Action)
+		}
+	}
+}
