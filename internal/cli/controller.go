@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/controller"
 	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
+	"github.com/nalora-cloud/holdfast/internal/fastexit"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
@@ -50,6 +51,9 @@ calls in progress and exits.`,
 				defer auditWriter.Close()
 				config.AuditLogger = slog.New(slog.NewJSONHandler(auditWriter, nil))
 				config.GetDroppedLogCount = func() uint64 { return logWriter.GetDroppedCount() + auditWriter.GetDroppedCount() }
+			}
+			if err := fastexit.Enable(); err != nil {
+				slog.Info("after a crash, connections will close only once memory is freed", "error", err)
 			}
 			go controller.TuneGarbageCollector(command.Context())
 			return controller.Run(command.Context(), config)
