@@ -19,12 +19,12 @@ import (
 // fixture is a Switch on a private Open vSwitch with the dummy datapath.
 type fixture struct {
 	*ovs.Switch
-	t      *testing.T
+	t      testing.TB
 	host   *ovstest.Host
 	config ovs.Config
 }
 
-func newClosedFixture(t *testing.T) *fixture {
+func newClosedFixture(t testing.TB) *fixture {
 	host := ovstest.NewHost(t, nil)
 	return &fixture{t: t, host: host, config: ovs.Config{
 		Bridge: ovstest.Bridge, DatapathType: host.GetDatapathType(), RunDirectory: host.Directory,
@@ -32,7 +32,7 @@ func newClosedFixture(t *testing.T) *fixture {
 	}}
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	f := newClosedFixture(t)
 	f.reopenSwitch()
 	return f

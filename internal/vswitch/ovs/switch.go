@@ -21,8 +21,9 @@ import (
 const DefaultRunDirectory = "/run/openvswitch"
 
 const (
-	requestTimeout    = 30 * time.Second
-	reconnectInterval = 20 * time.Millisecond
+	requestTimeout     = 30 * time.Second
+	slowStartThreshold = 3 * time.Second
+	reconnectInterval  = 20 * time.Millisecond
 )
 
 // Config names a bridge.
@@ -89,6 +90,10 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	}
 	s.state.Store(&state)
 
+	slowStart := time.AfterFunc(slowStartThreshold, func() {
+		logger.Warn("Open vSwitch has not set up the bridge yet; check that ovs-vswitchd runs and that its log shows no error about the datapath")
+	})
+	defer slowStart.Stop()
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	s.cancel = cancel
 	for _, follow := range []func(context.Context, func(error)) error{s.followDatabase, s.followSwitch} {
