@@ -4,7 +4,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -133,22 +132,20 @@ func (g *Generator) sendCall(ctx context.Context, call *history.Call) {
 func (g *Generator) sendAttempt(ctx context.Context, request *holdfastv1.ApplyRequest, call *history.Call) (settled bool) {
 	version, err := g.applier.Apply(ctx, request)
 	call.Returned = history.Now()
-	if err == nil {
-		call.Outcome, call.Version, call.Error = history.Acknowledged, version, ""
-		return true
+	call.Outcome, call.Version, call.Error = workload.ClassifyOutcome(err), version, ""
+	if err != nil {
+		call.Error = err.Error()
 	}
-	call.Error = err.Error()
 	switch {
+	case call.Outcome == history.Acknowledged:
 	case ctx.Err() != nil:
-		call.Outcome = history.Unknown
-	case errors.Is(err, client.ErrRefused):
+		call.Outcome = history.Unknown // An earlier attempt may still take effect.
+	case call.Outcome == history.Refused:
 		call.RefusedAttempts++
 		return false
-	case errors.Is(err, client.ErrOutcomeUnknown):
+	case call.Outcome == history.Unknown:
 		call.UnknownAttempts++
 		return false
-	default:
-		call.Outcome = history.Rejected
 	}
 	return true
 }

@@ -114,6 +114,8 @@ type Fault struct {
 
 	LatencyMs         Distribution `json:"latency_ms"`
 	RecoveryLatencyMs Distribution `json:"recovery_latency_ms"`
+	// WorstChangeMs covers every change that was in flight between the fault and the end of its recovery.
+	WorstChangeMs float64 `json:"worst_change_ms"`
 
 	AgentsMoved           int     `json:"agents_moved"`
 	ResyncMs              float64 `json:"resync_ms"`
@@ -128,7 +130,7 @@ type Fault struct {
 type FaultSummary struct {
 	Count                 int    `json:"count"`
 	FaultP99Ms            Spread `json:"fault_p99_ms"`
-	FaultMaxMs            Spread `json:"fault_max_ms"`
+	WorstChangeMs         Spread `json:"worst_change_ms"`
 	RecoveryP99Ms         Spread `json:"recovery_p99_ms"`
 	ResyncMs              Spread `json:"resync_ms"`
 	SnapshotBytesPerAgent Spread `json:"snapshot_bytes_per_agent"`

@@ -51,16 +51,16 @@ func (r *Report) WriteTable(output io.Writer) error {
 	}
 
 	if len(r.Faults) > 0 {
-		printLine("\nFault (times in ms)\tat\tp99\tmax\trecovery p99\tmoved\tresync\tB/agent\tcatch-up")
+		printLine("\nFault (times in ms)\tat\tp99\tworst\trecovery p99\tmoved\tresync\tB/agent\tcatch-up")
 	}
 	for _, f := range r.Faults {
 		printLine("  %s\t%.0f\t%.1f\t%.1f\t%.1f\t%d\t%.0f\t%.0f\t%.0f", f.formatLabel(), f.AtMs,
-			f.LatencyMs.P99, f.LatencyMs.Max, f.RecoveryLatencyMs.P99, f.AgentsMoved, f.ResyncMs, f.SnapshotBytesPerAgent, f.CatchUpMs)
+			f.LatencyMs.P99, f.WorstChangeMs, f.RecoveryLatencyMs.P99, f.AgentsMoved, f.ResyncMs, f.SnapshotBytesPerAgent, f.CatchUpMs)
 	}
 	if s := r.FaultSummary; s.Count > 1 {
 		const format = "  %s\t\t%.1f\t%.1f\t%.1f\t\t%.0f\t%.0f\t%.0f"
-		printLine(format, "median", s.FaultP99Ms.Median, s.FaultMaxMs.Median, s.RecoveryP99Ms.Median, s.ResyncMs.Median, s.SnapshotBytesPerAgent.Median, s.CatchUpMs.Median)
-		printLine(format, "worst", s.FaultP99Ms.Worst, s.FaultMaxMs.Worst, s.RecoveryP99Ms.Worst, s.ResyncMs.Worst, s.SnapshotBytesPerAgent.Worst, s.CatchUpMs.Worst)
+		printLine(format, "median", s.FaultP99Ms.Median, s.WorstChangeMs.Median, s.RecoveryP99Ms.Median, s.ResyncMs.Median, s.SnapshotBytesPerAgent.Median, s.CatchUpMs.Median)
+		printLine(format, "worst", s.FaultP99Ms.Worst, s.WorstChangeMs.Worst, s.RecoveryP99Ms.Worst, s.ResyncMs.Worst, s.SnapshotBytesPerAgent.Worst, s.CatchUpMs.Worst)
 	}
 
 	printLine("\nChecked\t%d batches, %d traced packets", r.Coverage.Batches, r.Coverage.TracedPackets)

@@ -43,8 +43,8 @@ type Snapshot struct {
 	Hypervisor             string
 	SweptAt                time.Time
 	PreviousMaster, Master string
-	// Preferred says that Master is the agent's first choice.
-	Preferred             bool
+	// Upgrade says that the agent prefers Master to PreviousMaster.
+	Upgrade               bool
 	EntryCount, ByteCount uint64
 }
 
@@ -69,7 +69,7 @@ func (r *Report) AddTimeline(t *Timeline) {
 	r.FaultSummary = FaultSummary{
 		Count:                 len(r.Faults),
 		FaultP99Ms:            newSpread(r.Faults, func(f Fault) float64 { return f.LatencyMs.P99 }),
-		FaultMaxMs:            newSpread(r.Faults, func(f Fault) float64 { return f.LatencyMs.Max }),
+		WorstChangeMs:         newSpread(r.Faults, func(f Fault) float64 { return f.WorstChangeMs }),
 		RecoveryP99Ms:         newSpread(r.Faults, func(f Fault) float64 { return f.RecoveryLatencyMs.P99 }),
 		ResyncMs:              newSpread(r.Faults, func(f Fault) float64 { return f.ResyncMs }),
 		SnapshotBytesPerAgent: newSpread(r.Faults, func(f Fault) float64 { return f.SnapshotBytesPerAgent }),
@@ -125,7 +125,7 @@ func (t *Timeline) measureRebalancing(event fault.Event) time.Duration {
 		departed[snapshot.Hypervisor] = snapshot.isMove()
 	}
 	returns := t.selectSnapshots(event, event.End, func(s Snapshot) bool {
-		return departed[s.Hypervisor] && s.Master == event.Controller && s.Preferred
+		return departed[s.Hypervisor] && s.Master == event.Controller && s.Upgrade
 	})
 	if len(returns) == 0 {
 		return 0
@@ -142,7 +142,7 @@ func getEffectPeriod(event fault.Event) fault.Interval {
 func (t *Timeline) selectDepartures(event fault.Event) []Snapshot {
 	period := getEffectPeriod(event)
 	return t.selectSnapshots(event, period.Start, func(s Snapshot) bool {
-		return s.PreviousMaster == event.Controller && period.Contains(s.SweptAt) && (!s.Preferred || !s.isMove())
+		return s.PreviousMaster == event.Controller && period.Contains(s.SweptAt) && (!s.Upgrade || s.SweptAt.Before(event.End))
 	})
 }
 
@@ -177,6 +177,11 @@ func (t *Timeline) describeFault(events []fault.Event) Fault {
 	described.RecoveryLatencyMs = t.summarizeChanges(func(c Change) bool {
 		return !window.Contains(c.Scheduled) && isInAny(recoveryWindows, c.Scheduled)
 	})
+	// A change that was in flight when the fault began is in neither window, but often waits longest.
+	described.WorstChangeMs = t.summarizeChanges(func(c Change) bool {
+		return c.Scheduled.Add(c.Latency).After(first.Start) &&
+			slices.ContainsFunc(recoveryWindows, func(recovery fault.Interval) bool { return c.Scheduled.Before(recovery.End) })
+	}).Max
 	return described
 }
 
@@ -270,19 +275,8 @@ func (r *Report) countFailovers(t *Timeline) {
 // isFalseFailover reports whether a healthy agent gave up a healthy master,
 // other than to rebalance. Leaving and returning to the same master counts too.
 func (t *Timeline) isFalseFailover(snapshot Snapshot) bool {
-	if snapshot.isMove() && snapshot.Preferred {
-		return false
-	}
-	return !slices.ContainsFunc(t.Events, func(event fault.Event) bool {
-		if event.Controller == snapshot.Master && snapshot.isMove() && getReturnPeriod(event).Contains(snapshot.SweptAt) {
-			return true
-		}
+	return !snapshot.Upgrade && !slices.ContainsFunc(t.Events, func(event fault.Event) bool {
 		return getEffectPeriod(event).Contains(snapshot.SweptAt) &&
 			(event.Controller == snapshot.PreviousMaster || slices.Contains(event.Hypervisors, snapshot.Hypervisor))
 	})
-}
-
-// getReturnPeriod bounds the time in which agents move to a returned controller that is only their second choice.
-func getReturnPeriod(event fault.Event) fault.Interval {
-	return fault.Interval{Start: event.End, End: event.Recovered.Add(3 * minRecoveryWindow)}
 }

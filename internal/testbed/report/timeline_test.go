@@ -22,13 +22,13 @@ func newCrashReport() *Report {
 			Start: toTime(10_000), Injected: toTime(10_001), End: toTime(16_000), Available: toTime(16_300), Recovered: toTime(16_400),
 		}},
 		Snapshots: []Snapshot{
-			{Hypervisor: "hv-3", SweptAt: toTime(2_000), PreviousMaster: "d", Master: "d", Preferred: true, ByteCount: 1},
+			{Hypervisor: "hv-3", SweptAt: toTime(2_000), PreviousMaster: "d", Master: "d", ByteCount: 1},
 			{Hypervisor: "hv-0", SweptAt: toTime(10_020), PreviousMaster: "a", Master: "b", EntryCount: 10, ByteCount: 100},
 			{Hypervisor: "hv-1", SweptAt: toTime(10_080), PreviousMaster: "a", Master: "c", EntryCount: 30, ByteCount: 300},
 			{Hypervisor: "hv-2", SweptAt: toTime(10_300), PreviousMaster: "b", Master: "c", ByteCount: 1000},
-			{Hypervisor: "hv-2", SweptAt: toTime(15_300), PreviousMaster: "c", Master: "b", Preferred: true},
-			{Hypervisor: "hv-0", SweptAt: toTime(22_000), PreviousMaster: "b", Master: "a", Preferred: true},
-			{Hypervisor: "hv-1", SweptAt: toTime(23_000), PreviousMaster: "c", Master: "a", Preferred: true},
+			{Hypervisor: "hv-2", SweptAt: toTime(15_300), PreviousMaster: "c", Master: "b", Upgrade: true},
+			{Hypervisor: "hv-0", SweptAt: toTime(22_000), PreviousMaster: "b", Master: "a", Upgrade: true},
+			{Hypervisor: "hv-1", SweptAt: toTime(23_000), PreviousMaster: "c", Master: "a", Upgrade: true},
 		},
 		Elections: []time.Time{toTime(-500), toTime(10_030), toTime(28_000)},
 	}
@@ -73,6 +73,7 @@ func TestFailoverFigures(t *testing.T) {
 		"snapshot_bytes":                     {float64(result.SnapshotBytes), 1400},
 		"faults[0].agents_moved":             {float64(crash.AgentsMoved), 2},
 		"faults[0].snapshot_bytes_per_agent": {crash.SnapshotBytesPerAgent, 200},
+		"faults[0].worst_change_ms":          {crash.WorstChangeMs, 80},
 		"faults[0].catch_up_ms":              {crash.CatchUpMs, 400},
 		"faults[0].rebalance_ms":             {crash.RebalanceMs, 7000},
 	} {

@@ -167,9 +167,11 @@ func (r *run) measureSnapshots() (snapshots []report.Snapshot) {
 			r.report.ColdStartMs = max(r.report.ColdStartMs, report.ToMilliseconds(sweptAt.Sub(r.agentsStart)))
 			continue
 		}
+		preference := r.preferences[snapshot.Hypervisor]
 		snapshots = append(snapshots, report.Snapshot{
 			Hypervisor: snapshot.Hypervisor, SweptAt: sweptAt, PreviousMaster: snapshot.PreviousMaster, Master: snapshot.Master,
-			Preferred: snapshot.Master == r.firstChoice[snapshot.Hypervisor], EntryCount: snapshot.EntryCount, ByteCount: snapshot.ByteCount,
+			Upgrade:    slices.Index(preference, snapshot.Master) < slices.Index(preference, snapshot.PreviousMaster),
+			EntryCount: snapshot.EntryCount, ByteCount: snapshot.ByteCount,
 		})
 	}
 	slices.SortFunc(snapshots, func(a, b report.Snapshot) int { return a.SweptAt.Compare(b.SweptAt) })

@@ -26,8 +26,8 @@ type run struct {
 	workload *workload.Workload
 	// hypervisors lists those that have an agent.
 	hypervisors []string
-	// firstChoice maps each of hypervisors to its preferred controller.
-	firstChoice map[string]string
+	// preferences maps each of hypervisors to the controllers' names, its first choice first.
+	preferences map[string][]string
 
 	// cluster and fleetProcesses are nil with Options.Topology.
 	cluster        *cluster.Cluster

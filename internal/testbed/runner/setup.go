@@ -64,10 +64,12 @@ func (r *run) assignWeights(ctx context.Context) error {
 		}
 		candidates = append(candidates, protocol.Controller{Name: controller.Name, Weight: float64(weight)})
 	}
-	r.firstChoice = make(map[string]string, len(r.hypervisors))
+	r.preferences = make(map[string][]string, len(r.hypervisors))
 	for _, hypervisor := range r.hypervisors {
 		protocol.RankControllers(hypervisor, candidates)
-		r.firstChoice[hypervisor] = candidates[0].Name
+		for _, candidate := range candidates {
+			r.preferences[hypervisor] = append(r.preferences[hypervisor], candidate.Name)
+		}
 	}
 	return nil
 }
@@ -76,7 +78,8 @@ func (r *run) assignWeights(ctx context.Context) error {
 func (r *run) buildPlacement() map[string][]string {
 	placement := make(map[string][]string)
 	for _, hypervisor := range r.hypervisors {
-		placement[r.firstChoice[hypervisor]] = append(placement[r.firstChoice[hypervisor]], hypervisor)
+		firstChoice := r.preferences[hypervisor][0]
+		placement[firstChoice] = append(placement[firstChoice], hypervisor)
 	}
 	return placement
 }

@@ -101,6 +101,10 @@ func runSnapshotStorm(ctx context.Context, e *Environment) error {
 	if err := e.Injector.InjectController(ctx, fault.Kill, victim, crashDuration); err != nil {
 		return err
 	}
+	// Undone earlier, the agents would first spread over the other survivors.
+	if err := e.WaitForBalance(ctx); err != nil {
+		return err
+	}
 	return undo()
 }
 
