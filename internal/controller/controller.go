@@ -38,8 +38,6 @@ type controller struct {
 
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}
-	// leaderHint is the value of the Holdfast-Leader header; nil on the leader itself.
-	leaderHint atomic.Pointer[[]string]
 	// caughtUp is set once the replica has been current, and so knows the revocations.
 	caughtUp atomic.Bool
 	// stopping is set while leadership and agents are handed over, and closed after that.
@@ -84,8 +82,6 @@ func (c *controller) getCurrency() (staleness, currentFor time.Duration) {
 	return currency.Staleness, currency.CurrentFor
 }
 
-func (c *controller) isCurrent() bool { return c.node.GetCurrency().CurrentFor > 0 }
-
 // serve runs the listeners and the background loops. They outlive ctx, because
 // the controller keeps working during its handover.
 func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
@@ -108,7 +104,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 		startListener("metrics", func() error { return server.Serve(sockets.metrics) })
 	}
 	tasks.Go(func() { c.followMembers(running) })
-	tasks.Go(func() { runPeriodically(running, leaderInterval, c.followLeader) })
+	tasks.Go(func() { runPeriodically(running, drainInterval, c.giveUpDrainedLeadership) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleCluster) })
 	c.logger.Info("controller started", "name", c.config.Name, "api_address", sockets.api.Addr().String())

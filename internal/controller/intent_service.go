@@ -45,8 +45,8 @@ func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfast
 	}
 	s.metrics.ObserveApply(time.Since(started))
 	response := connect.NewResponse(&holdfastv1.ApplyResponse{Version: version})
-	if hint := s.leaderHint.Load(); hint != nil {
-		response.Header()[leaderHeader] = *hint
+	if leader, known := s.node.GetLeader(); known && leader.Name != s.config.Name {
+		response.Header().Set(leaderHeader, leader.APIAddress)
 	}
 	return response, nil
 }

@@ -107,6 +107,8 @@ func TestNonVoterJoinsDrainsAndLeavesOnline(t *testing.T) {
 		t.Fatalf("members are %v, expected the three voters", members)
 	}
 	f.waitForSessions(joiner.Name, false)
+	mustCall(f, admin.Revoke, &holdfastv1.RevokeRequest{Role: "controller", Name: joiner.Name})
+	f.requireOutcome(getCallError(f, admin.AddMember, &holdfastv1.AddMemberRequest{Member: member}), "failed_precondition", "revoked")
 	stopLoad()
 	f.requireSwitchWrites(writeCount)
 }

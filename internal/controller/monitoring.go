@@ -13,6 +13,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
+// maxReadyStaleness spans an election, so that readiness does not flap with every short stall.
+const maxReadyStaleness = 500 * time.Millisecond
+
 func (c *controller) newMonitorHandler() http.Handler {
 	return monitor.NewHandler(monitor.Config{
 		Metrics: c.metrics, History: &c.history, CheckHealth: c.checkHealth, GetStatus: c.getClusterStatus,
@@ -34,7 +37,7 @@ func (c *controller) checkReady(status consensus.Status) error {
 		return errors.New("the controller is shutting down")
 	case status.State != consensus.StateProven:
 		return fmt.Errorf("the controller is %s: %s", status.State, status.Detail)
-	case !c.isCurrent() || !c.hasCaughtUp():
+	case !c.hasCaughtUp() || c.node.GetCurrency().Staleness > maxReadyStaleness:
 		return errors.New("the replica is not current with a majority")
 	}
 	return nil

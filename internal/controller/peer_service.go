@@ -15,6 +15,8 @@ import (
 const (
 	// maxConcurrentQueries paces a fleet-wide query, which makes each agent read its whole table.
 	maxConcurrentQueries = 4
+	// minVersionTimeout bounds the wait for QuerySwitchesRequest.min_version.
+	minVersionTimeout = 2 * time.Second
 	// queryTimeout bounds one agent's answer.
 	queryTimeout = 30 * time.Second
 )
@@ -43,6 +45,11 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 
 func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error) {
 	replies := make([]*protocol.Reply, len(call.Msg.Hypervisors))
+	if call.Msg.MinVersion > 0 {
+		waitContext, cancel := context.WithTimeout(ctx, minVersionTimeout)
+		s.hub.WaitForVersion(waitContext, call.Msg.MinVersion, call.Msg.Hypervisors)
+		cancel()
+	}
 	var queries errgroup.Group
 	queries.SetLimit(maxConcurrentQueries)
 	for position, hypervisor := range call.Msg.Hypervisors {
@@ -52,6 +59,8 @@ func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[pe
 			reply, err := s.hub.Query(queryContext, hypervisor, &protocol.Query{Kind: call.Msg.Kind})
 			if err != nil {
 				reply = &protocol.Reply{Error: fmt.Sprintf("master %s: %v", s.config.Name, err)}
+			} else if reply.Error == "" && reply.HoldReason == "" && reply.Version < call.Msg.MinVersion {
+				reply.Error = fmt.Sprintf("the switch has version %d, expected at least %d", reply.Version, call.Msg.MinVersion)
 			}
 			replies[position] = reply
 			return ctx.Err()

@@ -12,22 +12,23 @@ import (
 )
 
 const (
-	// leaderInterval bounds the age of the leader hint.
-	leaderInterval = 20 * time.Millisecond
+	// drainInterval is how often a drained controller checks whether it leads.
+	drainInterval = 100 * time.Millisecond
 	// transferTimeout bounds one attempt to transfer leadership.
 	transferTimeout = 2 * time.Second
 )
 
 // applySettings enforces the revocations. It runs on the apply goroutine.
 func (c *controller) applySettings(settings *intent.Settings) {
-	var hypervisors []string
+	names := map[pki.Role][]string{}
 	for _, text := range settings.RevokedIdentities {
-		if identity, err := pki.ParseIdentity(text); err == nil && identity.Role == pki.RoleAgent {
-			hypervisors = append(hypervisors, identity.Name)
+		if identity, err := pki.ParseIdentity(text); err == nil {
+			names[identity.Role] = append(names[identity.Role], identity.Name)
 		}
 	}
 	c.api.SetRevoked(settings.RevokedIdentities)
-	c.hub.SetRevoked(hypervisors)
+	c.hub.SetRevoked(names[pki.RoleAgent])
+	c.node.SetRevoked(names[pki.RoleController])
 	select {
 	case c.settingsChanged <- struct{}{}:
 	default:
@@ -77,16 +78,10 @@ func findMember(members []consensus.Member, name string) (member consensus.Membe
 	return members[position], true
 }
 
-// followLeader updates the leader hint, and gives up leadership while this controller is drained.
-func (c *controller) followLeader(ctx context.Context) {
-	status := c.node.GetStatus()
-	if leader, found := findMember(status.Members, status.Leader); found && leader.Name != c.config.Name {
-		c.leaderHint.Store(&[]string{leader.APIAddress})
-		return
-	}
-	c.leaderHint.Store(nil)
-	if c.machine.settings.Load().GetController(c.config.Name).Drained {
-		if successor := chooseSuccessor(status, c.machine.settings.Load()); successor != "" {
+// giveUpDrainedLeadership keeps a drained controller from leading while another voter can.
+func (c *controller) giveUpDrainedLeadership(ctx context.Context) {
+	if settings := c.machine.settings.Load(); settings.GetController(c.config.Name).Drained {
+		if successor := chooseSuccessor(c.node.GetStatus(), settings); successor != "" {
 			c.transferLeadership(ctx, successor)
 		}
 	}
@@ -106,7 +101,6 @@ func chooseSuccessor(status consensus.Status, settings *intent.Settings) string 
 	return best.Name
 }
 
-// transferLeadership moves leadership to successor, or to any voter if that is "".
 func (c *controller) transferLeadership(ctx context.Context, successor string) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()

@@ -116,7 +116,7 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport,
 		if !local.Current {
 			commitIndex = max(commitIndex, own.GetCommitIndex())
 		}
-		if own.GetCurrent() && (!status.HasQuorum || own.Term > status.Term) {
+		if hasMajority(own) && (status.Leader == "" || own.Leader != "" && own.Term > status.Term) {
 			status.HasQuorum, status.Leader, status.Term = true, own.Leader, own.Term
 		}
 	}
@@ -128,6 +128,12 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport,
 		controller.SafeToStop = controller.UnsafeReason == ""
 	}
 	return status
+}
+
+// hasMajority reports whether a controller has recently heard from a majority. One
+// that is shutting down is not ready, and one in an election is not current.
+func hasMajority(status *holdfastv1.LocalStatus) bool {
+	return status.GetReady() || status.GetCurrent()
 }
 
 // explainUnsafeStop returns "" if the cluster keeps working without candidate.
@@ -211,7 +217,7 @@ func listWarnings(local *holdfastv1.LocalStatus, status *holdfastv1.GetStatusRes
 		case own.RecoveryState != "":
 			warnIf(true, "%s is recovering (%s).", name, own.RecoveryState)
 		default:
-			warnIf(status.HasQuorum && !own.Current, "%s has not been current for %.1f s.", name, own.StalenessMs/1000)
+			warnIf(status.HasQuorum && !hasMajority(own), "%s has not been current for %.1f s.", name, own.StalenessMs/1000)
 		}
 	}
 	agents := status.Agents

@@ -48,7 +48,7 @@ func (s switchService) ListFlows(ctx context.Context, call *connect.Request[hold
 		flows := pipeline.New().Compile(slices.Values(view.Compute(snapshot, hypervisor)))
 		return connect.NewResponse(&holdfastv1.ListFlowsResponse{Flows: flow.FormatTable(flows), Version: snapshot.GetVersion()}), nil
 	}
-	reply := s.querySwitches(ctx, protocol.Query_KIND_LIST_FLOWS, []string{hypervisor})[0]
+	reply := s.querySwitches(ctx, protocol.Query_KIND_LIST_FLOWS, 0, []string{hypervisor})[0]
 	if reply.Error != "" {
 		return nil, newError(connect.CodeFailedPrecondition, "cannot read the table of hypervisor %q: %s", hypervisor, reply.Error)
 	}
@@ -80,7 +80,8 @@ func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfas
 		hypervisors = listHypervisors(snapshot)
 	}
 	response := &holdfastv1.VerifyResponse{}
-	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, hypervisors) {
+	// An agent compares its table with its own input, so that input must be current too.
+	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, snapshot.GetVersion(), hypervisors) {
 		difference := reply.exportDifference()
 		if reply.Error == "" && reply.HoldReason != "" {
 			difference.Error = "the agent holds its table: " + reply.HoldReason
@@ -115,7 +116,7 @@ func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfast
 		kind = protocol.Query_KIND_VERIFY
 	}
 	response := &holdfastv1.AdoptResponse{}
-	for _, reply := range s.querySwitches(ctx, kind, hypervisors) {
+	for _, reply := range s.querySwitches(ctx, kind, 0, hypervisors) {
 		response.Switches = append(response.Switches, reply.exportDifference())
 		if !call.Msg.Preview {
 			var failure error
@@ -151,10 +152,10 @@ func (r switchReply) exportDifference() *holdfastv1.SwitchDifference {
 }
 
 // querySwitches asks each of hypervisors once, through its master, and returns the replies sorted by hypervisor.
-func (s switchService) querySwitches(ctx context.Context, kind protocol.Query_Kind, hypervisors []string) (replies []switchReply) {
+func (s switchService) querySwitches(ctx context.Context, kind protocol.Query_Kind, minVersion uint64, hypervisors []string) (replies []switchReply) {
 	var mutex sync.Mutex
 	s.callMasters(slices.Compact(slices.Sorted(slices.Values(hypervisors))), func(master peerClient, group []string) {
-		received, err := queryMaster(ctx, master, kind, group)
+		received, err := queryMaster(ctx, master, &peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: group, MinVersion: minVersion})
 		mutex.Lock()
 		defer mutex.Unlock()
 		for position, hypervisor := range group {
@@ -169,16 +170,16 @@ func (s switchService) querySwitches(ctx context.Context, kind protocol.Query_Ki
 	return replies
 }
 
-func queryMaster(ctx context.Context, master peerClient, kind protocol.Query_Kind, hypervisors []string) ([]*protocol.Reply, error) {
+func queryMaster(ctx context.Context, master peerClient, request *peerapi.QuerySwitchesRequest) ([]*protocol.Reply, error) {
 	if master == nil {
 		return nil, errors.New("no agent is connected")
 	}
-	response, err := master.QuerySwitches(ctx, connect.NewRequest(&peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: hypervisors}))
+	response, err := master.QuerySwitches(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, fmt.Errorf("the agent's last master does not answer: %w", err)
 	}
-	if len(response.Msg.Replies) != len(hypervisors) {
-		return nil, fmt.Errorf("the master sent %d replies, expected %d", len(response.Msg.Replies), len(hypervisors))
+	if len(response.Msg.Replies) != len(request.Hypervisors) {
+		return nil, fmt.Errorf("the master sent %d replies, expected %d", len(response.Msg.Replies), len(request.Hypervisors))
 	}
 	return response.Msg.Replies, nil
 }

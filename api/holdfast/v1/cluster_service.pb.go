@@ -167,7 +167,7 @@ type LocalStatus struct {
 	SessionCount uint32 `protobuf:"varint,11,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	// Empty if the disk is proven; otherwise what the recovery is waiting for.
 	RecoveryState string `protobuf:"bytes,12,opt,name=recovery_state,json=recoveryState,proto3" json:"recovery_state,omitempty"`
-	// Whether the controller accepts requests: loaded, current and not shutting down.
+	// Whether the controller should get requests: proven, current within the last 0.5 s and not shutting down.
 	Ready bool `protobuf:"varint,13,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Whether the controller is drained or shutting down.
 	Draining bool `protobuf:"varint,14,opt,name=draining,proto3" json:"draining,omitempty"`

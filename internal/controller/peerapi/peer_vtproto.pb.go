@@ -129,6 +129,7 @@ func (m *QuerySwitchesRequest) CloneVT() *QuerySwitchesRequest {
 	}
 	r := new(QuerySwitchesRequest)
 	r.Kind = m.Kind
+	r.MinVersion = m.MinVersion
 	if rhs := m.Hypervisors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -323,6 +324,9 @@ func (this *QuerySwitchesRequest) EqualVT(that *QuerySwitchesRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MinVersion != that.MinVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -647,6 +651,11 @@ func (m *QuerySwitchesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinVersion))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Hypervisors) > 0 {
 		for iNdEx := len(m.Hypervisors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Hypervisors[iNdEx])
@@ -831,6 +840,9 @@ func (m *QuerySwitchesRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MinVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1464,6 +1476,25 @@ func (m *QuerySwitchesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Hypervisors = append(m.Hypervisors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinVersion", wireType)
+			}
+			m.MinVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

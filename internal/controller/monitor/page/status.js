@@ -46,7 +46,7 @@ function renderSummary({ status, samples }) {
 function describeState({ status, drained }) {
   if (!status) return ["bad", "unreachable"];
   if (status.recovery_state) return ["warning", "recovering"];
-  if (!status.current) return ["bad", "not current"];
+  if (!status.current && !status.ready) return ["bad", "not current"];
   if (status.draining) return ["warning", drained ? "drained" : "stopping"];
   return ["good", "current"];
 }
