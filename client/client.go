@@ -44,7 +44,7 @@ type Config struct {
 type Client struct {
 	pool           *pool
 	disableHedging bool
-	hedgeBudget    *rate.Limiter
+	hedgeBudget    hedgeBudget
 	latency        latencyEstimator
 
 	callCount, retryCount, hedgeCount atomic.Uint64
@@ -68,7 +68,7 @@ func New(config Config) (*Client, error) {
 	return &Client{
 		pool:           newPool(addresses, config.TLS),
 		disableHedging: config.DisableHedging,
-		hedgeBudget:    rate.NewLimiter(hedgeBudgetPerSecond, hedgeBudgetBurst),
+		hedgeBudget:    hedgeBudget{limiter: rate.NewLimiter(hedgeBudgetPerSecond, hedgeBudgetBurst)},
 	}, nil
 }
 

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -17,6 +20,19 @@ const (
 	hedgeBudgetPerSecond = 100
 	hedgeBudgetBurst     = 50
 )
+
+// hedgeBudget serializes a rate.Limiter. Allow reads the clock before it locks,
+// so concurrent callers move the limiter's time backward and mint extra tokens.
+type hedgeBudget struct {
+	mutex   sync.Mutex
+	limiter *rate.Limiter
+}
+
+func (b *hedgeBudget) takeToken() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.limiter.Allow()
+}
 
 // latencyEstimator is an exponentially weighted mean of attempt latencies.
 // Concurrent updates may lose a sample, which is harmless.
@@ -60,7 +76,7 @@ func (c *call) selectHedgeTarget() *endpoint {
 			return target
 		}
 	}
-	if target := c.client.pool.selectEndpoint(c.isPendingOrFailed); target != nil && c.client.hedgeBudget.Allow() {
+	if target := c.client.pool.selectEndpoint(c.isPendingOrFailed); target != nil && c.client.hedgeBudget.takeToken() {
 		return target
 	}
 	return nil
