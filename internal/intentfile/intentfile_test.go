@@ -119,6 +119,22 @@ func TestParallelParsingKeepsOrderAndLineNumbers(t *testing.T) {
 	}
 }
 
+func TestLargeJSONArrayKeepsLineNumbersAndSyntaxErrors(t *testing.T) {
+	const itemCount = 10_000
+	text := "[" + generateFile(largeFileFormats["JSON Lines"]+",", itemCount)
+	_, err := Decode("f.json", []byte(text+"]"))
+	require.ErrorContains(t, err, fmt.Sprintf("f.json:%d: invalid JSON", 2*itemCount+1))
+
+	data := []byte(text + networkJSON + "]")
+	require.Greater(t, len(splitJSON(data)), 3)
+	content, err := Decode("f.json", data)
+	require.NoError(t, err)
+	require.Len(t, content.Items, itemCount+1)
+	for index, item := range content.Items[:itemCount] {
+		require.Equal(t, 2*index+2, item.Location.Line)
+	}
+}
+
 func TestAliasInAnotherChunkIsResolved(t *testing.T) {
 	text := "- network: {id: n, tenant: &tenant acme}" + generateFile(largeFileFormats["list"], 10_000) + "- router: {id: r, tenant: *tenant}"
 	content, err := Decode("f", []byte(text))

@@ -16,9 +16,6 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// chunkSize is the amount of a large file that one goroutine parses.
-const chunkSize = 256 << 10
-
 // syntaxError is an error of the YAML or JSON parser, as opposed to the schema.
 type syntaxError struct{ error }
 
@@ -32,42 +29,25 @@ func Decode(name string, data []byte) (Content, error) {
 		return Content{}, fmt.Errorf("%s: %w", name, err)
 	}
 	if text := bytes.TrimSpace(data); !bytes.HasPrefix(text, []byte("{")) && !bytes.HasPrefix(text, []byte("[")) {
-		return parseFile(name, data, parseYAML, "\n---\n", "\n---\r\n", "\n- ")
+		return parseFile(name, data, parseYAML, splitYAML(data))
 	}
-	content, err := parseFile(name, data, parseJSON, "\n{")
+	content, err := parseFile(name, data, parseJSON, splitJSON(data))
 	if errors.As(err, new(syntaxError)) && !strings.Contains(strings.ToLower(filepath.Ext(name)), "json") {
-		return parseFile(name, data, parseYAML, "\n---\n", "\n---\r\n", "\n- ") // YAML flow style also starts with a bracket.
+		return parseFile(name, data, parseYAML, splitYAML(data)) // YAML flow style also starts with a bracket.
 	}
 	return content, err
 }
 
-// parseFile splits a large file before separators and parses the chunks in
-// parallel. A split that is not between two items, or that separates an alias
-// from its anchor, makes a chunk fail; the file is then parsed whole, which
-// also gives every error its line number.
-func parseFile(name string, data []byte, parse parser, separators ...string) (Content, error) {
-	chunks := splitChunks(data, separators)
+// parseFile parses the chunks of data in parallel. A split that is not between
+// two items, or that separates an alias from its anchor, makes a chunk fail;
+// data is then parsed whole, which also gives a syntax error its line number.
+func parseFile(name string, data []byte, parse parser, chunks [][]byte) (Content, error) {
 	if len(chunks) > 1 {
 		if content, err := parseChunks(name, chunks, parse); !errors.As(err, new(syntaxError)) {
 			return content, err
 		}
 	}
 	return parseChunks(name, [][]byte{data}, parse)
-}
-
-func splitChunks(data []byte, separators []string) (chunks [][]byte) {
-	for len(data) > 2*chunkSize {
-		offset := -1
-		for index := 0; index < len(separators) && offset < 0; index++ {
-			offset = bytes.Index(data[chunkSize:2*chunkSize], []byte(separators[index]))
-		}
-		if offset < 0 {
-			break
-		}
-		end := chunkSize + offset + len("\n")
-		chunks, data = append(chunks, data[:end]), data[end:]
-	}
-	return append(chunks, data)
 }
 
 func parseChunks(name string, chunks [][]byte, parse parser) (Content, error) {
