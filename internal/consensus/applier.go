@@ -20,17 +20,23 @@ const (
 	checkpointSizeRatio = 4
 	// entryOverheadBytes makes small entries count for what they cost to store and replay.
 	entryOverheadBytes = 32
+	// Entries that are small but slow to apply also trigger a checkpoint: after
+	// minApplyDuration, or checkpointDurationRatio times the last one's duration.
+	minApplyDuration        = 3 * time.Second
+	checkpointDurationRatio = 4
 )
 
 // applier owns the state machine.
 type applier struct {
 	*Node
 	entries []Entry
-	// logBytes is the log's growth since the last checkpoint.
-	logBytes int64
+	// logBytes and applyDuration count from the last checkpoint.
+	logBytes      int64
+	applyDuration time.Duration
 	// thresholdFactor differs between members, so that they do not checkpoint together.
 	thresholdFactor     float64
 	checkpointBytes     atomic.Int64
+	checkpointDuration  atomic.Int64
 	isWritingCheckpoint atomic.Bool
 }
 
@@ -57,7 +63,7 @@ func (a *applier) runTask(task replica.Task) error {
 		if err != nil {
 			return fmt.Errorf("restore checkpoint %d: %w", task.RestoreIndex, err)
 		}
-		a.logBytes = 0
+		a.logBytes, a.applyDuration = 0, 0
 		a.checkpointBytes.Store(size)
 	case task.PruneIndex != 0:
 		a.startWorker(func() error { return a.directory.checkpoints.Prune(task.PruneIndex) })
@@ -76,7 +82,9 @@ func (a *applier) applyEntries(task replica.Task) error {
 		a.entries = append(a.entries, entry)
 		a.logBytes += int64(len(stored.Data)) + entryOverheadBytes
 	}
+	startedAt := time.Now()
 	results := a.config.StateMachine.Apply(a.entries)
+	a.applyDuration += time.Since(startedAt)
 	if len(results) != len(a.entries) {
 		return fmt.Errorf("state machine returned %d results for %d entries", len(results), len(a.entries))
 	}
@@ -86,17 +94,22 @@ func (a *applier) applyEntries(task replica.Task) error {
 	clear(a.entries)
 	a.entries = a.entries[:0]
 
-	threshold := max(a.config.CheckpointLogBytes, a.checkpointBytes.Load()/checkpointSizeRatio)
-	if float64(a.logBytes) >= float64(threshold)*a.thresholdFactor && !a.isWritingCheckpoint.Swap(true) {
+	if a.isCheckpointDue() && !a.isWritingCheckpoint.Swap(true) {
 		a.startCheckpoint(task.Entries[len(task.Entries)-1])
 	}
 	return nil
 }
 
+func (a *applier) isCheckpointDue() bool {
+	byteLimit := max(a.config.CheckpointLogBytes, a.checkpointBytes.Load()/checkpointSizeRatio)
+	durationLimit := max(int64(minApplyDuration), a.checkpointDuration.Load()*checkpointDurationRatio)
+	return max(float64(a.logBytes)/float64(byteLimit), float64(a.applyDuration)/float64(durationLimit)) >= a.thresholdFactor
+}
+
 func (a *applier) startCheckpoint(lastEntry *raftpb.Entry) {
 	header := checkpoint.Header{Index: lastEntry.GetIndex(), Term: lastEntry.GetTerm()}
 	payload := a.config.StateMachine.Checkpoint()
-	a.logBytes = 0
+	a.logBytes, a.applyDuration = 0, 0
 	a.startWorker(func() error {
 		defer a.isWritingCheckpoint.Store(false)
 		startedAt := time.Now()
@@ -110,6 +123,7 @@ func (a *applier) startCheckpoint(lastEntry *raftpb.Entry) {
 		}
 		a.config.Logger.Info("wrote a checkpoint", "index", header.Index, "bytes", size, "duration", time.Since(startedAt))
 		a.checkpointBytes.Store(size)
+		a.checkpointDuration.Store(int64(time.Since(startedAt)))
 		a.submit(func() { a.replica.RecordCheckpoint(header.Index, header.Term) })
 		return nil
 	})

@@ -31,7 +31,8 @@ type Config struct {
 	// DisableFastElection leaves leader failures to Raft's randomized election
 	// timeout. It exists to measure fast election by itself; see journal/fast-election.md.
 	DisableFastElection bool
-	// CheckpointLogBytes is the least log growth between checkpoints; 0 means 32 MiB.
+	// CheckpointLogBytes is the log growth that triggers a checkpoint, unless a
+	// quarter of the last checkpoint is more; 0 means 32 MiB.
 	CheckpointLogBytes int64
 	// FileSystem holds DataDirectory; nil means the operating system's.
 	FileSystem vfs.FS

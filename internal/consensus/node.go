@@ -192,18 +192,16 @@ func (n *Node) runLoop() (err error) {
 	}
 }
 
-// submit runs input in the Raft loop. It returns false if the node has stopped.
-func (n *Node) submit(input func()) bool {
+// submit runs input in the Raft loop. It drops input if the node has stopped.
+func (n *Node) submit(input func()) {
 	select {
 	case n.inputs <- input:
-		return true
+		return
 	default:
 	}
 	select {
 	case n.inputs <- input:
-		return true
 	case <-n.ctx.Done():
-		return false
 	}
 }
 

@@ -128,6 +128,16 @@ func TestBlockedCheckpointDoesNotBlockApply(t *testing.T) {
 	waitUntil(t, "the checkpoint is recorded", func() bool { return member.GetStatus().CheckpointIndex > 1 })
 }
 
+func TestSlowApplyTriggersACheckpoint(t *testing.T) {
+	t.Parallel()
+	member := startTestCluster(t, 1, nil).members[0]
+	member.machine.applyGate.Lock()
+	time.AfterFunc(2*minApplyDuration, member.machine.applyGate.Unlock)
+	_, err := member.Propose(t.Context(), []byte("slow"))
+	require.NoError(t, err)
+	waitUntil(t, "a checkpoint is recorded", func() bool { return member.GetStatus().CheckpointIndex > 1 })
+}
+
 func TestBlockedStateMachineDoesNotBlockReplication(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, nil)
@@ -150,9 +160,11 @@ func TestCommandSizeLimit(t *testing.T) {
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorIs(t, err, ErrTooLarge)
 	command := bytes.Repeat([]byte{7}, MaxCommandSize)
-	result, err := followers[0].Propose(t.Context(), command)
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(command, result.Data))
+	waitUntil(t, "the largest command is applied", func() bool {
+		result, err := followers[0].Propose(t.Context(), command)
+		require.NotErrorIs(t, err, ErrTooLarge)
+		return err == nil && bytes.Equal(command, result.Data)
+	})
 }
 
 func TestOverloadIsRefused(t *testing.T) {

@@ -62,7 +62,8 @@ func (s *Store) Write(ctx context.Context, header Header, payload io.WriterTo) (
 // Receive stores a file that a peer sends, if it is intact and has the expected index and term.
 func (s *Store) Receive(ctx context.Context, index, term uint64, content io.Reader) error {
 	copyContent := func(output io.Writer) error {
-		_, err := io.CopyBuffer(output, content, make([]byte, bufferSize))
+		// A vfs.File may modify what it is given, so content must not write its own memory.
+		_, err := io.CopyBuffer(output, struct{ io.Reader }{content}, make([]byte, bufferSize))
 		return err
 	}
 	_, err := s.createFile(ctx, index, copyContent, func(path string) error {

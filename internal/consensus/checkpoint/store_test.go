@@ -26,21 +26,21 @@ func openStore(t *testing.T, fileSystem vfs.FS) *Store {
 	return store
 }
 
-func requirePayload(t *testing.T, store *Store, index uint64, expected string) {
+func requirePayload(t *testing.T, store *Store, index uint64) {
 	var payload strings.Builder
 	_, err := store.Read(index, func(reader io.Reader) error {
 		_, err := io.Copy(&payload, reader)
 		return err
 	})
 	require.NoError(t, err)
-	require.Equal(t, expected, payload.String())
+	require.Equal(t, "payload", payload.String())
 }
 
 func TestWrittenCheckpointSurvivesPowerLoss(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	_, err := openStore(t, fileSystem).Write(t.Context(), Header{Index: 7, Term: 3}, strings.NewReader("payload"))
 	require.NoError(t, err)
-	requirePayload(t, openStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})), 7, "payload")
+	requirePayload(t, openStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})), 7)
 }
 
 func TestEveryFlipAndTruncationIsRejected(t *testing.T) {
@@ -62,7 +62,7 @@ func TestEveryFlipAndTruncationIsRejected(t *testing.T) {
 	require.Empty(t, names)
 
 	require.NoError(t, store.Receive(t.Context(), 7, 3, bytes.NewReader(file)))
-	requirePayload(t, store, 7, "payload")
+	requirePayload(t, store, 7)
 }
 
 func TestPruneKeepsTheCurrentAndLaterCheckpoints(t *testing.T) {
@@ -74,8 +74,8 @@ func TestPruneKeepsTheCurrentAndLaterCheckpoints(t *testing.T) {
 	require.NoError(t, store.Prune(10))
 	_, err := store.Read(9, nil)
 	require.ErrorIs(t, err, schema.ErrCorrupt)
-	requirePayload(t, store, 10, "payload")
-	requirePayload(t, store, 11, "payload")
+	requirePayload(t, store, 10)
+	requirePayload(t, store, 11)
 }
 
 func FuzzDecode(f *testing.F) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,6 +12,8 @@ import (
 const (
 	maxTasksInFlight = 4
 	maxTaskBytes     = 256 << 10
+	// backlogThreshold is the delay of the state machine that makes a member a poor leader.
+	backlogThreshold = 250 * time.Millisecond
 )
 
 // Task is work for the state machine. One of RestoreIndex, PruneIndex and Entries is set.
@@ -34,6 +37,9 @@ type deliveryState struct {
 	deliveredIndex, appliedIndex  uint64
 	// taskEndIndexes has the applied index after each task in flight.
 	taskEndIndexes []uint64
+	// backlogIndex was committed at backlogSince, and is replaced once it is applied.
+	backlogIndex uint64
+	backlogSince time.Duration
 }
 
 func (r *Replica) handleCommittedEntries(message *raftpb.Message) {
@@ -58,6 +64,15 @@ func (r *Replica) handleCommittedEntries(message *raftpb.Message) {
 	if changesMembership || !wasInCurrentTerm {
 		r.refreshRole()
 		r.reconcileMembership()
+	}
+}
+
+// getBacklogAge returns how long a committed entry has been waiting for the state machine.
+func (r *Replica) getBacklogAge() time.Duration { return r.now - r.backlogSince }
+
+func (r *Replica) sampleBacklog() {
+	if r.appliedIndex >= r.backlogIndex {
+		r.backlogIndex, r.backlogSince = r.committedIndex, r.now
 	}
 }
 

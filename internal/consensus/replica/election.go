@@ -163,6 +163,9 @@ func (r *Replica) scheduleCampaign(afterAttempt bool) {
 		return
 	}
 	r.campaignAt = r.now + time.Duration(r.getRank(r.self))*max(minRankInterval, r.roundTrip)
+	if r.getBacklogAge() > backlogThreshold {
+		r.campaignAt += maxAttemptBackoff
+	}
 	if afterAttempt {
 		attempt := minAttemptDuration + 2*r.roundTrip + 3*r.syncLatency
 		backoff := min(maxAttemptBackoff, minAttemptDuration*(1<<min(r.attemptCount, 5)-1))

@@ -197,6 +197,19 @@ func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
 	require.NoError(t, s.proposeAndWait(followers[0]))
 }
 
+func TestMemberWithABacklogDoesNotLead(t *testing.T) {
+	s, first, followers := startSimulation(t, 1, nil)
+	first.applyStalledUntil, followers[0].applyStalledUntil = s.now+time.Hour, s.now+time.Hour
+	require.NoError(t, s.proposeAndWait(followers[1]))
+	s.runFor(2 * leaderBacklogTimeout)
+	second := s.findLeader()
+	require.Contains(t, followers[1:], second)
+
+	second.crash(true)
+	s.runFor(50 * time.Millisecond)
+	require.Contains(t, followers[1:], s.findLeader())
+}
+
 func TestTransferLosesNoProposal(t *testing.T) {
 	s, leader, followers := startSimulation(t, 1, nil)
 	var outcomes []*request

@@ -15,6 +15,9 @@ const (
 	diskStallTimeout = 250 * time.Millisecond
 	// sharedDiskStallTimeout applies otherwise: a successor may be no faster.
 	sharedDiskStallTimeout = 2 * time.Second
+	// writeTimePerByte, which is 33 MB/s, keeps a large entry from looking like a stall.
+	writeTimePerByte     = 30 * time.Nanosecond
+	leaderBacklogTimeout = time.Second
 )
 
 func (r *Replica) tickLeader() {
@@ -29,17 +32,28 @@ func (r *Replica) tickLeader() {
 	r.processReady()
 	r.isTicking = false
 	r.checkDiskStall()
+	r.checkBacklog()
 	r.reconcileMembership()
 }
 
 func (r *Replica) hasResponsiveMajority() bool { return hasMajority(r.voterSets, r.isResponsive) }
 
-// getWriteAge returns how long the oldest write has been in flight.
+// getWriteAge returns how long the oldest write has been in flight, beyond what the size of the writes explains.
 func (r *Replica) getWriteAge() time.Duration {
 	if len(r.writes) == 0 {
 		return 0
 	}
-	return r.now - r.writes[0].issuedAt
+	size := 0
+	// The writes of one step are synced together; later ones must not excuse a stall.
+	for _, write := range r.writes {
+		if write.issuedAt-r.writes[0].issuedAt > tickInterval {
+			break
+		}
+		for _, entry := range write.Entries {
+			size += len(entry.Data)
+		}
+	}
+	return r.now - r.writes[0].issuedAt - time.Duration(size)*writeTimePerByte
 }
 
 // checkDiskStall steps down a leader that would keep sending heartbeats while it applies nothing.
@@ -51,7 +65,7 @@ func (r *Replica) checkDiskStall() {
 	if age < sharedDiskStallTimeout && r.state.CommitIndex <= r.log.lastIndex {
 		return
 	}
-	if r.chooseSuccessor() == raft.None {
+	if r.chooseSuccessor() == nil {
 		return
 	}
 	r.Logger.Error("disk is stalled", "write_age", age)
@@ -62,12 +76,26 @@ func (r *Replica) checkDiskStall() {
 	r.refreshRole()
 }
 
-// chooseSuccessor returns the responsive voter with the longest log, or raft.None.
-func (r *Replica) chooseSuccessor() uint64 {
-	successor, longestMatch := raft.None, uint64(0)
+// checkBacklog hands over while the state machine is far behind, because clients prefer the leader.
+func (r *Replica) checkBacklog() {
+	if r.role != raft.StateLeader || r.getBacklogAge() < leaderBacklogTimeout {
+		return
+	}
+	if successor := r.chooseSuccessor(); successor != nil && !successor.hasBacklog {
+		r.startTransfer(successor.name)
+	}
+}
+
+// chooseSuccessor returns a responsive voter, or nil. It prefers one without a backlog, then the longest log.
+func (r *Replica) chooseSuccessor() (successor *peer) {
+	longestMatch := uint64(0)
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id != r.self.id && !progress.IsLearner && r.isResponsive(id) && progress.Match > longestMatch {
-			successor, longestMatch = id, progress.Match
+		if id == r.self.id || progress.IsLearner || !r.isResponsive(id) {
+			return
+		}
+		p := r.peersByID[id]
+		if successor == nil || (successor.hasBacklog && !p.hasBacklog) || (successor.hasBacklog == p.hasBacklog && progress.Match > longestMatch) {
+			successor, longestMatch = p, progress.Match
 		}
 	})
 	return successor
@@ -89,8 +117,8 @@ func (r *Replica) startTransfer(name string) {
 		return
 	}
 	successor := r.membership.FindMember(name).GetId()
-	if name == "" {
-		successor = r.chooseSuccessor()
+	if chosen := r.chooseSuccessor(); name == "" && chosen != nil {
+		successor = chosen.id
 	}
 	// Proposals wait during a transfer, so it must not start towards a member that is down or far behind.
 	if r.isCaughtUp(successor) {

@@ -31,12 +31,16 @@ type peer struct {
 	heldAppendBytes     int
 	heldAcknowledgement *raftpb.Message
 	nextAppendAt        time.Duration
+	// acknowledged is the last position acknowledged to this leader, with the leader's term.
+	acknowledged   position
+	acknowledgedAt time.Duration
 
 	heldPreVote   *raftpb.Message
 	heldPreVoteAt time.Duration
 	// yieldedTerm is the last term in which this replica postponed its campaign for the peer's.
 	yieldedTerm uint64
 
+	hasBacklog  bool
 	readRequest *schema.ReadRequest
 	joinRequest *schema.JoinRequest
 	report      *schema.Report
@@ -166,8 +170,17 @@ func (r *Replica) holdAppend(to *peer, message *raftpb.Message) {
 	to.heldAppend, to.heldAppendBytes = message, size
 }
 
-// holdAcknowledgement drops an acknowledgement that the next one implies.
+// holdAcknowledgement drops an acknowledgement that another one implies.
 func (r *Replica) holdAcknowledgement(to *peer, message *raftpb.Message) {
+	if !message.GetReject() {
+		// An append that only raises the commit index needs no answer. A later
+		// repetition is sent, because the first one may have been lost.
+		acknowledged := position{message.GetTerm(), message.GetIndex()}
+		if acknowledged == to.acknowledged && r.now-to.acknowledgedAt < tickInterval/2 {
+			return
+		}
+		to.acknowledged, to.acknowledgedAt = acknowledged, r.now
+	}
 	held := to.heldAcknowledgement
 	if held != nil && (held.GetReject() || message.GetReject() || held.GetTerm() != message.GetTerm() ||
 		held.GetFrom() != message.GetFrom() || held.GetIndex() > message.GetIndex()) {

@@ -88,7 +88,7 @@ func (r *Replica) startReadRound(isTick bool) {
 	}
 	r.lastRoundSequence++
 	r.readRounds = append(r.readRounds, readRound{sequence: r.lastRoundSequence, startedAt: r.realNow})
-	request := &schema.ReadRequest{Nonce: r.nonce, Sequence: r.lastRoundSequence, Urgent: r.needsReadRound}
+	request := &schema.ReadRequest{Nonce: r.nonce, Sequence: r.lastRoundSequence, Urgent: r.needsReadRound, HasBacklog: r.getBacklogAge() > backlogThreshold}
 	r.needsReadRound = false
 	if r.leader == r.self {
 		r.receiveReadRequest(r.self, request)
@@ -152,7 +152,7 @@ func (r *Replica) expireReads() {
 
 func (r *Replica) receiveReadRequest(from *peer, request *schema.ReadRequest) {
 	if r.role == raft.StateLeader && from.isMember {
-		from.readRequest, r.hasReadRequests = request, true
+		from.readRequest, from.hasBacklog, r.hasReadRequests = request, request.HasBacklog, true
 		r.hasUrgentRequests = r.hasUrgentRequests || request.Urgent
 	}
 }

@@ -144,6 +144,7 @@ func (r *Replica) Flush() (deadline time.Duration) {
 	}
 	r.processReady()
 	if isTick {
+		r.sampleBacklog()
 		r.tickLeader()
 		r.expireProposals()
 		r.expireReads()

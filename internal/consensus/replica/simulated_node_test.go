@@ -54,6 +54,7 @@ type process struct {
 	pausedInputs          []func()
 	pendingWrites         []*Write
 	isSyncing             bool
+	applyStalledUntil     time.Duration
 	diskStalledUntil      time.Duration
 	appliedIndex          uint64
 	lastCheckpointAtIndex uint64
@@ -205,7 +206,7 @@ func (n *simulatedNode) startSync() {
 }
 
 func (n *simulatedNode) Apply(task Task) {
-	n.scheduleStep(20*time.Microsecond, func() {
+	n.scheduleStep(max(0, n.applyStalledUntil-n.now)+20*time.Microsecond, func() {
 		if task.RestoreIndex != 0 {
 			n.appliedIndex, n.lastCheckpointAtIndex = task.RestoreIndex, task.RestoreIndex
 		}

@@ -1099,7 +1099,9 @@ type ReadRequest struct {
 	Nonce    uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// A caller waits for the answer; periodic requests may be batched for longer.
-	Urgent        bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The sender's state machine is behind, so it is a poor successor.
+	HasBacklog    bool `protobuf:"varint,4,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1153,13 @@ func (x *ReadRequest) GetSequence() uint64 {
 func (x *ReadRequest) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *ReadRequest) GetHasBacklog() bool {
+	if x != nil {
+		return x.HasBacklog
 	}
 	return false
 }
@@ -1626,11 +1635,13 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x125\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1d.holdfast.consensus.v1.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"W\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"x\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"V\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12\x1f\n" +
+	"\vhas_backlog\x18\x04 \x01(\bR\n" +
+	"hasBacklog\"V\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +

@@ -366,6 +366,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.Nonce = m.Nonce
 	r.Sequence = m.Sequence
 	r.Urgent = m.Urgent
+	r.HasBacklog = m.HasBacklog
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1170,6 +1171,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if this.Urgent != that.Urgent {
+		return false
+	}
+	if this.HasBacklog != that.HasBacklog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2241,6 +2245,16 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasBacklog {
+		i--
+		if m.HasBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Urgent {
 		i--
 		if m.Urgent {
@@ -3024,6 +3038,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	if m.Urgent {
+		n += 2
+	}
+	if m.HasBacklog {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5345,6 +5362,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
