@@ -131,6 +131,16 @@ func TestCallsLeavePausedLeaderAndReturnAfterResume(t *testing.T) {
 	require.Eventually(t, func() bool { return applyWithTimeout(t, apiClient, time.Second) == nil }, 20*time.Second, 10*time.Millisecond)
 }
 
+func TestApplyReachesTheOnlyResponsiveControllerWithoutReconnecting(t *testing.T) {
+	cluster := startFakeCluster(t, 7)
+	apiClient := cluster.newClient(t, false)
+	for _, controller := range cluster.controllers[:6] {
+		controller.setBehavior(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+	}
+	applyConcurrently(t, apiClient, 20)
+	assert.Zero(t, apiClient.GetStatistics().Retries)
+}
+
 func TestUnhedgedAttemptTimesOutOnPausedLeader(t *testing.T) {
 	cluster := startFakeCluster(t, 3)
 	apiClient := cluster.newClient(t, true)

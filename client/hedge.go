@@ -15,7 +15,6 @@ const (
 	delayPerOperation = 200 * time.Microsecond
 	// unhedgedAttemptTimeout ends an attempt when hedging is disabled.
 	unhedgedAttemptTimeout = 2 * time.Second
-	maximumPendingAttempts = 3
 	// The budget bounds speculative hedges; see call.selectHedgeTarget.
 	hedgeBudgetPerSecond = 100
 	hedgeBudgetBurst     = 50
@@ -64,9 +63,6 @@ func (c *call) selectHedgeTarget() *endpoint {
 			pending.demote(healthSilent)
 		}
 		silentSince = max(silentSince, pending.getLastCompletion())
-	}
-	if len(c.pending) >= maximumPendingAttempts {
-		return nil
 	}
 	if silentSince < threshold {
 		lacksEvidence := func(e *endpoint) bool {
