@@ -55,7 +55,7 @@ func TestNumberLikeScalarsKeepTheirSpelling(t *testing.T) {
 
 func TestRequestFieldsAreKept(t *testing.T) {
 	content, err := Decode("f", []byte(`{"request_id": "r", "dry_run": true, "issued_at": "2027-01-01T00:00:00Z",
-		"operations": [{"delete": {"kind": "port", "id": "p"}, "expected_version": "0"}]}`))
+		"operations": [{"delete": {"kind": "port", "id": "p"}, "expected_version": 0.0}]}`))
 	require.NoError(t, err)
 	assert.Equal(t, "r", content.Requests[0].GetRequestId())
 	assert.True(t, content.Requests[0].GetDryRun())
@@ -75,6 +75,7 @@ var invalidFiles = map[string]string{
 	"{\n\"port\": {\"id\": \"a\", \"id\": \"b\"}}":              `f.json:2: port "a": field "id" appears twice`,
 	"{\"port\":\n{\"id\": \"a\",}}":                             "f.json:2: invalid JSON",
 	"[" + networkJSON:                                           "invalid JSON: unexpected EOF",
+	"port:\n\tid: p":                                            `(at or after "\tid: p")`,
 	"network:":                                                  "f.json:1: no resource",
 	"operations: [{}]":                                          "no resource",
 	"netwrk: {}":                                                `unknown field "netwrk"`,

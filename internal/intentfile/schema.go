@@ -264,12 +264,12 @@ func (d *nodeDecoder) decodeValue(node *yaml.Node, field protoreflect.FieldDescr
 			return protoreflect.ValueOfString(node.Value), nil
 		}
 	case protoreflect.Uint32Kind:
-		if number, err := strconv.ParseUint(node.Value, 10, 32); err == nil {
+		if number, err := parseInteger(node.Value, 32); err == nil {
 			return protoreflect.ValueOfUint32(uint32(number)), nil
 		}
 		expected = "a decimal integer from 0 to 4294967295"
 	case protoreflect.Uint64Kind:
-		if number, err := strconv.ParseUint(node.Value, 10, 64); err == nil {
+		if number, err := parseInteger(node.Value, 64); err == nil {
 			return protoreflect.ValueOfUint64(number), nil
 		}
 		expected = "a non-negative decimal integer"
@@ -288,4 +288,9 @@ func (d *nodeDecoder) decodeValue(node *yaml.Node, field protoreflect.FieldDescr
 		expected = "an RFC 3339 time"
 	}
 	return empty, d.newTypeError(node, expected)
+}
+
+// parseInteger also accepts "443.0", as the API's JSON does.
+func parseInteger(text string, bitSize int) (uint64, error) {
+	return strconv.ParseUint(strings.TrimSuffix(text, ".0"), 10, bitSize)
 }

@@ -81,12 +81,25 @@ func parseYAML(decoder *nodeDecoder, data []byte) error {
 		if err := documents.Decode(&document); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return syntaxError{fmt.Errorf("%s: %w", decoder.file, err)}
+			return syntaxError{fmt.Errorf("%s: %w%s", decoder.file, err, quoteErrorLine(err, data))}
 		}
 		if err := decoder.decodeDocument(document.Content[0]); err != nil {
 			return err
 		}
 	}
+}
+
+// quoteErrorLine shows the line that a YAML error names, with invisible
+// characters such as tabs and no-break spaces escaped.
+func quoteErrorLine(err error, data []byte) string {
+	var lineNumber int
+	_, _ = fmt.Sscanf(err.Error(), "yaml: line %d:", &lineNumber) // An error without a line leaves 0.
+	for line := range bytes.Lines(data) {
+		if lineNumber--; lineNumber == 0 {
+			return fmt.Sprintf(" (at or after %+.80q)", bytes.TrimRight(line, "\r\n"))
+		}
+	}
+	return ""
 }
 
 // jsonReader converts JSON to YAML nodes, so that both formats share one decoder.
