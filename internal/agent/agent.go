@@ -38,8 +38,8 @@ const (
 	SnapshotPatch SnapshotEncoding = "patch"
 )
 
-// DefaultSnapshotEncoding is the literal design: every failover streams the full view.
-const DefaultSnapshotEncoding = SnapshotFull
+// DefaultSnapshotEncoding is the shortest one.
+const DefaultSnapshotEncoding = SnapshotPatch
 
 // DefaultMasterTimeout is the silence after which an agent leaves its master:
 // one heartbeat interval, a stall of 150 ms, and a margin.
