@@ -14,12 +14,6 @@ import (
 
 const (
 	probeInterval = 500 * time.Millisecond
-	// The periods of the search for an alternative, normally and while the master has trouble.
-	routineSearchInterval  = time.Second
-	troubledSearchInterval = protocol.HeartbeatInterval
-	// futileSearchInterval applies after a search found no controller that can serve.
-	// Without a majority, or under overload, all agents search at once.
-	futileSearchInterval = 2 * time.Second
 	// duplicateAlarmDuration is how long an agent reports that it was superseded.
 	duplicateAlarmDuration = time.Minute
 )
@@ -41,6 +35,7 @@ type session struct {
 	// These fields connect the read loop and searchAlternatives.
 	searchMode    atomic.Int32
 	troubleSignal chan struct{}
+	cancelSearch  atomic.Pointer[context.CancelFunc]
 	alternative   atomic.Pointer[offer]
 }
 
@@ -110,12 +105,7 @@ func (s *session) readFrames() error {
 		if reason != nil {
 			return reason
 		}
-		if previous := s.searchMode.Swap(int32(mode)); mode > searchMode(previous) {
-			select {
-			case s.troubleSignal <- struct{}{}:
-			default:
-			}
-		}
+		s.setSearchMode(mode)
 		if !now.Before(s.nextProbe) {
 			if err := s.link.send(s.appendProbe(nil, now)); err != nil {
 				return err
@@ -244,35 +234,4 @@ func (s *session) handleQuery(payload []byte) error {
 		}
 	})
 	return nil
-}
-
-// searchAlternatives keeps the standby connection, and publishes the offers of other controllers.
-func (s *session) searchAlternatives(ctx context.Context) {
-	selector, master := s.agent.selector, s.link.controller.Name
-	wasFutile := false
-	for delay := selector.jitter.apply(routineSearchInterval); sleep(ctx, delay, s.troubleSignal); {
-		mode := searchMode(s.searchMode.Load())
-		delay = selector.jitter.apply(routineSearchInterval)
-		if mode == searchRoutine && s.agent.config.Tuning.DisableStandby && selector.isFirstChoice(master) {
-			selector.closeStandby()
-			continue
-		}
-		requested := time.Now()
-		status := selector.search(ctx, master, mode)
-		if status == nil {
-			s.alternative.Store(nil)
-			if wasFutile {
-				delay = selector.jitter.apply(futileSearchInterval)
-			} else if mode == searchUrgent {
-				delay = 0
-			}
-			wasFutile = true
-			continue
-		}
-		wasFutile = false
-		s.alternative.Store(&offer{status, requested, time.Now()})
-		if mode != searchRoutine {
-			delay = troubledSearchInterval
-		}
-	}
 }

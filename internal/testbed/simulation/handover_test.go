@@ -186,6 +186,34 @@ func TestAgentReachesOnlyThreeControllersNoneItsFirstChoice(t *testing.T) {
 	})
 }
 
+func TestMasterAndStandbyFallSilentTogether(t *testing.T) {
+	for offset := range 20 {
+		t.Run("", func(t *testing.T) {
+			runScenario(t, nil, func(w *world, h *hypervisor) {
+				time.Sleep(time.Duration(offset) * 75 * time.Millisecond)
+				for _, c := range w.rankControllers(h)[:2] {
+					c.running.close()
+				}
+				w.waitForDelivery(400 * time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestOrphanSettlesForLaggingControllerWhenAllLag(t *testing.T) {
+	runScenario(t, nil, func(w *world, h *hypervisor) {
+		for _, c := range w.controllers {
+			c.configure(func(c *controller) { c.lag = 700 * time.Millisecond })
+		}
+		time.Sleep(10 * time.Second)
+		if status := h.agent.GetStatus(); status.Snapshots != 1 {
+			w.t.Fatalf("the agent took %d snapshots although no controller was better", status.Snapshots)
+		}
+		h.getMaster().kill()
+		h.expectWrites(noWrites, func() { w.waitForDelivery(deliveryBound) })
+	})
+}
+
 func TestLaggingControllerServesNoOldVersion(t *testing.T) {
 	for _, hidesLag := range []bool{false, true} {
 		t.Run("", func(t *testing.T) {
