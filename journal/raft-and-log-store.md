@@ -1,0 +1,80 @@
+# Raft library, log store and commit path
+
+## Problem
+
+Every change waits for one commit, at 2,000 to 20,000 a second, over a state of
+100 MB to 1 GB. Heartbeats must keep flowing through slow applies, slow syncs,
+32 MiB entries and checkpoints, and damaged data must never be served.
+
+## Library
+
+etcd raft v3.7.0, as a `RawNode` with asynchronous storage writes. It has no I/O,
+so package `replica` wraps it without any either, and the simulation runs the
+code that a controller runs. Reading its source led to these decisions:
+
+| In the library | Here |
+|---|---|
+| The election timeout draws from `crypto/rand`. | Followers never tick. The replica has its own timers and a seeded generator. |
+| A candidate's own vote waits for its sync, but the other voters alone can elect it. After a crash it could lead the same term twice. | Vote responses are held until the candidate's term is durable. |
+| A granted pre-vote for the current term counts in the campaign for the next. | Such responses are dropped. |
+| Each `MsgReadIndex` broadcasts a heartbeat: 50 members at 40 rounds/s would be 100,000 messages/s. | Members send their own request. The leader answers all waiting ones with one ReadIndex, and only voters get its heartbeats. |
+| A snapshot that does not list its receiver is ignored, so a new member would wait for a new checkpoint. | Checkpoints hold no membership. The leader pairs its last checkpoint with the current membership. |
+| A refused configuration change becomes an empty entry. | The replica validates, and each membership entry carries the whole result. |
+| A campaign waits for committed configuration changes to be applied. | Raft's apply step handles only membership. The state machine reads the log at its own pace. |
+
+## Log store
+
+Prototypes before this work measured 0.2 to 0.8 ms per synced append in Pebble,
+etcd's WAL, bbolt and raft-wal, so damage handling decided. Only Pebble, at
+`FormatWALSyncChunks`, refused a log with damage in the middle.
+
+**Wrong guess: pinning the format is enough.** A test flipped a bit in entry 1 of
+400 and the store opened without an error. Pebble creates a new store's first WAL
+before it raises the format version. `logstore.Open` now reopens a new store once,
+and the test passes. Damage in the WAL's last 32 KiB block still looks like a torn
+write; the runtime record exposes that, or else it is the one old disk that
+[recovery](disk-recovery.md) outvotes.
+
+A failed sync in `Batch.Commit` ends the process. `ApplyNoSyncWait` with `SyncWait`
+returns the error, so a full disk stops the node with a message.
+
+## Outcomes
+
+A relayed proposal names the one term in which the leader may append it, and is
+never resent. An attempt is therefore dead for certain once the leader refuses it
+or an entry of a later term commits, and the replica retries it. The outcome is
+unknown only if neither happens within 40 to 65 ms of losing the leader. A
+leadership transfer under load gives no unknown outcome (`TestTransferLosesNoProposal`).
+
+## Checkpoints
+
+The first rule was by bytes only: 32 MiB of log, or a quarter of the last
+checkpoint. A `nalora` run then restarted a controller that replayed for 24 s,
+because the import was small in bytes and slow to apply. Now 3 s of apply time,
+or four times the last checkpoint's duration, triggers one too. The log is
+compacted only to the previous checkpoint.
+
+## Measurements
+
+`go test ./internal/consensus -run XXX -bench Commit -benchtime 1x`: five voters
+and the load in one process, mutual TLS on loopback, real syncs, 200-byte commands,
+open loop for 3 s. The 32-core AMD EPYC virtual machine was oversubscribed by other
+work throughout, so these are upper bounds on latency and say little about capacity.
+
+| Load average | Rate | Non-voting members | p50 | p99 | Cores, all members |
+|---|---|---|---|---|---|
+| 70 to 87, one run | 2,000/s | 0 | 2.0 ms | 6.0 ms | 3.5 |
+| | 20,000/s | 0 | 2.3 ms | 16 ms | 4.9 |
+| | 20,000/s | 20 | 7.1 ms | 100 ms | 7.9 |
+| 180 to 225, three runs | 2,000/s | 0 | 2.2 to 2.8 ms | 8.8 to 20 ms | 2.0 to 2.3 |
+| | 20,000/s | 0 | 4.5 to 8.4 ms | 128 to 176 ms | 2.1 to 2.7 |
+| | 20,000/s | 20 | 280 to 1,364 ms | 0.8 to 2.5 s | 2.1 to 2.7 |
+| | 50,000/s | 0 | 1.3 to 1.9 s | 2.4 to 3.4 s | 1.5 to 1.8 |
+
+At 50,000/s, 9 to 38% of the proposals failed; no other row had a failure.
+Ten times the rate costs 1.4 times the CPU: the cost is per batch. The leader
+therefore appends at once while fewer than two batches are uncommitted, and
+otherwise at most once a millisecond. It sends a non-voting member one merged
+append per 2 ms. Between the two sets of runs, followers stopped answering appends
+that only raise the commit index, 4 of the 17 messages of a lone relayed proposal.
+The noise hid the gain of that, and none of these three was measured by itself.
