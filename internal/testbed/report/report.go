@@ -40,6 +40,7 @@ type Report struct {
 	ImportOperations   int     `json:"import_operations"`
 	ColdStartMs        float64 `json:"cold_start_ms"`
 	ClockUncertaintyMs float64 `json:"clock_uncertainty_ms"`
+	DriverStallMs      float64 `json:"driver_stall_ms"`
 
 	FleetRSSBytes          uint64  `json:"fleet_rss_bytes"`
 	FleetBytesPerFlow      float64 `json:"fleet_bytes_per_flow"`

@@ -22,6 +22,8 @@ const (
 	// drainTimeout bounds the wait for the calls that are outstanding at the end of the load.
 	drainTimeout     = 2 * time.Minute
 	progressInterval = 5 * time.Second
+	// stallWarningLimit is the longest stall that the product is meant to ignore.
+	stallWarningLimit = 150 * time.Millisecond
 )
 
 // The violations that the runner itself finds.
@@ -67,6 +69,8 @@ func (r *run) driveLoad(ctx context.Context) error {
 		group.Go(func() { r.evidence.Registers = workload.RunProbe(loadContext, api) })
 	}
 	group.Go(func() { r.logProgress(loadContext, generator) })
+	var longestStall time.Duration
+	group.Go(func() { longestStall = measureLongestStall(loadContext) })
 	if r.ProfileDirectory != "" {
 		group.Go(func() { r.captureProfiles(ctx) })
 	}
@@ -83,6 +87,9 @@ func (r *run) driveLoad(ctx context.Context) error {
 	}
 
 	r.recordUsage(before, after)
+	if r.report.DriverStallMs = report.ToMilliseconds(longestStall); longestStall > stallWarningLimit {
+		r.addWarning(fmt.Sprintf("the driver itself did not run for %v: the machine is overloaded, and the latencies include that", longestStall.Round(time.Millisecond)))
+	}
 	if r.cluster == nil {
 		for index, controller := range r.topology.Controllers {
 			r.events = append(r.events, fault.DetectEvents(controller, r.monitor.GetTransitions(index), r.loadInterval)...)
@@ -125,4 +132,13 @@ func (r *run) logProgress(ctx context.Context, generator *load.Generator) {
 		}
 		r.Logger.Info("load", "sent", sentCount, "outstanding", sentCount-settledCount, "agents_per_controller", sessionCounts)
 	}
+}
+
+// measureLongestStall returns by how much a short sleep overran at most, until ctx ended.
+func measureLongestStall(ctx context.Context) (longest time.Duration) {
+	const interval = 10 * time.Millisecond
+	for start := time.Now(); fault.Sleep(ctx, interval) == nil; start = time.Now() {
+		longest = max(longest, time.Since(start)-interval)
+	}
+	return longest
 }
