@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // MaxMemberCount limits voters and non-voting members together.
@@ -18,7 +19,7 @@ const MaxMemberCount = 128
 // DecodeMembership decodes and validates a membership.
 func DecodeMembership(data []byte) (*Membership, error) {
 	membership := &Membership{}
-	if err := membership.UnmarshalVT(data); err != nil {
+	if err := proto.Unmarshal(data, membership); err != nil {
 		return nil, err
 	}
 	return membership, membership.Validate()
@@ -64,7 +65,7 @@ func (m *Membership) Validate() error {
 }
 
 func (m *Member) validate() error {
-	if m.GetName() == "" || !utf8.ValidString(m.Name+m.PeerAddress+m.ApiAddress+m.AgentAddress+m.Replaces) {
+	if m.GetName() == "" || !utf8.ValidString(strings.Join([]string{m.Name, m.PeerAddress, m.ApiAddress, m.AgentAddress, m.Replaces}, " ")) {
 		return fmt.Errorf("member %q needs a name, and valid UTF-8 in every field", m.GetName())
 	}
 	if _, _, err := net.SplitHostPort(m.PeerAddress); err != nil {

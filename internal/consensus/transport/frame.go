@@ -83,7 +83,7 @@ func (r *frameReader) readMessage() (message schema.Message, err error) {
 		err = proto.Unmarshal(payload, message.Raft)
 	} else {
 		message.Control = &schema.Control{}
-		err = message.Control.UnmarshalVT(payload)
+		err = proto.Unmarshal(payload, message.Control) // UnmarshalVT accepts invalid UTF-8.
 	}
 	if err == nil {
 		err = message.Validate()
