@@ -3,12 +3,15 @@ package agent
 import (
 	"os"
 	"runtime/debug"
+
+	"github.com/nalora-cloud/holdfast/internal/hugepage"
 )
 
-// ConfigureFleetRuntime tunes the garbage collector for a process with many
-// agents, unless GOGC is set. Their tables are pointer-free, so a cycle is
-// cheap, and the default would let the heap grow to twice their size.
+// ConfigureFleetRuntime tunes the Go runtime for a process with many agents.
+// Their tables are pointer-free, so a collection is cheap, and the default
+// GOGC would let the heap grow to twice their size.
 func ConfigureFleetRuntime() {
+	hugepage.AdviseHeap(16 << 30)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(30)
 	}
