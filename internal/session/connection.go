@@ -174,8 +174,8 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	h := c.hub
 	status := h.getStatus()
 	status.Nonce, status.Leaving = probe.Nonce, h.isLeaving()
-	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving &&
-		time.Duration(status.CurrentMs)*time.Millisecond >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
+	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && status.CurrentMs > 0 &&
+		h.holdDown.getStableDuration(time.Now()) >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
 	_, err := c.tls.Write(protocol.AppendMessage(nil, status))
 	c.transport.waitUntilDrained()
 	return err

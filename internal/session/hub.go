@@ -23,7 +23,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
-// DefaultHoldDown is how long a controller must stay current before agents return to it.
+// DefaultHoldDown is how long a controller must run without lagging before agents return to it.
 const DefaultHoldDown = 5 * time.Second
 
 // handoverRate is the number of agents per second that return to a controller or leave a drained one.
@@ -65,6 +65,7 @@ type Hub struct {
 	tlsConfig     *tls.Config
 	senders       []*sender
 	transferGate  gate
+	holdDown      holdDown
 	returnLimiter *rate.Limiter
 	leaveLimiter  *rate.Limiter
 	acquireSignal chan struct{}

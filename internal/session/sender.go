@@ -88,6 +88,7 @@ func (s *sender) prepareRound(now time.Time, scan bool) (deltaCount int) {
 	defer h.mutex.Unlock()
 	connections, status := s.scheduled, h.getStatus()
 	if scan {
+		h.holdDown.observe(now, status.GetStaleness())
 		connections = s.connections
 	}
 	for _, c := range connections {

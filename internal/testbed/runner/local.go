@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -70,8 +71,11 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 			r.cluster.DelayInbound(controller, r.Local.RoundTrip/2)
 		}
 	}
+	// Each fleet gets its share of the cores. With all of them, the Go schedulers
+	// of the fleets spend a quarter of their time waking and parking threads.
+	threadLimit := "GOMAXPROCS=" + strconv.Itoa(max(2, runtime.GOMAXPROCS(0)/len(r.topology.Fleets)))
 	for index, fleet := range r.topology.Fleets {
-		child, err := r.cluster.StartChild(fleet.Name, []string{"bench", "fleet", "--directory", r.topology.Directory, "--index", strconv.Itoa(index)})
+		child, err := r.cluster.StartChild(fleet.Name, []string{"bench", "fleet", "--directory", r.topology.Directory, "--index", strconv.Itoa(index)}, threadLimit)
 		if err != nil {
 			return err
 		}

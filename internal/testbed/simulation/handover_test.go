@@ -33,6 +33,22 @@ func TestFailoverWritesNothingAndAgentReturnsAfterHoldDown(t *testing.T) {
 	})
 }
 
+func TestShortStallsDoNotRestartHoldDown(t *testing.T) {
+	runScenario(t, nil, func(w *world, h *hypervisor) {
+		first := h.getMaster()
+		first.kill()
+		w.waitForDelivery(time.Second)
+		first.start(w.log)
+		for range 10 {
+			first.running.close()
+			time.Sleep(150 * time.Millisecond)
+			first.running.open()
+			time.Sleep(850 * time.Millisecond)
+		}
+		h.expectMaster(first)
+	})
+}
+
 func TestEachSnapshotEncodingWritesOnlyTheChange(t *testing.T) {
 	for encoding, expectedEntries := range map[agent.SnapshotEncoding]uint64{
 		agent.SnapshotFull: 2*portCount + 2, agent.SnapshotDigest: 2*portCount - 2, agent.SnapshotPatch: 2,
