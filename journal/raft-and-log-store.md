@@ -78,3 +78,16 @@ otherwise at most once a millisecond. It sends a non-voting member one merged
 append per 2 ms. Between the two sets of runs, followers stopped answering appends
 that only raise the commit index, 4 of the 17 messages of a lone relayed proposal.
 The noise hid the gain of that, and none of these three was measured by itself.
+
+### Where a lone commit's time goes
+
+At 200 proposals/s (load average 60, raised priority), the median from `Propose` to
+the proposer's own apply was 2.0 and 2.2 ms in two runs, and 0.96 ms with the data
+directories on tmpfs. Four proposals in five went through a follower. So about
+1.1 ms is the sync, and the rest is four TLS hops and their goroutine wake-ups.
+No timer is on that path: a follower is sent the new commit index at once.
+
+**Wrong guess: appending makes each sync update the file's size, so a zero-filled
+WAL would be faster.** With five processes syncing 400 bytes together, the median
+was 0.62 to 0.74 ms appending and 0.52 to 0.65 ms overwriting zeros, and with one
+process there was no gain (three runs each). It was not built.

@@ -43,7 +43,7 @@ func reportLatencies(b *testing.B, latencies []time.Duration) {
 // BenchmarkCommit sends 200-byte commands to five voters in turn, open loop, for
 // 3 s. The cores figure covers all members and the load. Run it with -benchtime 1x.
 func BenchmarkCommit(b *testing.B) {
-	for _, c := range []struct{ rate, learnerCount int }{{2000, 0}, {20000, 0}, {50000, 0}, {20000, 20}} {
+	for _, c := range []struct{ rate, learnerCount int }{{200, 0}, {2000, 0}, {20000, 0}, {50000, 0}, {20000, 20}} {
 		b.Run(fmt.Sprintf("rate=%d,learners=%d", c.rate, c.learnerCount), func(b *testing.B) {
 			cluster := startTestCluster(b, 5, configureBenchmark)
 			for range c.learnerCount {
