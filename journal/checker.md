@@ -57,3 +57,9 @@ The agent-side defects are wrappers around the recording switch under the real a
 | Acknowledge before commit | 111 `acknowledged_without_majority`, 72 `lost_change` |
 
 The no-fencing run found a gap. The delayed batch had a version below the new epoch and came before any client had seen that index, so neither rule for `superseded_epoch` applied on 24 switches. The switch's own earlier batch of the new epoch now counts as evidence too.
+
+## First runs against the product
+
+At `small`, with the machine oversubscribed (load average about 130 on 32 cores, other work at a higher priority), `majority-loss`, `lagging-master`, `power-loss` and `chaos` seeds 101 and 104 had no violation. `chaos` seeds 102 and 103 and `steady --fairness` had `late_change` and no other kind; all three passed when run again, one at a time, at a load average of 60 to 90. The checker does not excuse CPU starvation.
+
+The logs of seed 102 also show a weakness that does not depend on starvation. Thirty times an agent waited for the whole snapshot timeout, then 10 s, on a controller that had accepted its `Hello`. A timeout above 5 s cannot keep P1 in that case. I did not establish where the `Hello` waited.
