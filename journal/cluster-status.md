@@ -12,6 +12,7 @@ Agents' acknowledgements stay out of the Raft log, so status, `WaitForVersion` a
 - **Readiness equal to currency.** A replica is current within 100 ms, which suits agents, but any election or 150 ms stall would fail `/readyz` on every controller at once and print "No quorum". Readiness now allows 500 ms.
 - **`Verify` trusting the agent's comparison.** An agent compares its table with its own input, so a lagging switch matched. It must now also reach the version that the call read.
 - **`ReplaceMember` returning with the consensus call,** which only registers the change. An operator could have stopped the old voter too early. It now waits for the promotion, and can be repeated.
+- **One attempt per agent in `Verify` and `Adopt`.** The restore test under the race detector caught a held agent between two masters, and its preview failed. Failed queries are now repeated for 2 s.
 
 ## The name of a restored cluster
 

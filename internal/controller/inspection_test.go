@@ -85,6 +85,11 @@ func TestSwitchInspection(t *testing.T) {
 		t.Fatalf("unexpected trace between ports without security groups: %v", traced)
 	}
 
+	f.Controllers[2].Kill() // Its agents are asked again under their new masters.
+	if verified := mustCall(f, service.Verify, &holdfastv1.VerifyRequest{}); verified.MatchingCount != fleetSize {
+		t.Fatalf("unexpected verification during a failover: %v", verified)
+	}
+
 	_, err := f.StartFleet(f.ctx, 1) // A second agent of hv-0.
 	f.requireNoError(err)
 	f.waitForStatus(f.Controllers[1], func(status *holdfastv1.GetStatusResponse) bool {

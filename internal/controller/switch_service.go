@@ -1,19 +1,15 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/packettrace"
-	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
@@ -105,11 +101,7 @@ func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfast
 	}
 	hypervisors := call.Msg.Hypervisors
 	if len(hypervisors) == 0 {
-		for _, agent := range mergeAgents(s.gatherReports(ctx, true), snapshot) {
-			if agent.State == agentHeld {
-				hypervisors = append(hypervisors, agent.Hypervisor)
-			}
-		}
+		hypervisors = s.findHeldAgents(ctx, snapshot)
 	}
 	kind := protocol.Query_KIND_ADOPT
 	if call.Msg.Preview {
@@ -129,6 +121,25 @@ func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfast
 	return connect.NewResponse(response), nil
 }
 
+// findHeldAgents also asks the agents that have no session, because they may be between two masters.
+func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snapshot) (held []string) {
+	var unconnected []string
+	for _, agent := range mergeAgents(s.gatherReports(ctx, true), snapshot) {
+		switch agent.State {
+		case agentHeld:
+			held = append(held, agent.Hypervisor)
+		case agentUnconnected:
+			unconnected = append(unconnected, agent.Hypervisor)
+		}
+	}
+	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, 0, unconnected) {
+		if reply.HoldReason != "" {
+			held = append(held, reply.hypervisor)
+		}
+	}
+	return held
+}
+
 // checkHypervisors accepts the hypervisors that are registered or have had an agent.
 func checkHypervisors(snapshot *intent.Snapshot, hypervisors ...string) error {
 	for _, hypervisor := range hypervisors {
@@ -137,49 +148,4 @@ func checkHypervisors(snapshot *intent.Snapshot, hypervisors ...string) error {
 		}
 	}
 	return nil
-}
-
-// switchReply is one agent's answer to a query. Error also covers the failure to ask it.
-type switchReply struct {
-	hypervisor string
-	*protocol.Reply
-}
-
-func (r switchReply) exportDifference() *holdfastv1.SwitchDifference {
-	return &holdfastv1.SwitchDifference{
-		Hypervisor: r.hypervisor, Error: r.Error, Adds: r.Writes.GetAdds(), Modifies: r.Writes.GetModifies(), Deletes: r.Writes.GetDeletes(),
-	}
-}
-
-// querySwitches asks each of hypervisors once, through its master, and returns the replies sorted by hypervisor.
-func (s switchService) querySwitches(ctx context.Context, kind protocol.Query_Kind, minVersion uint64, hypervisors []string) (replies []switchReply) {
-	var mutex sync.Mutex
-	s.callMasters(slices.Compact(slices.Sorted(slices.Values(hypervisors))), func(master peerClient, group []string) {
-		received, err := queryMaster(ctx, master, &peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: group, MinVersion: minVersion})
-		mutex.Lock()
-		defer mutex.Unlock()
-		for position, hypervisor := range group {
-			if err != nil {
-				replies = append(replies, switchReply{hypervisor, &protocol.Reply{Error: err.Error()}})
-			} else {
-				replies = append(replies, switchReply{hypervisor, received[position]})
-			}
-		}
-	})
-	slices.SortFunc(replies, func(a, b switchReply) int { return cmp.Compare(a.hypervisor, b.hypervisor) })
-	return replies
-}
-
-func queryMaster(ctx context.Context, master peerClient, request *peerapi.QuerySwitchesRequest) ([]*protocol.Reply, error) {
-	if master == nil {
-		return nil, errors.New("no agent is connected")
-	}
-	response, err := master.QuerySwitches(ctx, connect.NewRequest(request))
-	if err != nil {
-		return nil, fmt.Errorf("the agent's last master does not answer: %w", err)
-	}
-	if len(response.Msg.Replies) != len(request.Hypervisors) {
-		return nil, fmt.Errorf("the master sent %d replies, expected %d", len(response.Msg.Replies), len(request.Hypervisors))
-	}
-	return response.Msg.Replies, nil
 }

@@ -1,0 +1,84 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+const (
+	// An agent that is changing masters cannot answer, so a failed query is repeated.
+	queryRetryTimeout  = 2 * time.Second
+	queryRetryInterval = 50 * time.Millisecond
+)
+
+// switchReply is one agent's answer to a query. Error also covers the failure to ask it.
+type switchReply struct {
+	hypervisor string
+	*protocol.Reply
+}
+
+func (r switchReply) exportDifference() *holdfastv1.SwitchDifference {
+	return &holdfastv1.SwitchDifference{
+		Hypervisor: r.hypervisor, Error: r.Error, Adds: r.Writes.GetAdds(), Modifies: r.Writes.GetModifies(), Deletes: r.Writes.GetDeletes(),
+	}
+}
+
+// querySwitches asks each of hypervisors through its master, and returns one
+// reply for each, sorted by hypervisor. Every kind of query is idempotent.
+func (c *controller) querySwitches(ctx context.Context, kind protocol.Query_Kind, minVersion uint64, hypervisors []string) []switchReply {
+	hypervisors = slices.Compact(slices.Sorted(slices.Values(hypervisors)))
+	var mutex sync.Mutex
+	latest := make(map[string]*protocol.Reply, len(hypervisors))
+	// runRound returns the hypervisors that have a master and failed.
+	runRound := func(pending []string) (failed []string) {
+		c.callMasters(pending, func(master peerClient, group []string) {
+			received, err := queryMaster(ctx, master, &peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: group, MinVersion: minVersion})
+			mutex.Lock()
+			defer mutex.Unlock()
+			for position, hypervisor := range group {
+				if err != nil {
+					latest[hypervisor] = &protocol.Reply{Error: err.Error()}
+				} else {
+					latest[hypervisor] = received[position]
+				}
+				if master != nil && latest[hypervisor].Error != "" {
+					failed = append(failed, hypervisor)
+				}
+			}
+		})
+		return failed
+	}
+	failed := runRound(hypervisors)
+	for deadline := time.Now().Add(queryRetryTimeout); len(failed) > 0 && time.Now().Before(deadline) && sleep(ctx, queryRetryInterval) == nil; {
+		failed = runRound(failed)
+	}
+	replies := make([]switchReply, len(hypervisors))
+	for position, hypervisor := range hypervisors {
+		replies[position] = switchReply{hypervisor, latest[hypervisor]}
+	}
+	return replies
+}
+
+func queryMaster(ctx context.Context, master peerClient, request *peerapi.QuerySwitchesRequest) ([]*protocol.Reply, error) {
+	if master == nil {
+		return nil, errors.New("no agent is connected")
+	}
+	response, err := master.QuerySwitches(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, fmt.Errorf("the agent's last master does not answer: %w", err)
+	}
+	if len(response.Msg.Replies) != len(request.Hypervisors) {
+		return nil, fmt.Errorf("the master sent %d replies, expected %d", len(response.Msg.Replies), len(request.Hypervisors))
+	}
+	return response.Msg.Replies, nil
+}
