@@ -64,7 +64,8 @@ heals when the rules allow it.
 
 It found one bug, a deadlock, at seed 1925 of its first version: a lost disk and a
 learner had the longest log, set the floor, and could not campaign. The floor now
-comes only from voters that can be resumed. After that fix, 200,000 schedules passed.
+comes only from voters that can be resumed. After that fix, 200,000 schedules passed,
+and 100,000 again after later changes to elections and acknowledgements.
 
 Each simpler rule, imposed from outside the replica, loses a committed entry:
 

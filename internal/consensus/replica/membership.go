@@ -42,6 +42,11 @@ func (r *Replica) noteMembership(clusterID string, membership *schema.Membership
 	r.Host.SetMembership(r.state.ClusterId, membership)
 }
 
+// isRemoved reports whether the newest known membership lacks this replica's name.
+func (r *Replica) isRemoved() bool {
+	return r.newestMembership != nil && r.newestMembership.FindMember(r.Name) == nil
+}
+
 func (r *Replica) applyMembership(next *schema.Membership) {
 	for _, change := range buildConfChanges(r.membership, next) {
 		r.raft.ApplyConfChange(change)

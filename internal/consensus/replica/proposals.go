@@ -70,7 +70,7 @@ func (r *Replica) dispatchProposals() {
 	if len(r.queued) == 0 {
 		return
 	}
-	if r.leader == nil && r.isMajorityLost() {
+	if (r.leader == nil && r.isMajorityLost()) || r.isRemoved() {
 		r.refuseQueuedProposals()
 	}
 	for len(r.queued) > 0 && r.leader != nil && r.now >= r.dispatchAt {

@@ -62,7 +62,7 @@ func (r *Replica) GetStatus() Status {
 		LeaderChangeCount: r.leaderChangeCount,
 		Membership:        r.newestMembership,
 	}
-	if r.newestMembership != nil && r.newestMembership.FindMember(r.Name) == nil {
+	if r.isRemoved() {
 		status.Detail = fmt.Sprintf("%q is not a member of cluster %q; add it with a member command", r.Name, r.newestClusterID)
 	} else if !status.IsProven && status.Detail != "" {
 		status.Detail = r.unprovenReason + "; " + status.Detail
