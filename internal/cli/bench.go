@@ -76,6 +76,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.StringVar(&f.scenario, "scenario", "crash-leader", "`name` of the scenario; with --topology the default is external")
 	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the workload and of the faults")
 	flags.IntVar(&f.Rate, "rate", 0, "changes per second (default: the profile's)")
+	flags.IntVar(&f.ClientCount, "clients", 0, "number of API clients that share the load (default: one per 2,000 changes/s)")
 	flags.DurationVar(&f.Duration, "duration", 0, "least duration of the load (default: the scenario's)")
 	flags.IntVar(&f.FaultCount, "fault-count", 1, "repetitions of the scenario's fault")
 	flags.BoolVar(&f.Fairness, "fairness", false, "add a 10,000-port tenant, and a 10,000-operation transaction every 5 s")

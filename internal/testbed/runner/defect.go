@@ -6,10 +6,10 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 )
 
-// connectLoad returns the client that carries the load: r.api, unless the run's defect is in the API.
-func (r *run) connectLoad() (api *client.Client, disconnect func(), err error) {
+// connectLoad returns the clients that carry the load: r.loadClients, unless the run's defect is in the API.
+func (r *run) connectLoad() (clients *clientPool, disconnect func(), err error) {
 	if r.Defect != planted.AcknowledgeBeforeCommit {
-		return r.api, func() {}, nil
+		return &r.loadClients, func() {}, nil
 	}
 	credentials, err := pki.LoadCredentials(r.topology.GetServerFiles(r.topology.Controllers[0].Name))
 	if err != nil {
@@ -19,11 +19,12 @@ func (r *run) connectLoad() (api *client.Client, disconnect func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if api, err = r.newClientFor([]string{proxy.Address}, false); err != nil {
+	api, err := r.newClientFor([]string{proxy.Address}, false)
+	if err != nil {
 		proxy.Close()
 		return nil, nil, err
 	}
-	return api, func() {
+	return &clientPool{clients: []*client.Client{api}}, func() {
 		api.Close()
 		proxy.Close()
 	}, nil

@@ -49,7 +49,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 		return err
 	}
 
-	api, disconnect, err := r.connectLoad()
+	pool, disconnect, err := r.connectLoad()
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 	defer abandonCalls()
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
-	generator := load.NewGenerator(api)
+	generator := load.NewGenerator(pool)
 	r.loadInterval.Start = time.Now()
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -66,7 +66,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 		r.evidence.Calls = append(r.evidence.Calls, calls...)
 	})
 	if !r.Scenario.Idle {
-		group.Go(func() { r.evidence.Registers = workload.RunProbe(loadContext, api) })
+		group.Go(func() { r.evidence.Registers = workload.RunProbe(loadContext, pool.clients[0]) })
 	}
 	group.Go(func() { r.logProgress(loadContext, generator) })
 	var longestStall time.Duration

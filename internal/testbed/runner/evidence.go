@@ -50,8 +50,11 @@ func (r *run) collectEvidence(ctx context.Context) error {
 	if err := r.listResources(ctx); err != nil {
 		return fmt.Errorf("list the final intent: %w", err)
 	}
-	statistics := r.api.GetStatistics()
-	r.report.ClientRetries, r.report.ClientHedges = statistics.Retries, statistics.Hedges
+	for _, pooled := range r.loadClients.clients {
+		statistics := pooled.GetStatistics()
+		r.report.ClientRetries += statistics.Retries
+		r.report.ClientHedges += statistics.Hedges
+	}
 	return nil
 }
 

@@ -24,6 +24,8 @@ type Options struct {
 	Seed   uint64
 	// Rate is the number of changes per second. Default: the profile's.
 	Rate int
+	// ClientCount is the number of clients that share the load. Default: one per 2,000 changes/s.
+	ClientCount int
 	// Duration is the least duration of the load. Default: the scenario's.
 	Duration time.Duration
 	// FaultCount is the number of repetitions of the scenario's fault. Default: 1.
@@ -84,7 +86,7 @@ func (o *Options) applyDefaults() error {
 		voterCount = o.Topology.GetVoterCount()
 	}
 	switch {
-	case min(o.Rate, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip) < 0:
+	case min(o.Rate, o.ClientCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip) < 0:
 		return errors.New("the rate, the counts and the durations must not be negative")
 	case !(o.AgentFraction > 0 && o.AgentFraction <= 1):
 		return fmt.Errorf("the agent fraction must be above 0 and at most 1, not %v", o.AgentFraction)

@@ -35,6 +35,7 @@ type run struct {
 	topology       *topology.Topology
 	httpClient     *http.Client
 	api            *client.Client
+	loadClients    clientPool
 	monitor        *monitor.Monitor
 	fleets         *benchfleet.Client
 
@@ -119,10 +120,10 @@ func (r *run) gatherEvidence(ctx context.Context) (err error) {
 	if err := r.waitForProcesses(ctx); err != nil {
 		return err
 	}
-	if r.api, err = r.newClient(r.DisableHedging); err != nil {
+	defer r.loadClients.Close()
+	if err := r.connectClients(); err != nil {
 		return err
 	}
-	defer r.api.Close()
 
 	for _, runPhase := range []func(context.Context) error{r.assignWeights, r.importIntent, r.startAgents, r.driveLoad, r.collectEvidence} {
 		if err := runPhase(ctx); err != nil {
@@ -130,19 +131,6 @@ func (r *run) gatherEvidence(ctx context.Context) (err error) {
 		}
 	}
 	return nil
-}
-
-func (r *run) newClient(disableHedging bool) (*client.Client, error) {
-	return r.newClientFor(r.topology.GetAPIAddresses(), disableHedging)
-}
-
-func (r *run) newClientFor(endpoints []string, disableHedging bool) (*client.Client, error) {
-	files := r.topology.GetAdminFiles()
-	tlsConfig, err := client.LoadTLSConfig(files.CAFile, files.CertificateFile, files.KeyFile)
-	if err != nil {
-		return nil, err
-	}
-	return client.New(client.Config{Endpoints: endpoints, TLS: tlsConfig, DisableHedging: disableHedging})
 }
 
 func (r *run) toRecordTime(instant time.Time) history.Time {
