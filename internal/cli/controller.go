@@ -12,13 +12,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller"
 	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
 	"github.com/nalora-cloud/holdfast/internal/fastexit"
-	"github.com/nalora-cloud/holdfast/internal/hugepage"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
-
-// controllerHeapAdvice covers the heap at several times the reference size.
-const controllerHeapAdvice = 4 << 30
 
 func newControllerCommand() *cobra.Command {
 	var config controller.Config
@@ -59,7 +55,7 @@ calls in progress and exits.`,
 			if err := fastexit.Enable(); err != nil {
 				slog.Info("after a crash, connections will close only once memory is freed", "error", err)
 			}
-			hugepage.AdviseHeap(controllerHeapAdvice)
+			controller.ConfigureRuntime()
 			go controller.TuneGarbageCollector(command.Context())
 			return controller.Run(command.Context(), config)
 		},

@@ -11,14 +11,17 @@ import (
 // DefaultMessageRate is the number of deltas per second that a controller
 // sends at most. A message costs far more than its bytes, so above this rate
 // several changes share one delta. See journal/fan-out.md.
-const DefaultMessageRate = 60_000
+const DefaultMessageRate = 80_000
 
 const (
 	maxSenderCount = 4
 	// tickInterval is the period of the scan for due heartbeats and ended congestion.
 	tickInterval = 10 * time.Millisecond
 	// maxRoundInterval bounds the delay that coalescing adds to a change.
-	maxRoundInterval = 25 * time.Millisecond
+	maxRoundInterval = 40 * time.Millisecond
+	// bytesPerMessage is the size of the changes that cost an agent as much as
+	// one more message. Counting them widens the rounds as the load grows.
+	bytesPerMessage = 512
 	// maxInlineSize is the size of the largest delta that a sender writes itself.
 	maxInlineSize = 16 << 10
 )
@@ -66,13 +69,13 @@ func (s *sender) run(ctx context.Context) {
 		if scan {
 			nextScan = start.Add(tickInterval / 2)
 		}
-		deltaCount := s.prepareRound(start, scan)
+		messageCount := s.prepareRound(start, scan)
 		s.writeRound()
 
 		if nextRound.Before(start) {
 			nextRound = start
 		}
-		nextRound = nextRound.Add(min(time.Duration(deltaCount)*messageInterval, maxRoundInterval))
+		nextRound = nextRound.Add(min(time.Duration(messageCount*float64(messageInterval)), maxRoundInterval))
 		// A shorter delay carries over to the next round, since timers are no more precise.
 		if delay := time.Until(nextRound); delay > time.Millisecond && !tuning.DisableCoalescing {
 			time.Sleep(delay)
@@ -81,8 +84,8 @@ func (s *sender) run(ctx context.Context) {
 }
 
 // prepareRound encodes the frames of the scheduled connections, or of all if
-// scan is set. It returns the number of deltas with changes.
-func (s *sender) prepareRound(now time.Time, scan bool) (deltaCount int) {
+// scan is set. It returns the cost of the deltas with changes, in messages.
+func (s *sender) prepareRound(now time.Time, scan bool) (messageCount float64) {
 	h := s.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -101,7 +104,7 @@ func (s *sender) prepareRound(now time.Time, scan bool) (deltaCount int) {
 		}
 		start := len(s.frames)
 		if s.appendSessionFrames(c, now, status) {
-			deltaCount++
+			messageCount += 1 + min(2, float64(len(s.frames)-start)/bytesPerMessage)
 		}
 		if len(c.frames) > 0 {
 			s.frames, c.frames = append(s.frames, c.frames...), nil
@@ -117,7 +120,7 @@ func (s *sender) prepareRound(now time.Time, scan bool) (deltaCount int) {
 	s.scheduled = s.scheduled[:0]
 	h.statistics.MessagesSent += uint64(len(s.outputs))
 	h.statistics.BytesSent += uint64(len(s.frames))
-	return deltaCount
+	return messageCount
 }
 
 // appendSessionFrames appends c's delta and heartbeat, as far as they are due.

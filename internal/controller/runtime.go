@@ -3,9 +3,12 @@ package controller
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/hugepage"
 )
 
 const (
@@ -15,6 +18,18 @@ const (
 	maxGCPercent  = 400
 	gcInterval    = 250 * time.Millisecond
 )
+
+// ConfigureRuntime prepares the Go runtime of a controller process. Call it once, early.
+func ConfigureRuntime() {
+	const heapAdvice = 4 << 30 // The heap at ten times the reference size.
+	hugepage.AdviseHeap(heapAdvice)
+	// A controller keeps about two cores busy. On a larger host, more threads only
+	// add wake-ups, and let each collection occupy every core. See journal/fan-out.md.
+	const maxThreadCount = 8
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreadCount {
+		runtime.GOMAXPROCS(maxThreadCount)
+	}
+}
 
 // TuneGarbageCollector trades spare memory for fewer collections until ctx
 // ends. It sets no memory limit, because an intent that outgrows a limit would
