@@ -26,9 +26,11 @@ const (
 	// abandonTimeout is the silence after which the agent reconnects although no other controller answers.
 	abandonTimeout = 3 * time.Second
 	echoTimeout    = time.Second
-	// A snapshot must arrive within snapshotTimeout plus its size at minSnapshotRate bytes per second.
-	snapshotTimeout = 10 * time.Second
-	minSnapshotRate = 64 << 10
+	// A snapshot must arrive within snapshotTimeout plus its size at minSnapshotRate
+	// bytes per second. An agent's first one may queue behind a whole fleet's.
+	snapshotTimeout      = 2500 * time.Millisecond
+	firstSnapshotTimeout = 10 * time.Second
+	minSnapshotRate      = 64 << 10
 	// minCurrentMs is two of a controller's ReadIndex rounds. After an election,
 	// all healthy controllers become current within one.
 	minCurrentMs = 50
@@ -47,10 +49,11 @@ type offer struct {
 // moves once one has answered, so that a stall or an overload of the agent's
 // own host, or an election, moves nobody.
 type health struct {
-	masterTimeout time.Duration
-	helloSent     time.Time
-	snapshotSize  int
-	swept         bool
+	masterTimeout   time.Duration
+	helloSent       time.Time
+	snapshotTimeout time.Duration
+	snapshotSize    int
+	swept           bool
 
 	lastHeard time.Time
 	// timedOut is set while reads time out. silence is then the time from
@@ -104,7 +107,7 @@ func (h *health) getTrouble(now time.Time) error {
 		return errLeaving
 	case h.echoWait > echoTimeout:
 		return errLate
-	case !h.swept && now.Sub(h.helloSent) > snapshotTimeout+time.Duration(h.snapshotSize)*time.Second/minSnapshotRate:
+	case !h.swept && now.Sub(h.helloSent) > h.snapshotTimeout+time.Duration(h.snapshotSize)*time.Second/minSnapshotRate:
 		return errStalled
 	case h.stale:
 		return errStale
@@ -135,7 +138,8 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 	case errStale:
 		shouldLeave = shouldLeave && alternative.status.CurrentMs >= minCurrentMs && h.lastStatus.After(alternative.answered)
 	case errStalled:
-		shouldLeave = shouldLeave || h.snapshotSize > 0
+		// Without a majority, no snapshot begins anywhere, and waiting is best.
+		shouldLeave = shouldLeave || h.snapshotSize > 0 && now.Sub(h.troubleStart) > firstSnapshotTimeout
 	}
 	if !shouldLeave {
 		return mode, nil

@@ -73,7 +73,10 @@ func (s *session) sendHello() error {
 		hello.Partitions, hello.Digests = a.table.getInventory()
 	}
 	now := time.Now()
-	s.health = health{masterTimeout: a.config.Tuning.MasterTimeout, helloSent: now, lastHeard: now}
+	s.health = health{masterTimeout: a.config.Tuning.MasterTimeout, helloSent: now, lastHeard: now, snapshotTimeout: snapshotTimeout}
+	if a.lastMaster == "" {
+		s.health.snapshotTimeout = firstSnapshotTimeout
+	}
 	return s.link.send(s.appendProbe(protocol.AppendMessage(nil, hello), now))
 }
 

@@ -142,6 +142,17 @@ func TestHelloReadAfterLongPauseSupersedesNothing(t *testing.T) {
 	})
 }
 
+func TestAgentLeavesControllerThatNeverCommitsItsHello(t *testing.T) {
+	runScenario(t, nil, func(w *world, h *hypervisor) {
+		ranked := w.rankControllers(h)
+		ranked[1].configure(func(c *controller) { c.proposalDelay = time.Minute })
+		ranked[0].kill()
+		w.waitForDelivery(deliveryBound)
+		h.expectMaster(ranked[2])
+		time.Sleep(2 * time.Minute)
+	})
+}
+
 func TestAgentLeavesTroubledMaster(t *testing.T) {
 	for name, test := range map[string]struct {
 		inject  func(*hypervisor, *controller)
