@@ -1,7 +1,7 @@
 // Package client is the Go client of the Holdfast API.
 //
-// A Client discovers the controllers from any one of them and keeps an HTTP/2
-// connection to each. Apply sends a transaction to the leader, and retries or
+// A Client discovers the controllers from any one of them and keeps HTTP/2
+// connections to each. Apply sends a transaction to the leader, and retries or
 // hedges it on the other controllers under one request_id, so that it takes
 // effect at most once.
 package client
@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -109,5 +108,5 @@ func (c *Client) Switches() holdfastv1connect.SwitchServiceClient {
 
 func newStub[Stub any](endpoints *pool, construct func(connect.HTTPClient, string, ...connect.ClientOption) Stub) Stub {
 	// failoverTransport replaces the URL's host.
-	return construct(&http.Client{Transport: failoverTransport{endpoints}}, "https://holdfast.invalid", connectOptions)
+	return construct(failoverTransport{endpoints}, "https://holdfast.invalid", connectOptions)
 }

@@ -238,6 +238,7 @@ func BenchmarkApply(b *testing.B) {
 	apiClient := startFakeCluster(b, 1).newClient(b, false)
 	b.ReportAllocs()
 	b.SetParallelism(16)
+	b.ResetTimer()
 	b.RunParallel(func(iterations *testing.PB) {
 		for iterations.Next() {
 			assert.NoError(b, applyWithTimeout(b, apiClient, time.Minute))

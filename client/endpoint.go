@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,12 @@ import (
 )
 
 const (
-	connectTimeout = 2 * time.Second
-	probeTimeout   = 2 * time.Second
+	// connectionsPerEndpoint spreads the load, because net/http serializes each
+	// connection's frames and saturates one at about 15,000 calls per second.
+	connectionsPerEndpoint = 8
+
+	// probeTimeout includes connecting.
+	probeTimeout = 2 * time.Second
 	// An endpoint that is not healthy is probed at intervals that double from
 	// minimumProbeInterval; a healthy one at maximumProbeInterval.
 	minimumProbeInterval = 25 * time.Millisecond
@@ -36,7 +41,7 @@ const (
 	healthGood
 )
 
-// endpoint is one controller's API address and the connection to it.
+// endpoint is one controller's API address and the connections to it.
 type endpoint struct {
 	address     string
 	isSeed      bool
@@ -46,8 +51,9 @@ type endpoint struct {
 	applyStub   *connect.Client[encodedMessage, holdfastv1.ApplyResponse]
 	clusterStub holdfastv1connect.ClusterServiceClient
 
-	connection atomic.Pointer[http.ClientConn]
-	health     atomic.Int32
+	// connections[0] is the primary, which determines whether the endpoint is connected.
+	connections [connectionsPerEndpoint]atomic.Pointer[http.ClientConn]
+	health      atomic.Int32
 	// lastCompletedStart and lastCompletion are the getMonotonicTime values at
 	// which the last completed attempt on this endpoint started and ended.
 	lastCompletedStart, lastCompletion atomic.Int64
@@ -69,14 +75,23 @@ func newEndpoint(address string) *endpoint {
 	return e
 }
 
-// Do implements connect.HTTPClient. It uses only the established connection
+// Do implements connect.HTTPClient. It uses only established connections
 // and never dials or retries, so that errNotSent is exact.
 func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
-	connection := e.connection.Load()
-	if connection == nil || connection.Err() != nil {
-		return nil, errNotSent
+	for _, index := range [...]int{rand.N(connectionsPerEndpoint), 0} {
+		if connection := e.getOpenConnection(index); connection != nil {
+			return connection.RoundTrip(request)
+		}
 	}
-	return connection.RoundTrip(request)
+	return nil, errNotSent
+}
+
+// getOpenConnection returns nil if the connection at index is absent or closed.
+func (e *endpoint) getOpenConnection(index int) *http.ClientConn {
+	if connection := e.connections[index].Load(); connection != nil && connection.Err() == nil {
+		return connection
+	}
+	return nil
 }
 
 func (e *endpoint) getHealth() health { return health(e.health.Load()) }
@@ -101,9 +116,13 @@ func (e *endpoint) requestProbe() {
 func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 	defer e.disconnect(errClosed)
 	interval := minimumProbeInterval
-	for {
+	for isFirstProbe := true; ; isFirstProbe = false {
 		status := e.probe(ctx, owner.transport)
 		owner.recordProbe(e, status)
+		// A short-lived client exits before the second probe and needs only the primary.
+		if !isFirstProbe && e.getHealth() == healthGood {
+			e.openSecondaryConnections(ctx, owner.transport)
+		}
 		if interval = min(2*interval, maximumProbeInterval); e.getHealth() == healthGood {
 			interval = maximumProbeInterval
 		}
@@ -124,15 +143,17 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 // controller reported no status. Calls use a connection only after its first
 // response, because TLS 1.3 reports a rejected client certificate no earlier.
 func (e *endpoint) probe(ctx context.Context, transport *http.Transport) *holdfastv1.LocalStatus {
-	if connection := e.connection.Load(); connection == nil || connection.Err() != nil {
-		e.health.Store(int32(healthDisconnected))
-		if err := e.dial(ctx, transport); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if e.getOpenConnection(0) == nil {
+		e.closeConnections()
+		connection, err := transport.NewClientConn(ctx, "https", e.address)
+		if err != nil {
 			e.disconnect(err)
 			return nil
 		}
+		e.connections[0].Store(connection)
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	response, err := e.clusterStub.GetLocalStatus(ctx, connect.NewRequest(&holdfastv1.GetLocalStatusRequest{}))
 	switch {
 	case err == nil && response.Msg.GetReady() && response.Msg.GetCurrent():
@@ -151,25 +172,39 @@ func (e *endpoint) probe(ctx context.Context, transport *http.Transport) *holdfa
 	return response.Msg
 }
 
-func (e *endpoint) dial(ctx context.Context, transport *http.Transport) error {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+// openSecondaryConnections stops at the first failure; the next probe tries again.
+func (e *endpoint) openSecondaryConnections(ctx context.Context, transport *http.Transport) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	connection, err := transport.NewClientConn(ctx, "https", e.address)
-	if err != nil {
-		return err
+	for index := 1; index < connectionsPerEndpoint; index++ {
+		if e.getOpenConnection(index) != nil {
+			continue
+		}
+		connection, err := transport.NewClientConn(ctx, "https", e.address)
+		if err != nil {
+			return
+		}
+		stub := holdfastv1connect.NewClusterServiceClient(&http.Client{Transport: connection}, "https://"+e.address, connectOptions)
+		if _, err := stub.GetLocalStatus(ctx, connect.NewRequest(&holdfastv1.GetLocalStatusRequest{})); err != nil {
+			_ = connection.Close()
+			return
+		}
+		e.connections[index].Store(connection)
 	}
-	if previous := e.connection.Swap(connection); previous != nil {
-		_ = previous.Close()
-	}
-	return nil
 }
 
 func (e *endpoint) disconnect(cause error) {
 	cause = fmt.Errorf("%s: %w", e.address, cause)
 	e.connectError.Store(&cause)
+	e.closeConnections()
+}
+
+func (e *endpoint) closeConnections() {
 	e.health.Store(int32(healthDisconnected))
-	if connection := e.connection.Swap(nil); connection != nil {
-		_ = connection.Close()
+	for index := range e.connections {
+		if connection := e.connections[index].Swap(nil); connection != nil {
+			_ = connection.Close()
+		}
 	}
 }
 

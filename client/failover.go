@@ -11,8 +11,8 @@ import (
 // gives a response other than "unavailable".
 type failoverTransport struct{ pool *pool }
 
-// RoundTrip implements http.RoundTripper.
-func (t failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+// Do implements connect.HTTPClient.
+func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
 	body, err := readRequestBody(request)
 	if err != nil {
 		return nil, err

@@ -89,6 +89,7 @@ func (c *fakeCluster) newClient(t testing.TB, disableHedging bool) *client.Clien
 	require.NoError(t, err)
 	t.Cleanup(apiClient.Close)
 	require.Eventually(t, func() bool { return apiClient.CountHealthyEndpoints() == len(c.controllers) }, 20*time.Second, time.Millisecond)
+	require.Eventually(t, apiClient.AreAllConnectionsOpen, 20*time.Second, time.Millisecond)
 	return apiClient
 }
 
