@@ -93,7 +93,8 @@ func (h *History) Record(now time.Time, reports map[string]*peerapi.Report) {
 func (s *sample) addIncrease(before, after *peerapi.Report, elapsed time.Duration, latencyCounts []uint64) {
 	s.SwitchWritesPerSecond += float64(after.SwitchWrites-before.SwitchWrites) / elapsed.Seconds()
 	// Every replica applies every transaction; one that is catching up applies them faster than they arrive.
-	if before.Status.Current && after.Status.Current {
+	// The leader counts even when it is not current, because under overload no replica is.
+	if before.Status.Current && after.Status.Current || before.Status.Role == "leader" {
 		s.ChangesPerSecond = max(s.ChangesPerSecond, float64(after.TransactionCount-before.TransactionCount)/elapsed.Seconds())
 	}
 	if len(before.ApplyLatencyCounts) != len(latencyCounts) || len(after.ApplyLatencyCounts) != len(latencyCounts) {

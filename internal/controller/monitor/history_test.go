@@ -42,6 +42,19 @@ func recordFailover(start time.Time, leaderName string) *History {
 	return history
 }
 
+func TestChangeRateIsTheLeadersWhenNoReplicaIsCurrent(t *testing.T) {
+	var history History
+	for second := range uint64(2) {
+		history.Record(time.Unix(int64(second), 0), map[string]*peerapi.Report{
+			"leader":    {Status: &holdfastv1.LocalStatus{Role: "leader"}, TransactionCount: 100 * second},
+			"replaying": {Status: &holdfastv1.LocalStatus{Role: "follower"}, TransactionCount: 9000 * second},
+		})
+	}
+	if samples, _ := history.copySeries(); samples[1].ChangesPerSecond != 100 {
+		t.Fatalf("change rate is %v, expected 100", samples[1].ChangesPerSecond)
+	}
+}
+
 func TestHistoryAcrossAFailoverAndACounterReset(t *testing.T) {
 	start := time.Unix(1000, 0)
 	history := recordFailover(start, "first")
