@@ -25,7 +25,9 @@ const (
 	minSuspicion = 40 * time.Millisecond
 	// abandonTimeout is the silence after which the agent reconnects although no other controller answers.
 	abandonTimeout = 3 * time.Second
-	echoTimeout    = time.Second
+	// maxToleratedLag leaves time to find another master within the 5 s delivery bound.
+	maxToleratedLag = 2500 * time.Millisecond
+	echoTimeout     = time.Second
 	// A snapshot must arrive within snapshotTimeout plus its size at minSnapshotRate
 	// bytes per second. An agent's first one may queue behind a whole fleet's.
 	snapshotTimeout      = 2500 * time.Millisecond
@@ -62,8 +64,11 @@ type health struct {
 	timedOut bool
 	silence  time.Duration
 
-	stale, leaving bool
-	lastStatus     time.Time
+	staleness time.Duration
+	leaving   bool
+	// lastAdvance is when the last delta arrived. One without changes is sent only for a new version.
+	lastAdvance time.Time
+	lastStatus  time.Time
 	// echoWait is the time spent in reads since a probe that has not been echoed.
 	// The time that the agent spends on its own backlog is not the master's fault.
 	echoWait    time.Duration
@@ -93,7 +98,7 @@ func (h *health) recordRead(start, end time.Time, timedOut bool) {
 }
 
 func (h *health) recordStatus(status *protocol.Status, isEcho bool) {
-	h.stale, h.leaving, h.lastStatus = status.GetStaleness() > h.masterTimeout, status.Leaving, h.lastHeard
+	h.staleness, h.leaving, h.lastStatus = status.GetStaleness(), status.Leaving, h.lastHeard
 	if isEcho {
 		h.echoPending, h.echoWait = false, 0
 	}
@@ -109,7 +114,7 @@ func (h *health) getTrouble(now time.Time) error {
 		return errLate
 	case !h.swept && now.Sub(h.helloSent) > h.snapshotTimeout+time.Duration(h.snapshotSize)*time.Second/minSnapshotRate:
 		return errStalled
-	case h.stale:
+	case h.staleness > h.masterTimeout:
 		return errStale
 	}
 	return nil
@@ -130,12 +135,17 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 		h.troubleStart = now
 	}
 	shouldLeave := alternative != nil && !alternative.requested.Before(h.troubleStart)
-	mode = searchStandby
+	mode = searchStandbyFirst
 	switch trouble { //nolint:errorlint // getTrouble wraps nothing.
 	case errSilent:
 		mode = searchUrgent
 		shouldLeave = (shouldLeave && h.silence >= h.masterTimeout || h.silence >= abandonTimeout) && now.Sub(h.troubleStart) >= minSuspicion
 	case errStale:
+		// A master that is behind but advancing is probably overloaded, like all
+		// the others, and handshakes would make that worse.
+		if now.Sub(h.lastAdvance) < time.Second && h.staleness < maxToleratedLag {
+			mode = searchStandbyOnly
+		}
 		shouldLeave = shouldLeave && alternative.status.CurrentMs >= minCurrentMs && h.lastStatus.After(alternative.answered)
 	case errStalled:
 		// Without a majority, no snapshot begins anywhere, and waiting is best.

@@ -30,15 +30,17 @@ type searchMode int32
 const (
 	// searchRoutine looks for the best-ranked controller.
 	searchRoutine searchMode = iota
-	// searchStandby asks the standby first.
-	searchStandby
+	// searchStandbyOnly dials only if there is no standby.
+	searchStandbyOnly
+	// searchStandbyFirst asks the standby first.
+	searchStandbyFirst
 	// searchUrgent asks the standby first, and does not wait long for it.
 	searchUrgent
 )
 
 // getStagger returns the silence after which a search also contacts the next controller.
 func (m searchMode) getStagger() time.Duration {
-	return [...]time.Duration{2 * time.Second, time.Second, 100 * time.Millisecond}[m]
+	return [...]time.Duration{2 * time.Second, time.Second, time.Second, 100 * time.Millisecond}[m]
 }
 
 // selector ranks the controllers and keeps a standby connection to the best
@@ -142,6 +144,9 @@ func (s *selector) takeLink(ctx context.Context, isLastResort bool) *link {
 
 // getCandidates orders the controllers other than master for a search.
 func (s *selector) getCandidates(master string, mode searchMode) []Controller {
+	if mode == searchStandbyOnly && s.standby != nil {
+		return []Controller{s.standby.controller}
+	}
 	candidates := slices.DeleteFunc(slices.Clone(s.getRanked()), func(controller Controller) bool {
 		return master != "" && controller.Name == master
 	})

@@ -190,6 +190,9 @@ func (s *session) handleView(frame protocol.Frame) error {
 		s.granted, a.expectedEpoch = true, begin.Epoch
 		a.table.prepareSnapshot(&begin)
 	}
+	if frame.Type == protocol.TypeDelta {
+		s.health.lastAdvance = s.health.lastHeard
+	}
 	entryCount, err := a.table.receive(frame)
 	if err != nil || s.health.swept {
 		return err
