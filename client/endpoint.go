@@ -17,7 +17,7 @@ import (
 
 const (
 	// connectionsPerEndpoint spreads the load, because net/http serializes each
-	// connection's frames and saturates one at about 15,000 calls per second.
+	// connection's frames and saturates one at about 14,000 calls per second.
 	connectionsPerEndpoint = 8
 
 	// probeTimeout includes connecting.
