@@ -41,3 +41,7 @@ On separate machines the driver knows only what its polls show. A majority that 
 - We first counted every move that was not to an agent's first choice, and had no fault behind it, as a false failover. `snapshot-storm` and `majority-loss` then reported 6 and 12. Agents also rebalance to their second choice, so now a move up the agent's order is never false.
 - A fault's worst change was first the maximum of its window. The worst is often one that was scheduled just before the fault, which the windows put in `steady`. `worst_change_ms` covers it.
 - Five of six `chaos` seeds reported late changes while a full-size run at raised priority shared the machine. In the one whose log we read, the driver's own progress lines were late at the same time. The report now has `driver_stall_ms` and warns.
+
+## Failures on a starved machine
+
+Four runs that shared one 15 s period of CPU starvation reported `late_change`: `chaos` seeds 5, 6 and 7, and `TestReplayWithEveryAction` on two cores. In the replay, one agent applied a change 5.4 s past its deadline. We did not find a cause other than the starvation. The `chaos` logs show agents without a master for 4 to 5 s after a refusal, and the agent's search has since changed. On that later code and a quieter machine, the three seeds passed once each and the replay four times of four, with no change to the tests.

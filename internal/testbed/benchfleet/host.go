@@ -16,7 +16,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/link"
 )
 
-// relayQueueLength is small, so that a partitioned agent's socket fills as a real one would.
+// relayQueueLength is small, to keep thousands of relays cheap. A partitioned
+// agent's writes therefore block sooner than on a real socket.
 const relayQueueLength = 16
 
 // host is one simulated hypervisor: a switch, the agents that successively
