@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -16,7 +17,8 @@ var connectOptions = connect.WithClientOptions(
 // encodedMessage is a message that is marshaled once for all its attempts.
 type encodedMessage []byte
 
-func (m *encodedMessage) MarshalVT() ([]byte, error) { return *m, nil }
+// MarshalVT returns a copy, because Connect adds the result to its buffer pool and overwrites it later.
+func (m *encodedMessage) MarshalVT() ([]byte, error) { return bytes.Clone(*m), nil }
 
 // generatedCodec is the protobuf codec without reflection.
 type generatedCodec struct{}
