@@ -19,6 +19,8 @@ import (
 const (
 	// pollTimeout is the silence after which a controller counts as unreachable.
 	pollTimeout = time.Second
+	// minNonVoterInterval keeps the polls of dozens of non-voters from loading the driver.
+	minNonVoterInterval = 25 * time.Millisecond
 	// stalenessLimit is longer than an election, during which every replica is stale.
 	stalenessLimit = time.Second
 )
@@ -75,12 +77,16 @@ type controllerState struct {
 	usage    Usage
 }
 
-// Start polls each controller every interval until Close.
+// Start polls each voter every interval, and each non-voter no more often, until Close.
 func Start(cluster *topology.Topology, httpClient *http.Client, interval time.Duration) *Monitor {
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Monitor{cancel: cancel, controllers: make([]controllerState, len(cluster.Controllers))}
 	for index, controller := range cluster.Controllers {
 		service := holdfastv1connect.NewClusterServiceClient(httpClient, controller.GetAPIURL())
+		interval := interval
+		if !controller.Voter {
+			interval = max(interval, minNonVoterInterval)
+		}
 		m.pollers.Go(func() {
 			repeatCall(ctx, interval, func(pollContext context.Context) {
 				sample := Sample{SentAt: time.Now()}
