@@ -89,15 +89,18 @@ func (s intentService) Get(ctx context.Context, call *connect.Request[holdfastv1
 	if err != nil {
 		return nil, convertError(err)
 	}
-	snapshot, err := s.readSnapshot(ctx)
-	if err != nil {
+	if err := s.waitForRead(ctx); err != nil {
 		return nil, err
 	}
-	resource, found := snapshot.Get(kind, call.Msg.Id)
-	if !found {
+	var response holdfastv1.GetResponse
+	s.machine.inspect(func(replica *intent.Snapshot) {
+		response.Resource, _ = replica.Get(kind, call.Msg.Id)
+		response.Version = replica.GetVersion()
+	})
+	if response.Resource == nil {
 		return nil, newError(connect.CodeNotFound, "%s %q does not exist", kind, call.Msg.Id)
 	}
-	return connect.NewResponse(&holdfastv1.GetResponse{Resource: resource, Version: snapshot.GetVersion()}), nil
+	return connect.NewResponse(&response), nil
 }
 
 func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {

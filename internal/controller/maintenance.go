@@ -131,7 +131,7 @@ func (s clusterService) checkRevocable(ctx context.Context, identity pki.Identit
 	if identity == apiserver.GetCaller(ctx).Identity {
 		return newError(connect.CodeFailedPrecondition, "identity %s is the caller's own: revoke it with another admin certificate", identity)
 	}
-	if _, err := s.readSnapshot(ctx); err != nil {
+	if err := s.waitForRead(ctx); err != nil {
 		return err
 	}
 	if _, found := findMember(s.node.GetStatus().Members, identity.Name); found && identity.Role == pki.RoleController {

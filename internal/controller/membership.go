@@ -87,7 +87,7 @@ func (s clusterService) AddMember(ctx context.Context, call *connect.Request[hol
 }
 
 func (s clusterService) PromoteMember(ctx context.Context, call *connect.Request[holdfastv1.PromoteMemberRequest]) (*memberChangeResponse, error) {
-	_, err := s.readSnapshot(ctx)
+	err := s.waitForRead(ctx)
 	if err == nil {
 		err = s.promoteMember(ctx, call.Msg.Name)
 	}

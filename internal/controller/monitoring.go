@@ -68,7 +68,9 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("concurrent_writes", "Apply calls in progress.", float64(c.writePool.GetCallCount()))
 	scrape.AddCounter("log_records_dropped", "Log and audit records dropped because their sink was slow or failed.", c.config.GetDroppedLogCount())
 	scrape.AddGauge("certificate_expiry_timestamp_seconds", "When this controller's certificate expires.", float64(c.config.Credentials.GetExpiry().Unix()))
-	scrape.AddGauge("registered_hypervisors", "Hypervisors in the intent.", float64(c.machine.getSnapshot().CountResources(intent.KindHypervisor)))
+	var hypervisorCount int
+	c.machine.inspect(func(replica *intent.Snapshot) { hypervisorCount = replica.CountResources(intent.KindHypervisor) })
+	scrape.AddGauge("registered_hypervisors", "Hypervisors in the intent.", float64(hypervisorCount))
 
 	agents, hub := summarizeAgents(c.listLocalAgents()), c.hub.GetStatistics()
 	scrape.AddGauge("agent_sessions", "Agents that this controller masters.", float64(hub.Sessions))

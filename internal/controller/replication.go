@@ -91,12 +91,20 @@ func convertError(err error) error {
 	return apiserver.NewRefusal(apiserver.ReasonNoMajority, err)
 }
 
-// readSnapshot returns an intent that contains every write acknowledged before the call.
-func (c *controller) readSnapshot(ctx context.Context) (*intent.Snapshot, error) {
+// waitForRead returns when the local replica contains every write acknowledged before the call.
+func (c *controller) waitForRead(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
 	if _, err := c.node.WaitForRead(ctx); err != nil {
-		return nil, convertError(err)
+		return convertError(err)
+	}
+	return nil
+}
+
+// readSnapshot returns the intent after waitForRead.
+func (c *controller) readSnapshot(ctx context.Context) (*intent.Snapshot, error) {
+	if err := c.waitForRead(ctx); err != nil {
+		return nil, err
 	}
 	return c.machine.getSnapshot(), nil
 }

@@ -21,7 +21,7 @@ const (
 
 // ConfigureRuntime prepares the Go runtime of a controller process. Call it once, early.
 func ConfigureRuntime() {
-	const heapAdvice = 4 << 30 // The heap at ten times the reference size.
+	const heapAdvice = 8 << 30 // The heap at ten times the reference size.
 	hugepage.AdviseHeap(heapAdvice)
 	// A controller keeps about two cores busy. On a larger host, more threads only
 	// add wake-ups, and let each collection occupy every core. See journal/fan-out.md.

@@ -80,6 +80,10 @@ func (s *State) Snapshot() *Snapshot {
 	return new(s.current)
 }
 
+// Peek returns the current state without freezing it. The result may be read
+// only until the next call of Apply, and must not be forked.
+func (s *State) Peek() *Snapshot { return &s.current }
+
 // Fork returns an independent state that starts at s, in constant time.
 func (s *Snapshot) Fork() *State { return &State{current: *s} }
 

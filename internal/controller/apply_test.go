@@ -1,0 +1,53 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/session"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+func TestApplyPublishesEveryEntryOfAnyBatchSize(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: "controller-0"})
+	require.NoError(t, err)
+	hub := session.NewHub(session.Config{Credentials: credentials, GetClusterID: func() string { return "cluster" }})
+	machine, reference, generator := newStateMachine(), intent.NewState(), intenttest.NewGenerator(1)
+	machine.attach(hub, func(*intent.Settings) {})
+
+	const pipelineSize = maxGroupSize * pipelineDepth
+	for _, batchSize := range []int{1, maxGroupSize, maxGroupSize + 1, pipelineSize, pipelineSize + 1, 5*pipelineSize + 3, 2} {
+		var entries []consensus.Entry
+		var expectedFailures []bool
+		for position := range batchSize {
+			entry := consensus.Entry{Index: reference.GetVersion() + 1}
+			var command *intent.Command
+			if position%7 != 6 {
+				command = intent.NewTransactionCommand(generator.GenerateRequest())
+				entry.Command, err = command.MarshalVT()
+				require.NoError(t, err)
+			}
+			entries = append(entries, entry)
+			expectedFailures = append(expectedFailures, reference.Apply(entry.Index, time.Time{}, command).Result.GetError() != nil)
+		}
+
+		var failures []bool
+		for _, result := range machine.Apply(entries) {
+			failures = append(failures, result != nil)
+		}
+		require.Equal(t, expectedFailures, failures, "batch size %d", batchSize)
+		for _, hypervisor := range intenttest.ListHypervisors() {
+			version, records := hub.GetRecords(hypervisor)
+			require.Equal(t, reference.GetVersion(), version)
+			require.ElementsMatch(t, view.Compute(reference.Snapshot(), hypervisor), records, "batch size %d, %s", batchSize, hypervisor)
+		}
+	}
+}
