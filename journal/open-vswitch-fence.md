@@ -15,6 +15,6 @@ Adoption may lower the epoch, but a role generation cannot fall. The generation 
 
 After `ovs-vswitchd` restarts, `Apply` fails until `Synchronize` has run. Otherwise a delta would land on an empty table and be acknowledged as the whole version.
 
-Two defects appeared after the first version passed its tests. The flow count of an unpinned bridge dated from the agent's start, so flows that another program added before the first snapshot would have been swept without adoption. And with the `system` datapath and no kernel module, the agent waited without logging anything.
+Three defects appeared after the first version passed its tests. The flow count of an unpinned bridge dated from the agent's start, so flows that another program added before the first snapshot would have been swept without adoption. With the `system` datapath and no kernel module, the agent waited without logging anything. And the pin was read once per OpenFlow connection: on two cores a deleted bridge was recreated before `ovs-vswitchd` noticed, the connection survived, and the bridge stayed unpinned. The pin now follows OVSDB.
 
 libovsdb's own reconnection is off, so that the bindings are never computed from a replica that is being refilled. Its disconnect notification is dropped when nobody is receiving, hence the 1 s probe.

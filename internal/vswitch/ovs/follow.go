@@ -68,6 +68,7 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 	if bridge == nil {
 		return database.createBridge(ctx, s.config.DatapathType)
 	}
+	s.bridgePin.Store(new(parsePin(bridge.ExternalIDs)))
 	if len(bridge.Protocols) > 0 && !slices.Contains(bridge.Protocols, openFlowVersion) {
 		return database.enableOpenFlowVersion(ctx, bridge)
 	}
@@ -144,7 +145,7 @@ func (s *Switch) attachConnection(connection *openflow.Connection, flowCount uin
 		state.Fence = vswitch.Fence{Cluster: pinned.cluster, Hypervisor: pinned.hypervisor}
 		state.GenerationOffset = pinned.generationOffset
 	}
-	s.link = &link{Connection: connection, pinned: pinned, needsSynchronize: s.link != nil || flowCount != state.FlowCount}
+	s.link = &link{Connection: connection, needsSynchronize: s.link != nil || flowCount != state.FlowCount}
 	state.FlowCount = flowCount
 	s.state.Store(&state)
 	s.logger.Info("connected to Open vSwitch", "flow_count", flowCount, "epoch", state.Fence.Epoch, "version", state.Fence.Version)

@@ -52,6 +52,8 @@ type Switch struct {
 	state    atomic.Pointer[storedState]
 	bindings atomic.Pointer[vswitch.Bindings]
 	database atomic.Pointer[database]
+	// bridgePin is the last known content of the bridge's external_ids.
+	bridgePin atomic.Pointer[pin]
 
 	// mutex serializes the use of link and the changes of state.
 	mutex sync.Mutex
@@ -62,7 +64,6 @@ type Switch struct {
 type link struct {
 	*openflow.Connection
 	generation uint64
-	pinned     pin
 	// installed is nil until the table has been read.
 	installed tableDigest
 	// needsSynchronize is set when the table may have lost the flows that a batch builds on.

@@ -154,15 +154,19 @@ func TestSwitchRestartNeedsSynchronize(t *testing.T) {
 	f.requireTable(flows)
 }
 
-func TestDeletedBridgeIsRecreatedAndPinned(t *testing.T) {
+func TestBridgeAndPinAreRestored(t *testing.T) {
 	f := newFixture(t)
 	f.synchronizeTable(newFence(2, 5), newNeighbors(3))
-	f.host.MustRun(t, "ovs-vsctl del-br br-int")
-	ovstest.WaitUntil(t, "the table is restored", func() bool {
-		difference, err := f.Synchronize(newFence(2, 5), newNeighbors(3), vswitch.Fenced)
-		return err == nil && difference.Adds == 3
-	})
-	require.Equal(t, "cluster-a\n", f.host.MustRun(t, "ovs-vsctl br-get-external-id br-int holdfast-cluster"))
+	// The flows survive del-br if the bridge is back before ovs-vswitchd notices.
+	for _, command := range []string{"br-set-external-id br-int holdfast-cluster", "del-br br-int"} {
+		f.host.MustRun(t, "ovs-vsctl %s", command)
+		ovstest.WaitUntil(t, "the bridge is pinned after "+command, func() bool {
+			_, err := f.Synchronize(newFence(2, 5), newNeighbors(3), vswitch.Fenced)
+			pinned, _ := f.host.Run("ovs-vsctl", "br-get-external-id", "br-int", "holdfast-cluster")
+			return err == nil && pinned == "cluster-a\n"
+		})
+		f.requireTable(newNeighbors(3))
+	}
 }
 
 func TestBindingsFollowDatabase(t *testing.T) {

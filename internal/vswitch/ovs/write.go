@@ -177,12 +177,12 @@ func (s *Switch) claimRole(next *storedState, isTakeover bool) error {
 
 // pinBridge writes next to the bridge's external_ids unless they are known to hold it.
 func (s *Switch) pinBridge(next pin) error {
-	if s.link.pinned == next {
+	if *s.bridgePin.Load() == next {
 		return nil
 	}
 	if err := s.database.Load().setExternalIDs(context.Background(), next.getExternalIDs()); err != nil {
 		return fmt.Errorf("pin cluster %q in the bridge's external_ids: %w", next.cluster, err)
 	}
-	s.link.pinned = next
+	s.bridgePin.Store(&next)
 	return nil
 }
