@@ -65,6 +65,16 @@ func (t *Table[K, V]) Find(key K) (index int, found bool) {
 	}
 }
 
+// Touch loads key's first slot into the cache. A loop of Touch calls has no
+// dependent branches, so its cache misses overlap, unlike those of lookups. The
+// caller must use the result, or the compiler removes the load.
+func (t *Table[K, V]) Touch(key K) uint64 {
+	if len(t.slots) == 0 {
+		return 0
+	}
+	return t.slots[t.getHomeIndex(key)].key[0]
+}
+
 // GetSlot returns the content of the slot at index. The key of an empty slot is zero.
 func (t *Table[K, V]) GetSlot(index int) (K, V) { return t.slots[index].key, t.slots[index].value }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"runtime"
 	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -44,6 +45,7 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 		return err
 	}
 
+	s.touchSlots(batch)
 	var writes vswitch.Difference
 	digest := s.digest
 	for _, key := range batch.Deletes {
@@ -68,6 +70,18 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 	identicalWrites := uint64(len(batch.Puts)+len(batch.Deletes)) - writes.Adds - writes.Modifies - writes.Deletes
 	s.publishState(batch.Fence, digest, writes, identicalWrites)
 	return nil
+}
+
+// touchSlots overlaps the cache misses of a batch. In a fleet, every table is cold.
+func (s *Switch) touchSlots(batch *vswitch.Batch) {
+	var sum uint64
+	for _, key := range batch.Deletes {
+		sum += s.table.Touch(key)
+	}
+	for _, put := range batch.Puts {
+		sum += s.table.Touch(put.Key)
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Synchronize implements vswitch.Switch. No key may occur twice in desired.
