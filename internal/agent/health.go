@@ -36,6 +36,8 @@ const (
 	// minCurrentMs is two of a controller's ReadIndex rounds. After an election,
 	// all healthy controllers become current within one.
 	minCurrentMs = 50
+	// minSteadyCurrentMs shows that a controller keeps up with the load.
+	minSteadyCurrentMs = 3000
 )
 
 // offer is another controller's answer that it can serve.
@@ -142,11 +144,12 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 		shouldLeave = (shouldLeave && h.silence >= h.masterTimeout || h.silence >= abandonTimeout) && now.Sub(h.troubleStart) >= minSuspicion
 	case errStale:
 		// A master that is behind but advancing is probably overloaded, like all
-		// the others, and handshakes would make that worse.
-		if now.Sub(h.lastAdvance) < time.Second && h.staleness < maxToleratedLag {
-			mode = searchStandbyOnly
+		// the others. Handshakes and moves would make that worse.
+		requiredCurrentMs := uint32(minCurrentMs)
+		if now.Sub(h.lastAdvance) < h.masterTimeout-minSuspicion && h.staleness < maxToleratedLag {
+			mode, requiredCurrentMs = searchStandbyOnly, minSteadyCurrentMs
 		}
-		shouldLeave = shouldLeave && alternative.status.CurrentMs >= minCurrentMs && h.lastStatus.After(alternative.answered)
+		shouldLeave = shouldLeave && alternative.status.CurrentMs >= requiredCurrentMs && h.lastStatus.After(alternative.answered)
 	case errStalled:
 		// Without a majority, no snapshot begins anywhere, and waiting is best.
 		shouldLeave = shouldLeave || h.snapshotSize > 0 && now.Sub(h.troubleStart) > firstSnapshotTimeout
