@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
@@ -166,6 +167,7 @@ func (in *Input) beginSnapshot(payload []byte) error {
 }
 
 func (in *Input) stageBlocks(chunk entry.Chunk) (entryCount int, err error) {
+	in.touchSlots(chunk)
 	for len(chunk) > 0 {
 		var block entry.Block
 		if block, chunk, err = entry.DecodeBlock(chunk); err != nil {
@@ -187,6 +189,38 @@ func (in *Input) stageBlocks(chunk entry.Chunk) (entryCount int, err error) {
 		}
 	}
 	return entryCount, nil
+}
+
+// touchSlots overlaps the cache misses of a delta's first blocks: those of the
+// partitions, then those of the entries. In a fleet, every table is cold.
+func (in *Input) touchSlots(chunk entry.Chunk) {
+	var storage [48]entry.Block
+	blocks := storage[:0]
+	var sum uint64
+	for len(chunk) > 0 && len(blocks) < len(storage) {
+		block, rest, err := entry.DecodeBlock(chunk)
+		if err != nil {
+			return
+		}
+		blocks, chunk = append(blocks, block), rest
+	}
+	for index := range blocks {
+		sum += in.partitions.Touch(key{uint64(blocks[index].Partition)})
+	}
+	for index := range blocks {
+		block := &blocks[index]
+		p := in.partitions.GetPointer(key{uint64(block.Partition)})
+		const maxTouchedCount = 4
+		for position := 0; p != nil && position < min(block.Count, maxTouchedCount); position++ {
+			switch block.Operation {
+			case entry.OperationPut:
+				sum += p.entries.Touch(key{block.GetEntry(position).Key})
+			case entry.OperationDelete:
+				sum += p.entries.Touch(key{block.GetKey(position)})
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // unmarkPartition records that the snapshot accounts for the partition, and returns its entries.
