@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -77,15 +78,26 @@ func (o *operator) runTransaction(content intentfile.Content, options transactio
 	if err != nil {
 		return err
 	}
+	// A request_id that the caller chose may belong to an earlier attempt, which a refusal does not settle.
+	mayBeRepeated := request.RequestId != "" && !request.DryRun
+	request.RequestId = cmp.Or(request.RequestId, rand.Text())
 	response, err := o.applyItems(request, content.Items)
-	if errors.Is(err, client.ErrOutcomeUnknown) {
+	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown):
 		return fmt.Errorf("%w\nto settle the outcome, repeat the command now with --request-id %s", err, request.RequestId)
-	} else if err != nil {
+	case errors.Is(err, client.ErrRefused) && mayBeRepeated:
+		return newExitError(exitOutcomeUnknown, "%w\nan earlier attempt with --request-id %s may still take effect; repeat the command to settle the outcome", err, request.RequestId)
+	case err != nil:
 		return err
 	}
 	result := writeResult{Version: response.GetVersion(), OperationCount: len(content.Items), DryRun: request.DryRun}
 	if !request.DryRun {
-		return o.finishWrite(result, options.wait, false)
+		err := o.finishWrite(result, options.wait, false)
+		if err != nil && getExitCode(err) == exitCheckFailed {
+			// Under a new request_id, the same operations would alter no switch, and so wait for none.
+			return fmt.Errorf("%w\nto wait again, repeat the command now with --request-id %s", err, request.RequestId)
+		}
+		return err
 	}
 	result.Changes = append([]*holdfastv1.ResourceChange{}, response.GetChanges()...)
 	return o.printResult(result, func(output io.Writer) {
@@ -96,7 +108,8 @@ func (o *operator) runTransaction(content intentfile.Content, options transactio
 	})
 }
 
-// newTransactionRequest combines the flags with the request fields in the files.
+// newTransactionRequest combines the flags with the request fields in the
+// files. The request_id is empty unless one of them sets it.
 func newTransactionRequest(content intentfile.Content, options transactionOptions) (*holdfastv1.ApplyRequest, error) {
 	if len(content.Requests) > 1 {
 		return nil, newExitError(exitInvalid, "%d documents set request_id, issued_at or dry_run; one transaction takes them from at most one", len(content.Requests))
@@ -106,7 +119,7 @@ func newTransactionRequest(content intentfile.Content, options transactionOption
 		fromFile = content.Requests[0]
 	}
 	request := client.NewApplyRequest()
-	request.RequestId = cmp.Or(options.requestID, fromFile.GetRequestId(), request.RequestId)
+	request.RequestId = cmp.Or(options.requestID, fromFile.GetRequestId())
 	request.IssuedAt = cmp.Or(fromFile.GetIssuedAt(), request.IssuedAt)
 	request.DryRun = options.isDryRun || fromFile.GetDryRun()
 	return request, options.wait.validate()
@@ -161,7 +174,11 @@ func (o *operator) finishWrite(result writeResult, wait waitOptions, allHypervis
 	}
 	printError := o.printResult(result, func(output io.Writer) {
 		printLine(output, "applied %s at version %d", formatCount(result.OperationCount, "operation"), result.Version)
-		if result.Wait != nil && result.Wait.Reached {
+		switch {
+		case result.Wait == nil || !result.Wait.Reached:
+		case result.Wait.AffectedCount == 0:
+			printLine(output, "this version alters no switch; `holdfast verify` checks that earlier ones have arrived")
+		default:
 			printLine(output, "live on %s", formatCount(result.Wait.AffectedCount, "affected switch"))
 		}
 	})
