@@ -162,8 +162,13 @@ func TestCommandSizeLimit(t *testing.T) {
 	command := bytes.Repeat([]byte{7}, MaxCommandSize)
 	waitUntil(t, "the largest command is applied", func() bool {
 		result, err := followers[0].Propose(t.Context(), command)
-		require.NotErrorIs(t, err, ErrTooLarge)
-		return err == nil && bytes.Equal(command, result.Data)
+		// On a starved machine, replicating the command can outlast the leader's silence timeout.
+		if errors.Is(err, ErrLeaderLost) {
+			return false
+		}
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(command, result.Data))
+		return true
 	})
 }
 
