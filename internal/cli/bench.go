@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/nalora-cloud/holdfast/internal/hugepage"
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
@@ -57,6 +58,7 @@ Scenarios:` + scenarioHelp.String(),
 		if err := values.resolveOptions(command.Flags()); err != nil {
 			return exitError{exitInvalid, err}
 		}
+		hugepage.AdviseHeap(16 << 30) // In a virtual machine, page faults cost the driver more than its calls.
 		values.Logger = newProgressLogger(command.ErrOrStderr())
 		result, err := runner.Run(command.Context(), values.Options)
 		if err != nil {

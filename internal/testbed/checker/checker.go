@@ -43,11 +43,19 @@ func Check(run *history.Run, options Options) *Result {
 	background.Go(c.checkRegisters)
 
 	samples := c.scanSwitchLogs()
-	replayed := c.replayTransactions(samples)
+	c.result.Coverage.RecompiledTables = len(samples)
+	// Each snapshot that waits here retains the pages that the replay has replaced since.
+	sampledSteps := make(chan sampledStep, 4)
+	background.Go(func() {
+		for sampled := range sampledSteps {
+			c.recompileTables(sampled)
+		}
+	})
+	replayed := c.replayTransactions(samples, sampledSteps)
+	close(sampledSteps)
 	background.Go(func() { c.checkFinalIntent(replayed.final) })
 	background.Go(func() { c.checkForwarding(replayed.final) })
 	c.checkSwitches(buildModel(replayed))
-	c.recompileTables(samples, replayed.snapshots)
 	background.Wait()
 
 	c.summarizeDeliveries()

@@ -23,6 +23,12 @@ type tableSample struct {
 	priority   uint64 // Random. The lowest are selected.
 }
 
+// sampledStep is the intent at one step, with the samples of that step.
+type sampledStep struct {
+	snapshot *intent.Snapshot
+	samples  []tableSample
+}
+
 type sampleCandidates struct{ finals, sweeps, others []tableSample }
 
 // add offers a switch's final table, its sweeps and a few random batches.
@@ -56,14 +62,13 @@ func compileTable(snapshot *intent.Snapshot, hypervisor string) []flow.Flow {
 
 // recompileTables compares each sample with the product's own from-scratch
 // computation of the whole table, which shares no state with the model.
-func (c *checker) recompileTables(samples []tableSample, snapshots map[step]*intent.Snapshot) {
-	forEachIndex(len(samples), func(index int, _ *struct{}) {
-		sample := samples[index]
-		flows := compileTable(snapshots[c.findStep(sample.version)], sample.hypervisor)
+func (c *checker) recompileTables(sampled sampledStep) {
+	forEachIndex(len(sampled.samples), func(index int, _ *struct{}) {
+		sample := sampled.samples[index]
+		flows := compileTable(sampled.snapshot, sample.hypervisor)
 		if digest := flow.ComputeDigest(flows); digest != sample.digest {
 			c.violations.addf(KindWrongTable, "%s has a table with digest %x at version %d, but its view compiles to %d flows with digest %x",
 				sample.hypervisor, sample.digest, sample.version, len(flows), digest)
 		}
 	})
-	c.result.Coverage.RecompiledTables = len(samples)
 }

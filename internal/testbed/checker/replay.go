@@ -30,19 +30,24 @@ type replay struct {
 	tenants map[uint32][]resourceEvent
 	// hypervisorIDs maps numbers, which a run never uses twice, to IDs.
 	hypervisorIDs map[uint32]string
-	// snapshots holds the intent at the step of each tableSample.
-	snapshots map[step]*intent.Snapshot
-	final     *intent.Snapshot
+	final         *intent.Snapshot
 }
 
-func (c *checker) replayTransactions(samples []tableSample) *replay {
-	result := &replay{tenants: map[uint32][]resourceEvent{}, hypervisorIDs: map[uint32]string{}, snapshots: map[step]*intent.Snapshot{}}
-	sampled := map[step]bool{}
+// replayTransactions sends each step that has samples to sampledSteps as it passes it.
+func (c *checker) replayTransactions(samples []tableSample, sampledSteps chan<- sampledStep) *replay {
+	result := &replay{tenants: map[uint32][]resourceEvent{}, hypervisorIDs: map[uint32]string{}}
+	samplesByStep := map[step][]tableSample{}
 	for _, sample := range samples {
-		sampled[c.findStep(sample.version)] = true
+		sampled := c.findStep(sample.version)
+		samplesByStep[sampled] = append(samplesByStep[sampled], sample)
 	}
 	state := intent.NewState()
-	result.snapshots[0] = state.Snapshot()
+	sendSamples := func(current step) {
+		if stepSamples := samplesByStep[current]; stepSamples != nil {
+			sampledSteps <- sampledStep{state.Snapshot(), stepSamples}
+		}
+	}
+	sendSamples(0)
 	for current := step(1); int(current) <= len(c.transactions); current++ {
 		call := c.getCall(current)
 		outcome := state.Apply(call.Version, time.Time{}, intent.NewTransactionCommand(&holdfastv1.ApplyRequest{Operations: call.Operations}))
@@ -56,9 +61,7 @@ func (c *checker) replayTransactions(samples []tableSample) *replay {
 		for _, change := range outcome.Changes {
 			result.addEvent(resourceEvent{change.New, current, false})
 		}
-		if sampled[current] {
-			result.snapshots[current] = state.Snapshot()
-		}
+		sendSamples(current)
 	}
 	result.final = state.Snapshot()
 	return result

@@ -137,6 +137,10 @@ func (m *Monitor) recordSample(index int, sample Sample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := &m.controllers[index]
+	// A new process reports at most its uptime as staleness, although it is still catching up.
+	if sample.Condition == Healthy && state.sample.Condition != Healthy && !sample.Status.GetReady() {
+		sample.Condition = Stale
+	}
 	if sample.Condition != state.sample.Condition {
 		transition := Transition{Time: time.Now(), Condition: sample.Condition}
 		switch {
