@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/batchconn"
 )
 
 // startupGracePeriod is how long the first call waits for a healthy controller
@@ -43,6 +45,7 @@ func newPool(seeds []string, tlsConfig *tls.Config) *pool {
 	protocols.SetHTTP2(true)
 	p := &pool{
 		transport: &http.Transport{
+			DialContext:        dialController,
 			TLSClientConfig:    tlsConfig.Clone(),
 			Protocols:          &protocols,
 			DisableCompression: true,
@@ -61,6 +64,14 @@ func newPool(seeds []string, tlsConfig *tls.Config) *pool {
 		p.addEndpoint(seed)
 	}
 	return p
+}
+
+func dialController(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return batchconn.Wrap(connection), nil
 }
 
 func (p *pool) close() {

@@ -16,6 +16,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/nalora-cloud/holdfast/internal/batchconn"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -80,7 +81,7 @@ func New(config Config) *Server {
 
 // Serve accepts connections until Shutdown, after which it returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.server.ServeTLS(batchconn.WrapListener(listener), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
