@@ -121,18 +121,19 @@ func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfast
 	return connect.NewResponse(response), nil
 }
 
-// findHeldAgents also asks the agents that have no session, because they may be between two masters.
+// findHeldAgents also asks the agents that have no session, because they may be
+// between two masters, and those that have reported nothing in their session yet.
 func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snapshot) (held []string) {
-	var unconnected []string
+	var unreported []string
 	for _, agent := range mergeAgents(s.gatherReports(ctx, true), snapshot) {
-		switch agent.State {
-		case agentHeld:
+		switch {
+		case agent.State == agentHeld:
 			held = append(held, agent.Hypervisor)
-		case agentUnconnected:
-			unconnected = append(unconnected, agent.Hypervisor)
+		case agent.State == agentUnconnected, agent.Version == 0:
+			unreported = append(unreported, agent.Hypervisor)
 		}
 	}
-	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, 0, unconnected) {
+	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, 0, unreported) {
 		if reply.HoldReason != "" {
 			held = append(held, reply.hypervisor)
 		}
