@@ -1,12 +1,13 @@
 // Package hugepage backs the Go heap with transparent huge pages.
 //
-// Linux frees a killed process's memory before it closes its sockets, so peers
-// learn of a crash only after about 170 µs per MiB of 4 KiB pages, against 13 µs
-// with huge pages. Large tables also miss the TLB less. See journal/huge-pages.md.
+// Filling large tables then takes 512 times fewer page faults, and reading them
+// misses the TLB less. See journal/huge-pages.md.
 package hugepage
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,10 +21,31 @@ import (
 //
 // A size that the kernel would not map is reduced.
 func AdviseHeap(size int) {
-	size = limitSize(size)
-	// An allocation of this size is aligned to a page, and is not touched.
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // A kernel without huge pages refuses, harmlessly.
+	// The runtime cannot survive a refused mapping, so take only a part of what the kernel would grant.
+	const minSize = 64 << 20
+	for size >= minSize && !canMap(4*size) {
+		size /= 2
+	}
+	if size < minSize {
+		return
+	}
+	adviseAllocation(size)
 	debug.FreeOSMemory()
+}
+
+func canMap(size int) bool {
+	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	return err == nil && unix.Munmap(mapping) == nil
+}
+
+func adviseAllocation(size int) {
+	size = limitSize(size)
+	// Unlike make, Grow never clears the allocation, which is aligned to a page at this size.
+	var allocation strings.Builder
+	allocation.Grow(size)
+	allocation.WriteByte(0)
+	// A kernel without huge pages refuses, harmlessly.
+	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(allocation.String()), size), unix.MADV_HUGEPAGE)
 }
 
 // limitSize halves size until the kernel maps twice as much. The kernel refuses
