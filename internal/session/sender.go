@@ -21,7 +21,7 @@ const (
 	maxRoundInterval = 40 * time.Millisecond
 	// bytesPerMessage is the size of the changes that cost an agent as much as
 	// one more message. Counting them widens the rounds as the load grows.
-	bytesPerMessage = 512
+	bytesPerMessage = 384
 	// maxInlineSize is the size of the largest delta that a sender writes itself.
 	maxInlineSize = 16 << 10
 )
@@ -104,7 +104,7 @@ func (s *sender) prepareRound(now time.Time, scan bool) (messageCount float64) {
 		}
 		start := len(s.frames)
 		if s.appendSessionFrames(c, now, status) {
-			messageCount += 1 + min(2, float64(len(s.frames)-start)/bytesPerMessage)
+			messageCount += 1 + min(3, float64(len(s.frames)-start)/bytesPerMessage)
 		}
 		if len(c.frames) > 0 {
 			s.frames, c.frames = append(s.frames, c.frames...), nil
