@@ -138,11 +138,11 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 	}
 	shouldLeave := alternative != nil && !alternative.requested.Before(h.troubleStart)
 	mode = searchStandbyFirst
-	switch trouble { //nolint:errorlint // getTrouble wraps nothing.
-	case errSilent:
+	switch {
+	case errors.Is(trouble, errSilent):
 		mode = searchUrgent
 		shouldLeave = (shouldLeave && h.silence >= h.masterTimeout || h.silence >= abandonTimeout) && now.Sub(h.troubleStart) >= minSuspicion
-	case errStale:
+	case errors.Is(trouble, errStale):
 		// A master that is behind but advancing is probably overloaded, like all
 		// the others. Handshakes and moves would make that worse.
 		requiredCurrentMs := uint32(minCurrentMs)
@@ -150,7 +150,7 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 			mode, requiredCurrentMs = searchStandbyOnly, minSteadyCurrentMs
 		}
 		shouldLeave = shouldLeave && alternative.status.CurrentMs >= requiredCurrentMs && h.lastStatus.After(alternative.answered)
-	case errStalled:
+	case errors.Is(trouble, errStalled):
 		// Without a majority, no snapshot begins anywhere, and waiting is best.
 		shouldLeave = shouldLeave || h.snapshotSize > 0 && now.Sub(h.troubleStart) > firstSnapshotTimeout
 	}

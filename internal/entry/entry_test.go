@@ -69,7 +69,7 @@ func TestTruncatedBlockIsRejected(t *testing.T) {
 	var encoder Encoder
 	encoder.Put(NewPartitionID(PartitionNetwork, 1000), []Entry{Neighbor{1, 2}.Encode()})
 	chunk := encoder.Finish()[0]
-	for length := range len(chunk) {
+	for length := range chunk {
 		if _, _, err := DecodeBlock(chunk[:length]); !errors.Is(err, ErrMalformed) {
 			t.Errorf("length %d: got error %v, expected ErrMalformed", length, err)
 		}

@@ -4,8 +4,8 @@ package memory
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
