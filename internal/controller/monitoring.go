@@ -75,6 +75,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	agents, hub := summarizeAgents(c.listLocalAgents()), c.hub.GetStatistics()
 	scrape.AddGauge("agent_sessions", "Agents that this controller masters.", float64(hub.Sessions))
 	scrape.AddGauge("agent_connections", "Agent connections, standby connections included.", float64(hub.Connections))
+	scrape.AddGauge("congestion_slowdown", "The factor by which deltas are spaced out because most agents answer late.", hub.Slowdown)
 	scrape.AddGauge("stale_agents", "Mastered agents whose switch may lack a change older than 5 s.", float64(agents.StaleCount))
 	scrape.AddGauge("held_agents", "Mastered agents that hold their table until they are adopted.", float64(agents.HeldCount))
 	scrape.AddGauge("duplicate_agents", "Mastered agents whose identity another agent also uses.", float64(agents.DuplicateCount))

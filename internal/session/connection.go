@@ -54,6 +54,8 @@ type connection struct {
 	waiters    []*waiter
 	// probedVersion is sentVersion as of the last request for a probe.
 	probedVersion uint64
+	// sampleStart is zero unless a round trip is being measured.
+	sampleStart, nextSample time.Time
 
 	inventory    *view.Inventory
 	acquireNonce uint64

@@ -87,6 +87,7 @@ type Hub struct {
 	// acquiring holds the connections with an open Hello, by nonce.
 	acquiring     map[uint64]*connection
 	acquireQueue  []Acquire
+	congestion    congestionControl
 	statistics    Statistics
 	acceptedCount int
 }

@@ -29,6 +29,8 @@ type Info struct {
 type Statistics struct {
 	Sessions    int
 	Connections int
+	// Slowdown is the factor, at least 1, by which congestion widens the rounds of deltas.
+	Slowdown float64
 
 	SessionsStarted uint64
 	HellosRefused   uint64
@@ -63,7 +65,7 @@ func (h *Hub) GetStatistics() Statistics {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	statistics := h.statistics
-	statistics.Sessions = len(h.sessions)
+	statistics.Sessions, statistics.Slowdown = len(h.sessions), h.congestion.getSlowdown()
 	for _, sender := range h.senders {
 		statistics.Connections += len(sender.connections)
 	}
@@ -83,6 +85,7 @@ func (c *connection) recordProbe(probe *protocol.Probe) {
 		h.statistics.SwitchWrites += after - before
 	}
 	c.probe, c.lastProbe = probe, time.Now()
+	c.finishSample(c.lastProbe)
 	c.releaseWaiters()
 }
 

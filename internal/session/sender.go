@@ -17,7 +17,7 @@ const (
 	maxSenderCount = 4
 	// tickInterval is the period of the scan for due heartbeats and ended congestion.
 	tickInterval = 10 * time.Millisecond
-	// maxRoundInterval bounds the delay that coalescing adds to a change.
+	// maxRoundInterval bounds the delay that coalescing adds to a change, unless the network is congested.
 	maxRoundInterval = 40 * time.Millisecond
 	// bytesPerMessage is the size of the changes that cost an agent as much as
 	// one more message. Counting them widens the rounds as the load grows.
@@ -69,13 +69,13 @@ func (s *sender) run(ctx context.Context) {
 		if scan {
 			nextScan = start.Add(tickInterval / 2)
 		}
-		messageCount := s.prepareRound(start, scan)
+		messageCount, slowdown := s.prepareRound(start, scan)
 		s.writeRound()
 
 		if nextRound.Before(start) {
 			nextRound = start
 		}
-		nextRound = nextRound.Add(min(time.Duration(messageCount*float64(messageInterval)), maxRoundInterval))
+		nextRound = nextRound.Add(computeRoundInterval(time.Duration(messageCount*float64(messageInterval)), slowdown))
 		// A shorter delay carries over to the next round, since timers are no more precise.
 		if delay := time.Until(nextRound); delay > time.Millisecond && !tuning.DisableCoalescing {
 			time.Sleep(delay)
@@ -84,8 +84,9 @@ func (s *sender) run(ctx context.Context) {
 }
 
 // prepareRound encodes the frames of the scheduled connections, or of all if
-// scan is set. It returns the cost of the deltas with changes, in messages.
-func (s *sender) prepareRound(now time.Time, scan bool) (messageCount float64) {
+// scan is set. It returns the cost of the deltas with changes, in messages,
+// and the factor by which congestion widens the round.
+func (s *sender) prepareRound(now time.Time, scan bool) (messageCount, slowdown float64) {
 	h := s.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -120,7 +121,7 @@ func (s *sender) prepareRound(now time.Time, scan bool) (messageCount float64) {
 	s.scheduled = s.scheduled[:0]
 	h.statistics.MessagesSent += uint64(len(s.outputs))
 	h.statistics.BytesSent += uint64(len(s.frames))
-	return messageCount
+	return messageCount, h.congestion.getSlowdown()
 }
 
 // appendSessionFrames appends c's delta and heartbeat, as far as they are due.
@@ -147,6 +148,9 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	}
 	// A heartbeat that is nearly due joins a delta, to save a message.
 	if statusDue || hasChanges && statusAge >= protocol.HeartbeatInterval/2 {
+		if c.state == stateStreaming && !c.transferring && c.startSample(now) {
+			status.RequestsProbe = true
+		}
 		c.lastStatus, status.Nonce, status.Leaving = now, c.probe.Nonce, c.leaving
 		s.frames = protocol.AppendMessage(s.frames, status)
 	}
