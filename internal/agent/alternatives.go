@@ -13,7 +13,7 @@ const (
 	troubledSearchInterval = protocol.HeartbeatInterval
 	// futileSearchInterval applies after a search found no controller that can serve.
 	// Without a majority, or under overload, all agents search at once.
-	futileSearchInterval = time.Second
+	futileSearchInterval = 500 * time.Millisecond
 )
 
 // searchAlternatives keeps the standby connection, and publishes the offers of other controllers.

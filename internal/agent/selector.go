@@ -15,8 +15,8 @@ import (
 const (
 	// penaltyDuration is how long a controller that failed or lagged is tried after the others.
 	penaltyDuration = 4 * time.Second
-	// A handshake costs about thirty times as much as a delta. Unless an agent has
-	// no master, it dials at most dialBurst times and then once per dialInterval,
+	// A handshake costs about thirty times as much as a delta. While its master
+	// may be serving, an agent dials at most dialBurst times and then once per dialInterval,
 	// so that searching cannot overload a cluster that is already slow.
 	dialBurst    = 4
 	dialInterval = 2 * time.Second
@@ -32,7 +32,8 @@ const (
 	searchRoutine searchMode = iota
 	// searchStandbyOnly dials only if there is no standby.
 	searchStandbyOnly
-	// searchStandbyFirst asks the standby first.
+	// searchStandbyFirst asks the standby first. The master is known not to
+	// serve, so dials are not rationed.
 	searchStandbyFirst
 	// searchUrgent asks the standby first, and does not wait long for it.
 	searchUrgent
@@ -189,7 +190,7 @@ func (s *selector) search(ctx context.Context, master string, mode searchMode) *
 	for runningCount := 0; ; {
 		var nextStart <-chan time.Time
 		// A refused connection is cheap, so only a completed handshake spends a token.
-		if master != "" && s.dialLimiter.Tokens() < 1 {
+		if master != "" && mode != searchStandbyFirst && s.dialLimiter.Tokens() < 1 {
 			candidates = slices.DeleteFunc(candidates, func(candidate Controller) bool { return !s.isStandby(candidate) })
 		}
 		if len(candidates) > 0 && searchCtx.Err() == nil {

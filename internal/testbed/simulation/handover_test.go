@@ -227,6 +227,25 @@ func TestMasterAndStandbyFallSilentTogether(t *testing.T) {
 	}
 }
 
+func TestAgentOfIsolatedMasterFindsMajoritySoonAfterLongOutage(t *testing.T) {
+	for offset := range 20 {
+		t.Run("", func(t *testing.T) {
+			runScenario(t, nil, func(w *world, h *hypervisor) {
+				ranked := w.rankControllers(h)
+				for _, c := range ranked {
+					c.peers.close()
+				}
+				time.Sleep(10*time.Second + time.Duration(offset)*400*time.Millisecond)
+				for _, c := range ranked[2:] {
+					c.peers.open()
+				}
+				// The rest of the delivery bound is left for a second fault.
+				w.waitForDelivery(deliveryBound / 3)
+			})
+		})
+	}
+}
+
 func TestOrphanSettlesForLaggingControllerWhenAllLag(t *testing.T) {
 	runScenario(t, nil, func(w *world, h *hypervisor) {
 		for _, c := range w.controllers {
