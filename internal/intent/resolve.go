@@ -41,6 +41,9 @@ func (t *transaction) removeFromIndexes(resource Resource) {
 
 // findTarget returns a hypervisor, network or security group of the end state, or nil.
 func (t *transaction) findTarget(kind Kind, id string) Resource {
+	if target, isResolved := t.prepared.findResolved(t.Snapshot, resourceName{kind, id}); isResolved {
+		return target
+	}
 	target, cached := t.targets[resourceName{kind, id}]
 	if !cached {
 		target = t.FindResource(kind, id)

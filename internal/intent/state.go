@@ -10,7 +10,6 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/zeebo/xxh3"
 )
 
 // SupportedFeatureVersion is the highest feature version that this release implements.
@@ -22,7 +21,8 @@ var ErrUnsupported = errors.New("unsupported by this release")
 // State is the mutable state machine. It is not safe for concurrent use.
 type State struct {
 	current Snapshot
-	// transaction keeps its buffers between commands.
+	// prepared and transaction keep their buffers between commands.
+	prepared    Prepared
 	transaction transaction
 }
 
@@ -99,7 +99,14 @@ func (s *State) ResetIncarnation() {
 // Apply executes the log entry at index, which the leader stamped with logTime.
 // command is nil for an empty entry, and is not modified. The slices of the
 // Outcome are valid until the next call.
-func (s *State) Apply(index uint64, logTime time.Time, command *Command) (outcome Outcome) {
+func (s *State) Apply(index uint64, logTime time.Time, command *Command) Outcome {
+	s.prepared.Prepare(command, nil)
+	return s.ApplyPrepared(index, logTime, &s.prepared)
+}
+
+// ApplyPrepared is Apply for a prepared command, which it consumes.
+func (s *State) ApplyPrepared(index uint64, logTime time.Time, prepared *Prepared) Outcome {
+	command := prepared.command
 	if err := checkSupported(command); err != nil {
 		return Outcome{Fatal: fmt.Errorf("log entry %d: %w", index, err)}
 	}
@@ -110,7 +117,7 @@ func (s *State) Apply(index uint64, logTime time.Time, command *Command) (outcom
 	s.advanceLogTime(logTime)
 	switch kind := command.Kind.(type) {
 	case *Command_Transaction:
-		return s.applyTransaction(kind.Transaction)
+		return s.applyTransaction(kind.Transaction, prepared)
 	case *Command_AcquireBatch:
 		return s.applyAcquires(kind.AcquireBatch)
 	}
@@ -131,9 +138,9 @@ func checkFeatureVersion(version uint32) error {
 	return nil
 }
 
-func (s *State) applyTransaction(request *holdfastv1.ApplyRequest) (outcome Outcome) {
+func (s *State) applyTransaction(request *holdfastv1.ApplyRequest, prepared *Prepared) (outcome Outcome) {
 	t := &s.transaction
-	if err := t.begin(&s.current, request); err != nil {
+	if err := t.begin(&s.current, prepared); err != nil {
 		return Outcome{Result: &Result{Error: err}}
 	}
 	if request.DryRun {
@@ -141,8 +148,7 @@ func (s *State) applyTransaction(request *holdfastv1.ApplyRequest) (outcome Outc
 		t.rollBack()
 		return Outcome{Result: s.newResult(err)}
 	}
-	payloadHash := xxh3.Hash(t.parser.canonical.buffer)
-	outcome.Result = s.executeOnce(request.RequestId, request.IssuedAt, payloadHash, func() *Error {
+	outcome.Result = s.executeOnce(request.RequestId, request.IssuedAt, prepared.payloadHash, func() *Error {
 		if err := t.execute(); err != nil {
 			t.rollBack()
 			return err
@@ -164,7 +170,9 @@ func (s *State) newResult(err *Error) *Result {
 // and issued_at. Its error is an *Error.
 func (s *Snapshot) DryRun(request *holdfastv1.ApplyRequest) ([]Change, error) {
 	var t transaction
-	err := t.begin(&s.Fork().current, request)
+	var prepared Prepared
+	prepared.Prepare(NewTransactionCommand(request), nil)
+	err := t.begin(&s.Fork().current, &prepared)
 	if err == nil {
 		err = t.execute()
 	}

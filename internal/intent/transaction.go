@@ -18,7 +18,7 @@ import (
 //  5. Put routers, rules and ports.
 type transaction struct {
 	*Snapshot
-	parser     parser
+	prepared   *Prepared
 	operations []operation
 	// lastIndexes has the index of the last operation on each resource.
 	lastIndexes map[resourceName]int
@@ -36,13 +36,12 @@ type transaction struct {
 	value       encoder
 }
 
-// begin discards the previous request and parses request.
-func (t *transaction) begin(state *Snapshot, request *holdfastv1.ApplyRequest) *Error {
+// begin discards the previous request and returns the error of parsing the prepared one.
+func (t *transaction) begin(state *Snapshot, prepared *Prepared) *Error {
 	// Clearing a map takes time in proportion to its greatest size.
-	const maxReusedSize = 64
 	if t.targets == nil || max(len(t.operations), len(t.changes), len(t.targets)) > maxReusedSize {
 		*t = transaction{
-			lastIndexes: make(map[resourceName]int, min(len(request.GetOperations()), MaxOperations)),
+			lastIndexes: make(map[resourceName]int, len(prepared.operations)),
 			targets:     map[resourceName]Resource{},
 		}
 	}
@@ -51,12 +50,10 @@ func (t *transaction) begin(state *Snapshot, request *holdfastv1.ApplyRequest) *
 	for kind := range t.byKind {
 		t.byKind[kind] = t.byKind[kind][:0]
 	}
-	t.Snapshot, t.parser.err = state, nil
+	t.Snapshot, t.prepared, t.operations = state, prepared, prepared.operations
 	t.releasedTenants, t.changes, t.undoOffsets = t.releasedTenants[:0], t.changes[:0], t.undoOffsets[:0]
 	t.undoLog.reset()
-	t.parser.canonical.reset()
-	t.operations = t.parser.parseRequest(request, t.operations[:0])
-	return t.parser.err
+	return prepared.parser.err
 }
 
 // execute applies the parsed operations. After an error the tables are inconsistent until rollBack.

@@ -40,6 +40,10 @@ func (t *Tree) Len() int { return t.count }
 // of each other and may be used by different goroutines.
 func (t *Tree) Freeze() { t.owner, t.previous = 0, nil }
 
+// IsUnchangedSince reports whether t has not been written since frozen was
+// copied from it. The first write after Freeze replaces the root.
+func (t *Tree) IsUnchangedSince(frozen *Tree) bool { return t.root == frozen.root }
+
 // Get returns the value of key, which is valid until t is modified.
 func (t *Tree) Get(key []byte) (value []byte, found bool) {
 	current := t.root
