@@ -48,6 +48,7 @@ func (c *connection) handleReply(reply *protocol.Reply) {
 	defer c.hub.mutex.Unlock()
 	if replies := c.queries[reply.Id]; replies != nil {
 		delete(c.queries, reply.Id)
+		c.probe.HoldReason = reply.HoldReason // An adoption shows at once, not with the next probe.
 		replies <- reply
 	}
 }
