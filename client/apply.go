@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -119,7 +120,7 @@ func (c *call) run(ctx context.Context) (*holdfastv1.ApplyResponse, error) {
 				if !c.isUncertain || c.client.pool.ctx.Err() != nil {
 					return nil, c.newError(nil)
 				}
-				sleep(ctx, backoff/2+mathrand.N(backoff/2))
+				_ = wait.Sleep(ctx, backoff/2+mathrand.N(backoff/2))
 				backoff, c.failed = min(2*backoff, maximumRetryBackoff), nil
 				continue
 			}

@@ -13,6 +13,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -126,7 +127,7 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 		if interval = min(2*interval, maximumProbeInterval); e.getHealth() == healthGood {
 			interval = maximumProbeInterval
 		}
-		if !sleep(ctx, minimumProbeInterval) {
+		if wait.Sleep(ctx, minimumProbeInterval) != nil {
 			return
 		}
 		select {
@@ -205,15 +206,5 @@ func (e *endpoint) closeConnections() {
 		if connection := e.connections[index].Swap(nil); connection != nil {
 			_ = connection.Close()
 		}
-	}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ func (h host) SendCheckpoint(name string, message *raftpb.Message) {
 			if err := h.verifyCheckpoint(); err != nil {
 				return err
 			}
-			h.sleep(checkpointRetryDelay)
+			_ = wait.Sleep(h.ctx, checkpointRetryDelay)
 		}
 		h.submit(func() { h.replica.ReportCheckpointSent(message.GetTo(), err == nil) })
 		return nil
@@ -80,19 +81,9 @@ func (n *Node) verifyCheckpoint() error {
 	return nil
 }
 
-// sleep returns false if the node stops first.
-func (n *Node) sleep(duration time.Duration) bool {
-	select {
-	case <-n.ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 // runDiscovery asks seed for the membership while the replica cannot find its cluster.
 func (n *Node) runDiscovery(seed string) {
-	for isRunning := true; isRunning; isRunning = n.sleep(discoveryInterval) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(n.ctx, discoveryInterval) == nil {
 		if isSearching, _ := query(n, n.replica.IsSearching); !isSearching {
 			continue
 		}

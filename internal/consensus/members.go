@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -130,7 +131,7 @@ func (n *Node) TransferLeadership(ctx context.Context, name string) error {
 			return fmt.Errorf("no voter that is reachable and caught up took over leadership: %w", err)
 		}
 		n.submit(func() { n.replica.RequestTransfer(name) })
-		if !n.sleep(transferPollInterval) {
+		if wait.Sleep(n.ctx, transferPollInterval) != nil {
 			return ErrClosed
 		}
 	}

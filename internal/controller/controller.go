@@ -136,13 +136,3 @@ func runPeriodically(ctx context.Context, interval time.Duration, task func(cont
 		}
 	}
 }
-
-// sleep waits for duration, or returns the error of ctx.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

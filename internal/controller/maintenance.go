@@ -18,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/backup"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -95,7 +96,7 @@ func (s clusterService) waitUntilDrained(ctx context.Context, name string, versi
 		if (hasApplied || isAbsent) && target.GetSessionCount() == 0 && local.Leader != "" && (local.Leader != name || !hasSuccessor) {
 			return nil
 		}
-		if err := sleep(ctx, drainPollInterval); err != nil {
+		if err := wait.Sleep(ctx, drainPollInterval); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		if len(lagging) == 0 || !time.Now().Before(deadline) {
 			break
 		}
-		if err := cmp.Or(sleep(ctx, waitRoundInterval), s.checkAvailable()); err != nil {
+		if err := cmp.Or(wait.Sleep(ctx, waitRoundInterval), s.checkAvailable()); err != nil {
 			return nil, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -59,7 +60,7 @@ func (c *controller) querySwitches(ctx context.Context, kind protocol.Query_Kind
 		return failed
 	}
 	failed := runRound(hypervisors)
-	for deadline := time.Now().Add(queryRetryTimeout); len(failed) > 0 && time.Now().Before(deadline) && sleep(ctx, queryRetryInterval) == nil; {
+	for deadline := time.Now().Add(queryRetryTimeout); len(failed) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, queryRetryInterval) == nil; {
 		failed = runRound(failed)
 	}
 	replies := make([]switchReply, len(hypervisors))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // rejectionDelay slows the redialing of a peer that is rejected every time.
@@ -29,19 +30,12 @@ func (t *Transport) Serve() {
 				return
 			} else if err != nil {
 				t.Logger.Warn("cannot accept a peer connection", "error", err)
-				t.sleep(maxRedialDelay)
+				_ = wait.Sleep(t.ctx, maxRedialDelay)
 				continue
 			}
 			t.goroutines.Go(func() { t.serveConnection(tls.Server(raw, serverConfig)) })
 		}
 	})
-}
-
-func (t *Transport) sleep(duration time.Duration) {
-	select {
-	case <-t.ctx.Done():
-	case <-time.After(duration):
-	}
 }
 
 func (t *Transport) serveConnection(tlsConnection *tls.Conn) {
@@ -64,7 +58,7 @@ func (t *Transport) serveConnection(tlsConnection *tls.Conn) {
 		t.Logger.Warn("closing a peer connection", "peer", identity.Name, "error", err)
 	}
 	if isRejected {
-		t.sleep(rejectionDelay)
+		_ = wait.Sleep(t.ctx, rejectionDelay)
 	}
 }
 

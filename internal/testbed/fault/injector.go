@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/monitor"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -128,7 +129,7 @@ func (i *Injector) InjectController(ctx context.Context, action Action, controll
 	}
 	event.Injected = time.Now()
 	i.logger.Info("fault injected", "action", action, "controller", controller.Name, "leader", event.WasLeader, "duration", duration)
-	if err := Sleep(ctx, duration); err != nil {
+	if err := wait.Sleep(ctx, duration); err != nil {
 		return err
 	}
 	event.End = time.Now()
@@ -216,7 +217,7 @@ func (i *Injector) InjectAgents(ctx context.Context, action Action, hypervisors,
 	}
 	event.Injected = time.Now()
 	i.logger.Info("fault injected", "action", action, "agents", len(hypervisors), "duration", duration)
-	if err := Sleep(ctx, duration); err != nil {
+	if err := wait.Sleep(ctx, duration); err != nil {
 		return err
 	}
 	event.End = time.Now()
@@ -228,14 +229,4 @@ func (i *Injector) InjectAgents(ctx context.Context, action Action, hypervisors,
 	i.logger.Info("fault ended", "action", action, "agents", len(hypervisors))
 	i.recordEvent(event)
 	return nil
-}
-
-// Sleep returns nil after duration, or the cause of ctx's end before that.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

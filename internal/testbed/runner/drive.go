@@ -16,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -124,7 +125,7 @@ func (r *run) runScenario(ctx context.Context) {
 }
 
 func (r *run) logProgress(ctx context.Context, generator *load.Generator) {
-	for fault.Sleep(ctx, progressInterval) == nil {
+	for wait.Sleep(ctx, progressInterval) == nil {
 		sentCount, settledCount := generator.GetCounts()
 		var sessionCounts []uint32
 		for _, sample := range r.monitor.GetSamples() {
@@ -137,7 +138,7 @@ func (r *run) logProgress(ctx context.Context, generator *load.Generator) {
 // measureLongestStall returns by how much a short sleep overran at most, until ctx ended.
 func measureLongestStall(ctx context.Context) (longest time.Duration) {
 	const interval = 10 * time.Millisecond
-	for start := time.Now(); fault.Sleep(ctx, interval) == nil; start = time.Now() {
+	for start := time.Now(); wait.Sleep(ctx, interval) == nil; start = time.Now() {
 		longest = max(longest, time.Since(start)-interval)
 	}
 	return longest

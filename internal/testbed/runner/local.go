@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // agentsPerFleet keeps a fleet far below the descriptor limit, and spreads the
@@ -85,7 +85,7 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	go func() {
-		for fault.Sleep(ctx, 100*time.Millisecond) == nil {
+		for wait.Sleep(ctx, 100*time.Millisecond) == nil {
 			if err := r.findCrash(); err != nil {
 				abort(err)
 			}

@@ -14,10 +14,10 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/benchfleet"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
 	"github.com/nalora-cloud/holdfast/internal/testbed/load"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -162,7 +162,7 @@ func (r *run) startAgents(ctx context.Context) (err error) {
 		return err
 	}
 	// The agents open their standby connections within this time.
-	return fault.Sleep(ctx, 1500*time.Millisecond)
+	return wait.Sleep(ctx, 1500*time.Millisecond)
 }
 
 // waitForSwitches returns when every agent has a master and every switch has version.

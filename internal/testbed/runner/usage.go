@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/benchfleet"
-	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
 	"github.com/nalora-cloud/holdfast/internal/testbed/monitor"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // usage holds the cumulative counters of all processes at one time.
@@ -101,7 +101,7 @@ func (r *run) captureProfiles(ctx context.Context) {
 			return err
 		}
 		defer pprof.StopCPUProfile()
-		return fault.Sleep(ctx, time.Duration(seconds)*time.Second)
+		return wait.Sleep(ctx, time.Duration(seconds)*time.Second)
 	})
 	if err := group.Wait(); err != nil {
 		r.Logger.Warn("a CPU profile is missing", "error", err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -95,7 +96,7 @@ func runSnapshotStorm(ctx context.Context, e *Environment) error {
 		return err
 	}
 	// The agents replace their standby connections.
-	if err := fault.Sleep(ctx, time.Second); err != nil {
+	if err := wait.Sleep(ctx, time.Second); err != nil {
 		return err
 	}
 	if err := e.Injector.InjectController(ctx, fault.Kill, victim, crashDuration); err != nil {
@@ -125,7 +126,7 @@ func newLaggingMaster(name, description string, restrictAgents bool) Scenario {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return e.Injector.InjectController(ctx, fault.Lag, lagging, lagDuration) })
 		group.Go(func() error {
-			if err := fault.Sleep(ctx, killOffset); err != nil {
+			if err := wait.Sleep(ctx, killOffset); err != nil {
 				return err
 			}
 			victim, err := e.Injector.ClaimController(ctx, fault.Busiest)
@@ -221,7 +222,7 @@ func runSoak(ctx context.Context, e *Environment) error {
 		if time.Since(e.Start)+gap+stallDuration > e.Duration {
 			return nil
 		}
-		if err := fault.Sleep(ctx, gap); err != nil {
+		if err := wait.Sleep(ctx, gap); err != nil {
 			return err
 		}
 		victim, start := processes[e.Random.IntN(len(processes))], time.Now()

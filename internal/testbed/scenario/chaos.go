@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // selectChaosHypervisors returns the fifth of the hypervisors whose agents chaos faults.
@@ -51,7 +52,7 @@ func shuffleActions(random *rand.Rand, actions ...fault.Action) []fault.Action {
 
 // injectRandomly injects action after a random gap, on a random target, for a random duration.
 func (e *Environment) injectRandomly(ctx context.Context, action fault.Action, random *rand.Rand) error {
-	if err := fault.Sleep(ctx, drawDuration(random, 0, 5*time.Second)); err != nil {
+	if err := wait.Sleep(ctx, drawDuration(random, 0, 5*time.Second)); err != nil {
 		return err
 	}
 	duration := drawDuration(random, 100*time.Millisecond, 5*time.Second)

@@ -13,6 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
 	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -131,11 +132,11 @@ func (e *Environment) waitForRecovery(ctx context.Context) error {
 	if err := e.WaitForBalance(ctx); err != nil {
 		return err
 	}
-	return fault.Sleep(ctx, max(0, time.Until(earliestEnd))+time.Second)
+	return wait.Sleep(ctx, max(0, time.Until(earliestEnd))+time.Second)
 }
 
 func (e *Environment) sleepUntilOffset(ctx context.Context, offset time.Duration) error {
-	return fault.Sleep(ctx, time.Until(e.Start.Add(offset)))
+	return wait.Sleep(ctx, time.Until(e.Start.Add(offset)))
 }
 
 func (e *Environment) injectFault(ctx context.Context, action fault.Action, target fault.Target, duration time.Duration) error {
