@@ -2,16 +2,18 @@ package intent_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+	"google.golang.org/protobuf/encoding/protojson"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protojson"
-	"sigs.k8s.io/yaml"
 )
 
 // baseIntent is applied at version 1.
@@ -42,7 +44,9 @@ func parseRequest(t testing.TB, text string) *holdfastv1.ApplyRequest {
 		if line != "{}" {
 			line = "{" + line + "}"
 		}
-		encoded, err := yaml.YAMLToJSON([]byte(line))
+		var document any
+		require.NoError(t, yaml.Unmarshal([]byte(line), &document), line)
+		encoded, err := json.Marshal(document)
 		require.NoError(t, err, line)
 		operation := &holdfastv1.Operation{}
 		require.NoError(t, protojson.Unmarshal(encoded, operation), line)

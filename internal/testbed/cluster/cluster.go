@@ -15,8 +15,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
-	"sigs.k8s.io/yaml"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/link"
 	"github.com/nalora-cloud/holdfast/internal/testbed/process"
