@@ -8,8 +8,8 @@ package entry
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
-	"net"
 	"net/netip"
 )
 
@@ -73,12 +73,16 @@ func (id PartitionID) Number() uint32 { return uint32(id >> 4) }
 type MAC uint64
 
 // NewMAC converts a 6-byte hardware address.
-func NewMAC(address net.HardwareAddr) MAC {
+func NewMAC(address []byte) MAC {
 	return MAC(binary.BigEndian.Uint16(address))<<32 | MAC(binary.BigEndian.Uint32(address[2:]))
 }
 
 func (m MAC) String() string {
-	return net.HardwareAddr(binary.BigEndian.AppendUint64(nil, uint64(m))[2:]).String()
+	text := make([]byte, 0, len("00:00:00:00:00:00:"))
+	for shift := 40; shift >= 0; shift -= 8 {
+		text = append(hex.AppendEncode(text, []byte{byte(m >> shift)}), ':')
+	}
+	return string(text[:len(text)-1])
 }
 
 // IP is an IPv4 address.

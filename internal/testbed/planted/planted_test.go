@@ -2,8 +2,6 @@ package planted_test
 
 import (
 	"cmp"
-	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -56,18 +54,5 @@ func TestEachDefectIsCaught(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-func TestProductDoesNotImportTheTestbed(t *testing.T) {
-	const module = "github.com/nalora-cloud/holdfast/"
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", module+"internal/agent", module+"internal/controller").CombinedOutput()
-	if err != nil || !strings.Contains(string(output), module+"internal/reconcile") {
-		t.Fatalf("go list: %v\n%s", err, output)
-	}
-	for dependency := range strings.Lines(string(output)) {
-		if strings.HasPrefix(dependency, module+"internal/testbed") {
-			t.Errorf("the agent or the controller depends on %s", dependency)
-		}
 	}
 }

@@ -1,0 +1,2 @@
+// Package architecture tests that the imports follow the data flow of docs/architecture.md.
+package architecture
