@@ -33,10 +33,7 @@ func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfa
 
 func (s switchService) ListFlows(ctx context.Context, call *connect.Request[holdfastv1.ListFlowsRequest]) (*connect.Response[holdfastv1.ListFlowsResponse], error) {
 	hypervisor := call.Msg.Hypervisor
-	snapshot, err := s.readSnapshot(ctx)
-	if err == nil {
-		err = checkHypervisors(snapshot, hypervisor)
-	}
+	snapshot, err := s.readSnapshotWithHypervisors(ctx, hypervisor)
 	if err != nil {
 		return nil, err
 	}
@@ -64,10 +61,7 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 }
 
 func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfastv1.VerifyRequest]) (*connect.Response[holdfastv1.VerifyResponse], error) {
-	snapshot, err := s.readSnapshot(ctx)
-	if err == nil {
-		err = checkHypervisors(snapshot, call.Msg.Hypervisors...)
-	}
+	snapshot, err := s.readSnapshotWithHypervisors(ctx, call.Msg.Hypervisors...)
 	if err != nil {
 		return nil, err
 	}
@@ -92,10 +86,7 @@ func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfas
 }
 
 func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfastv1.AdoptRequest]) (*connect.Response[holdfastv1.AdoptResponse], error) {
-	snapshot, err := s.readSnapshot(ctx)
-	if err == nil {
-		err = checkHypervisors(snapshot, call.Msg.Hypervisors...)
-	}
+	snapshot, err := s.readSnapshotWithHypervisors(ctx, call.Msg.Hypervisors...)
 	if err != nil {
 		return nil, err
 	}
@@ -141,12 +132,16 @@ func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snap
 	return held
 }
 
-// checkHypervisors accepts the hypervisors that are registered or have had an agent.
-func checkHypervisors(snapshot *intent.Snapshot, hypervisors ...string) error {
+// readSnapshotWithHypervisors is readSnapshot, but fails unless each of hypervisors is registered or has had an agent.
+func (s switchService) readSnapshotWithHypervisors(ctx context.Context, hypervisors ...string) (*intent.Snapshot, error) {
+	snapshot, err := s.readSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, hypervisor := range hypervisors {
 		if snapshot.FindResource(intent.KindHypervisor, hypervisor) == nil && snapshot.GetMastership(hypervisor).Epoch == 0 {
-			return newError(connect.CodeNotFound, "hypervisor %q does not exist", hypervisor)
+			return nil, newError(connect.CodeNotFound, "hypervisor %q does not exist", hypervisor)
 		}
 	}
-	return nil
+	return snapshot, nil
 }
