@@ -8,8 +8,8 @@ import (
 	"slices"
 )
 
-// switchReport is one element of GET /switches.
-type switchReport struct {
+// SwitchReport is one element of GET /switches.
+type SwitchReport struct {
 	Hypervisor      string `json:"hypervisor"`
 	Master          string `json:"master"`
 	Epoch           uint64 `json:"epoch"`
@@ -28,11 +28,11 @@ type switchReport struct {
 func NewInspectionHandler(getAgents func() []*Agent) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /switches", func(writer http.ResponseWriter, _ *http.Request) {
-		reports := []switchReport{}
+		reports := []SwitchReport{}
 		for _, agent := range getAgents() {
 			status := agent.GetStatus()
 			state := status.Switch
-			reports = append(reports, switchReport{
+			reports = append(reports, SwitchReport{
 				Hypervisor: status.Hypervisor, Master: status.Master, Epoch: state.Fence.Epoch, Version: state.Fence.Version,
 				FlowCount: state.FlowCount, Adds: state.Writes.Adds, Modifies: state.Writes.Modifies, Deletes: state.Writes.Deletes,
 				IdenticalWrites: state.IdenticalWrites, RejectedBatches: state.RejectedBatches,

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 )
 
@@ -18,30 +19,16 @@ type Fleet struct {
 	URL string
 }
 
-// Switch is one element of the response to GET /switches.
-type Switch struct {
-	Hypervisor      string `json:"hypervisor"`
-	Master          string `json:"master"`
-	Epoch           uint64 `json:"epoch"`
-	Version         uint64 `json:"version"`
-	FlowCount       uint64 `json:"flow_count"`
-	Adds            uint64 `json:"adds"`
-	Modifies        uint64 `json:"modifies"`
-	Deletes         uint64 `json:"deletes"`
-	IdenticalWrites uint64 `json:"identical_writes"`
-	RejectedBatches uint64 `json:"rejected_batches"`
-}
-
 // StartFleet runs agents for hv-0 to hv-(hypervisorCount-1) in one process and
-// returns when each has a master and a verified table.
-func (c *Cluster) StartFleet(ctx context.Context, hypervisorCount int) (*Fleet, error) {
+// returns when each has a master and a verified table. flags go to "holdfast fleet".
+func (c *Cluster) StartFleet(ctx context.Context, hypervisorCount int, flags ...string) (*Fleet, error) {
 	address, err := c.ReserveAddress()
 	if err != nil {
 		return nil, err
 	}
 	caFile, caKeyFile := c.Topology.GetAuthorityFiles()
-	child, err := c.StartChild("fleet", []string{"fleet", "--controllers", c.Topology.FormatAgentSeeds(),
-		"--ca-file", caFile, "--ca-key-file", caKeyFile, "--hypervisors", strconv.Itoa(hypervisorCount), "--listen", address})
+	child, err := c.StartChild("fleet", append([]string{"fleet", "--controllers", c.Topology.FormatAgentSeeds(),
+		"--ca-file", caFile, "--ca-key-file", caKeyFile, "--hypervisors", strconv.Itoa(hypervisorCount), "--listen", address}, flags...))
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +53,7 @@ func (f *Fleet) WaitForVersion(ctx context.Context, version uint64) error {
 }
 
 // ListSwitches returns the response to GET /switches.
-func (f *Fleet) ListSwitches(ctx context.Context) (switches []Switch, err error) {
+func (f *Fleet) ListSwitches(ctx context.Context) (switches []agent.SwitchReport, err error) {
 	body, err := f.fetchPath(ctx, "/switches")
 	if err == nil {
 		err = json.Unmarshal(body, &switches)

@@ -11,6 +11,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
@@ -73,10 +74,10 @@ func (a *Agent) Start() (err error) {
 }
 
 // GetSwitch returns the agent's element of GET /switches.
-func (a *Agent) GetSwitch(ctx context.Context) (cluster.Switch, error) {
+func (a *Agent) GetSwitch(ctx context.Context) (agent.SwitchReport, error) {
 	switches, err := a.ListSwitches(ctx)
 	if err != nil {
-		return cluster.Switch{}, err
+		return agent.SwitchReport{}, err
 	}
 	return switches[0], nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
@@ -79,7 +80,7 @@ func (s *site) applyIntent(t *testing.T, operations ...*holdfastv1.Operation) {
 	}
 }
 
-func (s *site) getSwitch(t *testing.T, index int) cluster.Switch {
+func (s *site) getSwitch(t *testing.T, index int) agent.SwitchReport {
 	t.Helper()
 	state, err := s.Agents[index].GetSwitch(s.ctx)
 	require.NoError(t, err)
