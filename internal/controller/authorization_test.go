@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -104,5 +105,29 @@ func TestRevocation(t *testing.T) {
 	}
 	if after := f.countSwitchWrites(); after != writeCount {
 		t.Fatalf("revoking an agent changed the switch write count from %d to %d", writeCount, after)
+	}
+}
+
+func TestRevokedControllerIsRejectedOnThePeerListener(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 3})
+	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
+	f.requireNoError(err)
+	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: "removed"})
+	f.requireNoError(err)
+	peer := transport.New(transport.Config{Credentials: credentials})
+	waitForAdmission := func(isExpected bool) {
+		t.Helper()
+		f.waitUntil(func() error {
+			if _, err := peer.Discover(f.Controllers[1].PeerAddress); (err == nil) != isExpected {
+				return fmt.Errorf("expected admission to be %t, but discovery returned: %w", isExpected, err)
+			}
+			return nil
+		})
+	}
+
+	waitForAdmission(true)
+	for _, undo := range []bool{false, true} {
+		mustCall(f, f.dial(f.Controllers[0]).Revoke, &holdfastv1.RevokeRequest{Role: "controller", Name: "removed", Undo: undo})
+		waitForAdmission(undo)
 	}
 }

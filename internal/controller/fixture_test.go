@@ -169,7 +169,7 @@ func putPort(index int) *holdfastv1.Operation {
 }
 
 // startFleet gives hypervisorCount hypervisors one port each and an agent.
-func (f *fixture) startFleet(hypervisorCount int) {
+func (f *fixture) startFleet(hypervisorCount int, flags ...string) {
 	f.t.Helper()
 	operations := []*holdfastv1.Operation{putNetwork("shared", "10.0.0.0/24")}
 	for index := range hypervisorCount {
@@ -177,7 +177,7 @@ func (f *fixture) startFleet(hypervisorCount int) {
 	}
 	version := f.apply(operations...)
 	var err error
-	f.fleet, err = f.StartFleet(f.ctx, hypervisorCount)
+	f.fleet, err = f.StartFleet(f.ctx, hypervisorCount, flags...)
 	f.requireNoError(err)
 	f.requireNoError(f.fleet.WaitForVersion(f.ctx, version))
 }

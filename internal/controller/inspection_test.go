@@ -97,6 +97,42 @@ func TestSwitchInspection(t *testing.T) {
 	})
 }
 
+// The switch equals its agent's input, so only its version shows that it lacks a change.
+func TestVerifyReportsALaggingSwitch(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
+	f.startFleet(1, "--master-timeout=1h")
+	var master, other *cluster.Controller
+	masterName := f.listMasters()["hv-0"]
+	for _, controller := range f.Controllers {
+		if controller.Name == masterName {
+			master = controller
+		} else {
+			other = controller
+		}
+	}
+	verify := func() *holdfastv1.VerifyResponse {
+		return mustCall(f, f.dial(other).Verify, &holdfastv1.VerifyRequest{})
+	}
+
+	undoIsolation := f.Isolate(master)
+	f.waitUntil(func() error {
+		return getCallError(f, f.dial(other).Apply, intenttest.NewRequest(intenttest.Delete(intent.KindPort, "port-0")))
+	})
+	verified := verify()
+	if verified.MatchingCount != 0 || len(verified.Differences) != 1 {
+		t.Fatalf("unexpected verification %v while the master of hv-0 is isolated", verified)
+	}
+	f.requireContains(verified.Differences[0].Error, "the switch has version", "expected at least")
+
+	undoIsolation()
+	f.waitUntil(func() error {
+		if verified := verify(); verified.MatchingCount != 1 {
+			return fmt.Errorf("unexpected verification %v after the partition ended", verified)
+		}
+		return nil
+	})
+}
+
 func TestMonitoringShowsAFailover(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(fleetSize)
