@@ -199,7 +199,7 @@ func (a *Agent) Run(ctx context.Context) error {
 
 const (
 	// immediateAttemptCount is the number of attempts to find a current controller.
-	// Later ones are delayed, and settle for any: when the whole cluster is slow,
+	// Later ones are delayed, and accept any: when the whole cluster is slow,
 	// a lagging master is better than none.
 	immediateAttemptCount = 3
 	// maxFailureCount is the number of failures at which the retry delay stops growing.

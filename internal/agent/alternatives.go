@@ -8,19 +8,19 @@ import (
 )
 
 const (
-	// The periods of the search for an alternative, normally and while the master has trouble.
-	routineSearchInterval  = time.Second
-	troubledSearchInterval = protocol.HeartbeatInterval
-	// futileSearchInterval applies after a search found no controller that can serve.
+	// The periods of the search for an alternative, normally and while the master is unhealthy.
+	routineSearchInterval   = time.Second
+	unhealthySearchInterval = protocol.HeartbeatInterval
+	// failedSearchInterval applies after a search found no controller that can serve.
 	// Without a majority, or under overload, all agents search at once.
-	futileSearchInterval = 500 * time.Millisecond
+	failedSearchInterval = 500 * time.Millisecond
 )
 
 // searchAlternatives keeps the standby connection, and publishes the offers of other controllers.
 func (s *session) searchAlternatives(ctx context.Context) {
 	selector, master := s.agent.selector, s.link.controller.Name
-	wasFutile := false
-	for delay := selector.jitter.apply(routineSearchInterval); sleep(ctx, delay, s.troubleSignal); {
+	hasSearchFailed := false
+	for delay := selector.jitter.apply(routineSearchInterval); sleep(ctx, delay, s.escalationSignal); {
 		mode := searchMode(s.searchMode.Load())
 		delay = selector.jitter.apply(routineSearchInterval)
 		if mode == searchRoutine && s.agent.config.Tuning.DisableStandby && selector.isFirstChoice(master) {
@@ -35,18 +35,18 @@ func (s *session) searchAlternatives(ctx context.Context) {
 		}
 		if status == nil {
 			s.alternative.Store(nil)
-			if wasFutile {
-				delay = selector.jitter.apply(futileSearchInterval)
+			if hasSearchFailed {
+				delay = selector.jitter.apply(failedSearchInterval)
 			} else if mode == searchUrgent {
 				delay = 0
 			}
-			wasFutile = true
+			hasSearchFailed = true
 			continue
 		}
-		wasFutile = false
+		hasSearchFailed = false
 		s.alternative.Store(&offer{status, requested, time.Now()})
 		if mode != searchRoutine {
-			delay = troubledSearchInterval
+			delay = unhealthySearchInterval
 		}
 	}
 }
@@ -72,7 +72,7 @@ func (s *session) setSearchMode(mode searchMode) {
 		(*cancel)()
 	}
 	select {
-	case s.troubleSignal <- struct{}{}:
+	case s.escalationSignal <- struct{}{}:
 	default:
 	}
 }

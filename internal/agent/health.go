@@ -19,8 +19,8 @@ var (
 )
 
 const (
-	// troubledReadTimeout is the read timeout while the master is silent.
-	troubledReadTimeout = 10 * time.Millisecond
+	// silentReadTimeout is the read timeout while the master is silent.
+	silentReadTimeout = 10 * time.Millisecond
 	// minSuspicion lets a master that was stalled together with the agent resume.
 	minSuspicion = 40 * time.Millisecond
 	// abandonTimeout is the silence after which the agent reconnects although no other controller answers.
@@ -49,7 +49,7 @@ type offer struct {
 
 // health decides when to leave a master. It performs no I/O and reads no clock.
 //
-// A trouble alone only starts the search for another controller. The agent
+// A symptom alone only starts the search for another controller. The agent
 // moves once one has answered, so that a stall or an overload of the agent's
 // own host, or an election, moves nobody.
 type health struct {
@@ -76,11 +76,11 @@ type health struct {
 	echoWait    time.Duration
 	echoPending bool
 
-	troubleStart time.Time
+	unhealthySince time.Time
 }
 
 func (h *health) getReadDeadline(now time.Time) time.Time {
-	deadline, earliest := h.lastHeard.Add(h.masterTimeout-minSuspicion), now.Add(troubledReadTimeout)
+	deadline, earliest := h.lastHeard.Add(h.masterTimeout-minSuspicion), now.Add(silentReadTimeout)
 	if deadline.Before(earliest) {
 		return earliest
 	}
@@ -106,7 +106,7 @@ func (h *health) recordStatus(status *protocol.Status, isEcho bool) {
 	}
 }
 
-func (h *health) getTrouble(now time.Time) error {
+func (h *health) findSymptom(now time.Time) error {
 	switch {
 	case h.timedOut:
 		return errSilent
@@ -125,24 +125,24 @@ func (h *health) getTrouble(now time.Time) error {
 // decide returns how the agent should search for another controller, and the
 // reason to leave now, if any. alternative is the latest offer, or nil.
 func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, reason error) {
-	trouble := h.getTrouble(now)
-	if trouble == nil {
-		h.troubleStart = time.Time{}
+	symptom := h.findSymptom(now)
+	if symptom == nil {
+		h.unhealthySince = time.Time{}
 		if h.swept && alternative != nil && alternative.status.AcceptsReturn {
 			return searchRoutine, errReturning
 		}
 		return searchRoutine, nil
 	}
-	if h.troubleStart.IsZero() {
-		h.troubleStart = now
+	if h.unhealthySince.IsZero() {
+		h.unhealthySince = now
 	}
-	shouldLeave := alternative != nil && !alternative.requested.Before(h.troubleStart)
+	shouldLeave := alternative != nil && !alternative.requested.Before(h.unhealthySince)
 	mode = searchStandbyFirst
 	switch {
-	case errors.Is(trouble, errSilent):
+	case errors.Is(symptom, errSilent):
 		mode = searchUrgent
-		shouldLeave = (shouldLeave && h.silence >= h.masterTimeout || h.silence >= abandonTimeout) && now.Sub(h.troubleStart) >= minSuspicion
-	case errors.Is(trouble, errStale):
+		shouldLeave = (shouldLeave && h.silence >= h.masterTimeout || h.silence >= abandonTimeout) && now.Sub(h.unhealthySince) >= minSuspicion
+	case errors.Is(symptom, errStale):
 		// A master that is behind but advancing is probably overloaded, like all
 		// the others. Handshakes and moves would make that worse.
 		requiredCurrentMs := uint32(minCurrentMs)
@@ -150,12 +150,12 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 			mode, requiredCurrentMs = searchStandbyOnly, minSteadyCurrentMs
 		}
 		shouldLeave = shouldLeave && alternative.status.CurrentMs >= requiredCurrentMs && h.lastStatus.After(alternative.answered)
-	case errors.Is(trouble, errStalled):
+	case errors.Is(symptom, errStalled):
 		// Without a majority, no snapshot begins anywhere, and waiting is best.
-		shouldLeave = shouldLeave || h.snapshotSize > 0 && now.Sub(h.troubleStart) > firstSnapshotTimeout
+		shouldLeave = shouldLeave || h.snapshotSize > 0 && now.Sub(h.unhealthySince) > firstSnapshotTimeout
 	}
 	if !shouldLeave {
 		return mode, nil
 	}
-	return mode, trouble
+	return mode, symptom
 }

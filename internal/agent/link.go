@@ -58,7 +58,7 @@ func dialLink(ctx context.Context, config *Config, controller Controller, onWelc
 	}, nil
 }
 
-// close skips the TLS closure alert, which could block on a stuck controller.
+// close skips the TLS closure alert, which could block on a stalled controller.
 func (l *link) close() { l.transport.Close() }
 
 func (l *link) send(frames []byte) error {

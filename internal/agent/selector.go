@@ -24,7 +24,7 @@ const (
 	unreachableLogInterval = 30 * time.Second
 )
 
-// searchMode says how much a search for another controller hurries.
+// searchMode is the urgency of a search for another controller.
 type searchMode int32
 
 const (

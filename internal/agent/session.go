@@ -33,16 +33,16 @@ type session struct {
 	background      sync.WaitGroup
 
 	// These fields connect the read loop and searchAlternatives.
-	searchMode    atomic.Int32
-	troubleSignal chan struct{}
-	cancelSearch  atomic.Pointer[context.CancelFunc]
-	alternative   atomic.Pointer[offer]
+	searchMode       atomic.Int32
+	escalationSignal chan struct{}
+	cancelSearch     atomic.Pointer[context.CancelFunc]
+	alternative      atomic.Pointer[offer]
 }
 
 // runSession returns why the session ended, and for how long it streamed. By
 // then the link is closed and nothing that it delivered can be applied any more.
 func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (time.Duration, error) {
-	s := &session{agent: a, link: link, isLastResort: isLastResort, troubleSignal: make(chan struct{}, 1)}
+	s := &session{agent: a, link: link, isLastResort: isLastResort, escalationSignal: make(chan struct{}, 1)}
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, link.close)
 	err := s.sendHello()

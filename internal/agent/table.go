@@ -227,10 +227,10 @@ func (t *table) repair() {
 func (t *table) repairContinuously(ctx context.Context) {
 	for {
 		select {
-		case <-t.target.Disturbed():
+		case <-t.target.Invalidated():
 			t.repair()
 		case <-t.failureSignal:
-			if sleep(ctx, repairInterval, t.target.Disturbed()) {
+			if sleep(ctx, repairInterval, t.target.Invalidated()) {
 				t.repair()
 			}
 		case <-ctx.Done():

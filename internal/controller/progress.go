@@ -33,7 +33,7 @@ type pendingVersion struct {
 	since   time.Time
 }
 
-// progressTracker tells a replica or a switch that is stuck from one that
+// progressTracker tells a replica or a switch that is stalled from one that
 // merely trails a stream of changes.
 type progressTracker struct {
 	mutex    sync.Mutex
@@ -63,7 +63,7 @@ func (p *progressTracker) record(now time.Time, appliedIndex, commitIndex uint64
 	p.switches = switches
 }
 
-// checkReplica fails if the apply loop is stuck.
+// checkReplica fails if the apply loop is stalled.
 func (p *progressTracker) checkReplica(now time.Time, appliedIndex uint64) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -17,7 +17,7 @@ func TestOnlyASwitchThatMissesAnOldChangeIsStale(t *testing.T) {
 			{Hypervisor: "trailing", SentVersion: 100*second + 100, Version: 100 * second},
 			{Hypervisor: "idle", SentVersion: 5, Version: 5},
 			{Hypervisor: "just-changed", SentVersion: 5 + 900*(second/9), Version: 5},
-			{Hypervisor: "stuck", SentVersion: 100*second + 100, Version: 50},
+			{Hypervisor: "stalled", SentVersion: 100*second + 100, Version: 50},
 			{Hypervisor: "silent", ReportAge: 2 * staleAfter},
 			{Hypervisor: "failing", SwitchError: "connection refused"},
 			{Hypervisor: "held", SentVersion: 5, HoldReason: "another cluster"},
@@ -34,7 +34,7 @@ func TestOnlyASwitchThatMissesAnOldChangeIsStale(t *testing.T) {
 	}
 }
 
-func TestOnlyAStuckApplyLoopIsUnhealthy(t *testing.T) {
+func TestOnlyAStalledApplyLoopIsUnhealthy(t *testing.T) {
 	var tracker progressTracker
 	now := time.Unix(0, 0)
 	for _, step := range []struct {

@@ -170,8 +170,8 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 	return nil
 }
 
-// answerProbe serves a standby connection. It takes no lock: when a master has
-// trouble, all its agents probe at once, and must not delay the apply loop.
+// answerProbe serves a standby connection. It takes no lock: when a master is
+// unhealthy, all its agents probe at once, and must not delay the apply loop.
 func (c *connection) answerProbe(probe *protocol.Probe) error {
 	h := c.hub
 	status := h.getStatus()

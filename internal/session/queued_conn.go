@@ -12,7 +12,7 @@ import (
 // queuedConn is a net.Conn whose Write never blocks: what the socket does not
 // take at once is queued and written by a temporary goroutine. It lies below
 // TLS, so that one goroutine can write to thousands of agents although some of
-// them are stuck. Writers bound the queue by checking isCongested.
+// them are blocked. Writers bound the queue by checking isCongested.
 type queuedConn struct {
 	net.Conn
 	socket    syscall.RawConn // nil if the connection is not a socket.

@@ -25,9 +25,9 @@ type Switch interface {
 	ListFlows() ([]string, error)
 	// GetBindings returns the complete set of local interfaces. The caller must not modify it.
 	GetBindings() Bindings
-	// Disturbed receives a value when the table needs Synchronize: the switch
+	// Invalidated receives a value when the table needs Synchronize: the switch
 	// restarted, someone else wrote to it, or the bindings changed.
-	Disturbed() <-chan struct{}
+	Invalidated() <-chan struct{}
 }
 
 // SynchronizeMode selects how Synchronize treats the fence.

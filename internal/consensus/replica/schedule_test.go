@@ -149,15 +149,15 @@ func (s *schedule) exposeOldDisk() {
 	}
 	followers := slices.DeleteFunc(slices.Clone(s.nodes[:s.voterCount]), func(n *simulatedNode) bool { return n == leader })
 	s.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
-	victim, witness, oldDisk := followers[0], followers[1], followers[0].disk
-	s.partition(leader, victim, witness)
+	faulty, witness, oldDisk := followers[0], followers[1], followers[0].disk
+	s.partition(leader, faulty, witness)
 	if s.random.IntN(2) == 0 {
 		// The acknowledgement that completes the majority is still to come.
 		s.getLink(leader, witness).extraDelay = s.drawDuration(400 * time.Millisecond)
 	}
 	s.propose(leader, nil)
 	s.runFor(s.drawDuration(60 * time.Millisecond))
-	s.replaceDisk(victim, oldDisk, true)
+	s.replaceDisk(faulty, oldDisk, true)
 	if s.random.IntN(2) == 0 {
 		s.partition(leader, witness)
 	} else {

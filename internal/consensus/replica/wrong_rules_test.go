@@ -85,26 +85,26 @@ func TestFenceStopsALateCommit(t *testing.T) {
 	runScenario := func(rule wrongRule) {
 		s, leader, followers := startSimulation(t, 1, nil)
 		s.rule = rule
-		victim, witness, rebooted, lagging := followers[0], followers[1], followers[2], followers[3]
-		oldDisk := victim.disk
-		s.partition(leader, victim, witness)
+		faulty, witness, rebooted, lagging := followers[0], followers[1], followers[2], followers[3]
+		oldDisk := faulty.disk
+		s.partition(leader, faulty, witness)
 		s.getLink(leader, witness).extraDelay = 100 * time.Millisecond
 		s.propose(leader, nil)
 		s.runFor(3 * time.Millisecond)
 
 		s.partition(leader)
 		s.getLink(witness, leader).isBlocked = false
-		victim.crash(false)
+		faulty.crash(false)
 		rebooted.crash(false)
-		victim.disk, victim.record, rebooted.record = oldDisk, nil, nil
+		faulty.disk, faulty.record, rebooted.record = oldDisk, nil, nil
 		for _, n := range []*simulatedNode{witness, lagging} {
 			n.runStep(func() { n.replica.ReportDisconnected(leader.name) })
 		}
 		s.startAll()
-		require.True(t, s.runUntil(90*time.Millisecond, func() bool { return victim.replica.raft != nil && rebooted.replica.raft != nil }))
+		require.True(t, s.runUntil(90*time.Millisecond, func() bool { return faulty.replica.raft != nil && rebooted.replica.raft != nil }))
 		s.partition(leader, witness)
 		s.runFor(time.Second)
-		require.NoError(t, s.proposeAndWait(victim))
+		require.NoError(t, s.proposeAndWait(faulty))
 	}
 	runScenario(correctRules)
 	require.ErrorContains(t, catchPanic(func() error { runScenario(noFence); return nil }), "committed entry 3")

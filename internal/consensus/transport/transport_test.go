@@ -108,7 +108,7 @@ func TestHeartbeatOvertakesABlockedAppend(t *testing.T) {
 	require.Equal(t, "a", receiveValue(t, receiver.disconnections))
 }
 
-func TestQueueToAStuckPeerIsBounded(t *testing.T) {
+func TestQueueToABlockedPeerIsBounded(t *testing.T) {
 	_, sender, receiver := startConnectedPair(t)
 	defer close(receiver.bulkGate)
 	message := newRaftMessage(raftpb.MsgApp, schema.NewCommandEntry(schema.EntryHeader{}, make([]byte, 8<<20)))

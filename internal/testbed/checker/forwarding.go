@@ -24,7 +24,7 @@ const (
 )
 
 // checkForwarding traces packets through the final tables and compares their
-// fate with reachability. The expected tables share the product's mapping from
+// verdict with reachability. The expected tables share the product's mapping from
 // entries to flows, so only this check can find a fault in that mapping. It
 // compiles the tables here, and recompileTables shows that the switches hold them.
 func (c *checker) checkForwarding(final *intent.Snapshot) {

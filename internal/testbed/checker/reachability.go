@@ -13,7 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/trace"
 )
 
-// reachability decides a packet's fate from the resources as the client wrote
+// reachability decides a packet's verdict from the resources as the client wrote
 // them. It uses no allocated number, entry or flow.
 type reachability struct {
 	networks       map[string]*holdfastv1.Network

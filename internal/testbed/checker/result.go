@@ -64,7 +64,7 @@ func (v Violation) String() string {
 	return fmt.Sprintf("%s %s: %s", v.Promise, v.Kind, v.Message)
 }
 
-// Delivery is the fate of one call.
+// Delivery is the outcome of one call.
 type Delivery struct {
 	// FanOut counts the hypervisors, with or without an agent, whose expected
 	// table the call changed.

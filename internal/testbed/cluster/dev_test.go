@@ -129,12 +129,12 @@ func TestDevRestartsAndResumes(t *testing.T) {
 	}
 
 	// If dev restarted the controller, its command could not bind the ports.
-	victim := described.Controllers[0]
-	if err := syscall.Kill(victim.PID, syscall.SIGKILL); err != nil {
+	faulty := described.Controllers[0]
+	if err := syscall.Kill(faulty.PID, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
-	waitForExit(t, victim.PID)
-	restarted := startProcess(t, filepath.Join(directory, "restarted.log"), victim.Command...)
+	waitForExit(t, faulty.PID)
+	restarted := startProcess(t, filepath.Join(directory, "restarted.log"), faulty.Command...)
 	waitUntil(t, func() error {
 		return described.postApply(`{"put": {"port": {"id": "port-1", "network": "net-1", "mac": "02:00:00:00:00:01", "ips": ["10.0.0.5"], "hypervisor": "hv-3"}}}`)
 	})

@@ -23,7 +23,7 @@ type Namespace struct {
 // test without the privilege to do so, or fails it with CI=true.
 func NewNamespace(t testing.TB) *Namespace {
 	t.Helper()
-	RequirePrograms(t, "ip", "ethtool", "ping")
+	requirePrograms(t, "ip", "ethtool", "ping")
 	namespace := &Namespace{}
 	err := runOnSwitchedThread(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, func() (err error) {
 		namespace.file, err = os.Open(threadNamespacePath)

@@ -105,7 +105,7 @@ func TestSeparateRoles(t *testing.T) {
 		t.Cleanup(started.Kill)
 		return started
 	}
-	victim := startRole("controller", 0, "--create")
+	faulty := startRole("controller", 0, "--create")
 	for index := 1; index < 4; index++ {
 		startRole("controller", index, "--create")
 	}
@@ -128,7 +128,7 @@ func TestSeparateRoles(t *testing.T) {
 		}
 		switch loadLineCount++; loadLineCount {
 		case 1:
-			victim.Kill()
+			faulty.Kill()
 		case 2:
 			startRole("controller", 0)
 		}

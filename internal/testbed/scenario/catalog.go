@@ -79,19 +79,19 @@ func newIdleFailover() Scenario {
 	return scenario
 }
 
-// confineAgents lets the agents of victim reach only victim and survivor. They
+// confineAgents lets the agents of faulty reach only faulty and survivor. They
 // still reach a current controller, so this suspends no promise.
-func (e *Environment) confineAgents(ctx context.Context, victim, survivor string) (undo func() error, err error) {
-	return e.Agents.InjectFault(ctx, fault.RestrictAgents, e.Placement[victim], []string{victim, survivor})
+func (e *Environment) confineAgents(ctx context.Context, faulty, survivor string) (undo func() error, err error) {
+	return e.Agents.InjectFault(ctx, fault.RestrictAgents, e.Placement[faulty], []string{faulty, survivor})
 }
 
 func runSnapshotStorm(ctx context.Context, e *Environment) error {
-	victim, err := e.Injector.ClaimController(ctx, fault.Busiest)
+	faulty, err := e.Injector.ClaimController(ctx, fault.Busiest)
 	if err != nil {
 		return err
 	}
-	survivor := e.Cluster.Controllers[(victim.Index+1)%len(e.Cluster.Controllers)]
-	undo, err := e.confineAgents(ctx, victim.Name, survivor.Name)
+	survivor := e.Cluster.Controllers[(faulty.Index+1)%len(e.Cluster.Controllers)]
+	undo, err := e.confineAgents(ctx, faulty.Name, survivor.Name)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func runSnapshotStorm(ctx context.Context, e *Environment) error {
 	if err := wait.Sleep(ctx, time.Second); err != nil {
 		return err
 	}
-	if err := e.Injector.InjectController(ctx, fault.Kill, victim, crashDuration); err != nil {
+	if err := e.Injector.InjectController(ctx, fault.Kill, faulty, crashDuration); err != nil {
 		return err
 	}
 	// Undone earlier, the agents would first spread over the other survivors.
@@ -129,16 +129,16 @@ func newLaggingMaster(name, description string, restrictAgents bool) Scenario {
 			if err := wait.Sleep(ctx, killOffset); err != nil {
 				return err
 			}
-			victim, err := e.Injector.ClaimController(ctx, fault.Busiest)
+			faulty, err := e.Injector.ClaimController(ctx, fault.Busiest)
 			if err != nil {
 				return err
 			}
 			if restrictAgents {
 				group.Go(func() error {
-					return e.Injector.InjectAgents(ctx, fault.RestrictAgents, e.Placement[victim.Name], []string{victim.Name, lagging.Name}, 4*time.Second)
+					return e.Injector.InjectAgents(ctx, fault.RestrictAgents, e.Placement[faulty.Name], []string{faulty.Name, lagging.Name}, 4*time.Second)
 				})
 			}
-			return e.Injector.InjectController(ctx, fault.Kill, victim, crashDuration)
+			return e.Injector.InjectController(ctx, fault.Kill, faulty, crashDuration)
 		})
 		return group.Wait()
 	}
@@ -225,10 +225,10 @@ func runSoak(ctx context.Context, e *Environment) error {
 		if err := wait.Sleep(ctx, gap); err != nil {
 			return err
 		}
-		victim, start := processes[e.Random.IntN(len(processes))], time.Now()
-		victim.Pause()
+		faulty, start := processes[e.Random.IntN(len(processes))], time.Now()
+		faulty.Pause()
 		time.Sleep(stallDuration)
-		victim.Resume()
+		faulty.Resume()
 		e.Stalls = append(e.Stalls, time.Since(start))
 	}
 }

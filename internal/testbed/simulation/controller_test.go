@@ -17,7 +17,7 @@ import (
 type replicatedLog struct {
 	clusterID string
 	// quorum is closed while nothing can be committed.
-	quorum valve
+	quorum gate
 
 	mutex     sync.Mutex
 	state     *intent.State
@@ -84,7 +84,7 @@ type controller struct {
 	name        string
 	credentials *pki.Credentials
 	// running is closed while the process is paused, and peers while it is cut off from the log.
-	running, peers valve
+	running, peers gate
 
 	mutex    sync.Mutex
 	log      *replicatedLog
@@ -153,7 +153,7 @@ func (c *controller) applyLog(ctx context.Context, log *replicatedLog, hub *sess
 		var lag time.Duration
 		c.configure(func(c *controller) { lag = c.lag })
 		time.Sleep(time.Until(committed.time.Add(lag + time.Millisecond)))
-		if !waitForValves(ctx.Done(), &c.running, &c.peers) {
+		if !waitForGates(ctx.Done(), &c.running, &c.peers) {
 			return
 		}
 		outcome := state.Apply(index, committed.time, committed.command)
@@ -193,15 +193,15 @@ func (c *controller) propose(ctx context.Context, log *replicatedLog, requests [
 			&intent.Acquire{Hypervisor: request.Hypervisor, Controller: c.name, ExpectedEpoch: request.ExpectedEpoch, Nonce: request.Nonce})
 	}
 	random := c.world.newRandom(c.name)
-	fate, delay := random.IntN(10), time.Duration(random.Int64N(int64(3*time.Millisecond)))
+	outcome, delay := random.IntN(10), time.Duration(random.Int64N(int64(3*time.Millisecond)))
 	c.configure(func(c *controller) { delay += c.proposalDelay })
-	if fate == 0 {
+	if outcome == 0 {
 		return errUnknownOutcome
 	}
 	committed := make(chan struct{})
 	c.world.group.Go(func() {
 		time.Sleep(delay)
-		if waitForValves(c.world.ctx.Done(), &c.running, &c.peers, &log.quorum) {
+		if waitForGates(c.world.ctx.Done(), &c.running, &c.peers, &log.quorum) {
 			log.append(intent.NewAcquireCommand(acquires...))
 			close(committed)
 		}
@@ -211,7 +211,7 @@ func (c *controller) propose(ctx context.Context, log *replicatedLog, requests [
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if fate == 1 {
+	if outcome == 1 {
 		return errUnknownOutcome
 	}
 	return nil

@@ -153,7 +153,7 @@ func TestAgentLeavesControllerThatNeverCommitsItsHello(t *testing.T) {
 	})
 }
 
-func TestAgentLeavesTroubledMaster(t *testing.T) {
+func TestAgentLeavesUnhealthyMaster(t *testing.T) {
 	for name, test := range map[string]struct {
 		inject  func(*hypervisor, *controller)
 		timeout time.Duration
@@ -184,7 +184,7 @@ func TestStallsAndElectionsMoveNobody(t *testing.T) {
 	runScenario(t, nil, func(w *world, h *hypervisor) {
 		master := h.getMaster()
 		for step := range 100 {
-			for stalled, duration := range map[*valve]time.Duration{&master.running: 150 * time.Millisecond, &w.log.quorum: 400 * time.Millisecond} {
+			for stalled, duration := range map[*gate]time.Duration{&master.running: 150 * time.Millisecond, &w.log.quorum: 400 * time.Millisecond} {
 				stalled.close()
 				time.Sleep(duration)
 				stalled.open()
@@ -246,7 +246,7 @@ func TestAgentOfIsolatedMasterFindsMajoritySoonAfterLongOutage(t *testing.T) {
 	}
 }
 
-func TestOrphanSettlesForLaggingControllerWhenAllLag(t *testing.T) {
+func TestAgentWithoutMasterAcceptsLaggingControllerWhenAllLag(t *testing.T) {
 	runScenario(t, nil, func(w *world, h *hypervisor) {
 		for _, c := range w.controllers {
 			c.configure(func(c *controller) { c.lag = 700 * time.Millisecond })
@@ -300,16 +300,16 @@ func TestChangesWhileAgentIsAway(t *testing.T) {
 	})
 }
 
-func TestStuckAgentDelaysNobodyAndItsQueueIsBounded(t *testing.T) {
+func TestBlockedAgentDelaysNobodyAndItsQueueIsBounded(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 1, func(w *world) {
 		w.createNetwork()
-		stuck, healthy, c := w.addHypervisor("hv-0"), w.addHypervisor("hv-1"), w.controllers[0]
-		stuck.config.Tuning.MasterTimeout = time.Hour
-		stuck.startAgent()
+		blocked, healthy, c := w.addHypervisor("hv-0"), w.addHypervisor("hv-1"), w.controllers[0]
+		blocked.config.Tuning.MasterTimeout = time.Hour
+		blocked.startAgent()
 		healthy.startAgent()
 		w.waitForDelivery(time.Second)
-		stuck.routes[c.name].down.close()
+		blocked.routes[c.name].down.close()
 		// Each pair of transactions changes 30,000 entries of a view of 2,000.
 		for range 16 {
 			w.apply(putPorts(portCount, 7500, "hv-2")...)
@@ -321,7 +321,7 @@ func TestStuckAgentDelaysNobodyAndItsQueueIsBounded(t *testing.T) {
 			w.apply(deletions...)
 			w.waitForDelivery(100*time.Millisecond, healthy)
 		}
-		stuck.routes[c.name].down.open()
+		blocked.routes[c.name].down.open()
 		w.waitForDelivery(deliveryBound)
 		if statistics := c.getHub().GetStatistics(); statistics.QueueOverflows != 1 {
 			w.t.Errorf("got statistics %+v, expected one overflow", statistics)

@@ -26,16 +26,16 @@ type hypervisor struct {
 	agent     *agent.Agent
 	stopAgent func()
 
-	mutex     sync.Mutex
-	table     *memory.Switch
-	disturbed chan struct{}
+	mutex       sync.Mutex
+	table       *memory.Switch
+	invalidated chan struct{}
 	// lastFence survives a restart of the switch.
 	lastFence vswitch.Fence
 	failure   error
 }
 
 func (w *world) addHypervisor(name string) *hypervisor {
-	h := &hypervisor{world: w, name: name, routes: map[string]*route{}, table: memory.New(), disturbed: make(chan struct{}, 1)}
+	h := &hypervisor{world: w, name: name, routes: map[string]*route{}, table: memory.New(), invalidated: make(chan struct{}, 1)}
 	h.config = agent.Config{
 		Hypervisor: name, Credentials: w.issue(pki.RoleAgent, name), Switch: h, Dial: h.dial, Logger: w.logger,
 		Tuning: agent.Tuning{SnapshotEncoding: agent.SnapshotPatch},
@@ -66,7 +66,7 @@ func (h *hypervisor) startAgent() {
 
 func (h *hypervisor) dial(ctx context.Context, target agent.Controller) (net.Conn, error) {
 	w, r, c := h.world, h.routes[target.Address], h.world.getController(target.Address)
-	if !waitForValves(ctx.Done(), &r.up, &r.down) {
+	if !waitForGates(ctx.Done(), &r.up, &r.down) {
 		return nil, ctx.Err()
 	}
 	var accepting *listener
@@ -99,7 +99,7 @@ func (h *hypervisor) restartSwitch() {
 	defer h.mutex.Unlock()
 	h.table = memory.New()
 	select {
-	case h.disturbed <- struct{}{}:
+	case h.invalidated <- struct{}{}:
 	default:
 	}
 }
@@ -113,7 +113,7 @@ func (h *hypervisor) setFailure(err error) {
 func (h *hypervisor) GetState() vswitch.State       { return h.getTable().GetState() }
 func (h *hypervisor) ListFlows() ([]string, error)  { return h.getTable().ListFlows() }
 func (h *hypervisor) GetBindings() vswitch.Bindings { return nil }
-func (h *hypervisor) Disturbed() <-chan struct{}    { return h.disturbed }
+func (h *hypervisor) Invalidated() <-chan struct{}  { return h.invalidated }
 
 func (h *hypervisor) Apply(batch *vswitch.Batch) error {
 	h.mutex.Lock()

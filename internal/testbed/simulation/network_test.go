@@ -6,42 +6,42 @@ import (
 	"time"
 )
 
-// valve blocks its waiters while at least one fault has closed it.
-type valve struct {
+// gate blocks its waiters while at least one fault has closed it.
+type gate struct {
 	mutex      sync.Mutex
 	closeCount int
 	opened     chan struct{}
 }
 
-func (v *valve) close() {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.closeCount++; v.closeCount == 1 {
-		v.opened = make(chan struct{})
+func (g *gate) close() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.closeCount++; g.closeCount == 1 {
+		g.opened = make(chan struct{})
 	}
 }
 
-func (v *valve) open() {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.closeCount--; v.closeCount == 0 {
-		close(v.opened)
-		v.opened = nil
+func (g *gate) open() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.closeCount--; g.closeCount == 0 {
+		close(g.opened)
+		g.opened = nil
 	}
 }
 
-func (v *valve) getOpened() <-chan struct{} {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return v.opened
+func (g *gate) getOpened() <-chan struct{} {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.opened
 }
 
-func (v *valve) isClosed() bool { return v.getOpened() != nil }
+func (g *gate) isClosed() bool { return g.getOpened() != nil }
 
-// waitForValves returns false if done is closed first.
-func waitForValves(done <-chan struct{}, valves ...*valve) bool {
-	for index := 0; index < len(valves); index++ {
-		if opened := valves[index].getOpened(); opened != nil {
+// waitForGates returns false if done is closed first.
+func waitForGates(done <-chan struct{}, gates ...*gate) bool {
+	for index := 0; index < len(gates); index++ {
+		if opened := gates[index].getOpened(); opened != nil {
 			select {
 			case <-opened:
 				index = -1
@@ -56,7 +56,7 @@ func waitForValves(done <-chan struct{}, valves ...*valve) bool {
 // route is the network between one agent and one controller. As with TCP, a
 // lost packet shows as a delay, and nothing arrives out of order.
 type route struct {
-	up, down valve
+	up, down gate
 
 	mutex sync.Mutex
 	// onDownstream sees the number of bytes that a connection has carried to the
@@ -79,7 +79,7 @@ type segment struct {
 }
 
 // forward carries one direction of a connection, and then its closure.
-func (w *world) forward(from, to net.Conn, r *route, downstream bool, stream string, valves ...*valve) {
+func (w *world) forward(from, to net.Conn, r *route, downstream bool, stream string, gates ...*gate) {
 	const windowSegments = 64
 	segments := make(chan segment, windowSegments)
 	w.group.Go(func() {
@@ -119,7 +119,7 @@ func (w *world) forward(from, to net.Conn, r *route, downstream bool, stream str
 			if rate > 0 {
 				time.Sleep(time.Duration(len(received.data)) * time.Second / time.Duration(rate))
 			}
-			if !waitForValves(w.ctx.Done(), valves...) {
+			if !waitForGates(w.ctx.Done(), gates...) {
 				return
 			}
 			if len(received.data) > 0 {

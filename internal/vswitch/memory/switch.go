@@ -194,5 +194,5 @@ func (s *Switch) ListFlows() ([]string, error) {
 // GetBindings returns nil: every port is bound, and its OpenFlow number is its slot.
 func (*Switch) GetBindings() vswitch.Bindings { return nil }
 
-// Disturbed returns a channel that is never ready: only the agent changes the table.
-func (*Switch) Disturbed() <-chan struct{} { return nil }
+// Invalidated returns a channel that is never ready: only the agent changes the table.
+func (*Switch) Invalidated() <-chan struct{} { return nil }

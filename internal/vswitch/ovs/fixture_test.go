@@ -59,9 +59,9 @@ func (f *fixture) synchronizeTable(fence vswitch.Fence, desired []flow.Flow) vsw
 func (f *fixture) waitForDisturbance() {
 	f.t.Helper()
 	select {
-	case <-f.Disturbed():
+	case <-f.Invalidated():
 	case <-time.After(30 * time.Second):
-		f.t.Fatal("Disturbed received no value within 30 s")
+		f.t.Fatal("Invalidated received no value within 30 s")
 	}
 }
 

@@ -86,7 +86,7 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 		return nil
 	}
 	if previous := s.bindings.Swap(&bindings); previous != nil && !maps.Equal(*previous, bindings) {
-		sendSignal(s.disturbed)
+		sendSignal(s.invalidated)
 	}
 	ready(nil)
 	return nil
@@ -107,7 +107,7 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 		return err
 	}
 	s.attachConnection(connection, flowCount)
-	sendSignal(s.disturbed)
+	sendSignal(s.invalidated)
 	ready(nil)
 	for {
 		select {
@@ -117,7 +117,7 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 			if err := s.recountUnpinnedFlows(); err != nil {
 				return err
 			}
-			sendSignal(s.disturbed)
+			sendSignal(s.invalidated)
 		}
 	}
 }

@@ -42,12 +42,12 @@ type Config struct {
 
 // Switch is an Open vSwitch bridge. It reconnects to both daemons by itself.
 type Switch struct {
-	config    Config
-	logger    *slog.Logger
-	file      stateFile
-	disturbed chan struct{}
-	cancel    context.CancelFunc
-	workers   sync.WaitGroup
+	config      Config
+	logger      *slog.Logger
+	file        stateFile
+	invalidated chan struct{}
+	cancel      context.CancelFunc
+	workers     sync.WaitGroup
 
 	state    atomic.Pointer[storedState]
 	bindings atomic.Pointer[vswitch.Bindings]
@@ -84,7 +84,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 		return nil, err
 	}
 	logger := cmp.Or(config.Logger, slog.Default()).With("bridge", config.Bridge)
-	s := &Switch{config: config, logger: logger, file: file, disturbed: make(chan struct{}, 1)}
+	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
 	state, err := file.loadState()
 	if err != nil {
 		logger.Warn("discarding the switch state; the bridge's pin and role generation still fence writes", "error", err)
@@ -103,7 +103,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 		}
 	}
 	select {
-	case <-s.disturbed: // The caller's first Synchronize covers it.
+	case <-s.invalidated: // The caller's first Synchronize covers it.
 	default:
 	}
 	return s, nil
@@ -150,5 +150,5 @@ func (s *Switch) GetState() vswitch.State { return s.state.Load().State }
 // GetBindings implements vswitch.Switch. While ovsdb-server is down it returns the last complete set.
 func (s *Switch) GetBindings() vswitch.Bindings { return *s.bindings.Load() }
 
-// Disturbed implements vswitch.Switch.
-func (s *Switch) Disturbed() <-chan struct{} { return s.disturbed }
+// Invalidated implements vswitch.Switch.
+func (s *Switch) Invalidated() <-chan struct{} { return s.invalidated }

@@ -34,7 +34,7 @@ func TestAgentRestartKeepsStateAndWritesNothing(t *testing.T) {
 	f, flows := newFixture(t), newNeighbors(30000)
 	f.synchronizeTable(newFence(5, 7), flows)
 	require.NoError(t, f.Apply(&vswitch.Batch{Fence: newFence(8, 9)}))
-	require.Empty(t, f.Disturbed(), "the switch's own writes are no disturbance")
+	require.Empty(t, f.Invalidated(), "the switch's own writes must not invalidate the table")
 	expected, takeKinds := f.GetState(), f.startMonitor()
 
 	f.reopenSwitch()
