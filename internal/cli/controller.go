@@ -85,7 +85,7 @@ func addDirectoryFlags(flags *pflag.FlagSet, dataDirectory, runtimeDirectory *st
 
 func addTuningFlags(flags *pflag.FlagSet, config *controller.Config) {
 	flags.Int64Var(&config.MaxConcurrentWrites, "max-concurrent-writes", controller.DefaultMaxConcurrentWrites, "refuse Apply calls above this `number` in progress")
-	flags.Int64Var(&config.CheckpointLogBytes, "checkpoint-log-bytes", 0, "least log growth between checkpoints, in `bytes` (default 64 MiB)")
+	flags.Int64Var(&config.CheckpointLogBytes, "checkpoint-log-bytes", 0, "least log growth between checkpoints, in `bytes` (default 32 MiB)")
 	flags.DurationVar(&config.Tuning.HoldDown, "hold-down", session.DefaultHoldDown, "how long the controller must be current before its agents return")
 	flags.IntVar(&config.Tuning.MessageRate, "message-rate", session.DefaultMessageRate, "`number` of deltas per second above which changes are coalesced")
 	flags.BoolVar(&config.DisableFastElection, "disable-fast-election", false, "for measurements: replace a lost leader only after Raft's election timeout")
