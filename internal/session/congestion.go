@@ -11,7 +11,8 @@ import (
 // controller's network path takes fewer packets than it sends, the queue
 // overflows, retransmission timeouts look like silence, and agents move to the
 // other controllers and overload those. The senders therefore widen their rounds
-// while most agents answer probes late. See journal/separate-machines.md.
+// while most agents answer probes late and packets are being lost. Without loss,
+// late answers mean busy agents, which wider rounds would only delay. See journal/separate-machines.md.
 const (
 	// sampleInterval is the mean time between two round-trip samples of a session.
 	// TCP's own estimate is of no use, because it includes delayed acknowledgements.
@@ -23,6 +24,10 @@ const (
 	maxQueueingDelay = 6 * time.Millisecond
 	// baseDrift lets the base round trip follow a path that has become longer.
 	baseDrift = 5 * time.Microsecond
+
+	// The path counts as lossy after minLossCount losses with gaps of at most lossMemory.
+	minLossCount = 8
+	lossMemory   = 10 * time.Second
 
 	slowdownIncrease = 1.15
 	slowdownDecrease = 0.98
@@ -38,6 +43,19 @@ type congestionControl struct {
 	baseRoundTrip  time.Duration
 	roundTrips     []time.Duration
 	nextAdjustment time.Time
+	lossCount      int
+	lastLoss       time.Time
+}
+
+func (c *congestionControl) addLoss(now time.Time) {
+	if now.Sub(c.lastLoss) > lossMemory {
+		c.lossCount = 0
+	}
+	c.lossCount, c.lastLoss = c.lossCount+1, now
+}
+
+func (c *congestionControl) isLossy(now time.Time) bool {
+	return c.lossCount >= minLossCount && now.Sub(c.lastLoss) <= lossMemory
 }
 
 func (c *congestionControl) getSlowdown() float64 { return 1 + c.excess }
@@ -55,7 +73,7 @@ func (c *congestionControl) addSample(now time.Time, roundTrip time.Duration) {
 	}
 	c.baseRoundTrip = min(c.baseRoundTrip+baseDrift, quartile)
 	factor := slowdownDecrease
-	if quartile-c.baseRoundTrip > maxQueueingDelay {
+	if quartile-c.baseRoundTrip > maxQueueingDelay && c.isLossy(now) {
 		factor = slowdownIncrease
 	}
 	c.excess = min(max(c.getSlowdown()*factor, 1), maxSlowdown) - 1
@@ -78,6 +96,10 @@ func (c *connection) startSample(now time.Time) bool {
 // finishSample is called for each probe. The caller holds Hub.mutex.
 func (c *connection) finishSample(now time.Time) {
 	if !c.sampleStart.IsZero() {
+		if lostCount := c.transport.getLostCount(); lostCount > c.lostCount {
+			c.lostCount = lostCount
+			c.hub.congestion.addLoss(now)
+		}
 		c.hub.congestion.addSample(now, now.Sub(c.sampleStart))
 		c.sampleStart = time.Time{}
 	}

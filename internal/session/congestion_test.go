@@ -10,7 +10,8 @@ import (
 // congestionFixture feeds samples to a congestionControl on a simulated clock.
 type congestionFixture struct {
 	congestionControl
-	now time.Time
+	now        time.Time
+	isLossless bool
 }
 
 // runAdjustments simulates a path of baseRoundTrip, on which lateCount of each minSampleCount agents answer late.
@@ -21,6 +22,9 @@ func (f *congestionFixture) runAdjustments(count, lateCount int, baseRoundTrip t
 			roundTrip := baseRoundTrip
 			if index < lateCount {
 				roundTrip += 5 * maxQueueingDelay
+			}
+			if !f.isLossless {
+				f.addLoss(f.now)
 			}
 			f.addSample(f.now, roundTrip)
 		}
@@ -45,6 +49,13 @@ func TestSlowAgentsAndLongPathsDoNotWidenRounds(t *testing.T) {
 	var f congestionFixture
 	f.runAdjustments(1, 0, 50*time.Millisecond)
 	f.runAdjustments(100, minSampleCount/2, 50*time.Millisecond)
+	require.Equal(t, 1.0, f.getSlowdown())
+}
+
+func TestLateAnswersWithoutLossDoNotWidenRounds(t *testing.T) {
+	f := congestionFixture{isLossless: true}
+	f.runAdjustments(1, 0, time.Millisecond)
+	f.runAdjustments(100, minSampleCount, time.Millisecond)
 	require.Equal(t, 1.0, f.getSlowdown())
 }
 

@@ -56,6 +56,7 @@ type connection struct {
 	probedVersion uint64
 	// sampleStart is zero unless a round trip is being measured.
 	sampleStart, nextSample time.Time
+	lostCount               int
 
 	inventory    *view.Inventory
 	acquireNonce uint64

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // queuedConn is a net.Conn whose Write never blocks: what the socket does not
@@ -81,6 +83,19 @@ func (q *queuedConn) drainQueue() {
 }
 
 func (q *queuedConn) isCongested() bool { return q.congested.Load() }
+
+// getLostCount returns the number of retransmitted segments that the peer did not report as duplicates.
+func (q *queuedConn) getLostCount() (count int) {
+	if q.socket == nil {
+		return 0
+	}
+	_ = q.socket.Control(func(descriptor uintptr) { // It fails only on a closed connection.
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			count = int(info.Total_retrans) - int(info.Dsack_dups)
+		}
+	})
+	return count
+}
 
 // waitUntilDrained returns when the queue is empty or the connection has failed.
 func (q *queuedConn) waitUntilDrained() {
