@@ -15,6 +15,9 @@ const (
 	historyDuration = 15 * time.Second
 	historySize     = 32 << 20
 	recordOverhead  = 160
+	// segmentLength is the number of records in one allocation. Growing a single
+	// slice would copy 20 MB under the hub's lock at peak load.
+	segmentLength = 512
 )
 
 // record is one recent change: of a partition's entries (chunks), of its
@@ -34,11 +37,13 @@ type record struct {
 	hypervisor   string
 }
 
-// history holds the recent changes, in order. Record i has the sequence number firstSequence + i.
+// history holds the recent changes, in order of their sequence numbers.
 type history struct {
-	disabled      bool
-	records       []record
+	disabled bool
+	// segments[0] contains the record with firstSequence.
+	segments      []*[segmentLength]record
 	firstSequence uint64
+	recordCount   int
 	size          int
 	// horizon is the last version that the records do not cover.
 	horizon uint64
@@ -52,13 +57,26 @@ func (h *history) advance(now time.Time) {
 		h.start = now
 	}
 	h.now = int64(now.Sub(h.start))
-	for len(h.records) > 0 && (h.size > historySize || h.now-h.records[0].time > int64(historyDuration)) {
-		h.size -= recordOverhead + entry.GetSize(h.records[0].chunks)
-		h.horizon = h.records[0].version
-		h.records[0] = record{}
-		h.records = h.records[1:]
+	for h.recordCount > 0 {
+		oldest := h.getRecord(0)
+		if h.size <= historySize && h.now-oldest.time <= int64(historyDuration) {
+			return
+		}
+		h.size -= recordOverhead + entry.GetSize(oldest.chunks)
+		h.horizon = oldest.version
+		*oldest = record{}
 		h.firstSequence++
+		h.recordCount--
+		if h.firstSequence%segmentLength == 0 {
+			h.segments = slices.Delete(h.segments, 0, 1)
+		}
 	}
+}
+
+// getRecord returns the record with the sequence number firstSequence + index.
+func (h *history) getRecord(index int) *record {
+	index += int(h.firstSequence % segmentLength)
+	return &h.segments[index/segmentLength][index%segmentLength]
 }
 
 func (h *history) append(added record) (sequence uint64) {
@@ -66,9 +84,13 @@ func (h *history) append(added record) (sequence uint64) {
 		return 0
 	}
 	added.time = h.now
-	h.records = append(h.records, added)
+	if int(h.firstSequence%segmentLength)+h.recordCount >= len(h.segments)*segmentLength {
+		h.segments = append(h.segments, new([segmentLength]record))
+	}
+	*h.getRecord(h.recordCount) = added
+	h.recordCount++
 	h.size += recordOverhead + entry.GetSize(added.chunks)
-	return h.firstSequence + uint64(len(h.records)) - 1
+	return h.firstSequence + uint64(h.recordCount) - 1
 }
 
 // findPatch returns the changes of p since it last had digest, unless they are
@@ -77,7 +99,7 @@ func (h *history) append(added record) (sequence uint64) {
 func (h *history) findPatch(p *partition, digest uint64) (patch []entry.Chunk, found bool) {
 	remainingSize := int(p.summary.Count) * entry.EncodedSize
 	for sequence := p.lastRecord; sequence >= h.firstSequence; {
-		change := &h.records[sequence-h.firstSequence]
+		change := h.getRecord(int(sequence - h.firstSequence))
 		if remainingSize -= entry.GetSize(change.chunks); remainingSize < 0 {
 			break
 		}
@@ -99,13 +121,13 @@ func (s *Store) GetAffectedHypervisors(version uint64) (hypervisors []string, kn
 	if version <= s.history.horizon || version > s.version {
 		return nil, false
 	}
-	records := s.history.records
-	records = records[sort.Search(len(records), func(i int) bool { return records[i].version >= version }):]
+	firstIndex := sort.Search(s.history.recordCount, func(index int) bool { return s.history.getRecord(index).version >= version })
 
 	affected := map[string]bool{}
 	var pending []entry.PartitionID
 	formerParents := map[entry.PartitionID][]entry.PartitionID{}
-	for _, change := range records {
+	for index := firstIndex; index < s.history.recordCount; index++ {
+		change := s.history.getRecord(index)
 		if change.removedChild != 0 {
 			formerParents[change.removedChild] = append(formerParents[change.removedChild], change.partition)
 		}
