@@ -25,7 +25,7 @@ default is every registered hypervisor. verify writes nothing. The exit code is
 		differenceCount := len(response.GetDifferences())
 		err = o.printResult(response, func(output io.Writer) {
 			printSwitchDifferences(output, response.GetDifferences())
-			printLine(output, "%d of %s match", response.GetMatchingCount(), formatCount(int(response.GetMatchingCount())+differenceCount, "switch"))
+			printLine(output, "%d of %d switches match", response.GetMatchingCount(), int(response.GetMatchingCount())+differenceCount)
 		})
 		if err == nil && differenceCount > 0 {
 			return newExitError(exitCheckFailed, "verification failed on %s", formatCount(differenceCount, "switch"))
