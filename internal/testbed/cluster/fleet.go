@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -68,17 +69,25 @@ func (f *Fleet) ListFlows(ctx context.Context, hypervisor string) (string, error
 }
 
 func (f *Fleet) fetchPath(ctx context.Context, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.URL+path, nil)
+	var body bytes.Buffer
+	err := DownloadURL(ctx, http.DefaultClient, f.URL+path, &body)
+	return body.Bytes(), err
+}
+
+// DownloadURL copies the response to a GET of url to output. A status other than 200 is an error.
+func DownloadURL(ctx context.Context, client *http.Client, url string, output io.Writer) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+		return fmt.Errorf("GET %s: %s", url, response.Status)
 	}
-	return io.ReadAll(response.Body)
+	_, err = io.Copy(output, response.Body)
+	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovscluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 )
 
 const (
@@ -194,12 +195,9 @@ func (b *benchmark) summarizeEvents(summary *result, changes []change, start tim
 	summary.MeanFanout = math.Round(10*float64(fanoutSum)/float64(len(changes))) / 10
 	slices.Sort(latencies)
 	if observed := latencies[:len(latencies)-summary.UnobservedCount]; len(observed) > 0 {
-		summary.P50, summary.P99, summary.Max = getPercentile(observed, 0.5), getPercentile(observed, 0.99), getPercentile(observed, 1)
+		toSeconds := func(milliseconds float64) float64 { return math.Round(10*milliseconds) / 1e4 }
+		distribution := report.NewDistribution(observed)
+		summary.P50, summary.P99, summary.Max = toSeconds(distribution.P50), toSeconds(distribution.P99), toSeconds(distribution.Max)
 	}
 	return nil
-}
-
-// getPercentile returns the nearest-rank percentile in seconds.
-func getPercentile(sorted []time.Duration, fraction float64) float64 {
-	return float64(sorted[int(math.Ceil(fraction*float64(len(sorted))))-1].Round(100*time.Microsecond)) / 1e9
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/benchfleet"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/monitor"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -122,18 +122,5 @@ func writeFile(path string, write func(io.Writer) error) error {
 func (r *run) downloadURL(ctx context.Context, url string, output io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, r.ProfileDuration+time.Minute)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := r.httpClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	_, err = io.Copy(output, response.Body)
-	return err
+	return cluster.DownloadURL(ctx, r.httpClient, url, output)
 }
