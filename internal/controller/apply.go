@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// maxGroupSize bounds how long Apply holds its own lock and the hub's.
+	// maxGroupSize bounds how long Apply holds its own lock.
 	maxGroupSize = 8
 	// pipelineDepth is the number of groups that are between preparation and publication.
-	pipelineDepth = 16
+	pipelineDepth = 64
+	// maxPublishedGroups bounds how long Apply holds the hub's lock.
+	maxPublishedGroups = 24
 )
 
 // entryGroup carries consecutive entries through three stages: prepare, execute and publish.
@@ -40,7 +42,7 @@ func (m *stateMachine) Apply(entries []consensus.Entry) [][]byte {
 	first := &m.groups[0]
 	if len(entries) <= maxGroupSize {
 		results = m.executeGroup(first.prepareEntries(entries, nil), results)
-		first.publishEntries()
+		m.publishGroups([]*entryGroup{first})
 		return results
 	}
 	m.mutex.Lock()
@@ -59,8 +61,15 @@ func (m *stateMachine) Apply(entries []consensus.Entry) [][]byte {
 	})
 	stages.Go(func() {
 		for group := range executed {
-			group.publishEntries()
-			unused <- group
+			// The hub's lock is contended, so one acquisition serves all groups that are waiting.
+			groups := []*entryGroup{group}
+			for range min(len(executed), maxPublishedGroups-1) {
+				groups = append(groups, <-executed)
+			}
+			m.publishGroups(groups)
+			for _, published := range groups {
+				unused <- published
+			}
 		}
 	})
 	for group := first.prepareEntries(entries[:maxGroupSize], nil); group != nil; group = <-prepared {
@@ -128,20 +137,29 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 	return outcome
 }
 
-// publishEntries leaves g ready for prepareEntries.
-func (g *entryGroup) publishEntries() {
-	if g.hub != nil {
-		for position, changes := range g.changes[:len(g.entries)] {
-			if len(changes) > 0 {
-				g.publications[position].Update = &g.updates[position]
-				view.DeriveUpdate(changes, &g.updates[position])
-			}
+// publishGroups leaves groups ready for prepareEntries.
+func (m *stateMachine) publishGroups(groups []*entryGroup) {
+	for _, group := range groups {
+		if group.hub == nil {
+			continue
 		}
-		g.hub.Publish(g.publications[:len(g.entries)]...)
+		for position, changes := range group.changes[:len(group.entries)] {
+			if len(changes) > 0 {
+				group.publications[position].Update = &group.updates[position]
+				view.DeriveUpdate(changes, &group.updates[position])
+			}
+			m.publications = append(m.publications, group.publications[position])
+		}
 	}
-	for position := range g.entries {
-		g.changes[position], g.publications[position] = nil, session.Publication{}
-		g.prepared[position].Reset()
-		g.updates[position].Reset()
+	if len(m.publications) > 0 {
+		groups[len(groups)-1].hub.Publish(m.publications...)
+		m.publications = m.publications[:0]
+	}
+	for _, group := range groups {
+		for position := range group.entries {
+			group.changes[position], group.publications[position] = nil, session.Publication{}
+			group.prepared[position].Reset()
+			group.updates[position].Reset()
+		}
 	}
 }

@@ -16,12 +16,14 @@ const (
 	heapGoalBytes = 640 << 20
 	minGCPercent  = 50
 	maxGCPercent  = 400
-	gcInterval    = 250 * time.Millisecond
+	// A collection of several GiB delays the apply loop for seconds, so it must be rare.
+	largeHeapGCPercent = 120
+	gcInterval         = 250 * time.Millisecond
 )
 
 // ConfigureRuntime prepares the Go runtime of a controller process. Call it once, early.
 func ConfigureRuntime() {
-	const heapAdvice = 8 << 30 // The heap at ten times the reference size.
+	const heapAdvice = 12 << 30 // The heap at ten times the reference size.
 	hugepage.AdviseHeap(heapAdvice)
 	// A controller keeps about two cores busy. On a larger host, more threads only
 	// add wake-ups, and let each collection occupy every core. See journal/fan-out.md.
@@ -51,8 +53,12 @@ func TuneGarbageCollector(ctx context.Context) {
 	})
 }
 
-// computeGCPercent returns the multiple of 10 that starts the next collection nearest below heapGoalBytes.
+// computeGCPercent returns the multiple of 10 that starts the next collection nearest below heapGoalBytes,
+// or largeHeapGCPercent if the live heap alone is twice that.
 func computeGCPercent(liveBytes uint64) int {
+	if liveBytes > 2*heapGoalBytes {
+		return largeHeapGCPercent
+	}
 	percent := int(100*heapGoalBytes/max(liveBytes, 1<<20)) - 100
 	return min(max(percent/10*10, minGCPercent), maxGCPercent)
 }

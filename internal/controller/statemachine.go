@@ -28,8 +28,9 @@ type stateMachine struct {
 	hub        *session.Hub
 	onSettings func(*intent.Settings)
 
-	// groups holds the buffers of Apply.
-	groups [pipelineDepth]entryGroup
+	// The buffers of Apply.
+	groups       [pipelineDepth]entryGroup
+	publications []session.Publication
 }
 
 func newStateMachine() *stateMachine {
