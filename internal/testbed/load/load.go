@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
@@ -36,6 +38,10 @@ type Applier interface {
 
 // Generator sends transactions, each until its outcome is definite.
 type Generator struct {
+	// ConflictTimeout is how long a transaction that fails a precondition is sent
+	// again. It may depend on one with another ordering key that a fault has delayed.
+	ConflictTimeout time.Duration
+
 	applier      Applier
 	attemptSlots chan struct{}
 	retrySlots   chan struct{}
@@ -111,25 +117,37 @@ func (g *Generator) Run(ctx context.Context, changes []workload.Change, start hi
 	return calls
 }
 
-// sendCall repeats one request until it is acknowledged or rejected, or ctx ends.
+// sendCall sends a transaction until it is acknowledged or rejected, or ctx ends.
 func (g *Generator) sendCall(ctx context.Context, call *history.Call) {
 	defer g.settledCount.Add(1)
-	g.attemptSlots <- struct{}{}
-	request := client.NewApplyRequest(call.Operations...)
-	call.Sent = history.Now()
-	settled := g.sendAttempt(ctx, request, call)
-	<-g.attemptSlots
-	if settled {
-		return
-	}
-	g.retrySlots <- struct{}{}
-	defer func() { <-g.retrySlots }()
-	for !g.sendAttempt(ctx, request, call) {
+	deadline := time.Now().Add(g.ConflictTimeout)
+	// The outcome of a request ID is final, so a conflict needs a new request.
+	for connect.CodeOf(g.sendRequest(ctx, call)) == connect.CodeFailedPrecondition && time.Now().Before(deadline) {
 		time.Sleep(retryInterval)
 	}
 }
 
-func (g *Generator) sendAttempt(ctx context.Context, request *holdfastv1.ApplyRequest, call *history.Call) (settled bool) {
+// sendRequest repeats one request until its outcome is definite, and returns its last error.
+func (g *Generator) sendRequest(ctx context.Context, call *history.Call) error {
+	g.attemptSlots <- struct{}{}
+	request := client.NewApplyRequest(call.Operations...)
+	call.Sent = history.Now()
+	settled, err := g.sendAttempt(ctx, request, call)
+	<-g.attemptSlots
+	if settled {
+		return err
+	}
+	g.retrySlots <- struct{}{}
+	defer func() { <-g.retrySlots }()
+	for {
+		if settled, err := g.sendAttempt(ctx, request, call); settled {
+			return err
+		}
+		time.Sleep(retryInterval)
+	}
+}
+
+func (g *Generator) sendAttempt(ctx context.Context, request *holdfastv1.ApplyRequest, call *history.Call) (settled bool, err error) {
 	version, err := g.applier.Apply(ctx, request)
 	call.Returned = history.Now()
 	call.Outcome, call.Version, call.Error = workload.ClassifyOutcome(err), version, ""
@@ -142,10 +160,10 @@ func (g *Generator) sendAttempt(ctx context.Context, request *holdfastv1.ApplyRe
 		call.Outcome = history.Unknown // An earlier attempt may still take effect.
 	case call.Outcome == history.Refused:
 		call.RefusedAttempts++
-		return false
+		return false, err
 	case call.Outcome == history.Unknown:
 		call.UnknownAttempts++
-		return false
+		return false, err
 	}
-	return true
+	return true, err
 }

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
@@ -62,6 +64,24 @@ func TestRetriesKeepTheRequestID(t *testing.T) {
 	if call.Outcome != history.Acknowledged || call.Version != 7 || call.RefusedAttempts != 2 || call.UnknownAttempts != 1 || len(requestIDs) != 1 {
 		t.Errorf("call is %+v with %d request IDs; expected version 7 after 2 refused and 1 unknown attempts with one ID", call, len(requestIDs))
 	}
+}
+
+func TestConflictIsRepeatedAsNewRequestUntilTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for conflictCount, expected := range map[int]history.Outcome{3: history.Acknowledged, 1000: history.Rejected} {
+			requestIDs := make(map[string]bool)
+			generator := NewGenerator(applyFunc(func(request *holdfastv1.ApplyRequest) (uint64, error) {
+				if requestIDs[request.RequestId] = true; len(requestIDs) <= conflictCount {
+					return 0, connect.NewError(connect.CodeFailedPrecondition, errors.New("the network does not exist"))
+				}
+				return 7, nil
+			}))
+			generator.ConflictTimeout = time.Second
+			if call := generator.Run(t.Context(), []workload.Change{{}}, history.Now(), nil)[0]; call.Outcome != expected {
+				t.Errorf("after %d conflicts the call is %+v, expected outcome %v", conflictCount, call, expected)
+			}
+		}
+	})
 }
 
 func TestImportStopsAtARejectedTransaction(t *testing.T) {

@@ -21,8 +21,9 @@ import (
 
 const (
 	// drainTimeout bounds the wait for the calls that are outstanding at the end of the load.
-	drainTimeout     = 2 * time.Minute
-	progressInterval = 5 * time.Second
+	drainTimeout          = 2 * time.Minute
+	replayConflictTimeout = 30 * time.Second
+	progressInterval      = 5 * time.Second
 	// stallWarningLimit is the longest stall that the product is meant to ignore.
 	stallWarningLimit = 150 * time.Millisecond
 )
@@ -60,6 +61,9 @@ func (r *run) driveLoad(ctx context.Context) error {
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	generator := load.NewGenerator(pool)
+	if r.Replay != nil {
+		generator.ConflictTimeout = replayConflictTimeout
+	}
 	r.loadInterval.Start = time.Now()
 	var group sync.WaitGroup
 	group.Go(func() {

@@ -96,7 +96,7 @@ func (s Scenario) EstimateMaxDuration(duration time.Duration, faultCount int) ti
 	if s.runFault == nil {
 		return duration
 	}
-	return max(duration, leadIn+recoveryAllowance+time.Duration(faultCount)*(s.faultDuration+recoveryAllowance/2))
+	return max(duration, leadIn+recoveryAllowance+time.Duration(faultCount)*(s.faultDuration+recoveryAllowance*3/4))
 }
 
 // Run runs the scenario beside the load, and returns when the load may stop.
