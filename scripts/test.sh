@@ -3,5 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-# Several packages start whole clusters, so each package gets about 8 cores.
-exec go test -p $((($(nproc) + 7) / 8)) -timeout 60m "$@" ./...
+# One package at a time: several start whole clusters, and the packet tests
+# lose packets if Open vSwitch has to wait for a core.
+go build ./...
+exec go test -p 1 -timeout 60m "$@" ./...

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -41,6 +42,17 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	return path, nil
 })
+
+// A loaded cluster keeps about three cores busy, and more while it is checked.
+var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/6))
+
+// RunInParallel is t.Parallel for a test that puts load on a cluster. It limits
+// their number, because no delivery bound holds for processes that do not run.
+func RunInParallel(t *testing.T) {
+	t.Parallel()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+}
 
 // GetBinary returns the path of holdfast, which the first call builds.
 func GetBinary(t testing.TB) string {

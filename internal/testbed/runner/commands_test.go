@@ -23,7 +23,7 @@ import (
 )
 
 func TestFlushBaselineFailsWithAFullReport(t *testing.T) {
-	t.Parallel()
+	clustertest.RunInParallel(t)
 	plotFile := filepath.Join(t.TempDir(), "latency.svg")
 	output, err := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "bench", "--baseline", "flush", "--output", "json", "--plot", plotFile).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 7 {
@@ -46,7 +46,7 @@ func TestFlushBaselineFailsWithAFullReport(t *testing.T) {
 }
 
 func TestInvalidOptionsAreNamed(t *testing.T) {
-	t.Parallel()
+	clustertest.RunInParallel(t)
 	for arguments, expected := range map[string]string{
 		"--scenario crash":                 `unknown scenario "crash"`,
 		"--profile huge":                   `"huge"`,
@@ -84,7 +84,7 @@ func reserveConsecutivePorts(t *testing.T, portCount int) int {
 
 // TestSeparateRoles starts each role by its own command, and kills a controller without telling the driver.
 func TestSeparateRoles(t *testing.T) {
-	t.Parallel()
+	clustertest.RunInParallel(t)
 	binary, directory := clustertest.GetBinary(t), t.TempDir()
 	t.Cleanup(func() { clustertest.PrintLogsOnFailure(t, directory) })
 	output, err := exec.Command(binary, "bench", "prepare", "--directory", directory, "--first-port", strconv.Itoa(reserveConsecutivePorts(t, 18)),

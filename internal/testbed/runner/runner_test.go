@@ -55,7 +55,7 @@ func TestScenarios(t *testing.T) {
 			continue // See TestSeparateRoles.
 		}
 		t.Run(tested.Name, func(t *testing.T) {
-			t.Parallel()
+			clustertest.RunInParallel(t)
 			options := runner.Options{Profile: getSmallProfile(t), Scenario: tested, Seed: 1, Duration: 8 * time.Second}
 			if tested.Name == "site-loss" {
 				options.Local.NonVoterCount = 2
@@ -85,7 +85,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func TestReplayWithEveryAction(t *testing.T) {
-	t.Parallel()
+	clustertest.RunInParallel(t)
 	generated := workload.Generate(workload.Options{Profile: getSmallProfile(t), Seed: 2, Duration: 26 * time.Second})
 	for index, planned := range []workload.Fault{
 		{Action: workload.ActionKill, Target: workload.TargetLeader},
