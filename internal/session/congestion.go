@@ -25,9 +25,11 @@ const (
 	// baseDrift lets the base round trip follow a path that has become longer.
 	baseDrift = 5 * time.Microsecond
 
-	// The path counts as lossy after minLossCount losses with gaps of at most lossMemory.
-	minLossCount = 8
-	lossMemory   = 10 * time.Second
+	// After minLossCount losses with gaps of at most maxLossGap, the path counts as
+	// lossy for lossyDuration. Wider rounds end the losses, but not the path's limit.
+	minLossCount  = 8
+	maxLossGap    = 10 * time.Second
+	lossyDuration = 10 * time.Minute
 
 	slowdownIncrease = 1.15
 	slowdownDecrease = 0.98
@@ -45,17 +47,21 @@ type congestionControl struct {
 	nextAdjustment time.Time
 	lossCount      int
 	lastLoss       time.Time
+	lossyUntil     time.Time
 }
 
 func (c *congestionControl) addLoss(now time.Time) {
-	if now.Sub(c.lastLoss) > lossMemory {
+	if now.Sub(c.lastLoss) > maxLossGap {
 		c.lossCount = 0
 	}
 	c.lossCount, c.lastLoss = c.lossCount+1, now
+	if c.lossCount >= minLossCount {
+		c.lossyUntil = now.Add(lossyDuration)
+	}
 }
 
 func (c *congestionControl) isLossy(now time.Time) bool {
-	return c.lossCount >= minLossCount && now.Sub(c.lastLoss) <= lossMemory
+	return now.Before(c.lossyUntil)
 }
 
 func (c *congestionControl) getSlowdown() float64 { return 1 + c.excess }
