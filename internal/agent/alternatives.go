@@ -14,12 +14,15 @@ const (
 	// failedSearchInterval applies after a search found no controller that can serve.
 	// Without a majority, or under overload, all agents search at once.
 	failedSearchInterval = 500 * time.Millisecond
+	// immediateSearchCount failed searches are repeated at once if the master does
+	// not serve. Each ends at the first controller that lags, and a large cluster may have many.
+	immediateSearchCount = 5
 )
 
 // searchAlternatives keeps the standby connection, and publishes the offers of other controllers.
 func (s *session) searchAlternatives(ctx context.Context) {
 	selector, master := s.agent.selector, s.link.controller.Name
-	hasSearchFailed := false
+	failureCount := 0
 	for delay := selector.jitter.apply(routineSearchInterval); sleep(ctx, delay, s.escalationSignal); {
 		mode := searchMode(s.searchMode.Load())
 		delay = selector.jitter.apply(routineSearchInterval)
@@ -35,15 +38,16 @@ func (s *session) searchAlternatives(ctx context.Context) {
 		}
 		if status == nil {
 			s.alternative.Store(nil)
-			if hasSearchFailed {
-				delay = selector.jitter.apply(failedSearchInterval)
-			} else if mode == searchUrgent {
+			if mode < searchStandbyFirst {
+				failureCount = 0
+			} else if failureCount++; failureCount <= immediateSearchCount {
 				delay = 0
+			} else {
+				delay = selector.jitter.apply(failedSearchInterval)
 			}
-			hasSearchFailed = true
 			continue
 		}
-		hasSearchFailed = false
+		failureCount = 0
 		s.alternative.Store(&offer{status, requested, time.Now()})
 		if mode != searchRoutine {
 			delay = unhealthySearchInterval

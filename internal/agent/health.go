@@ -26,7 +26,7 @@ const (
 	// abandonTimeout is the silence after which the agent reconnects although no other controller answers.
 	abandonTimeout = 3 * time.Second
 	// maxToleratedLag leaves time to find another master within the 5 s delivery bound.
-	maxToleratedLag = 2500 * time.Millisecond
+	maxToleratedLag = 2 * time.Second
 	echoTimeout     = time.Second
 	// A snapshot must arrive within snapshotTimeout plus its size at minSnapshotRate
 	// bytes per second. An agent's first one may queue behind a whole fleet's.

@@ -18,8 +18,10 @@ const (
 	// A handshake costs about thirty times as much as a delta. While its master
 	// may be serving, an agent dials at most dialBurst times and then once per dialInterval,
 	// so that searching cannot overload a cluster that is already slow.
-	dialBurst    = 4
+	dialBurst    = 6
 	dialInterval = 2 * time.Second
+	// urgentDialCount dials of the burst are reserved for leaving a silent master.
+	urgentDialCount = 2
 	// unreachableLogInterval spaces the warnings of an agent that reaches no controller.
 	unreachableLogInterval = 30 * time.Second
 )
@@ -41,7 +43,7 @@ const (
 
 // getStagger returns the silence after which a search also contacts the next controller.
 func (m searchMode) getStagger() time.Duration {
-	return [...]time.Duration{2 * time.Second, time.Second, time.Second, 100 * time.Millisecond}[m]
+	return [...]time.Duration{2 * time.Second, time.Second, 250 * time.Millisecond, 100 * time.Millisecond}[m]
 }
 
 // selector ranks the controllers and keeps a standby connection to the best
@@ -190,7 +192,7 @@ func (s *selector) search(ctx context.Context, master string, mode searchMode) *
 	for runningCount := 0; ; {
 		var nextStart <-chan time.Time
 		// A refused connection is cheap, so only a completed handshake spends a token.
-		if master != "" && mode != searchStandbyFirst && s.dialLimiter.Tokens() < 1 {
+		if master != "" && !s.mayDial(mode) {
 			candidates = slices.DeleteFunc(candidates, func(candidate Controller) bool { return !s.isStandby(candidate) })
 		}
 		if len(candidates) > 0 && searchCtx.Err() == nil {
@@ -225,6 +227,17 @@ func (s *selector) search(ctx context.Context, master string, mode searchMode) *
 		return nil
 	}
 	return s.accept(*first)
+}
+
+// mayDial reports whether an agent that has a master may dial in mode.
+func (s *selector) mayDial(mode searchMode) bool {
+	switch mode {
+	case searchStandbyFirst:
+		return true
+	case searchUrgent:
+		return s.dialLimiter.Tokens() >= 1
+	}
+	return s.dialLimiter.Tokens() >= 1+urgentDialCount
 }
 
 // contact dials the candidate unless it has a link, and probes it.
