@@ -1,0 +1,19 @@
+# Fifty chaos seeds, and the one-hour soak
+
+## Chaos
+
+`holdfast bench --scenario chaos --seed N` for N from 1 to 50, at `small`, several runs at a time on one 32-core machine. Seeds, workload and bounds were the same in all three batches.
+
+| Commit | Runs at a time, cores | Failed seeds | Cause |
+|---|---|---|---|
+| `9d2cab8` | 7 on 22, shared | 24, 26, 27, 28 | Changes up to 4.9 s past the 5 s bound |
+| `994bc76` | 7 on 22, shared | 6, 7 | Changes up to 0.7 s past the bound |
+| `6055f37` | 6 on 26 | None | 800 faults, 387,811 changes, 0 redundant writes of 42.9 million |
+
+No batch lost a change or made a wrong or redundant write.
+
+The four failures of the first batch ran at the same time. Their drivers stalled for 0.3 to 0.7 s, and their leaders were repeatedly judged silent. Looking for the stall found the clearing bug in [huge-pages.md](huge-pages.md).
+
+The second batch looked the same at first, and blaming the machine again would have been wrong. In both seeds an agent stayed on an isolated master for 5 s although a majority existed, because it had spent its ration of dials ([overload.md](overload.md)).
+
+A `small` run keeps about three cores busy. The test suite first ran all 19 scenarios at once; processes then did not run for up to 4 s, and most runs missed the bound. The suite now runs one loaded cluster per six cores. P1's bound assumes that the processes get CPU time, and the report warns when its own driver did not.
