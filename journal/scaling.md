@@ -36,3 +36,21 @@ The cheap test had the whole 10x intent and 8 to 15% of the agents.
 Wrong guesses: prefetching interior nodes, and pages of 1 KiB or 512 bytes, changed
 nothing (`BenchmarkLargeState/MigratePort` at scale 10, five machines: 33 to 41 µs
 before, 33 to 39, 30 to 38 and 35 to 42 µs after).
+
+## What breaks first at 100x
+
+These are estimates from the measurements above, for 400,000 agents and 200,000 changes/s.
+
+| Order | Limit | At 10x | At 100x |
+|---|---|---|---|
+| 1 | One goroutine executes the log on every controller | 29 to 44 µs of the 50 available | 5 µs available. It is at its limit at 10x already. |
+| 2 | Every controller holds the whole intent | 7 to 8.5 GiB; a 550 MB checkpoint takes 3.5 s | 80 GiB; 35 s per checkpoint, and minutes per restart |
+| 3 | The leader sends the log to every member | 0.7 cores for 39 members | 400 members at ten times the bytes: about 16 GB/s |
+| 4 | A replica catches up only with its spare time | A third of real time is spare | None |
+| 5 | Each controller polls all others once a second for its status page | 45 calls/s each | 400 calls/s each |
+
+No reference crosses tenants except to hypervisors, so the way past the first two is to
+execute tenants in parallel, and then to give groups of tenants their own Raft groups.
+A switch's version would become a vector. A cheaper step is to send non-voters the
+derived entries instead of the transactions: they would keep only the view store, at
+about 20 µs per change. The third needs a relay tree among the non-voters.

@@ -74,3 +74,31 @@ With the disks limited to 900 operations per second, a 4 KiB write with a sync t
 6 ms, short of the intended 10. Over 170 s with five crashes: acknowledgement p50 37 ms
 instead of 12 to 21, steady 67 / 145 / 405, fault-window p99 205 to 236 for the leader
 and 158 to 168 for a follower, no false election, 810 false failovers, no violation.
+
+## Fault series
+
+Three runs of 410 s, on a build whose congestion control forgot a loss after 10 s. No
+violation. Median / worst over the faults:
+
+| Fault | Count | Fault-window p99 | Worst change | Recovery p99 | Steady p99 of the run |
+|---|---|---|---|---|---|
+| SIGKILL, leader | 8 | 201 / 665 | 636 / 1,041 | 316 / 603 | 300 |
+| SIGKILL, follower | 8 | 213 / 511 | 644 / 1,041 | 324 / 745 | 300 |
+| Partition and power loss, leader | 9 | 432 / 619 | 539 / 1,053 | 110 / 298 | 305 |
+| Partition and power loss, follower | 7 | 289 / 357 | 436 / 783 | 91 / 577 | 305 |
+| Isolation from peers, leader | 8 | 479 / 1,113 | 573 / 1,289 | 100 / 404 | 123 |
+| Isolation from peers, follower | 8 | 356 / 788 | 442 / 885 | 81 / 188 | 123 |
+
+The runs had 2,210 to 6,185 false failovers. Wider rounds ended the losses, the gate
+closed, and the queue overflowed again. A path now counts as lossy for ten minutes.
+
+## Highest rate
+
+| Offered, 20 s | Latency | Note |
+|---|---|---|
+| 6,000/s | 53 / 387 / 684 | |
+| 10,000/s | 77 / 222 / 681 | Other machines than the row above |
+| 20,000/s | 175 / 8,806 / 14,390 | An earlier build. All were acknowledged, the last 7 s late. |
+
+Changes to one resource are sent in order. At 20,000/s a hot port gets about 50 per
+second, and an acknowledgement took longer than 20 ms, so their queue grew.
