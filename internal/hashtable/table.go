@@ -177,6 +177,11 @@ func (t *Table[K, V]) Clear() {
 	if len(t.slots) > maxRetainedSlots {
 		t.slots = nil
 	}
+	t.Reset()
+}
+
+// Reset removes all keys and keeps the memory.
+func (t *Table[K, V]) Reset() {
 	clear(t.slots)
 	t.count = 0
 }

@@ -3,19 +3,26 @@ package pipeline
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/hashtable"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
 const (
 	// unchangedValue marks a put that the table already holds. No flow has this value.
 	unchangedValue = math.MaxUint64
-	// linearSearchLimit is the length of the shorter list above which sorting
+	// linearSearchLimit is the length of the shorter list above which indexing
 	// the puts is faster than scanning them for each removed flow.
-	linearSearchLimit = 128
+	linearSearchLimit = 64
 )
+
+// indexTable gives the index of each put by its key.
+type indexTable = hashtable.Table[flow.Key, int]
+
+var indexPool = sync.Pool{New: func() any { return new(indexTable) }}
 
 // Diff appends to batch the writes that turn the table of a view into the table
 // of that view without removed and with added. A changed entry is in both
@@ -30,16 +37,22 @@ func (p *Pipeline) Diff(removed, added []entry.Record, batch *vswitch.Batch) {
 		batch.Puts = p.AppendFlows(batch.Puts, record)
 	}
 	puts := batch.Puts[firstPut:]
-	sorted := min(len(puts), len(removed)) > linearSearchLimit
-	if sorted {
-		slices.SortFunc(puts, func(a, b flow.Flow) int { return a.Key.Compare(b.Key) })
+	var indexes *indexTable
+	if min(len(puts), len(removed)) > linearSearchLimit {
+		indexes = indexPool.Get().(*indexTable)
+		defer indexPool.Put(indexes)
+		indexes.Reset()
+		indexes.Reserve(len(puts))
+		for index, put := range puts {
+			indexes.Put(put.Key, index)
+		}
 	}
 
 	anyUnchanged := false
 	var buffer [maxFlowsPerRecord]flow.Flow
 	for _, record := range removed {
 		for _, previous := range p.AppendFlows(buffer[:0], record) {
-			switch index, found := findKey(puts, previous.Key, sorted); {
+			switch index, found := findKey(puts, previous.Key, indexes); {
 			case !found:
 				batch.Deletes = append(batch.Deletes, previous.Key)
 			case puts[index].Value == previous.Value:
@@ -53,9 +66,10 @@ func (p *Pipeline) Diff(removed, added []entry.Record, batch *vswitch.Batch) {
 	}
 }
 
-func findKey(flows []flow.Flow, key flow.Key, sorted bool) (index int, found bool) {
-	if sorted {
-		return slices.BinarySearchFunc(flows, key, func(f flow.Flow, key flow.Key) int { return f.Key.Compare(key) })
+// findKey uses indexes unless it is nil.
+func findKey(flows []flow.Flow, key flow.Key, indexes *indexTable) (index int, found bool) {
+	if indexes != nil {
+		return indexes.Get(key)
 	}
 	index = slices.IndexFunc(flows, func(f flow.Flow) bool { return f.Key == key })
 	return index, index >= 0

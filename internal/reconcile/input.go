@@ -315,12 +315,14 @@ func (in *Input) applyPartition(staged *stagedPartition, removed []entry.Record)
 		return
 	}
 	for _, record := range removed {
-		p.entries.Delete(key{record.Key})
+		if _, isReplaced := staged.puts.Find(key{record.Key}); !isReplaced {
+			p.entries.Delete(key{record.Key})
+		}
 	}
 	if staged.puts.Len() == 0 {
 		return
 	}
-	p.entries.Reserve(p.entries.Len() + staged.puts.Len())
+	p.entries.Reserve(staged.current.Len() + int(staged.difference.Count))
 	for entryKey, value := range staged.puts.All() {
 		p.entries.Put(entryKey, value)
 	}

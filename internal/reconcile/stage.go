@@ -79,6 +79,10 @@ func (p *stagedPartition) mark(expectedCount int) {
 }
 
 func (p *stagedPartition) put(block *entry.Block) error {
+	if !p.marked {
+		// In a delta, nearly every entry differs.
+		p.puts.Reserve(p.puts.Len() + block.Count)
+	}
 	for index := range block.Count {
 		received := block.GetEntry(index)
 		if !received.IsValid() {

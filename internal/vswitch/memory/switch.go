@@ -74,6 +74,11 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 
 // touchSlots overlaps the cache misses of a batch. In a fleet, every table is cold.
 func (s *Switch) touchSlots(batch *vswitch.Batch) {
+	// A larger batch warms the table by itself.
+	const maxTouchedCount = 1024
+	if len(batch.Deletes)+len(batch.Puts) > maxTouchedCount {
+		return
+	}
 	var sum uint64
 	for _, key := range batch.Deletes {
 		sum += s.table.Touch(key)
