@@ -37,6 +37,55 @@ Wrong guesses: prefetching interior nodes, and pages of 1 KiB or 512 bytes, chan
 nothing (`BenchmarkLargeState/MigratePort` at scale 10, five machines: 33 to 41 µs
 before, 33 to 39, 30 to 38 and 35 to 42 µs after).
 
+## The smaller sizes
+
+| Size | Non-voters | Steady | Site loss: p99, worst change | False failovers |
+|---|---|---|---|---|
+| 1x, 90 s | 4 | 35 / 71 / 497 | | 478 |
+| 2.5x, 80 s | 10 | 89 / 159 / 540 | | 503 |
+| 5x, 50 s | 19 | 128 / 499 / 842 | 1,482; 2,072 (partition, with the leader) | 5,954 |
+| 1x, 50 s | 4 | 51 / 375 / 1,003 | 869; 1,003 (SIGSTOP, half of the agents) | 2,572 |
+| 2.5x, 50 s | 10 | 97 / 408 / 1,145 | 836; 1,145 (SIGSTOP) | 4,656 |
+
+None had a violation. The last two ran on the build that forgot a packet loss after
+10 s, and the first three before that gate existed. One more pair of runs was
+discarded unread, because its fault came after the load had ended.
+
+## The full runs
+
+40,000 agents on 74 to 77 fleet machines, and 20,000 changes/s offered for 45 or 50 s.
+The bench counts a replica that is 1 s behind as a fault, so `steady` covers only the
+best part of these runs.
+
+| Run | Non-voters | Rate | Steady | Fault windows | Violations |
+|---|---|---|---|---|---|
+| 1, site loss | 40 | 19,733 | 1,191 / 4,540 / 5,193 | 1,740 / 6,537 / 14,056 | **188 late changes** |
+| 2, site loss | 35 | 19,874 | 567 / 1,540 / 2,470 | 1,780 / 4,105 / 7,441 | **25 late changes** |
+| 3, no injected fault | 40 | 18,934 | 270 / 697 / 1,120 | 1,146 / 5,940 / 18,984 | 0 |
+| 4, site loss after 2 s, build of run 3 | 40 | 19,975 | 305 / 958 / 5,438 | 1,977 / 7,043 / 12,098 | **2,464 late changes** |
+
+No run had a redundant write, a wrong table or a lost change. Over all its changes,
+run 3 had 1,138 / 5,853 / 18,984. **The latency targets are missed by two orders of
+magnitude, and a site loss breaks the 5 s bound.** In runs 1 and 2 the site was lost near
+the end; in run 4, 24 non-voters carried all agents for 43 s, and about a
+quarter of them were seconds behind at any time. Runs 2 and 3 differ in machines and
+faults, so the gain of the agent's change is not measured by itself.
+
+- **Before run 2:** history in segments, one lock acquisition for all waiting groups,
+  and 120% heap headroom instead of 50%. I also left out the ten machines with the
+  most steal time; run 3 needed seven of them back. Wrong guess: that the hub's lock
+  held the pipeline up. Execution traces of six non-voters showed it waiting 3 to 8% of
+  the time, and the executing goroutine running 70 to 100%.
+- **Before run 3:** an agent on a lagging master gave each silent controller a second,
+  and waited half a second after each lagging one. It now gives 250 ms, repeats five
+  searches at once, starts at 2 s of lag, and keeps two dials in reserve.
+- **In run 3,** acknowledgements were slow (p50 270 ms), with two elections that no fault
+  explains. The long tail is changes that queued in the driver behind earlier changes
+  to the same resource.
+- **Not fixed:** when the partition of run 1 healed, the non-voters lost the leader to
+  silence while 18 members caught up at once. No load was running, and the return of a
+  site at 10x was not measured.
+
 ## What breaks first at 100x
 
 These are estimates from the measurements above, for 400,000 agents and 200,000 changes/s.

@@ -92,6 +92,16 @@ violation. Median / worst over the faults:
 The runs had 2,210 to 6,185 false failovers. Wider rounds ended the losses, the gate
 closed, and the queue overflowed again. A path now counts as lossy for ten minutes.
 
+Two runs of 135 s with that change had no violation, steady 51 / 136 / 281 and
+47 / 265 / 577, and 1,296 and 899 false failovers, against 6,185 in 410 s before. The first
+overflow after each restart is the likely cause: a new process has seen no loss. The
+one crash run without any gate had none.
+
+| Fault | Count | Fault-window p99 | Worst change |
+|---|---|---|---|
+| SIGKILL, leader | 8 | 162 / 485 | 518 / 657 |
+| SIGKILL, follower | 6 | 131 / 463 | 350 / 699 |
+
 ## Highest rate
 
 | Offered, 20 s | Latency | Note |
