@@ -17,3 +17,9 @@ The four failures of the first batch ran at the same time. Their drivers stalled
 The second batch looked the same at first, and blaming the machine again would have been wrong. In both seeds an agent stayed on an isolated master for 5 s although a majority existed, because it had spent its ration of dials ([overload.md](overload.md)).
 
 A `small` run keeps about three cores busy. The test suite first ran all 19 scenarios at once; processes then did not run for up to 4 s, and most runs missed the bound. The suite now runs one loaded cluster per six cores. P1's bound assumes that the processes get CPU time, and the report warns when its own driver did not.
+
+## Soak
+
+`holdfast bench --scenario soak --duration 1h` at `small`, commit `fbdfa64`, at raised priority on a machine that ran everything else meanwhile: 3,103 stalls of up to 165 ms, 720,000 changes, no election, no violation, and **16 false failovers**.
+
+All 16 were one event, in the 43rd minute: one controller's replica was stale, and its agents left and returned 5 s later. At that moment the test suite was running 19 clusters on the same cores and disk, and one of those logged a disk stall of 258 ms. That is the likely cause, but the target of zero is not shown by this run, and no hour was run at `nalora`.

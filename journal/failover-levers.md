@@ -1,0 +1,43 @@
+# What each failover lever gains
+
+## Method
+
+Each lever was switched off by itself at commit `7d7fa15`, with `holdfast bench --profile nalora --fault-count 2` (one fault for pauses). The levers were built together with the first version, so they are measured by removal from the final system, not by addition to the [baseline](baseline.md).
+
+The machine was otherwise idle, but its host was noisy: the default's own two faults gave 184 and 106 ms. Differences under a factor of two mean nothing here.
+
+| Without | Flag | Fault p99, ms | Last sweep, ms | Verdict |
+|---|---|---|---|---|
+| Nothing (crash) | | 184; 106 | 297; 191 | |
+| Compact snapshots | `--snapshot-encoding full` | 227; 449 | 323; 597 | About 2 times; see [snapshots.md](snapshots.md) |
+| Fast election | `--disable-fast-election` | 463; 417 | 576; 507 | About 300 ms |
+| Warm standby | `--disable-standby` | 87; 139 | 172; 228 | No gain visible |
+| Batched `Acquire` | `--disable-acquire-batching` | 118; 93 | 203; 213 | No gain visible |
+| Coalescing | `--disable-coalescing` | 149; 95 | 265; 181 | No gain in a failover; 0.3 core per controller |
+| Nothing (pause) | | 287 | 368 | |
+| Hedging (pause) | `--disable-hedging` | 2,033 | 319 | The client otherwise waits for its 2 s timeout |
+
+No run had a violation.
+
+## Wrong guesses
+
+The standby was expected to save at least 50 ms of handshakes, and batching a queue of 800 commits. Neither shows. Consensus already merges concurrent proposals into one append, which makes the hub's batching nearly redundant. The handshakes probably overlap with the election and with the queue described next.
+
+The standby stays on for another reason: it is how an agent learns, without dialing, that another controller is current.
+
+## The next bottleneck
+
+From Hello to sweep, orphans took 75, 115 and 183 ms (10th, 50th and 90th percentile) in the default run, spread evenly like a queue. The suspect is `view.Store.Subscribe`: each survivor walks several hundred cold partitions for each of 200 agents, one agent at a time, under the hub's lock. This was not profiled. Subscribing a standby's view ahead of the failover, or walking outside the lock, would be the things to try.
+
+## Fairness is missed
+
+`steady --fairness` migrates all 10,000 ports of one tenant in one transaction every 5 s. That tenant is on 3,700 switches, so one transaction is 57 million flow writes, and the changes behind it wait.
+
+| | p50, ms | p99, ms | False failovers |
+|---|---|---|---|
+| First run, 20 s | 1,152 | 4,451 | 1,325 |
+| After the changes below, 11 s, another machine | 23 | 2,981 | 214 |
+
+A profile showed a quarter of the fleets' CPU in sorting and searching the puts of large batches, which a hash index replaced; large batches also skip the prefetch and presize their stage. The two runs are not comparable enough to state the gain.
+
+What remains is mostly the simulation: 4,000 agents share about 17 cores, where real ones would each spend about 10 ms. But the transaction also holds every controller's apply loop for 75 to 112 ms ([intent-storage.md](intent-storage.md)), which alone exceeds the 25 ms target. A switch has one version, so nothing may overtake it. Meeting the target needs validation off the apply loop and per-tenant versions; neither was tried.
