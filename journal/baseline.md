@@ -3,3 +3,20 @@
 `fee429a` is the first commit with the whole system in which `holdfast bench --profile nalora --scenario crash-leader` is a valid run with no violation and no redundant write. Every failover there streams the full view. It already has fast election, hedging, the standby connection, batched `Acquire` and coalescing; [failover-levers.md](failover-levers.md) measures those by removal.
 
 The first such run, of `7e77b23` six minutes earlier, on a machine at a load average of 117: 31,475 flows per switch, 2,000 changes/s, steady p99 81 ms, fault p99 671 ms, worst change 818 ms, 497 KB per moved agent, 12.3 GiB in the fleets and 903 MiB per controller.
+
+## Against the final commit
+
+`crash-leader` at `nalora`, run alternately on one machine with seeds 401 to 403: two faults per baseline run and three per run of `1b1564d`. Times are in ms. "Host wait" is how long the machine's CPUs waited for its host.
+
+| Seed | Commit | Host wait, s | Fault p99 | Worst change | Steady-window p99 | Cold start | Bytes per agent |
+|---|---|---|---|---|---|---|---|
+| 401 | Baseline | 450 | 463, 319 | 781 | 157 | 18,580 | 504,000 |
+| 401 | Final | 406 | 131, 78, 79 | 253 | 36 | 4,050 | 1,700 |
+| 402 | Baseline | 355 | 289, 428 | 580 | 102 | 15,610 | 500,000 |
+| 402 | Final | 49 | 103, 54, 50 | 202 | 27 | 3,880 | 1,600 |
+| 403 | Baseline | 51 | 379, 426 | 554 | 57 | 7,700 | 494,000 |
+| 403 | Final | 116 | No report | | | | |
+
+The five finished runs had no violation. The median fault p99 fell from 402 to 78 ms.
+
+The last run reached the script's limit of 115 s, where the others needed about 90 s, and exited only a minute later. Its logs were not kept, so the cause is unknown.

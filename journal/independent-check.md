@@ -69,3 +69,7 @@ Reading the main paths of `agent`, `session`, `view`, `reconcile`, `controller` 
 ## Not covered
 
 Open vSwitch, packet forwarding, full-size clusters, real loss of unsynced writes, and clock faults. Partitions and lag occur only in the replayed workloads. Polling cannot see a state that lasts under about 50 ms, though the counters show its writes.
+
+## Repeat after the last fix
+
+The same harness, unchanged, was run on `1b1564d` by an author of the product: P1 to P5, the interface checks and the four replays pass, and each check still fails on its doctored record.
