@@ -19,4 +19,4 @@ The first such run, of `7e77b23` six minutes earlier, on a machine at a load ave
 
 The five finished runs had no violation. The median fault p99 fell from 402 to 78 ms.
 
-The last run reached the script's limit of 115 s, where the others needed about 90 s, and exited only a minute later. Its logs were not kept, so the cause is unknown.
+The last run reached the script's limit of 115 s, where the others needed about 90 s, and exited only a minute later. Its logs were not kept, so the cause is unknown. A repeat of that seed on another machine, which was about half as fast by its import and cold start, had no violation but missed the targets: fault p99 102, 247 and 202 ms, worst change 2.4 s, 177 false failovers, and 17.7 s until the restarted controller was current. A slow catch-up like that would explain the timeout, and shows how little CPU headroom one machine has.
