@@ -26,7 +26,7 @@ func startSimulation(t *testing.T, seed uint64, configure func(*simulation)) (s 
 }
 
 func (s *simulation) waitForOutcome(outcome *request) error {
-	checkInvariant(s.runUntil(2*requestTimeout, func() bool { return outcome.isFinished }), "a proposal never finished")
+	checkInvariant(s.runUntil(2*requestTimeout, func() bool { return outcome.isFinished }), "a request never finished")
 	return outcome.err
 }
 

@@ -66,11 +66,17 @@ func (r *Replica) Propose(proposal *Proposal) {
 
 func (r *Replica) isMajorityLost() bool { return r.now-r.majoritySeenAt > majorityTimeout }
 
+// isRefusingRequests reports whether proposals and reads are refused without asking a leader.
+// A removed member cannot leave that to the leader, which may apply the removal later.
+func (r *Replica) isRefusingRequests() bool {
+	return (r.leader == nil && r.isMajorityLost()) || r.isRemoved()
+}
+
 func (r *Replica) dispatchProposals() {
 	if len(r.queued) == 0 {
 		return
 	}
-	if (r.leader == nil && r.isMajorityLost()) || r.isRemoved() {
+	if r.isRefusingRequests() {
 		r.refuseQueuedProposals()
 	}
 	for len(r.queued) > 0 && r.leader != nil && r.now >= r.dispatchAt {

@@ -69,7 +69,7 @@ type confirmingRequest struct {
 
 // Read submits read. The caller bounds the number of unfinished reads.
 func (r *Replica) Read(read *Read) {
-	if r.leader == nil && r.isMajorityLost() {
+	if r.isRefusingRequests() {
 		read.Finish(0, Refuse(ErrNoMajority))
 		return
 	}

@@ -175,7 +175,7 @@ func (s *simulation) startAll() {
 	}
 }
 
-// request is the outcome of a proposal.
+// request is the outcome of a proposal or a read.
 type request struct {
 	isFinished bool
 	err        error
@@ -204,15 +204,17 @@ func (s *simulation) propose(n *simulatedNode, change *schema.Change) *request {
 	return outcome
 }
 
-func (s *simulation) read(n *simulatedNode) {
-	expectedIndex := s.acknowledgedIndex
+func (s *simulation) read(n *simulatedNode) *request {
+	expectedIndex, outcome := s.acknowledgedIndex, &request{}
 	n.runStep(func() {
 		n.unfinishedCount++
 		n.replica.Read(&Read{Finish: func(index uint64, err error) {
+			outcome.isFinished, outcome.err = true, err
 			n.unfinishedCount--
 			checkInvariant(err != nil || index >= expectedIndex, "%s read at index %d after index %d was acknowledged", n.name, index, expectedIndex)
 		}})
 	})
+	return outcome
 }
 
 // startLoad submits a proposal or a read to a random node about once per interval, until the result is called.
