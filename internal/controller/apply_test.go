@@ -9,17 +9,11 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/pki"
-	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 func TestApplyPublishesEveryEntryOfAnyBatchSize(t *testing.T) {
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: "controller-0"})
-	require.NoError(t, err)
-	hub := session.NewHub(session.Config{Credentials: credentials, GetClusterID: func() string { return "cluster" }})
+	hub := newTestHub(t)
 	machine, reference, generator := newStateMachine(), intent.NewState(), intenttest.NewGenerator(1)
 	machine.attach(hub, func(*intent.Settings) {})
 
@@ -32,6 +26,7 @@ func TestApplyPublishesEveryEntryOfAnyBatchSize(t *testing.T) {
 			var command *intent.Command
 			if position%7 != 6 {
 				command = intent.NewTransactionCommand(generator.GenerateRequest())
+				var err error
 				entry.Command, err = command.MarshalVT()
 				require.NoError(t, err)
 			}
