@@ -1,0 +1,12 @@
+// Package prefetch starts loading memory into the processor's caches. Unlike a
+// load, a prefetch does not wait, so the misses of many lookups can overlap.
+package prefetch
+
+import "unsafe"
+
+// LineSize is the size of a cache line in bytes.
+const LineSize = 64
+
+// Lines starts loading count cache lines, from the one that contains start.
+// count must be positive. The lines may extend past start's allocation.
+func Lines[T any](start *T, count int) { loadLines(unsafe.Pointer(start), count) }
