@@ -95,6 +95,8 @@ type call struct {
 	isUncertain      bool
 	lastAttemptStart time.Duration
 	lastError        error
+	// denialError is set once an attempt has been denied. No attempt starts after that.
+	denialError error
 }
 
 type attemptResult struct {
@@ -132,7 +134,7 @@ func (c *call) run(ctx context.Context) (*holdfastv1.ApplyResponse, error) {
 				return result.response, err
 			}
 		case <-hedgeTimer.C:
-			if c.client.disableHedging {
+			if c.client.disableHedging || c.denialError != nil {
 				continue
 			}
 			if target := c.selectHedgeTarget(); target != nil {
@@ -223,14 +225,18 @@ func (c *call) recordResult(result attemptResult) (isDone bool, err error) {
 		c.isUncertain = true
 		return true, c.newError(nil)
 	case outcomeDenied:
-		if c.isUncertain || len(c.pending) > 0 {
-			return true, c.newError(nil)
-		}
-		return true, result.err
+		c.denialError = result.err
 	case outcomeOverloaded: // Every controller relays to the same leader, so the round ends.
 		c.failed = slices.Clone(c.client.pool.getEndpoints())
 	}
-	return false, nil
+	// After a denial, the pending attempts decide whether the outcome is known.
+	if c.denialError == nil || len(c.pending) > 0 {
+		return false, nil
+	}
+	if c.isUncertain {
+		return true, c.newError(nil)
+	}
+	return true, c.denialError
 }
 
 // newError describes a call that ends without a final result. contextError may be nil.

@@ -61,6 +61,25 @@ func TestApplyRetriesSameRequestAfterConnectionLoss(t *testing.T) {
 	assert.True(t, attempts[0].EqualVT(attempts[1]))
 }
 
+func TestDenialWaitsForThePendingHedge(t *testing.T) {
+	cluster := startFakeCluster(t, 2)
+	var arrivalCount atomic.Int64
+	bothArrived := make(chan struct{})
+	cluster.setBehavior(func(ctx context.Context) error {
+		if arrivalCount.Add(1) == 2 {
+			close(bothArrived)
+		}
+		select {
+		case <-bothArrived:
+		case <-ctx.Done():
+		}
+		return failWithCode(connect.CodePermissionDenied)(ctx)
+	})
+	err := applyWithTimeout(t, cluster.newClient(t, false), 20*time.Second)
+	assert.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+	assert.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+}
+
 func TestApplyOutcomes(t *testing.T) {
 	refuse, fail := refuseWithReason("no_majority"), failWithCode(connect.CodeUnavailable)
 	block := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
