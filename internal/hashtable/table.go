@@ -8,6 +8,9 @@ import (
 	"iter"
 	"math/bits"
 	"math/rand/v2"
+	"unsafe"
+
+	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
 
 // Key is the set of key types. The zero key marks an empty slot and cannot be stored.
@@ -24,9 +27,9 @@ type slot[K Key, V any] struct {
 type Table[K Key, V any] struct {
 	slots []slot[K, V]
 	count int
-	// seed changes with every resize. Tenants choose addresses, so the hash must
-	// be unpredictable, and copying one table into another in slot order would
-	// take quadratic time if they shared it.
+	// seed differs between tables. Tenants choose addresses, so the hash must be
+	// unpredictable, and copying one table into another in slot order would take
+	// quadratic time if they shared it. Growth keeps it, and so writes sequentially.
 	seed uint64
 }
 
@@ -65,14 +68,13 @@ func (t *Table[K, V]) Find(key K) (index int, found bool) {
 	}
 }
 
-// Touch loads key's first slot into the cache. A loop of Touch calls has no
-// dependent branches, so its cache misses overlap, unlike those of lookups. The
-// caller must use the result, or the compiler removes the load.
-func (t *Table[K, V]) Touch(key K) uint64 {
-	if len(t.slots) == 0 {
-		return 0
+// Prefetch starts loading the slots that an operation on key is likely to read.
+func (t *Table[K, V]) Prefetch(key K) {
+	const typicalProbeCount = 5
+	if len(t.slots) > 0 {
+		home := &t.slots[t.getHomeIndex(key)]
+		prefetch.Lines(home, min(3, 1+int(typicalProbeCount*unsafe.Sizeof(*home)+prefetch.LineSize/2)/prefetch.LineSize))
 	}
-	return t.slots[t.getHomeIndex(key)].key[0]
 }
 
 // GetSlot returns the content of the slot at index. The key of an empty slot is zero.
@@ -158,7 +160,14 @@ func (t *Table[K, V]) Reserve(count int) {
 
 func (t *Table[K, V]) resize(slotCount int) {
 	previous := t.slots
-	t.slots, t.seed = make([]slot[K, V], slotCount), rand.Uint64()
+	if len(previous) == 0 {
+		t.seed = rand.Uint64()
+	}
+	if len(previous) == 0 && slotCount <= cap(previous) {
+		t.slots = previous[:slotCount]
+		return
+	}
+	t.slots = make([]slot[K, V], slotCount)
 	var empty K
 	for _, moved := range previous {
 		if moved.key != empty {
@@ -168,22 +177,11 @@ func (t *Table[K, V]) resize(slotCount int) {
 	}
 }
 
-// Clear removes all keys. It keeps the memory of a small table only.
+// Clear removes all keys. The next Reserve or Insert reuses the memory, but only
+// as much as it needs, so a table that was once large is not slow afterwards.
 func (t *Table[K, V]) Clear() {
-	const maxRetainedSlots = 32
-	if t.count == 0 && len(t.slots) <= maxRetainedSlots {
-		return
-	}
-	if len(t.slots) > maxRetainedSlots {
-		t.slots = nil
-	}
-	t.Reset()
-}
-
-// Reset removes all keys and keeps the memory.
-func (t *Table[K, V]) Reset() {
 	clear(t.slots)
-	t.count = 0
+	t.slots, t.count = t.slots[:0], 0
 }
 
 // All iterates in no particular order. The table must not be modified meanwhile.

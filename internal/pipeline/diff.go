@@ -16,7 +16,7 @@ const (
 	unchangedValue = math.MaxUint64
 	// linearSearchLimit is the length of the shorter list above which indexing
 	// the puts is faster than scanning them for each removed flow.
-	linearSearchLimit = 64
+	linearSearchLimit = 8
 )
 
 // indexTable gives the index of each put by its key.
@@ -41,8 +41,8 @@ func (p *Pipeline) Diff(removed, added []entry.Record, batch *vswitch.Batch) {
 	if min(len(puts), len(removed)) > linearSearchLimit {
 		indexes = indexPool.Get().(*indexTable)
 		defer indexPool.Put(indexes)
-		indexes.Reset()
-		indexes.Reserve(len(puts))
+		indexes.Clear()
+		indexes.Reserve(2 * len(puts)) // Most lookups fail, which is slow in a full table.
 		for index, put := range puts {
 			indexes.Put(put.Key, index)
 		}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"runtime"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
@@ -166,61 +165,56 @@ func (in *Input) beginSnapshot(payload []byte) error {
 	return nil
 }
 
+// stageBlocks works on groups of blocks, to overlap their cache misses: those of
+// the partitions, then those of the entries. In a fleet, every table is cold.
 func (in *Input) stageBlocks(chunk entry.Chunk) (entryCount int, err error) {
-	in.touchSlots(chunk)
+	if in.stage == nil {
+		in.stage = stagePool.Get().(*stage)
+	}
 	for len(chunk) > 0 {
-		var block entry.Block
-		if block, chunk, err = entry.DecodeBlock(chunk); err != nil {
-			return entryCount, err
-		}
-		switch block.Operation {
-		case entry.OperationKeep:
-			in.unmarkPartition(block.Partition)
-		case entry.OperationReplace:
-			in.stagePartition(block.Partition).mark(block.Count)
-		case entry.OperationPut:
-			entryCount += block.Count
-			if err := in.stagePartition(block.Partition).put(&block); err != nil {
+		blocks := in.stage.blocks[:0]
+		for len(chunk) > 0 && len(blocks) < cap(blocks) {
+			blocks = blocks[:len(blocks)+1]
+			block := &blocks[len(blocks)-1]
+			if *block, chunk, err = entry.DecodeBlock(chunk); err != nil {
 				return entryCount, err
 			}
-		case entry.OperationDelete:
-			entryCount += block.Count
-			in.stagePartition(block.Partition).delete(&block)
+			in.partitions.Prefetch(key{uint64(block.Partition)})
+		}
+		for index := range blocks {
+			block := &blocks[index]
+			if block.Operation == entry.OperationKeep {
+				continue
+			}
+			if p := in.partitions.GetPointer(key{uint64(block.Partition)}); p != nil {
+				for position := range min(block.Count, prefetchDistance) {
+					prefetchEntry(&p.entries, block, position)
+				}
+			}
+		}
+		for index := range blocks {
+			count, err := in.stageBlock(&blocks[index])
+			if entryCount += count; err != nil {
+				return entryCount, err
+			}
 		}
 	}
 	return entryCount, nil
 }
 
-// touchSlots overlaps the cache misses of a delta's first blocks: those of the
-// partitions, then those of the entries. In a fleet, every table is cold.
-func (in *Input) touchSlots(chunk entry.Chunk) {
-	var storage [48]entry.Block
-	blocks := storage[:0]
-	var sum uint64
-	for len(chunk) > 0 && len(blocks) < len(storage) {
-		block, rest, err := entry.DecodeBlock(chunk)
-		if err != nil {
-			return
-		}
-		blocks, chunk = append(blocks, block), rest
+func (in *Input) stageBlock(block *entry.Block) (entryCount int, err error) {
+	switch block.Operation {
+	case entry.OperationKeep:
+		in.unmarkPartition(block.Partition)
+	case entry.OperationReplace:
+		in.stagePartition(block.Partition).mark(block.Count)
+	case entry.OperationPut:
+		return block.Count, in.stagePartition(block.Partition).put(block)
+	case entry.OperationDelete:
+		in.stagePartition(block.Partition).delete(block)
+		return block.Count, nil
 	}
-	for index := range blocks {
-		sum += in.partitions.Touch(key{uint64(blocks[index].Partition)})
-	}
-	for index := range blocks {
-		block := &blocks[index]
-		p := in.partitions.GetPointer(key{uint64(block.Partition)})
-		const maxTouchedCount = 4
-		for position := 0; p != nil && position < min(block.Count, maxTouchedCount); position++ {
-			switch block.Operation {
-			case entry.OperationPut:
-				sum += p.entries.Touch(key{block.GetEntry(position).Key})
-			case entry.OperationDelete:
-				sum += p.entries.Touch(key{block.GetKey(position)})
-			}
-		}
-	}
-	runtime.KeepAlive(sum)
+	return 0, nil
 }
 
 // unmarkPartition records that the snapshot accounts for the partition, and returns its entries.

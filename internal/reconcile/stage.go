@@ -16,6 +16,22 @@ type stage struct {
 	indexes    hashtable.Table[key, int]
 	partitions []stagedPartition
 	change     Change
+	// blocks is the scratch space of Input.stageBlocks.
+	blocks [32]entry.Block
+}
+
+// prefetchDistance is the number of a block's entries whose cache misses overlap.
+const prefetchDistance = 8
+
+// prefetchEntry prepares the lookup of block's entry or key at position, if it has one.
+func prefetchEntry(entries *entryTable, block *entry.Block, position int) {
+	switch {
+	case position >= block.Count:
+	case block.Operation == entry.OperationPut:
+		entries.Prefetch(key{block.GetEntry(position).Key})
+	case block.Operation == entry.OperationDelete:
+		entries.Prefetch(key{block.GetKey(position)})
+	}
 }
 
 // Stages are pooled because an agent needs one for microseconds at a time.
@@ -50,6 +66,7 @@ func (s *stage) release() {
 }
 
 func (s *stage) addPartition(id entry.PartitionID, current entryTable) *stagedPartition {
+	s.indexes.Reserve(len(s.blocks))
 	s.indexes.Put(key{uint64(id)}, len(s.partitions))
 	s.partitions = slices.Grow(s.partitions, 1)[:len(s.partitions)+1]
 	staged := &s.partitions[len(s.partitions)-1]
@@ -84,6 +101,7 @@ func (p *stagedPartition) put(block *entry.Block) error {
 		p.puts.Reserve(p.puts.Len() + block.Count)
 	}
 	for index := range block.Count {
+		prefetchEntry(&p.current, block, index+prefetchDistance)
 		received := block.GetEntry(index)
 		if !received.IsValid() {
 			return fmt.Errorf("%w: entry of unknown kind %d", entry.ErrMalformed, received.Kind())
@@ -111,7 +129,11 @@ func (p *stagedPartition) getValue(slot int) uint64 {
 }
 
 func (p *stagedPartition) delete(block *entry.Block) {
+	if !p.marked {
+		p.deletes.Reserve(p.deletes.Len() + block.Count)
+	}
 	for index := range block.Count {
+		prefetchEntry(&p.current, block, index+prefetchDistance)
 		entryKey := key{block.GetKey(index)}
 		p.puts.Delete(entryKey)
 		switch slot, found := p.current.Find(entryKey); {

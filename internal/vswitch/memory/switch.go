@@ -4,7 +4,6 @@ package memory
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -29,6 +28,9 @@ type Switch struct {
 
 var _ vswitch.Switch = (*Switch)(nil)
 
+// prefetchDistance is the number of writes whose cache misses overlap. In a fleet, every table is cold.
+const prefetchDistance = 12
+
 var errZeroKey = errors.New("a flow has the zero key")
 
 // New returns an empty switch whose fence is not pinned.
@@ -45,10 +47,13 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 		return err
 	}
 
-	s.touchSlots(batch)
+	for index := range prefetchDistance {
+		s.prefetchWrite(batch, index)
+	}
 	var writes vswitch.Difference
 	digest := s.digest
-	for _, key := range batch.Deletes {
+	for index, key := range batch.Deletes {
+		s.prefetchWrite(batch, index+prefetchDistance)
 		if previous, found := s.table.Delete(key); found {
 			digest.Remove(flow.Flow{Key: key, Value: previous})
 			writes.Deletes++
@@ -56,7 +61,8 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 	}
 	// Any put may be a replacement, so their number is only a lower bound of the final size.
 	s.table.Reserve(len(batch.Puts))
-	for _, put := range batch.Puts {
+	for index, put := range batch.Puts {
+		s.prefetchWrite(batch, len(batch.Deletes)+index+prefetchDistance)
 		switch previous, found := s.table.Put(put.Key, put.Value); {
 		case !found:
 			digest.Add(put)
@@ -72,21 +78,13 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 	return nil
 }
 
-// touchSlots overlaps the cache misses of a batch. In a fleet, every table is cold.
-func (s *Switch) touchSlots(batch *vswitch.Batch) {
-	// A larger batch warms the table by itself.
-	const maxTouchedCount = 1024
-	if len(batch.Deletes)+len(batch.Puts) > maxTouchedCount {
-		return
+// prefetchWrite prepares the write at index, counting the deletes and then the puts.
+func (s *Switch) prefetchWrite(batch *vswitch.Batch, index int) {
+	if index < len(batch.Deletes) {
+		s.table.Prefetch(batch.Deletes[index])
+	} else if index -= len(batch.Deletes); index < len(batch.Puts) {
+		s.table.Prefetch(batch.Puts[index].Key)
 	}
-	var sum uint64
-	for _, key := range batch.Deletes {
-		sum += s.table.Touch(key)
-	}
-	for _, put := range batch.Puts {
-		sum += s.table.Touch(put.Key)
-	}
-	runtime.KeepAlive(sum)
 }
 
 // Synchronize implements vswitch.Switch. No key may occur twice in desired.
