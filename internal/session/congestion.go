@@ -34,7 +34,8 @@ const (
 	slowdownIncrease = 1.15
 	slowdownDecrease = 0.98
 	maxSlowdown      = 6
-	// maxCongestedRoundInterval keeps three heartbeats within an agent's master timeout.
+	// maxCongestedRoundInterval also bounds the gap between two heartbeats, so that a
+	// stall of 150 ms stays within an agent's master timeout.
 	maxCongestedRoundInterval = 80 * time.Millisecond
 )
 

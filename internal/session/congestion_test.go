@@ -65,3 +65,14 @@ func TestBaseRoundTripFollowsALongerPath(t *testing.T) {
 	f.runAdjustments(2000, 0, 12*time.Millisecond)
 	require.Equal(t, 1.0, f.getSlowdown())
 }
+
+func TestWideRoundsKeepTheHeartbeatGap(t *testing.T) {
+	for interval := tickInterval; interval <= maxCongestedRoundInterval; interval += time.Millisecond {
+		for age := time.Duration(0); age <= maxCongestedRoundInterval; age += time.Millisecond {
+			if !isHeartbeatDue(age, interval) {
+				require.Less(t, age+interval+150*time.Millisecond, 250*time.Millisecond, "age %s, interval %s", age, interval)
+			}
+		}
+	}
+	require.False(t, isHeartbeatDue(30*time.Millisecond, maxRoundInterval))
+}

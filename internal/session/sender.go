@@ -37,6 +37,9 @@ type sender struct {
 	connections []*connection
 	scheduled   []*connection
 
+	// roundInterval is the time that the previous round asked for.
+	roundInterval time.Duration
+
 	// The output of one round.
 	frames  []byte
 	outputs []output
@@ -75,7 +78,8 @@ func (s *sender) run(ctx context.Context) {
 		if nextRound.Before(start) {
 			nextRound = start
 		}
-		nextRound = nextRound.Add(computeRoundInterval(time.Duration(messageCount*float64(messageInterval)), slowdown))
+		s.roundInterval = computeRoundInterval(time.Duration(messageCount*float64(messageInterval)), slowdown)
+		nextRound = nextRound.Add(s.roundInterval)
 		// A shorter delay carries over to the next round, since timers are no more precise.
 		if delay := time.Until(nextRound); delay > time.Millisecond && !tuning.DisableCoalescing {
 			time.Sleep(delay)
@@ -131,7 +135,7 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	}
 	h := s.hub
 	statusAge := now.Sub(c.lastStatus)
-	statusDue := statusAge >= protocol.HeartbeatInterval-tickInterval
+	statusDue := isHeartbeatDue(statusAge, s.roundInterval)
 	if h.isLeaving() && !c.leaving && h.leaveLimiter.AllowN(now, 1) {
 		c.leaving, statusDue = true, true
 	}
@@ -155,6 +159,11 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 		s.frames = protocol.AppendMessage(s.frames, status)
 	}
 	return hasChanges
+}
+
+// isHeartbeatDue reports whether a session whose last heartbeat has age cannot wait for the next round.
+func isHeartbeatDue(age, roundInterval time.Duration) bool {
+	return age >= protocol.HeartbeatInterval-tickInterval || age+roundInterval > maxCongestedRoundInterval
 }
 
 // appendDelta appends all of c's queued changes, or starts their transfer if they are large.
