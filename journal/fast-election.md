@@ -79,3 +79,8 @@ In a `nalora` run, a restarted controller won an election 11 s into its replay. 
 replicated well, but clients prefer the leader, and theirs waited 12 s. A voter
 whose state machine is 250 ms behind now campaigns 100 ms later, and a leader that
 is 1 s behind hands over to a voter that is not.
+
+That rule changed the leader with each 15 MiB transaction on a starved machine: every
+voter needed seconds to apply it, and the first to finish looked like a better leader.
+`TestEntryThatIsSlowOnEveryMemberKeepsTheLeader` reproduces this in the simulation. A
+successor must now have reported no backlog for 1 s. The transactions were not run again.

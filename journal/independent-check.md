@@ -51,7 +51,7 @@ No second checker has reviewed these two corrections. One more run of the random
 | `apply` exited with 5 when the majority was lost. Its repeat with `--request-id` was refused and exited with 4, "never takes effect". The first attempt then committed. | Fixed: with a request ID from the caller, a refusal exits with 5. |
 | After `apply --wait` timed out, the same command printed "live on 0 affected switches" while the switch still lacked the change. | The timeout now prints the `--request-id` that resumes the wait, and a transaction that alters no switch says so. It still exits with 0. |
 | The guarantees page said that a change and its reversal write nothing, which is false for a recreated resource. | Corrected. |
-| Each of six 15 MiB transactions took 3 to 4 s, and the term rose by one with each after the first. The likely cause is the handover of a leader whose apply backlog exceeds 1 s. All were applied. | Open. Measured at a load average of 130. |
+| Each of six 15 MiB transactions took 3 to 4 s, and the term rose by one with each after the first. The likely cause is the handover of a leader whose apply backlog exceeds 1 s. All were applied. | Measured at a load average of 130. That handover was later reproduced in the simulation and [fixed](fast-election.md). |
 | A replayed change that fails validation is a violation and is not retried, so dependent changes must share an ordering key. | Changed later: a failed precondition is repeated for 30 s. |
 
 Reading the main paths of `agent`, `session`, `view`, `reconcile`, `controller` and `client` found no other defect. It missed the client's buffer reuse that `0329610` fixes.

@@ -54,6 +54,35 @@ because the import was small in bytes and slow to apply. Now 3 s of apply time,
 or four times the last checkpoint's duration, triggers one too. The log is
 compacted only to the previous checkpoint.
 
+## Members that catch up
+
+When a partition healed at ten times Nalora and 18 members caught up at once, the
+others lost the leader to silence. Heartbeats have their own connection, but on one
+acknowledgement Raft reads a whole window of 16 MiB, and entries that had left the
+cache were read from Pebble inside the Raft loop.
+
+The storage now returns no entries in that case. One goroutine reads 256 KiB for each
+lagging member in turn, and a heartbeat response without a context makes Raft send
+them. A read budget per step was considered and not built: it leaves the disk's
+latency in the loop.
+
+`go test ./internal/consensus -run XXX -bench CatchUp -benchtime 1x` runs 3 voters and
+18 non-voting members that lack 200,000 entries in one process. Three alternating runs
+on 6 cores, which other tests were also using:
+
+| Reads | Longest wait for the leader's loop | Runs with an election | Catch-up |
+|---|---|---|---|
+| In the loop | 635, 1,098, 2,077 ms | 3 | not measured: an election ends the run |
+| In their own goroutine | 87, 104, 66 ms | 0 | 7.1, 5.9, 6.1 s |
+
+## A removed member served a read
+
+`TestNonVotingMembersJoinServeAndLeave` failed 18 of 300 runs under contention. A leader
+applies a membership entry after its own sync, and the followers alone can commit it.
+In between, the leader confirmed a read for a member that had already applied its
+removal. The answer was correct, but such a member must refuse. It now does so by
+itself, as it did for proposals, and 300 runs passed.
+
 ## Measurements
 
 `go test ./internal/consensus -run XXX -bench Commit -benchtime 1x`: five voters

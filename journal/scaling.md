@@ -82,9 +82,10 @@ faults, so the gain of the agent's change is not measured by itself.
 - **In run 3,** acknowledgements were slow (p50 270 ms), with two elections that no fault
   explains. The long tail is changes that queued in the driver behind earlier changes
   to the same resource.
-- **Not fixed:** when the partition of run 1 healed, the non-voters lost the leader to
+- **After the load,** when the partition of run 1 healed, the non-voters lost the leader to
   silence while 18 members caught up at once. No load was running, and the return of a
-  site at 10x was not measured.
+  site at 10x was not measured. The same failure was later reproduced in one process and
+  [fixed](raft-and-log-store.md#members-that-catch-up).
 
 ## What breaks first at 100x
 

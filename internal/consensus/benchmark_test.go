@@ -101,3 +101,47 @@ func BenchmarkFailover(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkCatchUp starts 18 non-voting members that lack 200,000 entries, most of
+// which have left the leader's cache. It times queries of the leader's Raft loop
+// until they have caught up or the term changes. Run it with -benchtime 1x.
+func BenchmarkCatchUp(b *testing.B) {
+	cluster := startTestCluster(b, 3, func(config *Config) {
+		configureBenchmark(config)
+		config.CheckpointLogBytes = 1 << 30
+	})
+	leader, _ := cluster.waitForLeader()
+	for range 18 {
+		learner := cluster.newMember()
+		require.NoError(b, leader.AddMember(b.Context(), learner.describe(false)))
+		learner.start()
+		waitUntil(b, "the learner is current", func() bool { return learner.GetCurrency().CurrentFor > 0 })
+		learner.stop()
+	}
+	var group sync.WaitGroup
+	for range 1000 {
+		group.Go(func() {
+			for range 200 {
+				if _, err := leader.Propose(b.Context(), make([]byte, 100)); err != nil {
+					b.Error(err)
+				}
+			}
+		})
+	}
+	group.Wait()
+
+	learners, before := cluster.members[3:], leader.GetStatus()
+	startedAt := time.Now()
+	group.Go(func() { startMembers(learners...) })
+	var latencies []time.Duration
+	for isBehind := true; isBehind; time.Sleep(time.Millisecond) {
+		sentAt := time.Now()
+		status := leader.GetStatus()
+		latencies = append(latencies, time.Since(sentAt))
+		isBehind = status.Term == before.Term && slices.ContainsFunc(status.Peers, func(peer PeerStatus) bool { return peer.MatchIndex < before.CommitIndex })
+	}
+	b.ReportMetric(time.Since(startedAt).Seconds(), "catch-up-s")
+	b.ReportMetric(float64(leader.GetStatus().Term-before.Term), "elections")
+	group.Wait()
+	reportLatencies(b, latencies)
+}

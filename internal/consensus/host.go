@@ -28,6 +28,8 @@ func (h host) Write(write *replica.Write) { h.writes.push(write) }
 
 func (h host) Apply(task replica.Task) { h.tasks.push(task) }
 
+func (h host) Load(load *replica.Load) { h.loads.push(load) }
+
 func (h host) GetWallTime() time.Time { return h.config.GetWallTime() }
 
 func (h host) ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {

@@ -44,6 +44,7 @@ type Node struct {
 	recordFile *logstore.RecordFile
 	transport  *transport.Transport
 	writes     *queue[*replica.Write]
+	loads      *queue[*replica.Load]
 	tasks      *queue[replica.Task]
 	// checkpointSlots limits the checkpoints being sent at once.
 	checkpointSlots chan struct{}
@@ -69,6 +70,7 @@ func Start(config Config) (*Node, error) {
 		closed:          make(chan struct{}),
 		inputs:          make(chan func(), inputQueueLength),
 		writes:          newQueue[*replica.Write](),
+		loads:           newQueue[*replica.Load](),
 		tasks:           newQueue[replica.Task](),
 		checkpointSlots: make(chan struct{}, maxCheckpointTransfers),
 	}
@@ -103,6 +105,7 @@ func Start(config Config) (*Node, error) {
 	n.transport.Serve()
 	n.startWorker(n.runLoop)
 	n.startWorker(n.runWriter)
+	n.startWorker(n.runLoader)
 	n.startWorker((&applier{Node: n}).run)
 	for _, seed := range config.Seeds {
 		n.startWorker(func() error { n.runDiscovery(seed); return nil })
@@ -233,6 +236,18 @@ func (n *Node) runWriter() (err error) {
 				n.replica.CompleteWrite()
 			}
 		})
+	}
+	return nil
+}
+
+// runLoader reads for all lagging members in turn, which limits those reads to one core.
+func (n *Node) runLoader() (err error) {
+	defer convertPanic(&err)
+	for loads := n.loads.takeAll(n.ctx); loads != nil; loads = n.loads.takeAll(n.ctx) {
+		for _, load := range loads {
+			load.Entries, load.Err = n.directory.log.ReadEntries(load.Low, load.High, load.MaxBytes)
+			n.submit(func() { n.replica.CompleteLoad(load) })
+		}
 	}
 	return nil
 }

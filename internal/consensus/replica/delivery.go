@@ -90,7 +90,7 @@ func (r *Replica) restoreCheckpoint(index uint64) {
 func (r *Replica) deliverEntries() {
 	// While a checkpoint is being installed, the entries before it may be gone.
 	for r.deliveredIndex >= r.state.CompactedIndex && r.deliveredIndex < r.committedIndex && len(r.taskEndIndexes) < maxTasksInFlight {
-		entries, err := raftStorage{r}.Entries(r.deliveredIndex+1, r.committedIndex+1, maxTaskBytes)
+		entries, err := r.readEntries(r.deliveredIndex+1, r.committedIndex+1, maxTaskBytes)
 		if err != nil {
 			panic(fmt.Errorf("read committed entry %d: %w", r.deliveredIndex+1, err))
 		}

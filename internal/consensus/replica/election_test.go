@@ -210,6 +210,18 @@ func TestMemberWithABacklogDoesNotLead(t *testing.T) {
 	require.Contains(t, followers[1:], s.findLeader())
 }
 
+func TestEntryThatIsSlowOnEveryMemberKeepsTheLeader(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	term := leader.replica.term
+	for _, n := range followers {
+		n.applyStalledUntil = s.now + 3*time.Second
+	}
+	leader.applyStalledUntil = s.now + 3500*time.Millisecond
+	require.NoError(t, s.proposeAndWait(leader))
+	s.runFor(time.Second)
+	requireSameLeadership(t, s, leader, term)
+}
+
 func TestTransferLosesNoProposal(t *testing.T) {
 	s, leader, followers := startSimulation(t, 1, nil)
 	var outcomes []*request

@@ -81,21 +81,26 @@ func (r *Replica) checkBacklog() {
 	if r.role != raft.StateLeader || r.getBacklogAge() < leaderBacklogTimeout {
 		return
 	}
-	if successor := r.chooseSuccessor(); successor != nil && !successor.hasBacklog {
+	if successor := r.chooseSuccessor(); successor != nil && !r.hasRecentBacklog(successor) {
 		r.startTransfer(successor.name)
 	}
 }
 
+// hasRecentBacklog stays true for a while after the backlog of p has cleared. An entry
+// that is slow on every member must not move leadership to the first that finishes it.
+func (r *Replica) hasRecentBacklog(p *peer) bool { return r.now < p.backlogExpiresAt }
+
 // chooseSuccessor returns a responsive voter, or nil. It prefers one without a backlog, then the longest log.
 func (r *Replica) chooseSuccessor() (successor *peer) {
-	longestMatch := uint64(0)
+	successorHasBacklog, longestMatch := false, uint64(0)
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == r.self.id || progress.IsLearner || !r.isResponsive(id) {
 			return
 		}
 		p := r.peersByID[id]
-		if successor == nil || (successor.hasBacklog && !p.hasBacklog) || (successor.hasBacklog == p.hasBacklog && progress.Match > longestMatch) {
-			successor, longestMatch = p, progress.Match
+		hasBacklog := r.hasRecentBacklog(p)
+		if successor == nil || (successorHasBacklog && !hasBacklog) || (successorHasBacklog == hasBacklog && progress.Match > longestMatch) {
+			successor, successorHasBacklog, longestMatch = p, hasBacklog, progress.Match
 		}
 	})
 	return successor

@@ -91,6 +91,8 @@ func (l *Log) findTermStart(index uint64) int {
 
 func (l *Log) getTerm(index uint64) uint64 { return l.termStarts[l.findTermStart(index)].term }
 
+func (l *Log) getFirstCachedIndex() uint64 { return l.lastIndex + 1 - uint64(len(l.cache)) }
+
 func (l *Log) getEnd() position { return position{l.getTerm(l.lastIndex), l.lastIndex} }
 
 func (l *Log) getMembershipsAfter(index uint64) []*schema.Membership {
@@ -120,17 +122,25 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	if low <= s.log.compactedIndex {
+	if s.requiresLoad(low) {
+		return s.getLoadedEntries(low, high), nil
+	}
+	return s.readEntries(low, high, maxBytes)
+}
+
+// readEntries returns the entries in [low, high), at least one and otherwise at most maxBytes.
+func (r *Replica) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if low <= r.log.compactedIndex {
 		return nil, raft.ErrCompacted
 	}
-	if high > s.log.lastIndex+1 {
+	if high > r.log.lastIndex+1 {
 		return nil, raft.ErrUnavailable
 	}
-	firstCached := s.log.lastIndex + 1 - uint64(len(s.log.cache))
+	firstCached := r.log.getFirstCachedIndex()
 	if low < firstCached {
-		return s.Host.ReadEntries(low, high, maxBytes)
+		return r.Host.ReadEntries(low, high, maxBytes)
 	}
-	entries := s.log.cache[low-firstCached : high-firstCached]
+	entries := r.log.cache[low-firstCached : high-firstCached]
 	size := uint64(0)
 	for i, entry := range entries {
 		if size += uint64(len(entry.Data)); i > 0 && size > maxBytes {

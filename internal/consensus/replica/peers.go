@@ -40,7 +40,10 @@ type peer struct {
 	// yieldedTerm is the last term in which this replica postponed its campaign for the peer's.
 	yieldedTerm uint64
 
-	hasBacklog  bool
+	// backlogExpiresAt is leaderBacklogTimeout after the last report of a backlog.
+	backlogExpiresAt time.Duration
+
+	isLoading   bool
 	readRequest *schema.ReadRequest
 	joinRequest *schema.JoinRequest
 	report      *schema.Report

@@ -152,7 +152,10 @@ func (r *Replica) expireReads() {
 
 func (r *Replica) receiveReadRequest(from *peer, request *schema.ReadRequest) {
 	if r.role == raft.StateLeader && from.isMember {
-		from.readRequest, from.hasBacklog, r.hasReadRequests = request, request.HasBacklog, true
+		from.readRequest, r.hasReadRequests = request, true
+		if request.HasBacklog {
+			from.backlogExpiresAt = r.now + leaderBacklogTimeout
+		}
 		r.hasUrgentRequests = r.hasUrgentRequests || request.Urgent
 	}
 }

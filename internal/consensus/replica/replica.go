@@ -49,6 +49,8 @@ type Host interface {
 	// ReadEntries returns the durable entries in [low, high), at least one and
 	// otherwise at most maxBytes. It is only called for entries that left the cache.
 	ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
+	// Load fills in load from another goroutine, then calls CompleteLoad.
+	Load(load *Load)
 	// SetMembership announces the newest membership that the replica has seen.
 	SetMembership(clusterID string, membership *schema.Membership)
 	// GetWallTime returns the time to stamp on entries.
@@ -91,6 +93,7 @@ type Replica struct {
 
 	peerTable
 	storageState
+	catchUpState
 	deliveryState
 	electionState
 	proposalState
@@ -156,6 +159,7 @@ func (r *Replica) Flush() (deadline time.Duration) {
 	wakeAt = min(wakeAt, r.appendBatch(), r.confirmReads())
 	r.processReady()
 	r.deliverEntries()
+	r.startLoads()
 	wakeAt = min(wakeAt, r.flushPeers())
 	r.deadline = r.realNow + max(0, wakeAt-r.now)
 	return r.deadline

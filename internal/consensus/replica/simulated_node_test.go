@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,7 +11,10 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-const simulatedCheckpointInterval = 40
+const (
+	simulatedCheckpointInterval = 40
+	simulatedEntriesPerLoad     = 8
+)
 
 // simulatedDisk is immutable, so assigning it makes a copy.
 type simulatedDisk struct {
@@ -31,6 +35,14 @@ func (d simulatedDisk) withWrite(write *Write) simulatedDisk {
 		d.membership = write.Membership
 	}
 	return d
+}
+
+func (d simulatedDisk) readEntries(low, high uint64) ([]*raftpb.Entry, error) {
+	offset := d.state.CompactedIndex + 1
+	if low < offset {
+		return nil, fmt.Errorf("log entry %d is missing", low)
+	}
+	return slices.Clone(d.entries[low-offset : high-offset]), nil
 }
 
 // simulatedNode is one machine. It implements Host.
@@ -59,6 +71,7 @@ type process struct {
 	appliedIndex          uint64
 	lastCheckpointAtIndex uint64
 	unfinishedCount       int
+	blockingReadCount     int
 }
 
 func (n *simulatedNode) start() {
@@ -70,7 +83,7 @@ func (n *simulatedNode) start() {
 	for _, entry := range n.disk.entries {
 		disk.Log.Append(entry)
 	}
-	disk.Log.cache, disk.Log.cacheBytes = nil, 0 // Exercises ReadEntries.
+	disk.Log.cache, disk.Log.cacheBytes = nil, 0 // Exercises ReadEntries and Load.
 	n.startedAt = n.now
 	n.startCount++
 	n.replica = New(Config{
@@ -242,8 +255,15 @@ func (n *simulatedNode) applyEntry(entry *raftpb.Entry) {
 }
 
 func (n *simulatedNode) ReadEntries(low, high, _ uint64) ([]*raftpb.Entry, error) {
-	offset := n.disk.state.CompactedIndex + 1
-	return slices.Clone(n.disk.entries[low-offset : high-offset]), nil
+	n.blockingReadCount++
+	return n.disk.readEntries(low, high)
+}
+
+func (n *simulatedNode) Load(load *Load) {
+	n.scheduleStep(max(0, n.diskStalledUntil-n.now)+n.syncDuration, func() {
+		load.Entries, load.Err = n.disk.readEntries(load.Low, min(load.High, load.Low+simulatedEntriesPerLoad))
+		n.replica.CompleteLoad(load)
+	})
 }
 
 func (n *simulatedNode) SetMembership(string, *schema.Membership) {}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startCatchUp returns a leader with an empty cache, and a follower that lacks most of its log.
+func startCatchUp(t *testing.T) (s *simulation, leader, lagging *simulatedNode) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	lagging = followers[0]
+	lagging.crash(true)
+	for range simulatedCheckpointInterval - 5 {
+		require.NoError(t, s.proposeAndWait(leader))
+	}
+	leader.replica.log.cache, leader.replica.log.cacheBytes = nil, 0
+	lagging.start()
+	return s, leader, lagging
+}
+
+func TestLeaderSendsUncachedEntriesWithoutBlockingReads(t *testing.T) {
+	s, leader, lagging := startCatchUp(t)
+	// One heartbeat starts the transfer, and no load waits for another.
+	require.True(t, s.runUntil(tickInterval*3/2, func() bool { return lagging.appliedIndex == leader.appliedIndex }))
+	require.Zero(t, leader.blockingReadCount)
+	require.Equal(t, lagging.foundingDisk.state.CompactedIndex, lagging.replica.state.CompactedIndex, "it installed a checkpoint")
+}
+
+func TestLoadThatOverlapsACompactionIsFollowedByACheckpoint(t *testing.T) {
+	s, leader, lagging := startCatchUp(t)
+	leader.diskStalledUntil = s.now + time.Second
+	require.True(t, s.runUntil(time.Second, func() bool { return leader.replica.getPeer(lagging.name).isLoading }))
+	leader.diskStalledUntil = 0
+	for range 3 * simulatedCheckpointInterval {
+		require.NoError(t, s.proposeAndWait(leader))
+		s.runFor(2 * time.Millisecond)
+	}
+	s.runFor(time.Second)
+	require.False(t, leader.replica.getPeer(lagging.name).isLoading)
+	require.Equal(t, leader.appliedIndex, lagging.appliedIndex)
+}
