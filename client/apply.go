@@ -59,37 +59,39 @@ func (c *Client) ApplyWithResponse(ctx context.Context, request *holdfastv1.Appl
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	var cancel context.CancelFunc // also ends the attempts that lose
-	if _, hasDeadline := ctx.Deadline(); hasDeadline {
-		ctx, cancel = context.WithCancel(ctx)
-	} else {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
+		defer cancel()
 	}
-	defer cancel()
 	if err := c.pool.waitUntilStarted(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	sizeDelay := time.Duration(len(complete.Operations)) * delayPerOperation
 	state := &call{
-		client: c, requestID: complete.RequestId, payload: payload,
-		hedgeDelay:     c.latency.getHedgeDelay() + sizeDelay,
-		attemptTimeout: unhedgedAttemptTimeout + sizeDelay,
-		results:        make(chan attemptResult, 1),
+		client: c, ctx: ctx, requestID: complete.RequestId, payload: payload, isDryRun: complete.DryRun,
+		sizeDelay: time.Duration(len(complete.Operations)) * delayPerOperation, resultSignal: make(chan struct{}, 1),
 	}
-	return state.run(ctx)
+	state.attemptTimeout = c.pool.latency.getHedgeDelay() + state.sizeDelay
+	if c.disableHedging {
+		state.attemptTimeout = unhedgedAttemptTimeout + state.sizeDelay
+	}
+	return state.run()
 }
 
 // call is the state of one Apply. Its attempts form rounds, in each of which
 // an endpoint fails at most once.
 type call struct {
-	client         *Client
-	requestID      string
-	payload        encodedMessage
-	hedgeDelay     time.Duration
+	client    *Client
+	ctx       context.Context
+	requestID string
+	payload   encodedMessage
+	isDryRun  bool
+	sizeDelay time.Duration
+	// attemptTimeout is the wait before a hedge or, if hedging is disabled, before a retry.
 	attemptTimeout time.Duration
-	results        chan attemptResult
+	resultSignal   chan struct{}
 
-	pending []*endpoint // have an attempt in progress
+	pending []*attempt
 	failed  []*endpoint // have failed in this round
 	// isUncertain is set once an attempt has ended with an unknown outcome.
 	isUncertain      bool
@@ -99,57 +101,87 @@ type call struct {
 	denialError error
 }
 
-type attemptResult struct {
-	source   *endpoint
-	response *holdfastv1.ApplyResponse
-	outcome  attemptOutcome
-	err      error
+func (c *call) isPending(e *endpoint) bool {
+	return slices.ContainsFunc(c.pending, func(a *attempt) bool { return a.target == e })
 }
-
-func (c *call) isPending(e *endpoint) bool { return slices.Contains(c.pending, e) }
 
 func (c *call) isPendingOrFailed(e *endpoint) bool {
 	return c.isPending(e) || slices.Contains(c.failed, e)
 }
 
-func (c *call) run(ctx context.Context) (*holdfastv1.ApplyResponse, error) {
-	hedgeTimer := time.NewTimer(c.hedgeDelay)
-	defer hedgeTimer.Stop()
+func (c *call) run() (*holdfastv1.ApplyResponse, error) {
+	timer := time.NewTimer(c.attemptTimeout)
+	defer timer.Stop()
+	defer c.abandonAttempts()
 	backoff := minimumRetryBackoff
-	for ctx.Err() == nil {
+	for c.ctx.Err() == nil {
 		if len(c.pending) == 0 {
-			if !c.startNextAttempt(ctx) {
+			if !c.startNextAttempt() {
 				if !c.isUncertain || c.client.pool.ctx.Err() != nil {
 					return nil, c.newError(nil)
 				}
-				_ = wait.Sleep(ctx, backoff/2+mathrand.N(backoff/2))
+				_ = wait.Sleep(c.ctx, backoff/2+mathrand.N(backoff/2))
 				backoff, c.failed = min(2*backoff, maximumRetryBackoff), nil
 				continue
 			}
-			hedgeTimer.Reset(c.hedgeDelay)
+			if c.lastError != nil {
+				timer.Reset(c.attemptTimeout)
+			}
 		}
 		select {
-		case result := <-c.results:
-			if isDone, err := c.recordResult(result); isDone {
+		case <-c.resultSignal:
+		case <-timer.C:
+			c.handleTimeout()
+			timer.Reset(min(c.attemptTimeout, hedgeRetryInterval+c.sizeDelay))
+		case <-c.ctx.Done():
+		}
+		for finished := c.takeFinishedAttempt(); finished != nil; finished = c.takeFinishedAttempt() {
+			result := finished.result.Load()
+			if isDone, err := c.recordResult(finished.target, result); isDone {
 				return result.response, err
 			}
-		case <-hedgeTimer.C:
-			if c.client.disableHedging || c.denialError != nil {
-				continue
-			}
-			if target := c.selectHedgeTarget(); target != nil {
-				c.client.hedgeCount.Add(1)
-				c.startAttempt(ctx, target)
-			}
-			hedgeTimer.Reset(c.hedgeDelay)
-		case <-ctx.Done():
 		}
 	}
-	return nil, c.newError(ctx.Err())
+	return nil, c.newError(c.ctx.Err())
+}
+
+// handleTimeout hedges, or ends the only attempt if hedging is disabled.
+func (c *call) handleTimeout() {
+	if c.denialError != nil || slices.ContainsFunc(c.pending, hasResult) {
+		return
+	}
+	if c.client.disableHedging {
+		expired := c.pending[0]
+		expired.abandon()
+		expired.target.demote(healthSilent)
+		expired.result.CompareAndSwap(nil, &attemptResult{outcome: outcomeUnknown, err: fmt.Errorf("no response within %v", c.attemptTimeout)})
+	} else if target := c.selectHedgeTarget(); target != nil {
+		c.client.hedgeCount.Add(1)
+		c.startAttempt(target)
+	}
+}
+
+func hasResult(a *attempt) bool { return a.result.Load() != nil }
+
+// takeFinishedAttempt removes an attempt that has a result from pending, or returns nil.
+func (c *call) takeFinishedAttempt() *attempt {
+	index := slices.IndexFunc(c.pending, hasResult)
+	if index < 0 {
+		return nil
+	}
+	finished := c.pending[index]
+	c.pending = slices.Delete(c.pending, index, index+1)
+	return finished
+}
+
+func (c *call) abandonAttempts() {
+	for _, pending := range c.pending {
+		pending.abandon()
+	}
 }
 
 // startNextAttempt reports false if the round has no endpoint left.
-func (c *call) startNextAttempt(ctx context.Context) bool {
+func (c *call) startNextAttempt() bool {
 	target := c.client.pool.selectEndpoint(c.isPendingOrFailed)
 	if target == nil {
 		if len(c.failed) == 0 {
@@ -160,63 +192,24 @@ func (c *call) startNextAttempt(ctx context.Context) bool {
 	if c.lastError != nil {
 		c.client.retryCount.Add(1)
 	}
-	c.startAttempt(ctx, target)
+	c.startAttempt(target)
 	return true
 }
 
-func (c *call) startAttempt(ctx context.Context, target *endpoint) {
-	c.pending, c.lastAttemptStart = append(c.pending, target), getMonotonicTime()
-	go func() {
-		result := c.sendAttempt(ctx, target)
-		select {
-		case c.results <- result:
-		case <-ctx.Done():
-		}
-	}()
-}
-
-// sendAttempt performs one request and updates the endpoint's health. It runs
-// concurrently with run, so it reads only the immutable fields of c.
-func (c *call) sendAttempt(ctx context.Context, target *endpoint) attemptResult {
-	attemptContext := ctx
-	if c.client.disableHedging {
-		var cancel context.CancelFunc
-		attemptContext, cancel = context.WithTimeout(ctx, c.attemptTimeout)
-		defer cancel()
-	}
-	start := getMonotonicTime()
-	response, err := target.applyStub.CallUnary(attemptContext, connect.NewRequest(&c.payload))
-	result := attemptResult{source: target, outcome: classifyAttempt(err), err: err}
-	switch {
-	case result.outcome == outcomeFinal:
-		now := getMonotonicTime()
-		target.lastCompletedStart.Store(int64(start))
-		target.lastCompletion.Store(int64(now))
-		c.client.latency.addSample(now - start)
-		if err == nil {
-			result.response = response.Msg
-			c.client.pool.recordLeader(target, response.Header().Get(leaderHeader))
-		}
-	case ctx.Err() != nil: // The call has ended, which says nothing about the endpoint.
-	case result.outcome == outcomeRefused:
-		target.demote(healthDegraded)
-	case result.outcome == outcomeNotSent:
-		target.demote(healthDisconnected)
-	case result.outcome == outcomeUnknown && !connect.IsWireError(err):
-		target.demote(healthSilent)
-	}
-	return result
+func (c *call) startAttempt(target *endpoint) {
+	started := &attempt{call: c, target: target, start: getMonotonicTime()}
+	c.pending, c.lastAttemptStart = append(c.pending, started), started.start
+	started.send()
 }
 
 // recordResult reports whether the call is done, and with which error.
-func (c *call) recordResult(result attemptResult) (isDone bool, err error) {
+func (c *call) recordResult(source *endpoint, result *attemptResult) (isDone bool, err error) {
 	if result.outcome == outcomeFinal {
 		return true, result.err
 	}
-	c.pending = slices.DeleteFunc(c.pending, func(e *endpoint) bool { return e == result.source })
-	c.failed = append(c.failed, result.source)
+	c.failed = append(c.failed, source)
 	if result.outcome != outcomeNotSent || c.lastError == nil {
-		c.lastError = fmt.Errorf("%s: %w", result.source.address, result.err)
+		c.lastError = fmt.Errorf("%s: %w", source.address, result.err)
 	}
 	switch result.outcome {
 	case outcomeUnknown:

@@ -3,7 +3,7 @@
 // A Client discovers the controllers from any one of them and keeps HTTP/2
 // connections to each. Apply sends a transaction to the leader, and retries or
 // hedges it on the other controllers under one request_id, so that it takes
-// effect at most once.
+// effect at most once. Concurrent calls share the messages of one stream.
 package client
 
 import (
@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 )
@@ -43,8 +42,7 @@ type Config struct {
 type Client struct {
 	pool           *pool
 	disableHedging bool
-	hedgeBudget    hedgeBudget
-	latency        latencyEstimator
+	hedgeBudget    *hedgeBudget
 
 	callCount, retryCount, hedgeCount atomic.Uint64
 }
@@ -67,7 +65,7 @@ func New(config Config) (*Client, error) {
 	return &Client{
 		pool:           newPool(addresses, config.TLS),
 		disableHedging: config.DisableHedging,
-		hedgeBudget:    hedgeBudget{limiter: rate.NewLimiter(hedgeBudgetPerSecond, hedgeBudgetBurst)},
+		hedgeBudget:    newHedgeBudget(),
 	}, nil
 }
 

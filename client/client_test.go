@@ -19,6 +19,11 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
+// clientConstructors is keyed by how the client's first calls travel.
+var clientConstructors = map[string]func(*fakeCluster, testing.TB, bool) *client.Client{
+	"stream": (*fakeCluster).newClient, "unary": (*fakeCluster).newUnaryClient,
+}
+
 func applyWithTimeout(t testing.TB, apiClient *client.Client, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
@@ -97,20 +102,22 @@ func TestApplyOutcomes(t *testing.T) {
 		"denied":                       {leader: deny, followers: deny, expectedCode: connect.CodePermissionDenied},
 		"rejected after unknown":       {leader: fail, followers: failWithCode(connect.CodeFailedPrecondition), expectedCode: connect.CodeFailedPrecondition},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := startFakeCluster(t, 3)
-			cluster.setBehavior(test.followers)
-			cluster.controllers[0].setBehavior(test.leader)
-			// Only the blocked attempt needs a hedge, which would make the other outcomes depend on timing.
-			err := applyWithTimeout(t, cluster.newClient(t, name != "pending attempt with refusal"), 2*time.Second)
-			for _, sentinel := range []error{client.ErrRefused, client.ErrOutcomeUnknown} {
-				assert.Equal(t, errors.Is(sentinel, test.expectedError), errors.Is(err, sentinel), "error: %v", err)
-			}
-			if test.expectedError == nil {
-				assert.Equal(t, test.expectedCode, connect.CodeOf(err))
-			}
-		})
+		for transport, newClient := range clientConstructors {
+			t.Run(name+"/"+transport, func(t *testing.T) {
+				t.Parallel()
+				cluster := startFakeCluster(t, 3)
+				cluster.setBehavior(test.followers)
+				cluster.controllers[0].setBehavior(test.leader)
+				// Only the blocked attempt needs a hedge, which would make the other outcomes depend on timing.
+				err := applyWithTimeout(t, newClient(cluster, t, name != "pending attempt with refusal"), 2*time.Second)
+				for _, sentinel := range []error{client.ErrRefused, client.ErrOutcomeUnknown} {
+					assert.Equal(t, errors.Is(sentinel, test.expectedError), errors.Is(err, sentinel), "error: %v", err)
+				}
+				if test.expectedError == nil {
+					assert.Equal(t, test.expectedCode, connect.CodeOf(err))
+				}
+			})
+		}
 	}
 }
 

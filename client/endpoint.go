@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -17,10 +16,6 @@ import (
 )
 
 const (
-	// connectionsPerEndpoint spreads the load, because net/http serializes each
-	// connection's frames and saturates one at about 14,000 calls per second.
-	connectionsPerEndpoint = 8
-
 	// probeTimeout includes connecting.
 	probeTimeout = 2 * time.Second
 	// An endpoint that is not healthy is probed at intervals that double from
@@ -52,9 +47,11 @@ type endpoint struct {
 	applyStub   *connect.Client[encodedMessage, holdfastv1.ApplyResponse]
 	clusterStub holdfastv1connect.ClusterServiceClient
 
-	// connections[0] is the primary, which determines whether the endpoint is connected.
-	connections [connectionsPerEndpoint]atomic.Pointer[http.ClientConn]
-	health      atomic.Int32
+	// connection carries the unary calls, and determines whether the endpoint is connected.
+	connection atomic.Pointer[http.ClientConn]
+	// stream is nil or closed while Apply has to use unary calls.
+	stream atomic.Pointer[applyStream]
+	health atomic.Int32
 	// lastCompletedStart and lastCompletion are the getMonotonicTime values at
 	// which the last completed attempt on this endpoint started and ended.
 	lastCompletedStart, lastCompletion atomic.Int64
@@ -79,20 +76,23 @@ func newEndpoint(address string) *endpoint {
 // Do implements connect.HTTPClient. It uses only established connections
 // and never dials or retries, so that errNotSent is exact.
 func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
-	for _, index := range [...]int{rand.N(connectionsPerEndpoint), 0} {
-		if connection := e.getOpenConnection(index); connection != nil {
-			return connection.RoundTrip(request)
-		}
+	if connection := e.getOpenConnection(); connection != nil {
+		return connection.RoundTrip(request)
 	}
 	return nil, errNotSent
 }
 
-// getOpenConnection returns nil if the connection at index is absent or closed.
-func (e *endpoint) getOpenConnection(index int) *http.ClientConn {
-	if connection := e.connections[index].Load(); connection != nil && connection.Err() == nil {
+// getOpenConnection returns nil if the connection is absent or closed.
+func (e *endpoint) getOpenConnection() *http.ClientConn {
+	if connection := e.connection.Load(); connection != nil && connection.Err() == nil {
 		return connection
 	}
 	return nil
+}
+
+func (e *endpoint) hasOpenStream() bool {
+	stream := e.stream.Load()
+	return stream != nil && stream.isOpen()
 }
 
 func (e *endpoint) getHealth() health { return health(e.health.Load()) }
@@ -106,23 +106,17 @@ func (e *endpoint) demote(level health) {
 	}
 }
 
-func (e *endpoint) requestProbe() {
-	select {
-	case e.probeSignal <- struct{}{}:
-	default:
-	}
-}
+func (e *endpoint) requestProbe() { signal(e.probeSignal) }
 
 // maintain keeps the endpoint connected and its health current until ctx ends.
 func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 	defer e.disconnect(errClosed)
 	interval := minimumProbeInterval
-	for isFirstProbe := true; ; isFirstProbe = false {
+	for {
 		status := e.probe(ctx, owner.transport)
 		owner.recordProbe(e, status)
-		// A short-lived client exits before the second probe and needs only the primary.
-		if !isFirstProbe && e.getHealth() == healthGood {
-			e.openSecondaryConnections(ctx, owner.transport)
+		if e.getHealth() == healthGood && owner.isStreaming() && !e.hasOpenStream() {
+			e.openStream(ctx, owner)
 		}
 		if interval = min(2*interval, maximumProbeInterval); e.getHealth() == healthGood {
 			interval = maximumProbeInterval
@@ -146,14 +140,14 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 func (e *endpoint) probe(ctx context.Context, transport *http.Transport) *holdfastv1.LocalStatus {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if e.getOpenConnection(0) == nil {
+	if e.getOpenConnection() == nil {
 		e.closeConnections()
 		connection, err := transport.NewClientConn(ctx, "https", e.address)
 		if err != nil {
 			e.disconnect(err)
 			return nil
 		}
-		e.connections[0].Store(connection)
+		e.connection.Store(connection)
 	}
 	response, err := e.clusterStub.GetLocalStatus(ctx, connect.NewRequest(&holdfastv1.GetLocalStatusRequest{}))
 	switch {
@@ -173,24 +167,16 @@ func (e *endpoint) probe(ctx context.Context, transport *http.Transport) *holdfa
 	return response.Msg
 }
 
-// openSecondaryConnections stops at the first failure; the next probe tries again.
-func (e *endpoint) openSecondaryConnections(ctx context.Context, transport *http.Transport) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// openStream ignores a failure: Apply uses unary calls, and the next probe tries again.
+func (e *endpoint) openStream(ctx context.Context, owner *pool) {
+	dialContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	for index := 1; index < connectionsPerEndpoint; index++ {
-		if e.getOpenConnection(index) != nil {
-			continue
-		}
-		connection, err := transport.NewClientConn(ctx, "https", e.address)
-		if err != nil {
-			return
-		}
-		stub := holdfastv1connect.NewClusterServiceClient(&http.Client{Transport: connection}, "https://"+e.address, connectOptions)
-		if _, err := stub.GetLocalStatus(ctx, connect.NewRequest(&holdfastv1.GetLocalStatusRequest{})); err != nil {
-			_ = connection.Close()
-			return
-		}
-		e.connections[index].Store(connection)
+	connection, err := owner.transport.NewClientConn(dialContext, "https", e.address)
+	if err != nil {
+		return
+	}
+	if stream, err := openApplyStream(ctx, owner, connection, e.address); err == nil {
+		e.stream.Store(stream)
 	}
 }
 
@@ -202,9 +188,10 @@ func (e *endpoint) disconnect(cause error) {
 
 func (e *endpoint) closeConnections() {
 	e.health.Store(int32(healthDisconnected))
-	for index := range e.connections {
-		if connection := e.connections[index].Swap(nil); connection != nil {
-			_ = connection.Close()
-		}
+	if connection := e.connection.Swap(nil); connection != nil {
+		_ = connection.Close()
+	}
+	if stream := e.stream.Swap(nil); stream != nil {
+		stream.disconnect()
 	}
 }

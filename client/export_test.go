@@ -6,10 +6,20 @@ const (
 	HedgeBudgetBurst     = hedgeBudgetBurst
 )
 
-// AreAllConnectionsOpen reports whether every endpoint has its secondary connections.
-func (c *Client) AreAllConnectionsOpen() bool {
+// MaxStreamedRequestBytes is the size above which a request uses a unary call.
+const MaxStreamedRequestBytes = maxStreamedRequestBytes
+
+// StartStreaming opens the streams without waiting for successful calls.
+func (c *Client) StartStreaming() {
+	for range successesBeforeStreaming {
+		c.pool.recordSuccess(c.pool.leader.Load(), "")
+	}
+}
+
+// AreAllStreamsOpen reports whether every endpoint has its stream.
+func (c *Client) AreAllStreamsOpen() bool {
 	for _, candidate := range c.pool.getEndpoints() {
-		if candidate.getOpenConnection(connectionsPerEndpoint-1) == nil {
+		if !candidate.hasOpenStream() {
 			return false
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -35,7 +36,9 @@ type fakeController struct {
 	behavior atomic.Pointer[applyBehavior]
 	isPaused atomic.Bool
 
-	attemptCount atomic.Int64
+	attemptCount, streamedCount atomic.Int64
+	// streamError, if set, ends a stream when its next message arrives.
+	streamError atomic.Pointer[error]
 }
 
 // fakeCluster's leader is controllers[0].
@@ -76,9 +79,17 @@ func startFakeCluster(t testing.TB, controllerCount int) *fakeCluster {
 	return cluster
 }
 
-// newClient returns a client that is seeded with the last controller only and
-// has connected to all of them.
+// newClient returns a client that has a stream to every controller.
 func (c *fakeCluster) newClient(t testing.TB, disableHedging bool) *client.Client {
+	apiClient := c.newUnaryClient(t, disableHedging)
+	apiClient.StartStreaming()
+	require.Eventually(t, apiClient.AreAllStreamsOpen, 20*time.Second, time.Millisecond)
+	return apiClient
+}
+
+// newUnaryClient returns a client that is seeded with the last controller only and
+// has connected to all of them.
+func (c *fakeCluster) newUnaryClient(t testing.TB, disableHedging bool) *client.Client {
 	credentials, err := c.authority.Issue(pki.Identity{Role: pki.RoleOperator, Name: "test"})
 	require.NoError(t, err)
 	apiClient, err := client.New(client.Config{
@@ -89,7 +100,6 @@ func (c *fakeCluster) newClient(t testing.TB, disableHedging bool) *client.Clien
 	require.NoError(t, err)
 	t.Cleanup(apiClient.Close)
 	require.Eventually(t, func() bool { return apiClient.CountHealthyEndpoints() == len(c.controllers) }, 20*time.Second, time.Millisecond)
-	require.Eventually(t, apiClient.AreAllConnectionsOpen, 20*time.Second, time.Millisecond)
 	return apiClient
 }
 
@@ -134,6 +144,42 @@ func (c *fakeController) Apply(ctx context.Context, request *connect.Request[hol
 		response.Header().Set("Holdfast-Leader", leader.member.ApiAddress)
 	}
 	return response, nil
+}
+
+// ApplyStream runs Apply for each call.
+func (c *fakeController) ApplyStream(ctx context.Context, stream *connect.BidiStream[holdfastv1.ApplyStreamRequest, holdfastv1.ApplyStreamResponse]) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var sendMutex sync.Mutex
+	err := stream.Send(&holdfastv1.ApplyStreamResponse{})
+	for err == nil {
+		var message *holdfastv1.ApplyStreamRequest
+		message, err = stream.Receive()
+		if streamError := c.streamError.Swap(nil); streamError != nil {
+			return *streamError
+		}
+		for _, call := range message.GetCalls() {
+			c.streamedCount.Add(1)
+			calls.Go(func() {
+				response := c.runStreamedCall(ctx, call)
+				sendMutex.Lock()
+				defer sendMutex.Unlock()
+				_ = stream.Send(response) // Receive fails too.
+			})
+		}
+	}
+	return err
+}
+
+func (c *fakeController) runStreamedCall(ctx context.Context, call *holdfastv1.ApplyCall) *holdfastv1.ApplyStreamResponse {
+	result := &holdfastv1.ApplyResult{CallId: call.CallId}
+	message := &holdfastv1.ApplyStreamResponse{Results: []*holdfastv1.ApplyResult{result}}
+	if response, err := c.Apply(ctx, connect.NewRequest(call.Request)); err != nil {
+		result.Error = &holdfastv1.ApplyError{Code: uint32(connect.CodeOf(err)), Message: err.Error(), Refused: apiserver.FindRefusal(err)}
+	} else {
+		result.Version, message.LeaderAddress = response.Msg.Version, response.Header().Get("Holdfast-Leader")
+	}
+	return message
 }
 
 func (c *fakeController) Get(ctx context.Context, _ *connect.Request[holdfastv1.GetRequest]) (*connect.Response[holdfastv1.GetResponse], error) {

@@ -2,29 +2,44 @@ package client
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
 const (
+	// The hedge delay is four times the mean latency, within these bounds. A hedge cannot
+	// succeed before a silent leader is replaced, which takes longer than the upper one.
 	minimumHedgeDelay = 25 * time.Millisecond
-	maximumHedgeDelay = 50 * time.Millisecond
+	maximumHedgeDelay = 200 * time.Millisecond
+	// hedgeRetryInterval bounds the time between a call's later decisions to hedge.
+	hedgeRetryInterval = 50 * time.Millisecond
 	// delayPerOperation extends delays and timeouts for large transactions.
 	delayPerOperation = 200 * time.Microsecond
 	// unhedgedAttemptTimeout ends an attempt when hedging is disabled.
 	unhedgedAttemptTimeout = 2 * time.Second
-	// The budget bounds speculative hedges; see call.selectHedgeTarget.
+
+	// The budget of speculative hedges; see call.selectHedgeTarget.
 	hedgeBudgetPerSecond = 100
 	hedgeBudgetBurst     = 50
+	// Hedges with evidence spend credit, of which callsPerCredit calls earn one unit.
+	callsPerCredit     = 10
+	initialHedgeCredit = 512
+	maximumHedgeCredit = 4096
 )
 
-// hedgeBudget serializes a rate.Limiter. Allow reads the clock before it locks,
-// so concurrent callers move the limiter's time backward and mint extra tokens.
+// hedgeBudget bounds the load that hedges add. Its mutex also serializes limiter: Allow reads
+// the clock before it locks, so concurrent callers move its time backward and mint extra tokens.
 type hedgeBudget struct {
 	mutex   sync.Mutex
 	limiter *rate.Limiter
+	credit  uint64
+	// creditedCalls is the number of calls that credit accounts for.
+	creditedCalls uint64
+}
+
+func newHedgeBudget() *hedgeBudget {
+	return &hedgeBudget{limiter: rate.NewLimiter(hedgeBudgetPerSecond, hedgeBudgetBurst), credit: initialHedgeCredit}
 }
 
 func (b *hedgeBudget) takeToken() bool {
@@ -33,42 +48,42 @@ func (b *hedgeBudget) takeToken() bool {
 	return b.limiter.Allow()
 }
 
-// latencyEstimator is an exponentially weighted mean of attempt latencies.
-// Concurrent updates may lose a sample, which is harmless.
-type latencyEstimator struct{ mean atomic.Int64 }
-
-func (l *latencyEstimator) addSample(latency time.Duration) {
-	mean := l.mean.Load()
-	l.mean.Store(mean + (int64(min(latency, maximumHedgeDelay))-mean)/32)
-}
-
-func (l *latencyEstimator) getHedgeDelay() time.Duration {
-	return min(max(4*time.Duration(l.mean.Load()), minimumHedgeDelay), maximumHedgeDelay)
+// takeCredit reports whether a client that has made callCount calls may send another hedge with evidence.
+func (b *hedgeBudget) takeCredit(callCount uint64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	earned := (max(callCount, b.creditedCalls) - b.creditedCalls) / callsPerCredit
+	b.creditedCalls += earned * callsPerCredit
+	if b.credit = min(b.credit+earned, maximumHedgeCredit); b.credit == 0 {
+		return false
+	}
+	b.credit--
+	return true
 }
 
 // selectHedgeTarget runs each time the hedge delay passes without a result. It
 // steers new calls away from silent endpoints, and returns the endpoint for an
 // additional attempt, or nil.
 //
-// A hedge is free if there is evidence that it helps: another endpoint has
-// served a whole call, from request to response, during which this call's
-// endpoints completed nothing. Under overload a whole call takes long, so a gap
-// between two batches of responses is no evidence. Any other hedge is
-// speculative and needs budget.
+// There is evidence that a hedge helps if another endpoint has served a whole
+// call, from request to response, during which this call's endpoints completed
+// nothing. Under overload a whole call takes long, so a gap between two batches
+// of responses is no evidence. Any other hedge is speculative. Each kind has its
+// own budget, so that speculation cannot use up what a failover needs.
 func (c *call) selectHedgeTarget() *endpoint {
-	threshold := getMonotonicTime() - c.hedgeDelay
+	threshold := getMonotonicTime() - c.attemptTimeout
 	silentSince := c.lastAttemptStart
 	for _, pending := range c.pending {
-		if pending.getLastCompletion() < threshold {
-			pending.demote(healthSilent)
+		if pending.target.getLastCompletion() < threshold {
+			pending.target.demote(healthSilent)
 		}
-		silentSince = max(silentSince, pending.getLastCompletion())
+		silentSince = max(silentSince, pending.target.getLastCompletion())
 	}
 	if silentSince < threshold {
 		lacksEvidence := func(e *endpoint) bool {
 			return time.Duration(e.lastCompletedStart.Load()) <= silentSince || c.isPending(e)
 		}
-		if target := c.client.pool.selectEndpoint(lacksEvidence); target != nil {
+		if target := c.client.pool.selectEndpoint(lacksEvidence); target != nil && c.client.hedgeBudget.takeCredit(c.client.callCount.Load()) {
 			return target
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 
 	"connectrpc.com/connect"
@@ -33,6 +34,20 @@ const (
 	outcomeNotSent
 	outcomeUnknown
 )
+
+// convertResult returns what a unary call with the same outcome would give.
+func convertResult(result *holdfastv1.ApplyResult) attemptResult {
+	if result.Error == nil && result.Version != 0 {
+		return attemptResult{response: &holdfastv1.ApplyResponse{Version: result.Version}}
+	}
+	failure := connect.NewWireError(cmp.Or(connect.Code(result.Error.GetCode()), connect.CodeUnknown), errors.New(result.Error.GetMessage()))
+	if refused := result.Error.GetRefused(); refused != nil {
+		if detail, err := connect.NewErrorDetail(refused); err == nil {
+			failure.AddDetail(detail)
+		}
+	}
+	return attemptResult{outcome: classifyAttempt(failure), err: failure}
+}
 
 func classifyAttempt(err error) attemptOutcome {
 	if err == nil {

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,12 +13,15 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/batchconn"
 )
 
-// startupGracePeriod is how long the first call waits for a healthy controller
-// after a degraded one has answered.
-const startupGracePeriod = 250 * time.Millisecond
+const (
+	// startupGracePeriod is how long the first call waits for a healthy controller
+	// after a degraded one has answered.
+	startupGracePeriod = 250 * time.Millisecond
+	// successesBeforeStreaming spares readers and short-lived clients a second connection to each controller.
+	successesBeforeStreaming = 8
+)
 
 var errClosed = errors.New("client is closed")
 
@@ -38,6 +40,10 @@ type pool struct {
 	endpoints atomic.Pointer[[]*endpoint]
 	leader    atomic.Pointer[endpoint]
 	rotation  atomic.Uint32
+
+	latency latencyEstimator
+	// successCount stops at about successesBeforeStreaming.
+	successCount atomic.Uint32
 }
 
 func newPool(seeds []string, tlsConfig *tls.Config) *pool {
@@ -45,7 +51,6 @@ func newPool(seeds []string, tlsConfig *tls.Config) *pool {
 	protocols.SetHTTP2(true)
 	p := &pool{
 		transport: &http.Transport{
-			DialContext:        dialController,
 			TLSClientConfig:    tlsConfig.Clone(),
 			Protocols:          &protocols,
 			DisableCompression: true,
@@ -64,14 +69,6 @@ func newPool(seeds []string, tlsConfig *tls.Config) *pool {
 		p.addEndpoint(seed)
 	}
 	return p
-}
-
-func dialController(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return batchconn.Wrap(connection), nil
 }
 
 func (p *pool) close() {
@@ -150,8 +147,15 @@ func (p *pool) updateMembers(probed *endpoint, status *holdfastv1.LocalStatus) {
 	p.endpoints.Store(&retained)
 }
 
-// recordLeader takes the Holdfast-Leader header of a successful Apply on source.
-func (p *pool) recordLeader(source *endpoint, leaderAddress string) {
+func (p *pool) isStreaming() bool { return p.successCount.Load() >= successesBeforeStreaming }
+
+// recordSuccess takes the leader that a successful Apply on source named, if any.
+func (p *pool) recordSuccess(source *endpoint, leaderAddress string) {
+	if !p.isStreaming() && p.successCount.Add(1) == successesBeforeStreaming {
+		for _, candidate := range p.getEndpoints() {
+			candidate.requestProbe()
+		}
+	}
 	leader := source
 	if leaderAddress != "" {
 		leader = p.findEndpoint(leaderAddress)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -28,59 +29,110 @@ type outcome struct {
 // the command can never take effect; after any other error the outcome is
 // unknown. The caller must not modify command afterwards.
 func (n *Node) Propose(ctx context.Context, command []byte) (Result, error) {
-	if len(command) > MaxCommandSize {
-		return Result{}, replica.Refuse(fmt.Errorf("%w: %d bytes exceed %d", ErrTooLarge, len(command), MaxCommandSize))
+	return n.waitForOutcome(ctx, func(finish func(Result, error)) { n.StartProposals([]Proposal{{command, finish}}) })
+}
+
+// Proposal is a command and the receiver of its outcome.
+type Proposal struct {
+	Command []byte
+	// Finish receives what Propose would return. It must not block. It is called
+	// once, or not at all if the node stops.
+	Finish func(Result, error)
+}
+
+// StartProposals is Propose for several independent commands, in one step of
+// the Raft loop. It does not wait for their outcomes, and does not retain proposals.
+func (n *Node) StartProposals(proposals []Proposal) {
+	admitted := make([]*replica.Proposal, 0, len(proposals))
+	for _, proposal := range proposals {
+		if submitted := (&replica.Proposal{Command: proposal.Command}); n.admitProposal(submitted, proposal.Finish) {
+			admitted = append(admitted, submitted)
+		}
 	}
-	return n.submitProposal(ctx, &replica.Proposal{Command: command})
+	n.submit(func() {
+		for _, proposal := range admitted {
+			n.replica.Propose(proposal)
+		}
+	})
 }
 
 func (n *Node) submitProposal(ctx context.Context, proposal *replica.Proposal) (Result, error) {
-	return n.runRequest(ctx, int64(len(proposal.Command)), func(finish func(Result, error)) {
-		proposal.Finish = func(data []byte, err error) { finish(Result{Index: proposal.Index, Data: data}, err) }
-		n.replica.Propose(proposal)
+	return n.waitForOutcome(ctx, func(finish func(Result, error)) {
+		if n.admitProposal(proposal, finish) {
+			n.submit(func() { n.replica.Propose(proposal) })
+		}
 	})
+}
+
+// admitProposal connects proposal to finish, or passes a refusal to finish and returns false.
+func (n *Node) admitProposal(proposal *replica.Proposal, finish func(Result, error)) bool {
+	if err := n.admitRequest(len(proposal.Command)); err != nil {
+		finish(Result{}, err)
+		return false
+	}
+	proposal.Finish = func(data []byte, err error) {
+		n.releaseRequest(len(proposal.Command))
+		finish(Result{Index: proposal.Index, Data: data}, err)
+	}
+	return true
 }
 
 // WaitForRead returns the applied index once this node has applied every entry
 // that was committed before the call.
 func (n *Node) WaitForRead(ctx context.Context) (uint64, error) {
-	result, err := n.runRequest(ctx, 0, func(finish func(Result, error)) {
-		n.replica.Read(&replica.Read{Finish: func(index uint64, err error) { finish(Result{Index: index}, err) }})
+	result, err := n.waitForOutcome(ctx, func(finish func(Result, error)) {
+		if err := n.admitRequest(0); err != nil {
+			finish(Result{}, err)
+			return
+		}
+		read := &replica.Read{Finish: func(index uint64, err error) {
+			n.releaseRequest(0)
+			finish(Result{Index: index}, err)
+		}}
+		n.submit(func() { n.replica.Read(read) })
 	})
 	return result.Index, err
 }
 
-// runRequest admits a request of size bytes, runs start in the Raft loop and waits for its outcome.
-// A request counts against the limits until the replica finishes it, even if its caller has left.
-func (n *Node) runRequest(ctx context.Context, size int64, start func(finish func(Result, error))) (Result, error) {
-	if n.ctx.Err() != nil {
-		return Result{}, replica.Refuse(ErrClosed)
+// admitRequest returns a refusal, or counts a request of size bytes against the
+// limits. It counts until the replica finishes it, even if its caller has left.
+func (n *Node) admitRequest(size int) error {
+	if size > MaxCommandSize {
+		return replica.Refuse(fmt.Errorf("%w: %d bytes exceed %d", ErrTooLarge, size, MaxCommandSize))
 	}
+	if n.ctx.Err() != nil {
+		return replica.Refuse(ErrClosed)
+	}
+	if count, bytes := n.pendingCount.Add(1), n.pendingBytes.Add(int64(size)); count > maxPendingCount || bytes > maxPendingBytes {
+		n.releaseRequest(size)
+		return replica.Refuse(ErrOverloaded)
+	}
+	return nil
+}
+
+func (n *Node) releaseRequest(size int) {
+	n.pendingCount.Add(-1)
+	n.pendingBytes.Add(-int64(size))
+}
+
+// waitForOutcome calls start and returns what is passed to finish.
+func (n *Node) waitForOutcome(ctx context.Context, start func(finish func(Result, error))) (Result, error) {
 	if err := ctx.Err(); err != nil {
 		return Result{}, err
 	}
-	release := func() {
-		n.pendingCount.Add(-1)
-		n.pendingBytes.Add(-size)
-	}
-	if count, bytes := n.pendingCount.Add(1), n.pendingBytes.Add(size); count > maxPendingCount || bytes > maxPendingBytes {
-		release()
-		return Result{}, replica.Refuse(ErrOverloaded)
-	}
 	outcomes := make(chan outcome, 1)
-	n.submit(func() {
-		start(func(result Result, err error) {
-			release()
-			outcomes <- outcome{result, err}
-		})
-	})
+	start(func(result Result, err error) { outcomes <- outcome{result, err} })
 	select {
 	case finished := <-outcomes:
 		return finished.result, finished.err
 	case <-ctx.Done():
-		return Result{}, ctx.Err()
 	case <-n.ctx.Done():
-		return Result{}, ErrClosed
+	}
+	select {
+	case finished := <-outcomes: // A stopped node's refusal takes precedence.
+		return finished.result, finished.err
+	default:
+		return Result{}, cmp.Or(ctx.Err(), ErrClosed)
 	}
 }
 

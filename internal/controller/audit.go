@@ -13,8 +13,8 @@ import (
 // maxAuditedOperations bounds the size of an audit record.
 const maxAuditedOperations = 16
 
-// auditCall logs the outcome of a state-changing call with its caller. It calls
-// the handler directly, because slog.Logger would also capture the call site.
+// auditCall logs the outcome of a state-changing call with its caller, and may do so after ctx
+// has ended. It calls the handler directly, because slog.Logger would also capture the call site.
 func (c *controller) auditCall(ctx context.Context, method string, err error, details ...slog.Attr) {
 	caller := apiserver.GetCaller(ctx)
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)

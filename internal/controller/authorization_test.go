@@ -24,8 +24,8 @@ func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 		pki.RoleAgent:      nil,
 		pki.RoleController: strings.Fields("GetStatus GetLocalStatus GetReport WaitForSwitches QuerySwitches"),
 		pki.RoleReader:     reads,
-		pki.RoleOperator:   slices.Concat(reads, []string{"Apply"}),
-		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke Adopt")),
+		pki.RoleOperator:   slices.Concat(reads, []string{"Apply", "ApplyStream"}),
+		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke Adopt")),
 	}
 	for role, expected := range expectedMethods {
 		httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: role, Name: "caller"}).httpClient

@@ -25,16 +25,17 @@ type controller struct {
 	logger    *slog.Logger
 	startedAt time.Time
 
-	node    *consensus.Node
-	machine *stateMachine
-	hub     *session.Hub
-	api     *apiserver.Server
-	peers   *peerClients
+	node      *consensus.Node
+	committer *committer
+	machine   *stateMachine
+	hub       *session.Hub
+	api       *apiserver.Server
+	peers     *peerClients
 
-	writePool, readPool apiserver.Pool
-	metrics             *monitor.Metrics
-	history             monitor.History
-	progress            progressTracker
+	writePool, readPool, streamPool apiserver.Pool
+	metrics                         *monitor.Metrics
+	history                         monitor.History
+	progress                        progressTracker
 
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}
@@ -66,6 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	c.committer = newCommitter(c.node.StartProposals)
 	c.hub = session.NewHub(session.Config{
 		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetCurrency: c.getCurrency, ProposeAcquire: c.proposeAcquire,
@@ -103,6 +105,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 		context.AfterFunc(running, func() { _ = server.Close() }) // The process is exiting.
 		startListener("metrics", func() error { return server.Serve(sockets.metrics) })
 	}
+	tasks.Go(func() { c.committer.run(running, c.node.Done()) })
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { runPeriodically(running, drainInterval, c.giveUpDrainedLeadership) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })

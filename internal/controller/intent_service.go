@@ -21,37 +21,77 @@ const leaderHeader = "Holdfast-Leader"
 type intentService struct{ *controller }
 
 func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfastv1.ApplyRequest]) (*connect.Response[holdfastv1.ApplyResponse], error) {
-	started, request := time.Now(), call.Msg
-	if err := checkUnknownFields(request.ProtoReflect()); err != nil {
+	if call.Msg.DryRun {
+		return s.runDry(ctx, call.Msg)
+	}
+	waiter := make(commitWaiter, 1)
+	transaction, err := s.prepareTransaction(ctx, call.Msg, waiter.finish)
+	if err != nil {
 		return nil, err
 	}
-	if err := intent.CheckRequest(request); err != nil {
-		return nil, convertError(err)
+	version, err := s.committer.waitForCommit(transaction, waiter)
+	if err != nil {
+		return nil, err
 	}
-	if request.DryRun {
-		return s.runDry(ctx, request)
+	response := connect.NewResponse(&holdfastv1.ApplyResponse{Version: version})
+	if address := s.getLeaderHint(); address != "" {
+		response.Header().Set(leaderHeader, address)
 	}
+	return response, nil
+}
+
+// prepareTransaction validates request and returns its commit, whose outcome is
+// audited and then passed to finish. Apply and ApplyStream share it.
+func (s intentService) prepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, finish func(uint64, error)) (*commit, error) {
+	started := time.Now()
 	if request.RequestId == "" {
 		request.RequestId = rand.Text()
 	}
 	if request.IssuedAt == nil {
 		request.IssuedAt = timestamppb.New(started)
 	}
-	version, err := commitCommand(ctx, s.node.Propose, intent.NewTransactionCommand(request), request.RequestId)
-	s.auditCall(ctx, "Apply", err, slog.String("request_id", request.RequestId),
-		slog.Uint64("version", version), slog.String("operations", describeOperations(request.Operations)))
+	command, err := encodeTransaction(request)
 	if err != nil {
 		return nil, err
 	}
-	s.metrics.ObserveApply(time.Since(started))
-	response := connect.NewResponse(&holdfastv1.ApplyResponse{Version: version})
-	if leader, known := s.node.GetLeader(); known && leader.Name != s.config.Name {
-		response.Header().Set(leaderHeader, leader.APIAddress)
+	requestID, operations := request.RequestId, describeOperations(request.Operations)
+	return &commit{ctx: ctx, command: command, requestID: requestID, finish: func(version uint64, err error) {
+		s.auditCall(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
+		if err == nil {
+			s.metrics.ObserveApply(time.Since(started))
+		}
+		finish(version, err)
+	}}, nil
+}
+
+// encodeTransaction returns the command for request, unless request is invalid in every state.
+func encodeTransaction(request *holdfastv1.ApplyRequest) ([]byte, error) {
+	command, err := intent.NewTransactionCommand(request).MarshalVT()
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err)
 	}
-	return response, nil
+	// The request is the command's only field.
+	if err := checkUnknownFields(command[len(command)-request.SizeVT():], request.ProtoReflect().Descriptor()); err != nil {
+		return nil, err
+	}
+	if err := intent.CheckRequest(request); err != nil {
+		return nil, convertError(err)
+	}
+	return command, nil
+}
+
+// getLeaderHint returns the leader's API address if another controller leads.
+func (s intentService) getLeaderHint() string {
+	if leader, known := s.node.GetLeader(); known && leader.Name != s.config.Name {
+		return leader.APIAddress
+	}
+	return ""
 }
 
 func (s intentService) runDry(ctx context.Context, request *holdfastv1.ApplyRequest) (*connect.Response[holdfastv1.ApplyResponse], error) {
+	if _, err := encodeTransaction(request); err != nil {
+		return nil, err
+	}
 	snapshot, err := s.readSnapshot(ctx)
 	if err != nil {
 		return nil, err

@@ -28,7 +28,7 @@ const (
 
 func (c *controller) commitSettings(ctx context.Context, change *intent.SettingsChange) (uint64, error) {
 	change.RequestId, change.IssuedAt = rand.Text(), timestamppb.Now()
-	return commitCommand(ctx, c.node.Propose, intent.NewSettingsCommand(change), change.RequestId)
+	return c.committer.commitCommand(ctx, intent.NewSettingsCommand(change), change.RequestId)
 }
 
 // changeController commits change, unless it would leave the agents without any master.

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,38 +17,6 @@ import (
 // deadline. It is far below intent.RequestRetention, so a repeated proposal is
 // always deduplicated.
 const replicationTimeout = 30 * time.Second
-
-// proposeFunc is consensus.Node.Propose.
-type proposeFunc func(ctx context.Context, command []byte) (consensus.Result, error)
-
-// commitCommand replicates command, which must carry requestID, and returns the
-// version at which it took effect. It proposes again when the leader is lost.
-// Its error is a *connect.Error, and is a refusal only if no proposal can ever
-// take effect.
-func commitCommand(ctx context.Context, propose proposeFunc, command *intent.Command, requestID string) (uint64, error) {
-	encoded, err := command.MarshalVT()
-	if err != nil {
-		return 0, connect.NewError(connect.CodeInternal, err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
-	defer cancel()
-	for isFirst := true; ; isFirst = false {
-		result, err := propose(ctx, encoded)
-		switch {
-		case err == nil:
-			return decodeResult(result)
-		case isFirst && errors.Is(err, consensus.ErrRefused):
-			return 0, convertError(err)
-		case !errors.Is(err, consensus.ErrLeaderLost) || ctx.Err() != nil:
-			// The refusal of a later proposal says nothing about an earlier one.
-			code := connect.CodeUnavailable
-			if errors.Is(err, context.DeadlineExceeded) {
-				code = connect.CodeDeadlineExceeded
-			}
-			return 0, connect.NewError(code, fmt.Errorf("the outcome is unknown; retry with request_id %q: %w", requestID, err))
-		}
-	}
-}
 
 func decodeResult(applied consensus.Result) (uint64, error) {
 	if len(applied.Data) == 0 {

@@ -15,6 +15,7 @@ import (
 
 const (
 	maxConcurrentReads = 4096
+	maxApplyStreams    = 1024
 	// Decoded requests take several times their encoded size.
 	maxWriteBytes = 4 * apiserver.MaxRequestBytes
 	maxReadBytes  = 2 * apiserver.MaxRequestBytes
@@ -23,6 +24,7 @@ const (
 func (c *controller) newAPIServer() *apiserver.Server {
 	c.writePool.MaxCalls, c.writePool.MaxBytes = c.config.MaxConcurrentWrites, maxWriteBytes
 	c.readPool.MaxCalls, c.readPool.MaxBytes = maxConcurrentReads, maxReadBytes
+	c.streamPool.MaxCalls, c.streamPool.MaxBytes = maxApplyStreams, maxWriteBytes
 	options := connect.WithHandlerOptions(apiserver.HandlerOptions, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.countCalls)))
 	mux := http.NewServeMux()
 	mux.Handle(api.NewIntentServiceHandler(intentService{c}, options))
@@ -41,11 +43,13 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 	status := apiserver.Policy{Roles: append([]pki.Role{pki.RoleController}, readers...), Diagnostic: true}
 	read := apiserver.Policy{Roles: readers, Pool: &c.readPool}
 	write := apiserver.Policy{Roles: []pki.Role{pki.RoleAdmin, pki.RoleOperator}, Pool: &c.writePool}
+	stream := apiserver.Policy{Roles: write.Roles, Pool: &c.streamPool, Streaming: true}
 	// Maintenance and status are in no pool, so that they work on an overloaded controller.
 	maintenance := apiserver.Policy{Roles: []pki.Role{pki.RoleAdmin}}
 	peer := apiserver.Policy{Roles: []pki.Role{pki.RoleController}, Diagnostic: true}
 	return map[string]apiserver.Policy{
 		api.IntentServiceApplyProcedure:          write,
+		api.IntentServiceApplyStreamProcedure:    stream,
 		api.IntentServiceGetProcedure:            read,
 		api.IntentServiceListProcedure:           read,
 		api.IntentServiceWaitForVersionProcedure: read,

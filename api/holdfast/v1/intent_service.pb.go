@@ -75,6 +75,282 @@ func (x *ApplyResponse) GetChanges() []*ResourceChange {
 	return nil
 }
 
+type ApplyStreamRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024 calls and 1 MiB. A larger message ends the stream.
+	Calls         []*ApplyCall `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyStreamRequest) Reset() {
+	*x = ApplyStreamRequest{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyStreamRequest) ProtoMessage() {}
+
+func (x *ApplyStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyStreamRequest.ProtoReflect.Descriptor instead.
+func (*ApplyStreamRequest) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ApplyStreamRequest) GetCalls() []*ApplyCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type ApplyCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen by the client, and repeated in the result.
+	CallId uint64 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// dry_run is not supported.
+	Request       *ApplyRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyCall) Reset() {
+	*x = ApplyCall{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyCall) ProtoMessage() {}
+
+func (x *ApplyCall) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyCall.ProtoReflect.Descriptor instead.
+func (*ApplyCall) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ApplyCall) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *ApplyCall) GetRequest() *ApplyRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type ApplyStreamResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*ApplyResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The leader's API address. Empty if this controller leads, or knows no leader.
+	LeaderAddress string `protobuf:"bytes,2,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyStreamResponse) Reset() {
+	*x = ApplyStreamResponse{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyStreamResponse) ProtoMessage() {}
+
+func (x *ApplyStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyStreamResponse.ProtoReflect.Descriptor instead.
+func (*ApplyStreamResponse) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ApplyStreamResponse) GetResults() []*ApplyResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *ApplyStreamResponse) GetLeaderAddress() string {
+	if x != nil {
+		return x.LeaderAddress
+	}
+	return ""
+}
+
+type ApplyResult struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// The intent version that the transaction created. 0 if error is set.
+	Version       uint64      `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Error         *ApplyError `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyResult) Reset() {
+	*x = ApplyResult{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyResult) ProtoMessage() {}
+
+func (x *ApplyResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyResult.ProtoReflect.Descriptor instead.
+func (*ApplyResult) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ApplyResult) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *ApplyResult) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ApplyResult) GetError() *ApplyError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+// ApplyError is the error that Apply would have returned.
+type ApplyError struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gRPC status code.
+	Code    uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Set if this attempt can never take effect.
+	Refused       *Refused `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyError) Reset() {
+	*x = ApplyError{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyError) ProtoMessage() {}
+
+func (x *ApplyError) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyError.ProtoReflect.Descriptor instead.
+func (*ApplyError) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ApplyError) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *ApplyError) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *ApplyError) GetRefused() *Refused {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
 // Refused is an error detail: the attempt that received it can never take effect.
 type Refused struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -86,7 +362,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[1]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +374,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[1]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +387,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{1}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Refused) GetReason() string {
@@ -133,7 +409,7 @@ type ResourceChange struct {
 
 func (x *ResourceChange) Reset() {
 	*x = ResourceChange{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[2]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +421,7 @@ func (x *ResourceChange) String() string {
 func (*ResourceChange) ProtoMessage() {}
 
 func (x *ResourceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[2]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +434,7 @@ func (x *ResourceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceChange.ProtoReflect.Descriptor instead.
 func (*ResourceChange) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{2}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResourceChange) GetKind() string {
@@ -192,7 +468,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +480,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +493,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{3}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetRequest) GetKind() string {
@@ -245,7 +521,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +533,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +546,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{4}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetResponse) GetResource() *Resource {
@@ -306,7 +582,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +594,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +607,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{5}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRequest) GetKind() string {
@@ -396,7 +672,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +684,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +697,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{6}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListResponse) GetResources() []*Resource {
@@ -458,7 +734,7 @@ type WaitForVersionRequest struct {
 
 func (x *WaitForVersionRequest) Reset() {
 	*x = WaitForVersionRequest{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +746,7 @@ func (x *WaitForVersionRequest) String() string {
 func (*WaitForVersionRequest) ProtoMessage() {}
 
 func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +759,7 @@ func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionRequest.ProtoReflect.Descriptor instead.
 func (*WaitForVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{7}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WaitForVersionRequest) GetVersion() uint64 {
@@ -520,7 +796,7 @@ type WaitForVersionResponse struct {
 
 func (x *WaitForVersionResponse) Reset() {
 	*x = WaitForVersionResponse{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +808,7 @@ func (x *WaitForVersionResponse) String() string {
 func (*WaitForVersionResponse) ProtoMessage() {}
 
 func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +821,7 @@ func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionResponse.ProtoReflect.Descriptor instead.
 func (*WaitForVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{8}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WaitForVersionResponse) GetReached() bool {
@@ -576,7 +852,24 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"$api/holdfast/v1/intent_service.proto\x12\vholdfast.v1\x1a\x1fapi/holdfast/v1/resources.proto\"`\n" +
 	"\rApplyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
-	"\achanges\x18\x02 \x03(\v2\x1b.holdfast.v1.ResourceChangeR\achanges\"!\n" +
+	"\achanges\x18\x02 \x03(\v2\x1b.holdfast.v1.ResourceChangeR\achanges\"B\n" +
+	"\x12ApplyStreamRequest\x12,\n" +
+	"\x05calls\x18\x01 \x03(\v2\x16.holdfast.v1.ApplyCallR\x05calls\"Y\n" +
+	"\tApplyCall\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
+	"\arequest\x18\x02 \x01(\v2\x19.holdfast.v1.ApplyRequestR\arequest\"p\n" +
+	"\x13ApplyStreamResponse\x122\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.holdfast.v1.ApplyResultR\aresults\x12%\n" +
+	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"o\n" +
+	"\vApplyResult\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
+	"\x05error\x18\x03 \x01(\v2\x17.holdfast.v1.ApplyErrorR\x05error\"j\n" +
+	"\n" +
+	"ApplyError\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12.\n" +
+	"\arefused\x18\x03 \x01(\v2\x14.holdfast.v1.RefusedR\arefused\"!\n" +
 	"\aRefused\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"L\n" +
 	"\x0eResourceChange\x12\x12\n" +
@@ -613,9 +906,10 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\x16WaitForVersionResponse\x12\x18\n" +
 	"\areached\x18\x01 \x01(\bR\areached\x12%\n" +
 	"\x0eaffected_count\x18\x02 \x01(\rR\raffectedCount\x12/\n" +
-	"\x13lagging_hypervisors\x18\x03 \x03(\tR\x12laggingHypervisors2\xa1\x02\n" +
+	"\x13lagging_hypervisors\x18\x03 \x03(\tR\x12laggingHypervisors2\xf7\x02\n" +
 	"\rIntentService\x12>\n" +
-	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x128\n" +
+	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12T\n" +
+	"\vApplyStream\x12\x1f.holdfast.v1.ApplyStreamRequest\x1a .holdfast.v1.ApplyStreamResponse(\x010\x01\x128\n" +
 	"\x03Get\x12\x17.holdfast.v1.GetRequest\x1a\x18.holdfast.v1.GetResponse\x12;\n" +
 	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12Y\n" +
 	"\x0eWaitForVersion\x12\".holdfast.v1.WaitForVersionRequest\x1a#.holdfast.v1.WaitForVersionResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
@@ -632,37 +926,49 @@ func file_api_holdfast_v1_intent_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_intent_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
 	(*ApplyResponse)(nil),          // 0: holdfast.v1.ApplyResponse
-	(*Refused)(nil),                // 1: holdfast.v1.Refused
-	(*ResourceChange)(nil),         // 2: holdfast.v1.ResourceChange
-	(*GetRequest)(nil),             // 3: holdfast.v1.GetRequest
-	(*GetResponse)(nil),            // 4: holdfast.v1.GetResponse
-	(*ListRequest)(nil),            // 5: holdfast.v1.ListRequest
-	(*ListResponse)(nil),           // 6: holdfast.v1.ListResponse
-	(*WaitForVersionRequest)(nil),  // 7: holdfast.v1.WaitForVersionRequest
-	(*WaitForVersionResponse)(nil), // 8: holdfast.v1.WaitForVersionResponse
-	(*Resource)(nil),               // 9: holdfast.v1.Resource
-	(*ApplyRequest)(nil),           // 10: holdfast.v1.ApplyRequest
+	(*ApplyStreamRequest)(nil),     // 1: holdfast.v1.ApplyStreamRequest
+	(*ApplyCall)(nil),              // 2: holdfast.v1.ApplyCall
+	(*ApplyStreamResponse)(nil),    // 3: holdfast.v1.ApplyStreamResponse
+	(*ApplyResult)(nil),            // 4: holdfast.v1.ApplyResult
+	(*ApplyError)(nil),             // 5: holdfast.v1.ApplyError
+	(*Refused)(nil),                // 6: holdfast.v1.Refused
+	(*ResourceChange)(nil),         // 7: holdfast.v1.ResourceChange
+	(*GetRequest)(nil),             // 8: holdfast.v1.GetRequest
+	(*GetResponse)(nil),            // 9: holdfast.v1.GetResponse
+	(*ListRequest)(nil),            // 10: holdfast.v1.ListRequest
+	(*ListResponse)(nil),           // 11: holdfast.v1.ListResponse
+	(*WaitForVersionRequest)(nil),  // 12: holdfast.v1.WaitForVersionRequest
+	(*WaitForVersionResponse)(nil), // 13: holdfast.v1.WaitForVersionResponse
+	(*ApplyRequest)(nil),           // 14: holdfast.v1.ApplyRequest
+	(*Resource)(nil),               // 15: holdfast.v1.Resource
 }
 var file_api_holdfast_v1_intent_service_proto_depIdxs = []int32{
-	2,  // 0: holdfast.v1.ApplyResponse.changes:type_name -> holdfast.v1.ResourceChange
-	9,  // 1: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
-	9,  // 2: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
-	10, // 3: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
-	3,  // 4: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
-	5,  // 5: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
-	7,  // 6: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
-	0,  // 7: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
-	4,  // 8: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
-	6,  // 9: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
-	8,  // 10: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	7,  // 0: holdfast.v1.ApplyResponse.changes:type_name -> holdfast.v1.ResourceChange
+	2,  // 1: holdfast.v1.ApplyStreamRequest.calls:type_name -> holdfast.v1.ApplyCall
+	14, // 2: holdfast.v1.ApplyCall.request:type_name -> holdfast.v1.ApplyRequest
+	4,  // 3: holdfast.v1.ApplyStreamResponse.results:type_name -> holdfast.v1.ApplyResult
+	5,  // 4: holdfast.v1.ApplyResult.error:type_name -> holdfast.v1.ApplyError
+	6,  // 5: holdfast.v1.ApplyError.refused:type_name -> holdfast.v1.Refused
+	15, // 6: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
+	15, // 7: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
+	14, // 8: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
+	1,  // 9: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
+	8,  // 10: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
+	10, // 11: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
+	12, // 12: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
+	0,  // 13: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 14: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
+	9,  // 15: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
+	11, // 16: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
+	13, // 17: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_intent_service_proto_init() }
@@ -677,7 +983,7 @@ func file_api_holdfast_v1_intent_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_intent_service_proto_rawDesc), len(file_api_holdfast_v1_intent_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

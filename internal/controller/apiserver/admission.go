@@ -32,15 +32,23 @@ func GetOutcome(err error) string {
 	if err == nil {
 		return "ok"
 	}
+	if refused := FindRefusal(err); refused != nil {
+		return refused.Reason
+	}
+	return connect.CodeOf(err).String()
+}
+
+// FindRefusal returns the Refused detail of err, or nil.
+func FindRefusal(err error) *holdfastv1.Refused {
 	if failure, ok := errors.AsType[*connect.Error](err); ok {
 		for _, detail := range failure.Details() {
 			value, _ := detail.Value() // A detail that does not decode is not a refusal.
 			if refused, ok := value.(*holdfastv1.Refused); ok {
-				return refused.Reason
+				return refused
 			}
 		}
 	}
-	return connect.CodeOf(err).String()
+	return nil
 }
 
 // Pool bounds the calls that are in progress, and the bytes of their requests.
@@ -54,21 +62,21 @@ type Pool struct {
 // GetCallCount returns the number of calls in progress.
 func (p *Pool) GetCallCount() int64 { return p.callCount.Load() }
 
-// reservation is one call's share of a Pool.
-type reservation struct {
+// Reservation is one call's share of a Pool.
+type Reservation struct {
 	pool      *Pool
 	byteCount int64
 }
 
-// acquire must be followed by release, even if it fails.
-func (r *reservation) acquire(byteCount int64) error {
+// acquire must be followed by Release, even if it fails.
+func (r *Reservation) acquire(byteCount int64) error {
 	if r.pool.callCount.Add(1) > r.pool.MaxCalls {
 		return NewRefusal(ReasonOverloaded, fmt.Errorf("the limit of %d concurrent calls is reached", r.pool.MaxCalls))
 	}
 	return r.addBytes(byteCount)
 }
 
-func (r *reservation) addBytes(byteCount int64) error {
+func (r *Reservation) addBytes(byteCount int64) error {
 	r.byteCount += byteCount
 	if r.pool.byteCount.Add(byteCount) > r.pool.MaxBytes {
 		return NewRefusal(ReasonOverloaded, fmt.Errorf("the limit of %d bytes of concurrent requests is reached", r.pool.MaxBytes))
@@ -76,7 +84,11 @@ func (r *reservation) addBytes(byteCount int64) error {
 	return nil
 }
 
-func (r *reservation) release() {
+// Release returns the share. It does nothing for the zero value.
+func (r *Reservation) Release() {
+	if r.pool == nil {
+		return
+	}
 	r.pool.callCount.Add(-1)
 	r.pool.byteCount.Add(-r.byteCount)
 }
@@ -84,7 +96,7 @@ func (r *reservation) release() {
 // meteredBody reserves a request of unknown length while it is read.
 type meteredBody struct {
 	io.ReadCloser
-	reservation *reservation
+	reservation *Reservation
 }
 
 func (b meteredBody) Read(buffer []byte) (int, error) {

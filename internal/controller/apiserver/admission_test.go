@@ -14,14 +14,14 @@ func TestPoolBoundsRequestBytes(t *testing.T) {
 			t.Fatalf("outcome is %s, expected %s", outcome, expected)
 		}
 	}
-	first, second, streamed, last := &reservation{pool: pool}, &reservation{pool: pool}, &reservation{pool: pool}, &reservation{pool: pool}
+	first, second, streamed, last := &Reservation{pool: pool}, &Reservation{pool: pool}, &Reservation{pool: pool}, &Reservation{pool: pool}
 	requireOutcome(first.acquire(60), "ok")
 	requireOutcome(second.acquire(60), ReasonOverloaded)
-	second.release()
+	second.Release()
 	requireOutcome(streamed.acquire(0), "ok")
 	_, err := io.ReadAll(meteredBody{io.NopCloser(strings.NewReader(strings.Repeat("x", 41))), streamed})
 	requireOutcome(err, ReasonOverloaded)
-	streamed.release()
-	first.release()
+	streamed.Release()
+	first.Release()
 	requireOutcome(last.acquire(100), "ok")
 }

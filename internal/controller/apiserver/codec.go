@@ -8,8 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// MaxRequestBytes is the size limit of one request message, in either encoding.
-const MaxRequestBytes = 16 << 20
+const (
+	// MaxRequestBytes is the size limit of one request message, in either encoding.
+	MaxRequestBytes = 16 << 20
+	// MaxStreamMessageBytes is lower, because no Pool counts a stream's message while it is read.
+	MaxStreamMessageBytes = 1 << 20
+)
 
 // HandlerOptions configures every handler of a Server. Compression is off: on
 // a data center network it costs more than it saves, and a compressed request
@@ -19,7 +23,12 @@ var HandlerOptions = connect.WithHandlerOptions(
 	connect.WithCodec(jsonCodec{"json"}),
 	connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 	connect.WithCompression("gzip", nil, nil),
-	connect.WithReadMaxBytes(MaxRequestBytes),
+	connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
+		if spec.StreamType&connect.StreamTypeClient != 0 {
+			return []connect.HandlerOption{connect.WithReadMaxBytes(MaxStreamMessageBytes)}
+		}
+		return []connect.HandlerOption{connect.WithReadMaxBytes(MaxRequestBytes)}
+	}),
 )
 
 type generatedMessage interface {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
@@ -23,6 +24,9 @@ type connectionKey struct{}
 // connection caches the caller, so that a request parses no certificate.
 type connection struct {
 	getCaller func() (*Caller, error) // Valid once the handshake has completed.
+	// identity and expiryTimer are set by the first request, under connectionTable.mutex.
+	identity    string
+	expiryTimer *time.Timer
 }
 
 // GetCaller returns the caller of the request whose context is ctx.
@@ -31,49 +35,63 @@ func GetCaller(ctx context.Context) *Caller {
 	return caller
 }
 
-// connectionTable knows the caller of each connection that has sent a request.
+// connectionTable closes a connection when its caller is revoked or its
+// certificate expires. TLS checks a certificate only during the handshake.
 type connectionTable struct {
-	mutex   sync.Mutex
-	callers map[*tls.Conn]string // The value is empty until the first request.
+	mutex sync.Mutex
+	open  map[*tls.Conn]*connection
 }
 
 // addConnection is an http.Server.ConnContext.
 func (t *connectionTable) addConnection(ctx context.Context, raw net.Conn) context.Context {
 	secured := raw.(*tls.Conn)
+	added := &connection{getCaller: sync.OnceValues(func() (*Caller, error) { return t.authenticateCaller(secured) })}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.callers[secured] = ""
-	return context.WithValue(ctx, connectionKey{}, &connection{getCaller: sync.OnceValues(func() (*Caller, error) {
-		identity, err := pki.GetPeerIdentity(secured.ConnectionState())
-		if err != nil {
-			return nil, err
-		}
-		caller := &Caller{Identity: identity, Text: identity.String(), Address: secured.RemoteAddr().String()}
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		if _, open := t.callers[secured]; open {
-			t.callers[secured] = caller.Text
-		}
-		return caller, nil
-	})})
+	t.open[secured] = added
+	return context.WithValue(ctx, connectionKey{}, added)
+}
+
+func (t *connectionTable) authenticateCaller(secured *tls.Conn) (*Caller, error) {
+	state := secured.ConnectionState()
+	identity, err := pki.GetPeerIdentity(state)
+	if err != nil {
+		return nil, err
+	}
+	caller := &Caller{Identity: identity, Text: identity.String(), Address: secured.RemoteAddr().String()}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if known := t.open[secured]; known != nil {
+		known.identity = caller.Text
+		known.expiryTimer = time.AfterFunc(time.Until(state.PeerCertificates[0].NotAfter), func() { abortConnection(secured) })
+	}
+	return caller, nil
 }
 
 // removeClosed is an http.Server.ConnState.
 func (t *connectionTable) removeClosed(raw net.Conn, state http.ConnState) {
-	if state == http.StateClosed {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		delete(t.callers, raw.(*tls.Conn))
+	if state != http.StateClosed {
+		return
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if known := t.open[raw.(*tls.Conn)]; known != nil && known.expiryTimer != nil {
+		known.expiryTimer.Stop()
+	}
+	delete(t.open, raw.(*tls.Conn))
 }
 
 // closeCallers closes the connections of identities, which ends their calls in progress.
 func (t *connectionTable) closeCallers(identities map[string]bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for secured, identity := range t.callers {
-		if identities[identity] {
-			_ = secured.NetConn().Close() // Closing the TLS layer would write to the client, and could block.
+	for secured, known := range t.open {
+		if identities[known.identity] {
+			abortConnection(secured)
 		}
 	}
+}
+
+func abortConnection(secured *tls.Conn) {
+	_ = secured.NetConn().Close() // Closing the TLS layer would write to the client, and could block.
 }

@@ -27,6 +27,9 @@ type Policy struct {
 	Pool *Pool
 	// Diagnostic procedures are served even while Config.CheckAvailable fails.
 	Diagnostic bool
+	// Streaming procedures read requests until the client or Shutdown ends the
+	// stream. Their handlers pass each request to Server.Admit.
+	Streaming bool
 }
 
 // Config configures a Server.
@@ -49,12 +52,16 @@ type Server struct {
 	errorWriter *connect.ErrorWriter
 	connections connectionTable
 	revoked     atomic.Pointer[map[string]bool]
+	// streamContext ends at Shutdown.
+	streamContext context.Context
+	endStreams    context.CancelFunc
 }
 
 // New returns a server that is not yet listening.
 func New(config Config) *Server {
 	s := &Server{config: config, errorWriter: connect.NewErrorWriter(HandlerOptions)}
-	s.connections.callers = map[*tls.Conn]string{}
+	s.connections.open = map[*tls.Conn]*connection{}
+	s.streamContext, s.endStreams = context.WithCancel(context.Background())
 	s.revoked.Store(&map[string]bool{})
 	s.server = &http.Server{
 		Handler:           http.HandlerFunc(s.serveCall),
@@ -90,6 +97,7 @@ func (s *Server) Serve(listener net.Listener) error {
 // Shutdown stops accepting calls, waits for those in progress until ctx ends,
 // and closes every connection.
 func (s *Server) Shutdown(ctx context.Context) {
+	s.endStreams()
 	if s.server.Shutdown(ctx) != nil {
 		_ = s.server.Close() // Its only error is that of closing the listener again.
 	}
@@ -119,21 +127,38 @@ func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) 
 		s.writeError(response, request, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("unknown procedure %q", procedure)))
 		return
 	}
-	err = s.checkPolicy(caller, procedure, policy)
-	if err == nil && policy.Pool != nil {
-		share := &reservation{pool: policy.Pool}
-		defer share.release()
-		err = share.acquire(min(max(request.ContentLength, 0), MaxRequestBytes))
-		if request.ContentLength < 0 {
-			request.Body = meteredBody{request.Body, share}
-		}
-	}
+	share, err := s.Admit(caller, procedure, min(max(request.ContentLength, 0), MaxRequestBytes))
 	if err != nil {
-		s.config.OnRejected(caller, procedure, err)
 		s.writeError(response, request, err)
 		return
 	}
+	defer share.Release()
+	if policy.Streaming {
+		_ = http.NewResponseController(response).SetReadDeadline(time.Time{}) // It fails only if the client is gone.
+		// The handler's next read fails, and it returns once it has answered what it has read.
+		defer context.AfterFunc(s.streamContext, func() { _ = request.Body.Close() })()
+	} else if policy.Pool != nil && request.ContentLength < 0 {
+		request.Body = meteredBody{request.Body, &share}
+	}
 	s.config.Handler.ServeHTTP(response, request)
+}
+
+// Admit authorizes one call of procedure, and reserves its share of the
+// procedure's Pool. The share must be released unless there is an error.
+func (s *Server) Admit(caller *Caller, procedure string, byteCount int64) (Reservation, error) {
+	var share Reservation
+	policy := s.config.Policies[procedure]
+	err := s.checkPolicy(caller, procedure, policy)
+	if err == nil && policy.Pool != nil {
+		share.pool = policy.Pool
+		err = share.acquire(byteCount)
+	}
+	if err != nil {
+		share.Release()
+		s.config.OnRejected(caller, procedure, err)
+		return Reservation{}, err
+	}
+	return share, nil
 }
 
 func (s *Server) checkPolicy(caller *Caller, procedure string, policy Policy) error {

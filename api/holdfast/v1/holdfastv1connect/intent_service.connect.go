@@ -35,6 +35,9 @@ const (
 const (
 	// IntentServiceApplyProcedure is the fully-qualified name of the IntentService's Apply RPC.
 	IntentServiceApplyProcedure = "/holdfast.v1.IntentService/Apply"
+	// IntentServiceApplyStreamProcedure is the fully-qualified name of the IntentService's ApplyStream
+	// RPC.
+	IntentServiceApplyStreamProcedure = "/holdfast.v1.IntentService/ApplyStream"
 	// IntentServiceGetProcedure is the fully-qualified name of the IntentService's Get RPC.
 	IntentServiceGetProcedure = "/holdfast.v1.IntentService/Get"
 	// IntentServiceListProcedure is the fully-qualified name of the IntentService's List RPC.
@@ -54,6 +57,12 @@ type IntentServiceClient interface {
 	// A controller that is not the leader names the leader's API address in the
 	// response header Holdfast-Leader.
 	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
+	// ApplyStream carries many independent Apply calls at a fraction of their
+	// cost. Each call is its own transaction, with its own result and limits.
+	// Calls are not ordered, and results come in any order. The first response has
+	// no results, and confirms that the stream is accepted. When the stream ends,
+	// with any status, the outcome of each call without a result is unknown.
+	ApplyStream(context.Context) *connect.BidiStreamForClient[v1.ApplyStreamRequest, v1.ApplyStreamResponse]
 	// Get reads one resource, linearizably. It fails with not_found if there is none.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
 	// List reads one page of resources ordered by kind and id. Each page is linearizable.
@@ -80,6 +89,12 @@ func NewIntentServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(intentServiceMethods.ByName("Apply")),
 			connect.WithClientOptions(opts...),
 		),
+		applyStream: connect.NewClient[v1.ApplyStreamRequest, v1.ApplyStreamResponse](
+			httpClient,
+			baseURL+IntentServiceApplyStreamProcedure,
+			connect.WithSchema(intentServiceMethods.ByName("ApplyStream")),
+			connect.WithClientOptions(opts...),
+		),
 		get: connect.NewClient[v1.GetRequest, v1.GetResponse](
 			httpClient,
 			baseURL+IntentServiceGetProcedure,
@@ -104,6 +119,7 @@ func NewIntentServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // intentServiceClient implements IntentServiceClient.
 type intentServiceClient struct {
 	apply          *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
+	applyStream    *connect.Client[v1.ApplyStreamRequest, v1.ApplyStreamResponse]
 	get            *connect.Client[v1.GetRequest, v1.GetResponse]
 	list           *connect.Client[v1.ListRequest, v1.ListResponse]
 	waitForVersion *connect.Client[v1.WaitForVersionRequest, v1.WaitForVersionResponse]
@@ -112,6 +128,11 @@ type intentServiceClient struct {
 // Apply calls holdfast.v1.IntentService.Apply.
 func (c *intentServiceClient) Apply(ctx context.Context, req *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
 	return c.apply.CallUnary(ctx, req)
+}
+
+// ApplyStream calls holdfast.v1.IntentService.ApplyStream.
+func (c *intentServiceClient) ApplyStream(ctx context.Context) *connect.BidiStreamForClient[v1.ApplyStreamRequest, v1.ApplyStreamResponse] {
+	return c.applyStream.CallBidiStream(ctx)
 }
 
 // Get calls holdfast.v1.IntentService.Get.
@@ -139,6 +160,12 @@ type IntentServiceHandler interface {
 	// A controller that is not the leader names the leader's API address in the
 	// response header Holdfast-Leader.
 	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
+	// ApplyStream carries many independent Apply calls at a fraction of their
+	// cost. Each call is its own transaction, with its own result and limits.
+	// Calls are not ordered, and results come in any order. The first response has
+	// no results, and confirms that the stream is accepted. When the stream ends,
+	// with any status, the outcome of each call without a result is unknown.
+	ApplyStream(context.Context, *connect.BidiStream[v1.ApplyStreamRequest, v1.ApplyStreamResponse]) error
 	// Get reads one resource, linearizably. It fails with not_found if there is none.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
 	// List reads one page of resources ordered by kind and id. Each page is linearizable.
@@ -159,6 +186,12 @@ func NewIntentServiceHandler(svc IntentServiceHandler, opts ...connect.HandlerOp
 		IntentServiceApplyProcedure,
 		svc.Apply,
 		connect.WithSchema(intentServiceMethods.ByName("Apply")),
+		connect.WithHandlerOptions(opts...),
+	)
+	intentServiceApplyStreamHandler := connect.NewBidiStreamHandler(
+		IntentServiceApplyStreamProcedure,
+		svc.ApplyStream,
+		connect.WithSchema(intentServiceMethods.ByName("ApplyStream")),
 		connect.WithHandlerOptions(opts...),
 	)
 	intentServiceGetHandler := connect.NewUnaryHandler(
@@ -183,6 +216,8 @@ func NewIntentServiceHandler(svc IntentServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case IntentServiceApplyProcedure:
 			intentServiceApplyHandler.ServeHTTP(w, r)
+		case IntentServiceApplyStreamProcedure:
+			intentServiceApplyStreamHandler.ServeHTTP(w, r)
 		case IntentServiceGetProcedure:
 			intentServiceGetHandler.ServeHTTP(w, r)
 		case IntentServiceListProcedure:
@@ -200,6 +235,10 @@ type UnimplementedIntentServiceHandler struct{}
 
 func (UnimplementedIntentServiceHandler) Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.IntentService.Apply is not implemented"))
+}
+
+func (UnimplementedIntentServiceHandler) ApplyStream(context.Context, *connect.BidiStream[v1.ApplyStreamRequest, v1.ApplyStreamResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.IntentService.ApplyStream is not implemented"))
 }
 
 func (UnimplementedIntentServiceHandler) Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error) {

@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
@@ -30,12 +34,40 @@ func TestRefusalRequiresThatNoProposalCanTakeEffect(t *testing.T) {
 		{[]error{context.DeadlineExceeded}, "deadline_exceeded"},
 	} {
 		remaining := test.proposalErrors
-		_, err := commitCommand(t.Context(), func(context.Context, []byte) (result consensus.Result, err error) {
-			err, remaining = remaining[0], remaining[1:]
-			return consensus.Result{Index: 7}, err
-		}, intent.NewTransactionCommand(intenttest.NewRequest()), "id")
+		subject := newCommitter(func(proposals []consensus.Proposal) {
+			err := remaining[0]
+			remaining = remaining[1:]
+			proposals[0].Finish(consensus.Result{Index: 7}, err)
+		})
+		go subject.run(t.Context(), nil)
+		_, err := subject.commitCommand(t.Context(), intent.NewTransactionCommand(intenttest.NewRequest()), "id")
 		if outcome := apiserver.GetOutcome(err); outcome != test.expected || len(remaining) > 0 {
 			t.Errorf("proposal errors %q: outcome is %s with %d proposals left, expected %s", test.proposalErrors, outcome, len(remaining), test.expected)
 		}
 	}
+}
+
+func TestUnfinishedProposalEndsWithUnknownOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var proposals []consensus.Proposal
+		subject := newCommitter(func(started []consensus.Proposal) { proposals = append(proposals, started...) })
+		nodeDone := make(chan struct{})
+		go subject.run(t.Context(), nodeDone)
+		var outcomes []string
+		startCommit := func() {
+			subject.startCommits(&commit{ctx: t.Context(), finish: func(_ uint64, err error) { outcomes = append(outcomes, apiserver.GetOutcome(err)) }})
+		}
+
+		startCommit()
+		time.Sleep(replicationTimeout + expiryInterval)
+		synctest.Wait()
+		proposals[0].Finish(consensus.Result{Index: 7}, nil) // A result after the timeout must not finish the commit again.
+		synctest.Wait()
+		startCommit()
+		close(nodeDone)
+		synctest.Wait()
+		startCommit()
+		require.Equal(t, []string{"deadline_exceeded", "unavailable", apiserver.ReasonShuttingDown}, outcomes)
+		require.Len(t, proposals, 2)
+	})
 }

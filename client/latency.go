@@ -1,0 +1,32 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The send interval of a busy stream is this fraction of the mean latency, so
+	// that messages grow as the cluster or the client slows down.
+	sendsPerLatency     = 4
+	maximumSendInterval = 5 * time.Millisecond
+	// maximumLatencySample limits the effect of a fault on the mean.
+	maximumLatencySample = maximumHedgeDelay / 4
+)
+
+// latencyEstimator is an exponentially weighted mean of attempt latencies.
+// Concurrent updates may lose a sample, which is harmless.
+type latencyEstimator struct{ mean atomic.Int64 }
+
+func (l *latencyEstimator) addSample(latency time.Duration) {
+	mean := l.mean.Load()
+	l.mean.Store(mean + (int64(min(latency, maximumLatencySample))-mean)/32)
+}
+
+func (l *latencyEstimator) getHedgeDelay() time.Duration {
+	return min(max(4*time.Duration(l.mean.Load()), minimumHedgeDelay), maximumHedgeDelay)
+}
+
+func (l *latencyEstimator) getSendInterval() time.Duration {
+	return min(time.Duration(l.mean.Load())/sendsPerLatency, maximumSendInterval)
+}

@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
+)
+
+func TestClientThatKeepsWritingOpensStreams(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	apiClient := cluster.newUnaryClient(t, true)
+	require.NoError(t, applyWithTimeout(t, apiClient, 20*time.Second))
+	assert.False(t, apiClient.AreAllStreamsOpen())
+	applyConcurrently(t, apiClient, 20)
+	require.Eventually(t, apiClient.AreAllStreamsOpen, 20*time.Second, time.Millisecond)
+}
+
+func TestDryRunsAndLargeRequestsUseUnaryCalls(t *testing.T) {
+	cluster := startFakeCluster(t, 1)
+	apiClient := cluster.newClient(t, true)
+	for _, request := range []*holdfastv1.ApplyRequest{{DryRun: true}, {RequestId: strings.Repeat("x", client.MaxStreamedRequestBytes)}, {}} {
+		assert.Zero(t, cluster.controllers[0].streamedCount.Load())
+		_, err := apiClient.Apply(t.Context(), request)
+		require.NoError(t, err)
+	}
+	assert.EqualValues(t, 1, cluster.controllers[0].streamedCount.Load())
+}
+
+func TestBlockedCallDoesNotDelayOthersOnItsStream(t *testing.T) {
+	cluster := startFakeCluster(t, 1)
+	apiClient := cluster.newClient(t, false)
+	started, released := make(chan struct{}), make(chan struct{})
+	cluster.setBehavior(func(context.Context) error { close(started); <-released; return nil })
+	var blocked sync.WaitGroup
+	blocked.Go(func() { assert.NoError(t, applyWithTimeout(t, apiClient, time.Minute)) })
+	<-started
+	cluster.setBehavior(func(context.Context) error { return nil })
+	const callCount = 5000 // It exceeds the limit of one message.
+	applyConcurrently(t, apiClient, callCount)
+	close(released)
+	blocked.Wait()
+	assert.EqualValues(t, callCount+1, cluster.controllers[0].streamedCount.Load())
+}
+
+func TestStatusOfStreamIsNeverTheOutcomeOfItsCalls(t *testing.T) {
+	for name, behavior := range map[string]applyBehavior{
+		"refusal": refuseWithReason("shutting_down"), "rejection": failWithCode(connect.CodeResourceExhausted),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startFakeCluster(t, 1)
+			apiClient := cluster.newClient(t, true)
+			cluster.setBehavior(refuseWithReason("no_majority"))
+			cluster.controllers[0].streamError.Store(new(behavior(t.Context())))
+			require.ErrorIs(t, applyWithTimeout(t, apiClient, 2*time.Second), client.ErrOutcomeUnknown)
+			require.Eventually(t, apiClient.AreAllStreamsOpen, 20*time.Second, time.Millisecond)
+			require.ErrorIs(t, applyWithTimeout(t, apiClient, 20*time.Second), client.ErrRefused)
+		})
+	}
+}

@@ -1,0 +1,168 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+)
+
+// maxCallsPerMessage bounds the calls or results in one message, and the unsent
+// results above which a stream is not read.
+const maxCallsPerMessage = 1024
+
+type applyStream = connect.BidiStream[holdfastv1.ApplyStreamRequest, holdfastv1.ApplyStreamResponse]
+
+// ApplyStream returns once every call that it has read has a result.
+func (s intentService) ApplyStream(ctx context.Context, stream *applyStream) error {
+	if err := stream.Send(&holdfastv1.ApplyStreamResponse{LeaderAddress: s.getLeaderHint()}); err != nil {
+		return err
+	}
+	queue := newResultQueue()
+	var sender sync.WaitGroup
+	sender.Go(func() { s.sendResults(stream, queue) })
+	err := s.receiveCalls(ctx, stream, queue)
+	queue.close()
+	sender.Wait()
+	return err
+}
+
+// receiveCalls never returns a refusal, because an error of the stream says nothing about its calls.
+func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, queue *resultQueue) error {
+	caller := apiserver.GetCaller(ctx)
+	for {
+		message, err := stream.Receive()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil && s.closed.Load():
+			return newError(connect.CodeUnavailable, "the controller is shutting down")
+		case err != nil:
+			return err
+		case ctx.Err() != nil: // The message was buffered before the client left.
+			return ctx.Err()
+		case len(message.Calls) > maxCallsPerMessage:
+			return newError(connect.CodeResourceExhausted, "calls has %d elements, but at most %d are allowed", len(message.Calls), maxCallsPerMessage)
+		}
+		queue.reserveResults(len(message.Calls))
+		commits := make([]*commit, 0, len(message.Calls))
+		for _, call := range message.Calls {
+			if transaction, err := s.admitCall(ctx, caller, call, queue); err != nil {
+				queue.addResult(call.CallId, 0, err)
+			} else {
+				commits = append(commits, transaction)
+			}
+		}
+		s.committer.startCommits(commits...)
+	}
+}
+
+// admitCall authorizes, limits and counts call as a call of Apply. Its commit adds the result to queue.
+func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, call *holdfastv1.ApplyCall, queue *resultQueue) (transaction *commit, err error) {
+	share, err := s.api.Admit(caller, api.IntentServiceApplyProcedure, int64(call.Request.SizeVT()))
+	if err != nil {
+		return nil, err
+	}
+	endCall := func(err error) {
+		share.Release()
+		s.metrics.CountCall(api.IntentServiceApplyProcedure, apiserver.GetOutcome(err))
+	}
+	switch callID := call.CallId; {
+	case call.Request == nil:
+		err = newError(connect.CodeInvalidArgument, "request is not set")
+	case call.Request.DryRun:
+		err = newError(connect.CodeInvalidArgument, "dry_run is not supported by ApplyStream: call Apply")
+	default:
+		transaction, err = s.prepareTransaction(ctx, call.Request, func(version uint64, err error) {
+			endCall(err)
+			queue.addResult(callID, version, err)
+		})
+	}
+	if err != nil {
+		endCall(err)
+	}
+	return transaction, err
+}
+
+func (s intentService) sendResults(stream *applyStream, queue *resultQueue) {
+	for results := queue.takeResults(); results != nil; results = queue.takeResults() {
+		for chunk := range slices.Chunk(results, maxCallsPerMessage) {
+			// If the client is gone, Receive fails too, and the remaining results are discarded.
+			_ = stream.Send(&holdfastv1.ApplyStreamResponse{Results: chunk, LeaderAddress: s.getLeaderHint()})
+		}
+	}
+}
+
+// resultQueue holds the results of one stream until they are sent, so that a
+// client that does not read delays only its own calls.
+type resultQueue struct {
+	mutex   sync.Mutex
+	results []*holdfastv1.ApplyResult
+	// reservedCount is the number of calls without a result.
+	reservedCount     int
+	isClosed          bool
+	canTake, wasTaken sync.Cond
+}
+
+func newResultQueue() *resultQueue {
+	queue := &resultQueue{}
+	queue.canTake.L, queue.wasTaken.L = &queue.mutex, &queue.mutex
+	return queue
+}
+
+// reserveResults announces count calls of addResult. It blocks while too many results are unsent.
+func (q *resultQueue) reserveResults(count int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.results) > maxCallsPerMessage {
+		q.wasTaken.Wait()
+	}
+	q.reservedCount += count
+}
+
+// addResult does not block.
+func (q *resultQueue) addResult(callID, version uint64, err error) {
+	result := &holdfastv1.ApplyResult{CallId: callID, Version: version}
+	if err != nil {
+		failure, _ := errors.AsType[*connect.Error](err)
+		failure = cmp.Or(failure, connect.NewError(connect.CodeUnknown, err))
+		result.Error = &holdfastv1.ApplyError{
+			Code: uint32(failure.Code()), Message: strings.ToValidUTF8(failure.Message(), "\uFFFD"), Refused: apiserver.FindRefusal(err),
+		}
+	}
+	q.mutex.Lock()
+	q.results = append(q.results, result)
+	q.reservedCount--
+	q.mutex.Unlock()
+	q.canTake.Signal()
+}
+
+// close announces that reserveResults is not called again.
+func (q *resultQueue) close() {
+	q.mutex.Lock()
+	q.isClosed = true
+	q.mutex.Unlock()
+	q.canTake.Signal()
+}
+
+// takeResults waits for at least one result. It returns nil after the last one.
+func (q *resultQueue) takeResults() []*holdfastv1.ApplyResult {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.results) == 0 && (!q.isClosed || q.reservedCount > 0) {
+		q.canTake.Wait()
+	}
+	results := q.results
+	q.results = nil
+	q.wasTaken.Signal()
+	return results
+}
