@@ -35,7 +35,7 @@ const (
 )
 
 // A Chunk is a sequence of whole blocks. Snapshots and deltas are sequences of
-// chunks. Once built, a chunk is immutable and shared between sessions.
+// chunks. A chunk from Encoder.Finish is immutable, so sessions can share it.
 //
 // A block is a varint of its partition and operation, a varint count (except
 // for OperationKeep), and count little-endian entries or keys.
@@ -43,12 +43,22 @@ type Chunk = []byte
 
 // Encoder builds chunks of bounded size. The zero value is empty.
 type Encoder struct {
-	chunks []Chunk
-	open   Chunk
+	open Chunk
+	// closedSize is the number of bytes in chunks.
+	closedSize int
+	chunks     []Chunk
+	// flushed is the chunk that was open at the last Flush. The next one reuses its memory.
+	flushed Chunk
 }
 
+const (
+	maxChunkSize = maxBlockCount*EncodedSize + 64
+	// maxReusedSize bounds each of the two buffers that an Encoder keeps after Flush.
+	maxReusedSize = 4 << 10
+)
+
 func (e *Encoder) beginBlock(operation Operation, partition PartitionID, payloadSize int) {
-	if len(e.open)+payloadSize > maxBlockCount*EncodedSize+64 {
+	if len(e.open)+payloadSize > maxChunkSize {
 		e.closeChunk()
 	}
 	const typicalHeaderSize = 8
@@ -57,9 +67,26 @@ func (e *Encoder) beginBlock(operation Operation, partition PartitionID, payload
 }
 
 func (e *Encoder) closeChunk() {
-	if len(e.open) > 0 {
-		e.chunks, e.open = append(e.chunks, e.open), nil
+	if size := len(e.open); size > 0 {
+		e.chunks, e.open, e.closedSize = append(e.chunks, e.open[:size:size]), e.open[size:], e.closedSize+size
 	}
+}
+
+// GetSize returns the number of bytes added since the last Finish or Flush.
+func (e *Encoder) GetSize() int { return e.closedSize + len(e.open) }
+
+// CopyChunk adds a copy of the blocks of chunk.
+func (e *Encoder) CopyChunk(chunk Chunk) {
+	if len(e.open)+len(chunk) > maxChunkSize {
+		e.closeChunk()
+	}
+	e.open = append(e.open, chunk...)
+}
+
+// ShareChunks adds the blocks of immutable chunks by reference.
+func (e *Encoder) ShareChunks(chunks []Chunk) {
+	e.closeChunk()
+	e.chunks, e.closedSize = append(e.chunks, chunks...), e.closedSize+GetSize(chunks)
 }
 
 // Keep adds an OperationKeep block.
@@ -99,8 +126,24 @@ func (e *Encoder) Delete(partition PartitionID, keys []uint64) {
 func (e *Encoder) Finish() []Chunk {
 	e.closeChunk()
 	chunks := e.chunks
-	e.chunks = nil
+	e.chunks, e.closedSize = nil, 0
 	return chunks
+}
+
+// Flush appends the chunks to buffer and empties the encoder. It reuses memory,
+// so the chunks are valid only until the next Flush.
+func (e *Encoder) Flush(buffer []Chunk) []Chunk {
+	if len(e.chunks) > 0 {
+		buffer = append(buffer, e.chunks...)
+		e.chunks, e.closedSize = nil, 0
+	}
+	if len(e.open) > 0 {
+		buffer = append(buffer, e.open)
+	}
+	if e.open, e.flushed = e.flushed[:0], e.open; cap(e.flushed) > maxReusedSize {
+		e.flushed = nil
+	}
+	return buffer
 }
 
 // GetSize returns the number of bytes in chunks.

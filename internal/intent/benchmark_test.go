@@ -165,7 +165,7 @@ func BenchmarkLargeState(b *testing.B) {
 	})
 	b.Run("DeriveState", func(b *testing.B) {
 		for b.Loop() {
-			view.DeriveState(snapshot)
+			view.NewStore(1, snapshot.GetVersion(), view.DeriveState(snapshot))
 		}
 	})
 	b.Run("ComputeView", func(b *testing.B) {

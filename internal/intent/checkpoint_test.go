@@ -130,7 +130,7 @@ func FuzzCheckpoint(f *testing.F) {
 		snapshot := state.Snapshot()
 		require.Equal(t, writeCheckpoint(t, snapshot), writeCheckpoint(t, restoreCopy(t, state).Snapshot()))
 		listAll(t, snapshot, intent.Filter{}, intent.MaxPageSize)
-		view.DeriveState(snapshot)
+		view.NewStore(1, snapshot.GetVersion(), view.DeriveState(snapshot))
 		view.Compute(snapshot, "hv-0")
 		intenttest.Apply(state, request)
 	})

@@ -10,3 +10,11 @@ const LineSize = 64
 // Lines starts loading count cache lines, from the one that contains start.
 // count must be positive. The lines may extend past start's allocation.
 func Lines[T any](start *T, count int) { loadLines(unsafe.Pointer(start), count) }
+
+// Slice starts loading all cache lines of values.
+func Slice[T any](values []T) {
+	if len(values) > 0 {
+		start := unsafe.Pointer(&values[0])
+		loadLines(start, int((uintptr(start)%LineSize+uintptr(len(values))*unsafe.Sizeof(values[0])+LineSize-1)/LineSize))
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"iter"
 	"log/slog"
 	"net"
 	"runtime"
@@ -172,11 +173,11 @@ func (h *Hub) Publish(publications ...Publication) {
 	}
 }
 
-// Reset replaces the views by the whole-state update at version. It ends all
-// sessions, because the skipped log entries may have superseded them.
-func (h *Hub) Reset(version uint64, update *view.Update) {
+// Reset replaces the views by those of state, from view.DeriveState, at version.
+// It ends all sessions, because the skipped log entries may have superseded them.
+func (h *Hub) Reset(version uint64, state iter.Seq[*view.Update]) {
 	clusterID := h.config.GetClusterID()
-	store := view.NewStore(entry.NewSeed(clusterID), version, update)
+	store := view.NewStore(entry.NewSeed(clusterID), version, state)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for c := range h.getConnections {

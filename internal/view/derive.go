@@ -22,27 +22,22 @@ func DeriveUpdate(changes []intent.Change, update *Update) {
 		cancelEqualEnds(&removed.dependencies, len(removedBefore.dependencies), &added.dependencies, len(addedBefore.dependencies))
 		cancelEqualEnds(&removed.roots, len(removedBefore.roots), &added.roots, len(addedBefore.roots))
 	}
+	sortRecords(removed.records)
+	sortRecords(added.records)
 	*update = Update{
 		Removed: removed.records, RemovedDependencies: removed.dependencies, RemovedRoots: removed.roots,
 		Added: added.records, AddedDependencies: added.dependencies, AddedRoots: added.roots,
 	}
 }
 
-// DeriveState returns the update that takes an empty Store to snapshot.
-func DeriveState(snapshot *intent.Snapshot) *Update {
-	// The capacities are those of typical resources. They avoid most of the copying that growth causes.
-	ports, rules := snapshot.CountResources(intent.KindPort), snapshot.CountResources(intent.KindSecurityRule)
-	networks, groups := snapshot.CountResources(intent.KindNetwork), snapshot.CountResources(intent.KindSecurityGroup)
-	all := derivation{
-		records:      make([]entry.Record, 0, 10*ports+2*rules+3*networks+2*groups),
-		dependencies: make([]Dependency, 0, 2*ports+rules+3*networks),
-	}
-	for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
-		for resource := range snapshot.ScanResources(kind) {
-			all.addResource(resource)
+// sortRecords sorts by partition and key.
+func sortRecords(records []entry.Record) {
+	slices.SortFunc(records, func(a, b entry.Record) int {
+		if a.Partition != b.Partition {
+			return cmp.Compare(a.Partition, b.Partition)
 		}
-	}
-	return &Update{Added: all.records, AddedDependencies: all.dependencies, AddedRoots: all.roots}
+		return cmp.Compare(a.Key, b.Key)
+	})
 }
 
 // cancelEqualEnds drops the common prefix and suffix of removed[removedStart:]

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"time"
+	"unsafe"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
@@ -14,34 +15,55 @@ import (
 const (
 	historyDuration = 15 * time.Second
 	historySize     = 32 << 20
-	recordOverhead  = 160
+	recordSize      = int(unsafe.Sizeof(record{}))
 	// segmentLength is the number of records in one allocation. Growing a single
 	// slice would copy 20 MB under the hub's lock at peak load.
 	segmentLength = 512
+	// maxReusedPayloadSize limits the buffer that a new segment takes from an expired one.
+	maxReusedPayloadSize = 64 * segmentLength
 )
 
-// record is one recent change: of a partition's entries (chunks), of its
-// dependencies, or of a hypervisor's registration.
+type recordKind uint8
+
+const (
+	// recordEdgeAddition gave the partition a child.
+	recordEdgeAddition recordKind = iota
+	// recordEdgeRemoval removed the partition's child with the ID previous.
+	recordEdgeRemoval
+	// recordRegistration added or removed the hypervisor whose ID is the payload.
+	recordRegistration
+	// recordFirstChunk has the first chunk of a change of entries as its payload.
+	// previous is the low half of the partition's digest before the change.
+	recordFirstChunk
+	// recordNextChunk has a further chunk of the change.
+	recordNextChunk
+)
+
+// record is one recent change, or a part of one. It has no pointers.
 type record struct {
 	version   uint64
 	time      int64
 	partition entry.PartitionID
+	previous  uint64
+	// previousChunk is the sequence number of the partition's previous record with a chunk.
+	previousChunk uint64
+	// payloadOffset and payloadSize are a range of segment.payloads.
+	payloadOffset uint32
+	payloadSize   uint16
+	kind          recordKind
+}
 
-	chunks []entry.Chunk
-	// previousDigest is the low half of the partition's digest before the change.
-	previousDigest uint64
-	// previousRecord is the sequence number of the partition's previous change of entries.
-	previousRecord uint64
-
-	removedChild entry.PartitionID
-	hypervisor   string
+type segment struct {
+	records  *[segmentLength]record
+	payloads []byte
 }
 
 // history holds the recent changes, in order of their sequence numbers.
 type history struct {
 	disabled bool
 	// segments[0] contains the record with firstSequence.
-	segments      []*[segmentLength]record
+	segments      []segment
+	expired       segment
 	firstSequence uint64
 	recordCount   int
 	size          int
@@ -49,6 +71,8 @@ type history struct {
 	horizon uint64
 	start   time.Time
 	now     int64
+	// patch is scratch space of encodePatch.
+	patch []entry.Chunk
 }
 
 // advance sets the time of the following records and drops those that have expired.
@@ -62,56 +86,85 @@ func (h *history) advance(now time.Time) {
 		if h.size <= historySize && h.now-oldest.time <= int64(historyDuration) {
 			return
 		}
-		h.size -= recordOverhead + entry.GetSize(oldest.chunks)
+		h.size -= recordSize + int(oldest.payloadSize)
 		h.horizon = oldest.version
-		*oldest = record{}
 		h.firstSequence++
 		h.recordCount--
 		if h.firstSequence%segmentLength == 0 {
-			h.segments = slices.Delete(h.segments, 0, 1)
+			h.expired, h.segments[0] = h.segments[0], segment{}
+			h.segments = h.segments[1:]
 		}
 	}
 }
 
-// getRecord returns the record with the sequence number firstSequence + index.
-func (h *history) getRecord(index int) *record {
-	index += int(h.firstSequence % segmentLength)
-	return &h.segments[index/segmentLength][index%segmentLength]
+// locateRecord returns the position of the record with the sequence number firstSequence + index.
+func (h *history) locateRecord(index int) (segmentIndex, offset uint64) {
+	position := uint64(index) + h.firstSequence%segmentLength
+	return position / segmentLength, position % segmentLength
 }
 
-func (h *history) append(added record) (sequence uint64) {
+func (h *history) getRecord(index int) *record {
+	segmentIndex, offset := h.locateRecord(index)
+	return &h.segments[segmentIndex].records[offset]
+}
+
+func (h *history) getPayload(index int) []byte {
+	segmentIndex, _ := h.locateRecord(index)
+	found := h.getRecord(index)
+	return h.segments[segmentIndex].payloads[found.payloadOffset:][:found.payloadSize]
+}
+
+// append copies payload, which must be shorter than 64 KiB.
+func (h *history) append(added record, payload []byte) (sequence uint64) {
 	if h.disabled {
 		return 0
 	}
-	added.time = h.now
-	if int(h.firstSequence%segmentLength)+h.recordCount >= len(h.segments)*segmentLength {
-		h.segments = append(h.segments, new([segmentLength]record))
+	segmentIndex, offset := h.locateRecord(h.recordCount)
+	if int(segmentIndex) == len(h.segments) {
+		if h.expired.records == nil || cap(h.expired.payloads) > maxReusedPayloadSize {
+			h.expired = segment{records: new([segmentLength]record)}
+		}
+		h.segments, h.expired = append(h.segments, segment{h.expired.records, h.expired.payloads[:0]}), segment{}
 	}
-	*h.getRecord(h.recordCount) = added
+	last := &h.segments[segmentIndex]
+	added.time, added.payloadOffset, added.payloadSize = h.now, uint32(len(last.payloads)), uint16(len(payload))
+	last.records[offset], last.payloads = added, append(last.payloads, payload...)
 	h.recordCount++
-	h.size += recordOverhead + entry.GetSize(added.chunks)
+	h.size += recordSize + len(payload)
 	return h.firstSequence + uint64(h.recordCount) - 1
 }
 
-// findPatch returns the changes of p since it last had digest, unless they are
-// larger than p. Matching by digest instead of by version makes a patch apply
-// to exactly the content that the agent has.
-func (h *history) findPatch(p *partition, digest uint64) (patch []entry.Chunk, found bool) {
-	remainingSize := int(p.summary.Count) * entry.EncodedSize
-	for sequence := p.lastRecord; sequence >= h.firstSequence; {
-		change := h.getRecord(int(sequence - h.firstSequence))
-		if remainingSize -= entry.GetSize(change.chunks); remainingSize < 0 {
+// appendEntryChange records that chunks changed p, which had previousDigest before.
+func (h *history) appendEntryChange(version uint64, p *partition, previousDigest uint64, chunks []entry.Chunk) {
+	added := record{version: version, partition: p.getID(), kind: recordFirstChunk, previous: previousDigest}
+	for _, chunk := range chunks {
+		added.previousChunk = p.lastRecord
+		p.lastRecord, added.kind = h.append(added, chunk), recordNextChunk
+	}
+}
+
+// encodePatch adds to encoder the changes of p since it last had digest, unless
+// they are larger than p. Matching by digest instead of by version makes a
+// patch apply to exactly the content that the agent has.
+func (h *history) encodePatch(p *partition, digest uint64, encoder *entry.Encoder) (found bool) {
+	remainingSize := p.entries.Len() * entry.EncodedSize
+	for sequence := p.lastRecord; sequence >= h.firstSequence && !found; {
+		index := int(sequence - h.firstSequence)
+		change := h.getRecord(index)
+		if remainingSize -= int(change.payloadSize); remainingSize < 0 {
 			break
 		}
-		// One change's blocks concern distinct keys, so their order is irrelevant.
-		patch = append(patch, change.chunks...)
-		if change.previousDigest == digest {
-			slices.Reverse(patch)
-			return patch, true
-		}
-		sequence = change.previousRecord
+		h.patch = append(h.patch, h.getPayload(index))
+		sequence, found = change.previousChunk, change.kind == recordFirstChunk && change.previous == digest
 	}
-	return nil, false
+	if found {
+		encoder.Keep(p.getID())
+		for _, chunk := range slices.Backward(h.patch) {
+			encoder.CopyChunk(chunk)
+		}
+	}
+	h.patch = resetScratch(h.patch)
+	return found
 }
 
 // GetAffectedHypervisors returns, sorted, the hypervisors whose view the
@@ -128,13 +181,13 @@ func (s *Store) GetAffectedHypervisors(version uint64) (hypervisors []string, kn
 	formerParents := map[entry.PartitionID][]entry.PartitionID{}
 	for index := firstIndex; index < s.history.recordCount; index++ {
 		change := s.history.getRecord(index)
-		if change.removedChild != 0 {
-			formerParents[change.removedChild] = append(formerParents[change.removedChild], change.partition)
+		if child := entry.PartitionID(change.previous); change.kind == recordEdgeRemoval {
+			formerParents[child] = append(formerParents[child], change.partition)
 		}
 		switch {
 		case change.version != version:
-		case change.hypervisor != "":
-			affected[change.hypervisor] = true
+		case change.kind == recordRegistration:
+			affected[string(s.history.getPayload(index))] = true
 		default:
 			pending = append(pending, change.partition)
 		}
@@ -151,9 +204,11 @@ func (s *Store) GetAffectedHypervisors(version uint64) (hypervisors []string, kn
 			affected[hypervisor] = true
 		}
 		pending = append(pending, formerParents[id]...)
-		if p, found := s.partitions.Get(newKey(id)); found {
-			for parent := range p.parents.All() {
-				pending = append(pending, entry.PartitionID(parent[0]))
+		if index := s.partitions.findIndex(id); index != 0 {
+			for _, parent := range s.links.GetSlots(s.partitions.get(index).parents) {
+				if parent.Key != 0 {
+					pending = append(pending, s.partitions.get(parent.Key).getID())
+				}
 			}
 		}
 	}

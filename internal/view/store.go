@@ -1,10 +1,13 @@
 package view
 
 import (
+	"iter"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
+	"github.com/nalora-cloud/holdfast/internal/prefetch"
+	"github.com/nalora-cloud/holdfast/internal/view/arena"
 )
 
 // Store holds all partitions of a cluster and the dependencies between them,
@@ -13,70 +16,49 @@ import (
 type Store struct {
 	seed       entry.Seed
 	version    uint64
-	partitions hashtable.Table[key, *partition]
-	roots      map[string]*partition
+	partitions partitionSet
+	entries    *arena.Arena[uint64]
+	links      *arena.Arena[uint32]
+	// duplicates has the number of contributions to a partition's key beyond the first, unless that is 0.
+	duplicates hashtable.Table[[2]uint64, int]
+	// encoded caches the blocks that replace a large partition.
+	encoded map[partitionIndex][]entry.Chunk
+	roots   map[string]partitionIndex
 	// hypervisors is the inverse of roots.
 	hypervisors map[entry.PartitionID]string
-	subscribers map[string]*Subscriber
+	subscribers subscriberSet
 	history     history
 
-	// Scratch space of Apply.
-	modified  []*partition
-	originals []original
-	puts      []entry.Entry
-	deletes   []uint64
+	// Scratch space.
+	resolved resolvedUpdate
+	// reduced lists the partitions that the update in progress may have left unused.
+	reduced          []partitionIndex
+	pending, crossed []partitionIndex
+	puts             []entry.Entry
+	deletes          []uint64
+	encoder          entry.Encoder
+	chunks           []entry.Chunk
 }
 
-// key is an entry key or a partition ID.
-type key = [1]uint64
-
-func newKey(id entry.PartitionID) key { return key{uint64(id)} }
-
-// partition exists while it has entries, dependencies or a hypervisor.
-type partition struct {
-	id          entry.PartitionID
-	summary     entry.Summary
-	subscribers []*Subscriber
-	children    hashtable.Table[key, dependency]
-	entries     hashtable.Table[key, contribution]
-	parents     hashtable.Table[key, struct{}]
-	// encoded caches the blocks that replace the whole partition.
-	encoded []entry.Chunk
-	// lastRecord is the history sequence number of the last change of entries.
-	lastRecord uint64
-	// lastOriginal is 1 + the index of the partition's last element of Store.originals.
-	lastOriginal int
-}
-
-type dependency struct {
-	child *partition
-	count int
-}
-
-type contribution struct {
-	value    uint64
-	count    uint32
-	modified bool
-}
-
-// original is an entry as it was before the update in progress.
-type original struct {
-	entry.Entry
-	present bool
-	// previous continues the list that starts at partition.lastOriginal.
-	previous int
-}
-
-// NewStore returns a store at version with the content of the whole-state update, which may be nil.
-func NewStore(seed entry.Seed, version uint64, update *Update) *Store {
+// NewStore returns a store at version with the content of the updates in state, which may be nil.
+func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
 	store := &Store{
 		seed:        seed,
-		roots:       map[string]*partition{},
+		version:     version,
+		partitions:  partitionSet{directory: arena.New[uint32]()},
+		entries:     arena.New[uint64](),
+		links:       arena.New[uint32](),
+		encoded:     map[partitionIndex][]entry.Chunk{},
+		roots:       map[string]partitionIndex{},
 		hypervisors: map[entry.PartitionID]string{},
-		subscribers: map[string]*Subscriber{},
+		subscribers: subscriberSet{byHypervisor: map[string]*Subscriber{}, byIndex: []*Subscriber{nil}},
 		history:     history{disabled: true},
 	}
-	store.Apply(version, update, time.Time{})
+	if state != nil {
+		for update := range state {
+			store.Apply(version, update, time.Time{})
+		}
+	}
 	store.history = history{firstSequence: 1, horizon: version}
 	return store
 }
@@ -91,217 +73,232 @@ func (s *Store) Apply(version uint64, update *Update, now time.Time) {
 	if update == nil {
 		return
 	}
-	s.applyEntries(update)
+	s.resolveUpdate(update)
+	applyWithLookahead(s.resolved.entryChanges, s.prefetchEntryChange, s.applyEntryChange)
 	// Additions come first, so that a dependency in both lists never reaches a count of zero.
-	for _, added := range update.AddedDependencies {
-		s.addDependency(added)
-	}
+	applyWithLookahead(s.resolved.addedEdges, s.prefetchEdge, s.addEdge)
 	s.applyRoots(update)
-	for _, removed := range update.RemovedDependencies {
-		s.removeDependency(removed)
+	applyWithLookahead(s.resolved.removedEdges, s.prefetchEdge, s.removeEdge)
+	for _, index := range s.reduced {
+		s.partitions.releaseIfUnused(index)
 	}
-	for _, modified := range s.modified {
-		s.releaseIfUnused(modified)
-	}
-	s.modified, s.originals = resetScratch(s.modified), resetScratch(s.originals)
+	s.reduced = resetScratch(s.reduced)
+	s.resolved.reset()
 }
 
 // resetScratch empties scratch, and frees it after a large update.
 func resetScratch[T any](scratch []T) []T {
-	if cap(scratch) > 1<<12 {
+	if cap(scratch) > maxScratchLength {
 		return nil
 	}
 	clear(scratch)
 	return scratch[:0]
 }
 
-func (s *Store) getPartition(id entry.PartitionID) *partition {
-	found, exists := s.partitions.Insert(newKey(id))
-	if !exists {
-		*found = &partition{id: id}
-	}
-	return *found
-}
+const maxScratchLength = 1 << 12
 
-func (s *Store) releaseIfUnused(p *partition) {
-	if p.entries.Len()+p.children.Len()+p.parents.Len() == 0 && s.hypervisors[p.id] == "" {
-		s.partitions.Delete(newKey(p.id))
-	}
-}
-
-func (s *Store) applyEntries(update *Update) {
-	for _, record := range update.Removed {
-		s.modifyEntry(record).count--
-	}
-	for _, record := range update.Added {
-		added := s.modifyEntry(record)
-		added.value = record.Value
-		added.count++
-	}
-	for _, modified := range s.modified {
-		s.publishEntries(modified)
-	}
-}
-
-// modifyEntry returns the contribution to record's key, after saving its original.
-func (s *Store) modifyEntry(record entry.Record) *contribution {
-	p := s.getPartition(record.Partition)
-	current, present := p.entries.Insert(key{record.Key})
-	if !current.modified {
-		current.modified = true
-		if p.lastOriginal == 0 {
-			s.modified = append(s.modified, p)
-		}
-		s.originals = append(s.originals, original{entry.Entry{Key: record.Key, Value: current.value}, present, p.lastOriginal})
-		p.lastOriginal = len(s.originals)
-	}
-	return current
-}
-
-// publishEntries encodes the net change of p once, for its subscribers and for the history.
-func (s *Store) publishEntries(p *partition) {
+// applyEntryChange encodes the net change of one partition once, for its subscribers and for the history.
+func (s *Store) applyEntryChange(change *entryChange) {
+	p := s.partitions.get(change.partition)
 	var difference entry.Summary
 	s.puts, s.deletes = s.puts[:0], s.deletes[:0]
-	for ; p.lastOriginal != 0; p.lastOriginal = s.originals[p.lastOriginal-1].previous {
-		before := s.originals[p.lastOriginal-1]
-		current := p.entries.GetPointer(key{before.Key})
-		current.modified = false
-		after, present := entry.Entry{Key: before.Key, Value: current.value}, current.count > 0
-		if !present {
-			p.entries.Delete(key{before.Key})
-		}
-		if present == before.present && (!present || after == before.Entry) {
-			continue
-		}
-		if before.present {
-			difference.Subtract(s.seed.Summarize(entry.Record{Partition: p.id, Entry: before.Entry}))
-		}
-		if present {
-			difference.Add(s.seed.Summarize(entry.Record{Partition: p.id, Entry: after}))
-			s.puts = append(s.puts, after)
+	for removed, added := change.removed, change.added; len(removed)+len(added) > 0; {
+		var changed entry.Record
+		if len(added) == 0 || len(removed) > 0 && removed[0].Key < added[0].Key {
+			changed = removed[0]
 		} else {
-			s.deletes = append(s.deletes, after.Key)
+			changed = added[0]
 		}
+		countDifference := 0
+		for ; len(removed) > 0 && removed[0].Key == changed.Key; removed = removed[1:] {
+			countDifference--
+		}
+		for ; len(added) > 0 && added[0].Key == changed.Key; added = added[1:] {
+			countDifference++
+		}
+		s.applyContributions(p, changed, countDifference, &difference)
 	}
 	if len(s.puts)+len(s.deletes) == 0 {
 		return
 	}
-	previousDigest := p.summary.DigestLow
-	p.summary.Add(difference)
-	p.encoded = nil
-	if s.history.disabled {
-		return
+	previousDigest := p.digestLow
+	p.digestHigh += difference.DigestHigh
+	p.digestLow += difference.DigestLow
+	if p.isEncoded {
+		p.isEncoded = false
+		delete(s.encoded, change.partition)
 	}
-	var encoder entry.Encoder
-	encoder.Delete(p.id, s.deletes)
-	encoder.Put(p.id, s.puts)
-	chunks := encoder.Finish()
-	size := entry.GetSize(chunks)
-	p.lastRecord = s.history.append(record{
-		version: s.version, partition: p.id, chunks: chunks, previousDigest: previousDigest, previousRecord: p.lastRecord,
-	})
-	for _, subscriber := range p.subscribers {
-		subscriber.enqueue(chunks, size, difference)
+	if p.entries.Len() == 0 {
+		s.reduced = append(s.reduced, change.partition)
+	}
+	if !s.history.disabled {
+		s.encoder.Delete(p.getID(), s.deletes)
+		s.encoder.Put(p.getID(), s.puts)
+		s.publishBlocks(p, previousDigest, difference)
 	}
 }
 
-// encode returns the blocks that replace the whole partition.
-func (s *Store) encode(p *partition) []entry.Chunk {
-	if p.encoded == nil {
-		s.puts = s.puts[:0]
-		for entryKey, current := range p.entries.All() {
-			s.puts = append(s.puts, entry.Entry{Key: entryKey[0], Value: current.value})
+// applyContributions adds countDifference to the number of contributions to
+// changed.Key, and gives any that remain changed.Value. It adds the effect on p's
+// entries to difference, and to s.puts or s.deletes.
+func (s *Store) applyContributions(p *partition, changed entry.Record, countDifference int, difference *entry.Summary) {
+	value, wasPresent := s.entries.Insert(&p.entries, changed.Key)
+	duplicateKey, previousCount := [2]uint64{uint64(changed.Partition), changed.Key}, 0
+	if wasPresent {
+		duplicateCount, _ := s.duplicates.Get(duplicateKey)
+		previousCount = 1 + duplicateCount
+	}
+	count := previousCount + countDifference
+	if count > 1 {
+		s.duplicates.Put(duplicateKey, count-1)
+	} else if previousCount > 1 {
+		s.duplicates.Delete(duplicateKey)
+	}
+	if wasPresent && count > 0 && *value == changed.Value {
+		return
+	}
+	if wasPresent {
+		difference.Subtract(s.seed.Summarize(entry.Record{Partition: changed.Partition, Entry: entry.Entry{Key: changed.Key, Value: *value}}))
+	}
+	if count > 0 {
+		*value, s.puts = changed.Value, append(s.puts, changed.Entry)
+		difference.Add(s.seed.Summarize(changed))
+	} else {
+		s.entries.Delete(&p.entries, changed.Key)
+		s.deletes = append(s.deletes, changed.Key)
+	}
+}
+
+// publishBlocks moves the blocks in s.encoder, a change of p, to the history and to p's subscribers.
+func (s *Store) publishBlocks(p *partition, previousDigest uint64, difference entry.Summary) {
+	isShared := s.encoder.GetSize() > maxCopiedSize && p.subscribers.Len() > 0
+	if isShared {
+		s.chunks = s.encoder.Finish()
+	} else {
+		s.chunks = s.encoder.Flush(s.chunks[:0])
+	}
+	s.history.appendEntryChange(s.version, p, previousDigest, s.chunks)
+	for _, slot := range s.links.GetSlots(p.subscribers) {
+		if slot.Key == 0 {
+			continue
 		}
-		var encoder entry.Encoder
-		encoder.Replace(p.id, s.puts)
-		p.encoded = encoder.Finish()
-	}
-	return p.encoded
-}
-
-func (s *Store) addDependency(added Dependency) {
-	parent, child := s.getPartition(added.Parent), s.getPartition(added.Child)
-	edge, exists := parent.children.Insert(newKey(child.id))
-	*edge = dependency{child, edge.count + 1}
-	if exists {
-		return
-	}
-	child.parents.Insert(newKey(parent.id))
-	s.history.append(record{version: s.version, partition: parent.id})
-	for _, subscriber := range parent.subscribers {
-		s.extendView(subscriber, child)
+		subscriber := s.subscribers.byIndex[slot.Key]
+		wasEmpty := !subscriber.HasChanges()
+		if isShared {
+			subscriber.queue.ShareChunks(s.chunks)
+		} else {
+			subscriber.queue.CopyChunk(s.chunks[0])
+		}
+		subscriber.summary.Add(difference)
+		subscriber.finishChange(wasEmpty)
 	}
 }
 
-func (s *Store) removeDependency(removed Dependency) {
-	parent := s.getPartition(removed.Parent)
-	edge := parent.children.GetPointer(newKey(removed.Child))
-	if edge.count--; edge.count > 0 {
+func (s *Store) addEdge(added *edge) {
+	parent := s.partitions.get(added.parent)
+	count, exists := s.links.Insert(&parent.children, added.child)
+	if *count++; exists {
 		return
 	}
-	child := edge.child
-	parent.children.Delete(newKey(child.id))
-	child.parents.Delete(newKey(parent.id))
-	s.history.append(record{version: s.version, partition: parent.id, removedChild: child.id})
-	for _, subscriber := range parent.subscribers {
-		s.reduceView(subscriber, child)
+	s.links.Insert(&s.partitions.get(added.child).parents, added.parent)
+	s.history.append(record{version: s.version, partition: parent.getID(), kind: recordEdgeAddition}, nil)
+	for _, slot := range s.links.GetSlots(parent.subscribers) {
+		if slot.Key != 0 {
+			s.extendView(s.subscribers.byIndex[slot.Key], added.child)
+		}
 	}
-	s.modified = append(s.modified, parent, child)
+}
+
+func (s *Store) removeEdge(removed *edge) {
+	parent, child := s.partitions.get(removed.parent), s.partitions.get(removed.child)
+	count := s.links.Find(parent.children, removed.child)
+	if *count--; *count > 0 {
+		return
+	}
+	s.links.Delete(&parent.children, removed.child)
+	s.links.Delete(&child.parents, removed.parent)
+	s.history.append(record{version: s.version, partition: parent.getID(), kind: recordEdgeRemoval, previous: uint64(child.getID())}, nil)
+	for _, slot := range s.links.GetSlots(parent.subscribers) {
+		if slot.Key != 0 {
+			s.reduceView(s.subscribers.byIndex[slot.Key], removed.child)
+		}
+	}
+	s.reduced = append(s.reduced, removed.parent, removed.child)
 }
 
 func (s *Store) applyRoots(update *Update) {
 	if len(update.AddedRoots)+len(update.RemovedRoots) == 0 {
 		return
 	}
-	final := map[string]*partition{}
+	final := map[string]partitionIndex{}
 	for _, removed := range update.RemovedRoots {
-		final[removed.Hypervisor] = nil
+		final[removed.Hypervisor] = 0
+		s.partitions.get(s.partitions.insert(removed.Partition)).isRoot = false
 		delete(s.hypervisors, removed.Partition)
 	}
 	for _, added := range update.AddedRoots {
-		final[added.Hypervisor] = s.getPartition(added.Partition)
-		s.hypervisors[added.Partition] = added.Hypervisor
+		root := s.partitions.insert(added.Partition)
+		final[added.Hypervisor], s.hypervisors[added.Partition], s.partitions.get(root).isRoot = root, added.Hypervisor, true
 	}
 	for hypervisor, root := range final {
-		previous, subscriber := s.roots[hypervisor], s.subscribers[hypervisor]
+		previous, subscriber := s.roots[hypervisor], s.subscribers.byHypervisor[hypervisor]
 		if root == previous {
 			continue
 		}
-		s.history.append(record{version: s.version, hypervisor: hypervisor})
+		s.history.append(record{version: s.version, kind: recordRegistration}, []byte(hypervisor))
 		delete(s.roots, hypervisor)
-		if root != nil {
+		if root != 0 {
 			s.roots[hypervisor] = root
 		}
-		if root != nil && subscriber != nil {
+		if root != 0 && subscriber != nil {
 			s.extendView(subscriber, root)
 		}
-		if previous != nil && subscriber != nil {
+		if previous != 0 && subscriber != nil {
 			s.reduceView(subscriber, previous)
 		}
-		if previous != nil {
-			s.modified = append(s.modified, previous)
+		if previous != 0 {
+			s.reduced = append(s.reduced, previous)
 		}
 	}
 }
 
 // GetRecords returns the view of hypervisor, in no particular order.
-func (s *Store) GetRecords(hypervisor string) []entry.Record {
-	var records []entry.Record
-	var visited hashtable.Table[key, struct{}]
-	var visit func(p *partition)
-	visit = func(p *partition) {
-		if _, found := visited.Insert(newKey(p.id)); found {
-			return
+func (s *Store) GetRecords(hypervisor string) (records []entry.Record) {
+	var visited hashtable.Table[[1]uint64, struct{}]
+	for pending := []partitionIndex{s.roots[hypervisor]}; len(pending) > 0; pending = pending[1:] {
+		if pending[0] == 0 {
+			continue
 		}
-		for entryKey, current := range p.entries.All() {
-			records = append(records, entry.Record{Partition: p.id, Entry: entry.Entry{Key: entryKey[0], Value: current.value}})
+		if _, found := visited.Insert([1]uint64{uint64(pending[0])}); found {
+			continue
 		}
-		for _, edge := range p.children.All() {
-			visit(edge.child)
+		p := s.partitions.get(pending[0])
+		for _, current := range s.collectEntries(p) {
+			records = append(records, entry.Record{Partition: p.getID(), Entry: current})
 		}
-	}
-	if root := s.roots[hypervisor]; root != nil {
-		visit(root)
+		pending = s.appendChildren(pending, p)
 	}
 	return records
+}
+
+// collectEntries returns the entries of p, in s.puts.
+func (s *Store) collectEntries(p *partition) []entry.Entry {
+	s.puts = s.puts[:0]
+	for _, slot := range s.entries.GetSlots(p.entries) {
+		if slot.Key != 0 {
+			s.puts = append(s.puts, entry.Entry(slot))
+		}
+	}
+	return s.puts
+}
+
+// appendChildren appends the children of p to indexes, and prefetches them.
+func (s *Store) appendChildren(indexes []partitionIndex, p *partition) []partitionIndex {
+	for _, slot := range s.links.GetSlots(p.children) {
+		if slot.Key != 0 {
+			indexes = append(indexes, slot.Key)
+			prefetch.Lines(s.partitions.get(slot.Key), 1)
+		}
+	}
+	return indexes
 }

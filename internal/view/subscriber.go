@@ -5,28 +5,44 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
 )
 
-// minQueueLimit is the size in bytes up to which a subscriber's queue may
-// always grow. The queue refers to shared chunks and copies none.
-const minQueueLimit = 4 << 20
+const (
+	// minQueueLimit is the size in bytes up to which a subscriber's queue may always grow.
+	minQueueLimit = 4 << 20
+	// maxCopiedSize is the size in bytes of the largest change or partition that
+	// each queue copies. The queues share a larger one.
+	maxCopiedSize = 512
+)
 
 // Subscriber is the queue of changes to one hypervisor's view.
 type Subscriber struct {
-	queue      []entry.Chunk
-	queueSize  int
 	summary    entry.Summary
+	queue      entry.Encoder
 	overflowed bool
+	// index identifies the subscriber in partition.subscribers.
+	index      uint32
 	notify     func()
-
-	hypervisor    string
-	subscriptions hashtable.Table[key, subscription]
+	hypervisor string
 }
 
-type subscription struct {
-	partition *partition
-	// count is the number of the partition's parents in the view.
-	count uint32
-	// index is the subscriber's index in partition.subscribers.
-	index uint32
+type subscriberSet struct {
+	byHypervisor map[string]*Subscriber
+	// byIndex has nil at 0 and at freeIndexes.
+	byIndex     []*Subscriber
+	freeIndexes []uint32
+}
+
+func (s *subscriberSet) add(subscriber *Subscriber) {
+	if last := len(s.freeIndexes) - 1; last >= 0 {
+		subscriber.index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
+	} else {
+		subscriber.index, s.byIndex = uint32(len(s.byIndex)), append(s.byIndex, nil)
+	}
+	s.byIndex[subscriber.index], s.byHypervisor[subscriber.hypervisor] = subscriber, subscriber
+}
+
+func (s *subscriberSet) remove(subscriber *Subscriber) {
+	s.byIndex[subscriber.index], s.freeIndexes = nil, append(s.freeIndexes, subscriber.index)
+	delete(s.byHypervisor, subscriber.hypervisor)
 }
 
 // Changes lead an agent to the view at Version.
@@ -41,7 +57,7 @@ type Changes struct {
 
 // Inventory is what an agent already has. The zero value asks for every entry.
 type Inventory struct {
-	digests        hashtable.Table[key, uint64]
+	digests        hashtable.Table[[1]uint64, uint64]
 	acceptsPatches bool
 }
 
@@ -52,7 +68,7 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 	inventory.digests.Reserve(count)
 	for index, id := range partitions[:count] {
 		if id != 0 {
-			inventory.digests.Put(key{id}, digests[index])
+			inventory.digests.Put([1]uint64{id}, digests[index])
 		}
 	}
 	return inventory
@@ -63,138 +79,139 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 // inventory allows. Apply calls notify when the queue stops being empty. The
 // subscriber replaces the hypervisor's previous one.
 func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) (*Subscriber, Changes) {
-	subscriber := &Subscriber{hypervisor: hypervisor, notify: notify}
-	subscriber.subscriptions.Reserve(inventory.digests.Len() * 3 / 2)
-	if previous := s.subscribers[hypervisor]; previous != nil {
+	if previous := s.subscribers.byHypervisor[hypervisor]; previous != nil {
 		s.Unsubscribe(previous)
 	}
-	s.subscribers[hypervisor] = subscriber
+	subscriber := &Subscriber{hypervisor: hypervisor, notify: notify}
+	s.subscribers.add(subscriber)
 
-	var kept entry.Encoder
-	var chunks []entry.Chunk
-	if root := s.roots[hypervisor]; root != nil {
-		subscriber.addReference(root, func(p *partition) {
-			subscriber.summary.Add(p.summary)
-			digest, known := inventory.digests.Get(newKey(p.id))
-			if known && digest == p.summary.DigestLow {
-				kept.Keep(p.id)
-				return
-			}
-			if known && inventory.acceptsPatches {
-				if patch, found := s.history.findPatch(p, digest); found {
-					kept.Keep(p.id)
-					chunks = append(chunks, patch...)
-					return
-				}
-			}
-			chunks = append(chunks, s.encode(p)...)
-		})
+	var snapshot entry.Encoder
+	entered := s.changeReferences(subscriber, s.roots[hypervisor], 1)
+	missing := entered[:0]
+	for _, index := range entered {
+		p := s.partitions.get(index)
+		subscriber.summary.Add(p.getSummary())
+		digest, known := inventory.digests.Get([1]uint64{uint64(p.getID())})
+		if known && digest == p.digestLow {
+			snapshot.Keep(p.getID())
+		} else if !known || !inventory.acceptsPatches || !s.history.encodePatch(p, digest, &snapshot) {
+			missing = append(missing, index)
+		}
 	}
-	chunks = append(kept.Finish(), chunks...)
-	return subscriber, Changes{chunks, entry.GetSize(chunks), s.version, subscriber.summary}
+	s.encodePartitions(missing, &snapshot)
+	size := snapshot.GetSize()
+	return subscriber, Changes{snapshot.Finish(), size, s.version, subscriber.summary}
 }
 
 // Unsubscribe removes subscriber, unless it has been replaced.
 func (s *Store) Unsubscribe(subscriber *Subscriber) {
-	if s.subscribers[subscriber.hypervisor] != subscriber {
-		return
+	if s.subscribers.byHypervisor[subscriber.hypervisor] == subscriber {
+		s.changeReferences(subscriber, s.roots[subscriber.hypervisor], -1)
+		s.subscribers.remove(subscriber)
 	}
-	for _, removed := range subscriber.subscriptions.All() {
-		removed.detach()
-	}
-	delete(s.subscribers, subscriber.hypervisor)
 }
 
-// TakeChanges empties subscriber's queue, appending its chunks to buffer. The
-// subscriber must not have overflowed.
+// TakeChanges empties subscriber's queue, appending its chunks to buffer. They
+// are valid until the next call for subscriber, which must not have overflowed.
 func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Changes {
-	changes := Changes{append(buffer, subscriber.queue...), subscriber.queueSize, s.version, subscriber.summary}
-	subscriber.queue, subscriber.queueSize = resetScratch(subscriber.queue), 0
-	return changes
+	size := subscriber.queue.GetSize()
+	return Changes{subscriber.queue.Flush(buffer), size, s.version, subscriber.summary}
 }
 
 // HasChanges reports whether the queue is not empty.
-func (u *Subscriber) HasChanges() bool { return u.queueSize > 0 }
+func (u *Subscriber) HasChanges() bool { return u.queue.GetSize() > 0 || u.overflowed }
 
 // HasOverflowed reports whether the queue grew larger than a new snapshot would be, and was discarded.
 func (u *Subscriber) HasOverflowed() bool { return u.overflowed }
 
-func (u *Subscriber) enqueue(chunks []entry.Chunk, size int, difference entry.Summary) {
-	if u.overflowed {
-		return
-	}
-	if u.queueSize == 0 {
+// finishChange follows each addition to the queue. wasEmpty is the negation of HasChanges before it.
+func (u *Subscriber) finishChange(wasEmpty bool) {
+	if wasEmpty {
 		u.notify()
 	}
-	u.queue = append(u.queue, chunks...)
-	u.queueSize += size
-	u.summary.Add(difference)
-	if u.queueSize > minQueueLimit+2*entry.EncodedSize*int(u.summary.Count) {
-		u.queue, u.overflowed = nil, true
+	if u.overflowed || u.queue.GetSize() > minQueueLimit+2*entry.EncodedSize*int(u.summary.Count) {
+		u.queue, u.overflowed = entry.Encoder{}, true
 	}
 }
 
-// extendView adds a reference to p and queues the partitions that thereby enter the view.
-func (s *Store) extendView(subscriber *Subscriber, p *partition) {
-	subscriber.addReference(p, func(entered *partition) {
-		chunks := s.encode(entered)
-		subscriber.enqueue(chunks, entry.GetSize(chunks), entered.summary)
-	})
-}
-
-// addReference calls enter for each non-empty partition that enters the view.
-func (u *Subscriber) addReference(p *partition, enter func(*partition)) {
-	added, exists := u.subscriptions.Insert(newKey(p.id))
-	if exists {
-		added.count++
+// extendView adds a reference to a partition and queues those that thereby enter the view.
+func (s *Store) extendView(subscriber *Subscriber, referenced partitionIndex) {
+	entered, wasEmpty := s.changeReferences(subscriber, referenced, 1), !subscriber.HasChanges()
+	if len(entered) == 0 {
 		return
 	}
-	*added = subscription{p, 1, uint32(len(p.subscribers))}
-	p.subscribers = append(p.subscribers, u)
-	if p.summary.Count > 0 {
-		enter(p)
+	for _, index := range entered {
+		subscriber.summary.Add(s.partitions.get(index).getSummary())
 	}
-	for _, edge := range p.children.All() {
-		u.addReference(edge.child, enter)
-	}
+	s.encodePartitions(entered, &subscriber.queue)
+	subscriber.finishChange(wasEmpty)
 }
 
-// reduceView removes a reference to p and queues the drop of the partitions that thereby leave the view.
-func (s *Store) reduceView(subscriber *Subscriber, p *partition) {
-	var encoder entry.Encoder
-	var difference entry.Summary
-	subscriber.removeReference(p, func(left *partition) {
-		encoder.Replace(left.id, nil)
-		difference.Subtract(left.summary)
-	})
-	if chunks := encoder.Finish(); len(chunks) > 0 {
-		subscriber.enqueue(chunks, entry.GetSize(chunks), difference)
-	}
-}
-
-// removeReference calls leave for each non-empty partition that leaves the view.
-func (u *Subscriber) removeReference(p *partition, leave func(*partition)) {
-	removed := u.subscriptions.GetPointer(newKey(p.id))
-	if removed.count--; removed.count > 0 {
+// reduceView removes a reference to a partition and queues the drop of those that thereby leave the view.
+func (s *Store) reduceView(subscriber *Subscriber, referenced partitionIndex) {
+	left, wasEmpty := s.changeReferences(subscriber, referenced, -1), !subscriber.HasChanges()
+	if len(left) == 0 {
 		return
 	}
-	removed.detach()
-	u.subscriptions.Delete(newKey(p.id))
-	if p.summary.Count > 0 {
-		leave(p)
+	for _, index := range left {
+		p := s.partitions.get(index)
+		subscriber.summary.Subtract(p.getSummary())
+		subscriber.queue.Replace(p.getID(), nil)
 	}
-	for _, edge := range p.children.All() {
-		u.removeReference(edge.child, leave)
-	}
+	subscriber.finishChange(wasEmpty)
 }
 
-// detach removes the subscriber from its partition's list, by moving the last one to its index.
-func (removed subscription) detach() {
-	p, last := removed.partition, len(removed.partition.subscribers)-1
-	if moved := p.subscribers[last]; int(removed.index) != last {
-		p.subscribers[removed.index] = moved
-		moved.subscriptions.GetPointer(newKey(p.id)).index = removed.index
+// changeReferences adds difference, 1 or -1, to subscriber's references to
+// the partition first, which may be 0. It returns the non-empty partitions that
+// thereby enter or leave the view, in scratch space.
+//
+// The traversal is breadth-first, so that it can prefetch.
+func (s *Store) changeReferences(subscriber *Subscriber, first partitionIndex, difference int32) []partitionIndex {
+	if first == 0 {
+		return nil
 	}
-	p.subscribers[last] = nil
-	p.subscribers = p.subscribers[:last]
+	pending, crossed := append(s.pending[:0], first), s.crossed[:0]
+	for position, prefetchedCount := 0, 1; position < len(pending); position++ {
+		for ; prefetchedCount < min(len(pending), position+lookahead); prefetchedCount++ {
+			p := s.partitions.get(pending[prefetchedCount])
+			s.links.PrefetchKey(p.subscribers, subscriber.index)
+			s.links.PrefetchSlots(p.children)
+		}
+		p := s.partitions.get(pending[position])
+		count, wasInView := s.links.Insert(&p.subscribers, subscriber.index)
+		if *count += uint32(difference); *count == 0 {
+			s.links.Delete(&p.subscribers, subscriber.index)
+		} else if wasInView {
+			continue
+		}
+		if p.entries.Len() > 0 {
+			crossed = append(crossed, pending[position])
+		}
+		pending = s.appendChildren(pending, p)
+	}
+	s.pending, s.crossed = pending, crossed
+	return crossed
+}
+
+// encodePartitions adds the blocks that replace the partitions at indexes to encoder.
+func (s *Store) encodePartitions(indexes []partitionIndex, encoder *entry.Encoder) {
+	prefetchEntries := func(index *partitionIndex) {
+		if p := s.partitions.get(*index); !p.isEncoded {
+			s.entries.PrefetchSlots(p.entries)
+		}
+	}
+	prefetchStart(indexes, prefetchEntries)
+	applyWithLookahead(indexes, prefetchEntries, func(index *partitionIndex) {
+		p := s.partitions.get(*index)
+		if p.entries.Len()*entry.EncodedSize <= maxCopiedSize {
+			encoder.Replace(p.getID(), s.collectEntries(p))
+			return
+		}
+		if !p.isEncoded {
+			var whole entry.Encoder
+			whole.Replace(p.getID(), s.collectEntries(p))
+			s.encoded[*index], p.isEncoded = whole.Finish(), true
+		}
+		encoder.ShareChunks(s.encoded[*index])
+	})
 }

@@ -8,9 +8,10 @@ import "github.com/nalora-cloud/holdfast/internal/entry"
 //
 // All of its lists are multisets, counted by the Store: a resource removes what
 // its old form contributed and adds what its new form contributes. Whatever is
-// in both lists cancels, and the order within a list is irrelevant. After the
-// update, all contributions to one key of a partition have the same value.
+// in both lists cancels. After the update, all contributions to one key of a
+// partition have the same value.
 type Update struct {
+	// Removed and Added are sorted by partition and key.
 	Removed, Added                         []entry.Record
 	RemovedDependencies, AddedDependencies []Dependency
 	RemovedRoots, AddedRoots               []Root

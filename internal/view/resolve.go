@@ -1,0 +1,125 @@
+package view
+
+import (
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/prefetch"
+)
+
+// Reaching an entry takes three dependent cache misses: the directory, the
+// partition and the slot. Apply therefore takes each step for a whole update
+// before the next, and prefetches, so that the misses of one step overlap.
+
+// lookahead is the number of items that are prefetched before their use.
+const lookahead = 12
+
+// resolvedUpdate is an Update with its partitions as indexes.
+type resolvedUpdate struct {
+	entryChanges             []entryChange
+	addedEdges, removedEdges []edge
+}
+
+// entryChange has the records of an Update for one partition.
+type entryChange struct {
+	id             entry.PartitionID
+	partition      partitionIndex
+	removed, added []entry.Record
+}
+
+type edge struct {
+	Dependency
+	parent, child partitionIndex
+}
+
+func (r *resolvedUpdate) reset() {
+	*r = resolvedUpdate{resetScratch(r.entryChanges), resetScratch(r.addedEdges), resetScratch(r.removedEdges)}
+}
+
+// prefetchStart prefetches the items that applyWithLookahead does not.
+func prefetchStart[T any](items []T, prefetchItem func(*T)) {
+	for index := range min(len(items), lookahead) {
+		prefetchItem(&items[index])
+	}
+}
+
+// applyWithLookahead applies all items in order, and prefetches all but the first lookahead.
+func applyWithLookahead[T any](items []T, prefetchItem, applyItem func(*T)) {
+	for index := range items {
+		if index+lookahead < len(items) {
+			prefetchItem(&items[index+lookahead])
+		}
+		applyItem(&items[index])
+	}
+}
+
+// resolveUpdate fills s.resolved, creates the missing partitions, and prefetches the first slots.
+func (s *Store) resolveUpdate(update *Update) {
+	r := &s.resolved
+	for removed, added := update.Removed, update.Added; len(removed)+len(added) > 0; {
+		var change entryChange
+		if len(added) == 0 || len(removed) > 0 && removed[0].Partition < added[0].Partition {
+			change.id = removed[0].Partition
+		} else {
+			change.id = added[0].Partition
+		}
+		change.removed, removed = cutPartition(removed, change.id)
+		change.added, added = cutPartition(added, change.id)
+		r.entryChanges = append(r.entryChanges, change)
+	}
+	for _, added := range update.AddedDependencies {
+		r.addedEdges = append(r.addedEdges, edge{Dependency: added})
+	}
+	for _, removed := range update.RemovedDependencies {
+		r.removedEdges = append(r.removedEdges, edge{Dependency: removed})
+	}
+
+	prefetchStart(r.entryChanges, s.prefetchEntryChangeID)
+	prefetchStart(r.addedEdges, s.prefetchEdgeIDs)
+	prefetchStart(r.removedEdges, s.prefetchEdgeIDs)
+	applyWithLookahead(r.entryChanges, s.prefetchEntryChangeID, s.resolveEntryChange)
+	applyWithLookahead(r.addedEdges, s.prefetchEdgeIDs, s.resolveEdge)
+	applyWithLookahead(r.removedEdges, s.prefetchEdgeIDs, s.resolveEdge)
+	prefetchStart(r.entryChanges, s.prefetchEntryChange)
+	prefetchStart(r.addedEdges, s.prefetchEdge)
+	prefetchStart(r.removedEdges, s.prefetchEdge)
+}
+
+// cutPartition splits records after its leading records of the partition with id.
+func cutPartition(records []entry.Record, id entry.PartitionID) (leading, remaining []entry.Record) {
+	count := 0
+	for count < len(records) && records[count].Partition == id {
+		count++
+	}
+	return records[:count], records[count:]
+}
+
+func (s *Store) prefetchEntryChangeID(change *entryChange) { s.partitions.prefetchID(change.id) }
+
+func (s *Store) prefetchEdgeIDs(e *edge) {
+	s.partitions.prefetchID(e.Parent)
+	s.partitions.prefetchID(e.Child)
+}
+
+func (s *Store) resolveID(id entry.PartitionID) partitionIndex {
+	index := s.partitions.insert(id)
+	prefetch.Lines(s.partitions.get(index), 1)
+	return index
+}
+
+func (s *Store) resolveEntryChange(change *entryChange) { change.partition = s.resolveID(change.id) }
+
+func (s *Store) resolveEdge(e *edge) { e.parent, e.child = s.resolveID(e.Parent), s.resolveID(e.Child) }
+
+func (s *Store) prefetchEntryChange(change *entryChange) {
+	p := s.partitions.get(change.partition)
+	for _, records := range [...][]entry.Record{change.removed, change.added} {
+		for _, changed := range records[:min(len(records), lookahead)] {
+			s.entries.PrefetchKey(p.entries, changed.Key)
+		}
+	}
+	s.links.PrefetchSlots(p.subscribers)
+}
+
+func (s *Store) prefetchEdge(e *edge) {
+	s.links.PrefetchKey(s.partitions.get(e.parent).children, e.child)
+	s.links.PrefetchKey(s.partitions.get(e.child).parents, e.parent)
+}

@@ -1,0 +1,156 @@
+package view_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// modelAgent applies blocks as the protocol specifies them.
+type modelAgent struct {
+	hypervisor string
+	partitions map[entry.PartitionID]map[uint64]uint64
+	// subscriber is nil while the agent is disconnected.
+	subscriber *view.Subscriber
+	isNotified bool
+	// taken is the result of the last TakeChanges, which the agent has not applied yet.
+	taken      view.Changes
+	patchCount int
+}
+
+func (a *modelAgent) getRecords() (records []entry.Record) {
+	for id, entries := range a.partitions {
+		for key, value := range entries {
+			records = append(records, entry.Record{Partition: id, Entry: entry.Entry{Key: key, Value: value}})
+		}
+	}
+	return records
+}
+
+// applyChanges takes the partitions of Keep blocks from previous.
+func (a *modelAgent) applyChanges(t *testing.T, changes view.Changes, previous map[entry.PartitionID]map[uint64]uint64) {
+	require.Equal(t, entry.GetSize(changes.Chunks), changes.Size)
+	var lastKept entry.PartitionID
+	for _, chunk := range changes.Chunks {
+		require.Less(t, len(chunk), 17<<10)
+		for len(chunk) > 0 {
+			block, remaining, err := entry.DecodeBlock(chunk)
+			require.NoError(t, err)
+			if block.Partition == lastKept {
+				a.patchCount++
+			}
+			chunk, lastKept = remaining, 0
+			if block.Operation == entry.OperationReplace || a.partitions[block.Partition] == nil {
+				a.partitions[block.Partition] = map[uint64]uint64{}
+			}
+			switch entries := a.partitions[block.Partition]; block.Operation {
+			case entry.OperationKeep:
+				maps.Copy(entries, previous[block.Partition])
+				lastKept = block.Partition
+			case entry.OperationPut:
+				for index := range block.Count {
+					entries[block.GetEntry(index).Key] = block.GetEntry(index).Value
+				}
+			case entry.OperationDelete:
+				for index := range block.Count {
+					delete(entries, block.GetKey(index))
+				}
+			}
+		}
+	}
+	var summary entry.Summary
+	for _, record := range a.getRecords() {
+		summary.Add(entry.Seed(1).Summarize(record))
+	}
+	require.Equal(t, summary, changes.Summary, "%s at version %d", a.hypervisor, changes.Version)
+}
+
+func (a *modelAgent) subscribe(t *testing.T, store *view.Store) {
+	var snapshot view.Changes
+	a.subscriber, snapshot = store.Subscribe(a.hypervisor, newInventory(a.getRecords()), func() { a.isNotified = true })
+	previous := a.partitions
+	a.partitions, a.isNotified, a.taken = map[entry.PartitionID]map[uint64]uint64{}, false, view.Changes{}
+	a.applyChanges(t, snapshot, previous)
+}
+
+// takeChanges applies the previous result only now, the latest time that TakeChanges allows.
+func (a *modelAgent) takeChanges(t *testing.T, store *view.Store) {
+	if a.taken.Version != 0 {
+		a.applyChanges(t, a.taken, nil)
+	}
+	require.Equal(t, a.isNotified, a.subscriber.HasChanges())
+	a.taken, a.isNotified = store.TakeChanges(a.subscriber, nil), false
+}
+
+// checkSubscribers applies requests while agents take changes, disconnect and subscribe at random.
+func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests []*holdfastv1.ApplyRequest, actionPercent int) {
+	random, state, store := rand.New(rand.NewPCG(seed, 0)), intent.NewState(), view.NewStore(1, 0, nil)
+	agents := make([]modelAgent, len(hypervisors))
+	var update view.Update
+	for step, request := range requests {
+		view.DeriveUpdate(intenttest.Apply(state, request).Changes, &update)
+		store.Apply(state.GetVersion(), &update, time.Unix(1, 0).Add(time.Duration(step)*100*time.Millisecond))
+		for index := range agents {
+			agent := &agents[index]
+			agent.hypervisor = hypervisors[index]
+			switch action := random.IntN(10); {
+			case random.IntN(100) >= actionPercent && len(request.Operations) < 1000:
+			case agent.subscriber == nil || action == 0:
+				agent.subscribe(t, store)
+				requireComputedView(t, view.Compute(state.Snapshot(), agent.hypervisor), agent.getRecords())
+			case action == 1:
+				store.Unsubscribe(agent.subscriber)
+				agent.subscriber = nil
+			case action == 2:
+				agent.takeChanges(t, store)
+				agent.takeChanges(t, store)
+				requireComputedView(t, view.Compute(state.Snapshot(), agent.hypervisor), agent.getRecords())
+			default:
+				agent.takeChanges(t, store)
+			}
+		}
+	}
+	require.True(t, slices.ContainsFunc(agents, func(agent modelAgent) bool { return agent.patchCount > 0 }), "a snapshot has a patch")
+}
+
+func TestSubscribersReceiveTheComputedView(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			generator, requests := intenttest.NewGenerator(seed), make([]*holdfastv1.ApplyRequest, 1000)
+			for index := range requests {
+				requests[index] = generator.GenerateValidRequest()
+			}
+			checkSubscribers(t, seed, intenttest.ListHypervisors(), requests, 40)
+		})
+	}
+	t.Run("large partitions and transactions", func(t *testing.T) {
+		t.Parallel()
+		profile, err := workload.ParseProfile("small")
+		require.NoError(t, err)
+		generated := workload.Generate(workload.Options{Profile: profile, Seed: 1, Duration: 13 * time.Second, Fairness: true})
+		var requests []*holdfastv1.ApplyRequest
+		for operations := range slices.Chunk(generated.Initial, 10_000) {
+			requests = append(requests, intenttest.NewRequest(operations...))
+		}
+		for _, change := range generated.Changes {
+			if change.Bulk { // The change of a network has several chunks, and is smaller than the network.
+				change.Operations = change.Operations[:5000]
+			}
+			requests = append(requests, intenttest.NewRequest(change.Operations...))
+		}
+		checkSubscribers(t, 1, generated.ListHypervisors()[:20], requests, 1)
+	})
+}
