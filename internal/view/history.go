@@ -54,7 +54,7 @@ type record struct {
 }
 
 type segment struct {
-	records  *[segmentLength]record
+	records  []record
 	payloads []byte
 }
 
@@ -122,7 +122,7 @@ func (h *history) append(added record, payload []byte) (sequence uint64) {
 	segmentIndex, offset := h.locateRecord(h.recordCount)
 	if int(segmentIndex) == len(h.segments) {
 		if h.expired.records == nil || cap(h.expired.payloads) > maxReusedPayloadSize {
-			h.expired = segment{records: new([segmentLength]record)}
+			h.expired = segment{records: make([]record, segmentLength)}
 		}
 		h.segments, h.expired = append(h.segments, segment{h.expired.records, h.expired.payloads[:0]}), segment{}
 	}

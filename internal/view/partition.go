@@ -8,8 +8,7 @@ import (
 // partitionIndex is the position of a partition in a partitionSet. 0 means none.
 type partitionIndex = uint32
 
-// partition exists while it has entries, dependencies or a hypervisor. It is
-// one cache line, and has no pointers. See journal/view-store.md.
+// partition is one cache line, and has no pointers. See journal/view-store.md.
 type partition struct {
 	// entries is in Store.entries, and the other tables are in Store.links.
 	entries arena.Table
@@ -29,21 +28,47 @@ type partition struct {
 
 func (p *partition) getID() entry.PartitionID { return entry.NewPartitionID(p.kind, p.number) }
 
+func (p *partition) isUsed() bool {
+	return p.entries.Len()+p.children.Len()+p.parents.Len() > 0 || p.isRoot
+}
+
 func (p *partition) getSummary() entry.Summary {
 	return entry.Summary{Count: uint64(p.entries.Len()), DigestHigh: p.digestHigh, DigestLow: p.digestLow}
 }
 
 const (
-	partitionPageLength = 512
+	partitionPageLength = 2048
 	// directoryShardCount bounds the number of IDs that one insertion can rehash.
 	directoryShardCount = 256
 )
 
+// families lists the kinds of partitions that have the number of one resource.
+// Changes and views mostly use them together, so they are adjacent in memory,
+// have one key in the directory, and are allocated and released together.
+var families = [...][]entry.PartitionKind{
+	{entry.PartitionNetwork, entry.PartitionAttachment},
+	{entry.PartitionRouter},
+	{entry.PartitionRules, entry.PartitionSources, entry.PartitionDestinations},
+	{entry.PartitionLocalPorts},
+}
+
+// familyPositions is the inverse of families.
+var familyPositions = func() (positions [16]struct{ family, offset uint32 }) {
+	for family, kinds := range families {
+		for offset, kind := range kinds {
+			positions[kind].family, positions[kind].offset = uint32(family), uint32(offset)
+		}
+	}
+	return positions
+}()
+
 // partitionSet allocates partitions and finds them by ID. A partition never moves.
 type partitionSet struct {
-	pages       []*[partitionPageLength]partition
-	lastIndex   partitionIndex
-	freeIndexes []partitionIndex
+	// A page is a slice, because the nil check of an array pointer would be one more cache miss.
+	pages     [][]partition
+	lastIndex partitionIndex
+	// freeIndexes and the values of directory are those of a family's first partition.
+	freeIndexes [len(families)][]partitionIndex
 	shards      [directoryShardCount]arena.Table
 	directory   *arena.Arena[uint32]
 }
@@ -52,8 +77,10 @@ func (s *partitionSet) get(index partitionIndex) *partition {
 	return &s.pages[index/partitionPageLength][index%partitionPageLength]
 }
 
+// locateID returns the position of id's family in the directory.
 func (s *partitionSet) locateID(id entry.PartitionID) (shard *arena.Table, key uint32) {
-	return &s.shards[id.Number()%directoryShardCount], uint32(entry.NewPartitionID(id.Kind(), id.Number()/directoryShardCount))
+	key = 1 + id.Number()/directoryShardCount*uint32(len(families)) + familyPositions[id.Kind()].family
+	return &s.shards[id.Number()%directoryShardCount], key
 }
 
 func (s *partitionSet) prefetchID(id entry.PartitionID) {
@@ -63,34 +90,54 @@ func (s *partitionSet) prefetchID(id entry.PartitionID) {
 
 func (s *partitionSet) findIndex(id entry.PartitionID) partitionIndex {
 	shard, key := s.locateID(id)
-	if index := s.directory.Find(*shard, key); index != nil {
-		return *index
+	if first := s.directory.Find(*shard, key); first != nil {
+		return *first + familyPositions[id.Kind()].offset
 	}
 	return 0
 }
 
 // insert returns the index of the partition with id, which it creates if necessary.
 func (s *partitionSet) insert(id entry.PartitionID) partitionIndex {
-	index, found := s.directory.Insert(s.locateID(id))
-	if found {
-		return *index
+	position := familyPositions[id.Kind()]
+	first, found := s.directory.Insert(s.locateID(id))
+	if !found {
+		*first = s.allocateFamily(position.family, id.Number())
 	}
-	if last := len(s.freeIndexes) - 1; last >= 0 {
-		*index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
-	} else {
-		s.lastIndex++
-		if *index = s.lastIndex; int(s.lastIndex/partitionPageLength) == len(s.pages) {
-			s.pages = append(s.pages, new([partitionPageLength]partition))
-		}
-	}
-	*s.get(*index) = partition{number: id.Number(), kind: id.Kind()}
-	return *index
+	return *first + position.offset
 }
 
-// releaseIfUnused ignores an index that is already free.
-func (s *partitionSet) releaseIfUnused(index partitionIndex) {
-	if p := s.get(index); p.entries.Len()+p.children.Len()+p.parents.Len() == 0 && !p.isRoot && p.kind != 0 {
-		s.directory.Delete(s.locateID(p.getID()))
-		p.kind, s.freeIndexes = 0, append(s.freeIndexes, index)
+func (s *partitionSet) allocateFamily(family, number uint32) (first partitionIndex) {
+	if free := s.freeIndexes[family]; len(free) > 0 {
+		first, s.freeIndexes[family] = free[len(free)-1], free[:len(free)-1]
+	} else {
+		first, s.lastIndex = s.lastIndex+1, s.lastIndex+uint32(len(families[family]))
+		if int(s.lastIndex/partitionPageLength) == len(s.pages) {
+			s.pages = append(s.pages, make([]partition, partitionPageLength))
+		}
 	}
+	for offset, kind := range families[family] {
+		*s.get(first + uint32(offset)) = partition{number: number, kind: kind}
+	}
+	return first
+}
+
+// releaseIfUnused releases the family of the partition at index if all of it is unused. It ignores a free index.
+func (s *partitionSet) releaseIfUnused(index partitionIndex) {
+	p := s.get(index)
+	if p.kind == 0 || p.isUsed() {
+		return
+	}
+	position := familyPositions[p.kind]
+	first := index - position.offset
+	end := first + uint32(len(families[position.family]))
+	for member := first; member < end; member++ {
+		if s.get(member).isUsed() {
+			return
+		}
+	}
+	s.directory.Delete(s.locateID(p.getID()))
+	for member := first; member < end; member++ {
+		s.get(member).kind = 0
+	}
+	s.freeIndexes[position.family] = append(s.freeIndexes[position.family], first)
 }

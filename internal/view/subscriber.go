@@ -15,13 +15,14 @@ const (
 
 // Subscriber is the queue of changes to one hypervisor's view.
 type Subscriber struct {
-	summary    entry.Summary
-	queue      entry.Encoder
+	// The struct is two cache lines, and a change writes only the first.
 	overflowed bool
 	// index identifies the subscriber in partition.subscribers.
 	index      uint32
+	summary    entry.Summary
+	queue      entry.Encoder
 	notify     func()
-	hypervisor string
+	hypervisor *string
 }
 
 type subscriberSet struct {
@@ -37,12 +38,12 @@ func (s *subscriberSet) add(subscriber *Subscriber) {
 	} else {
 		subscriber.index, s.byIndex = uint32(len(s.byIndex)), append(s.byIndex, nil)
 	}
-	s.byIndex[subscriber.index], s.byHypervisor[subscriber.hypervisor] = subscriber, subscriber
+	s.byIndex[subscriber.index], s.byHypervisor[*subscriber.hypervisor] = subscriber, subscriber
 }
 
 func (s *subscriberSet) remove(subscriber *Subscriber) {
 	s.byIndex[subscriber.index], s.freeIndexes = nil, append(s.freeIndexes, subscriber.index)
-	delete(s.byHypervisor, subscriber.hypervisor)
+	delete(s.byHypervisor, *subscriber.hypervisor)
 }
 
 // Changes lead an agent to the view at Version.
@@ -82,7 +83,7 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 	if previous := s.subscribers.byHypervisor[hypervisor]; previous != nil {
 		s.Unsubscribe(previous)
 	}
-	subscriber := &Subscriber{hypervisor: hypervisor, notify: notify}
+	subscriber := &Subscriber{hypervisor: &hypervisor, notify: notify}
 	s.subscribers.add(subscriber)
 
 	var snapshot entry.Encoder
@@ -105,8 +106,8 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 
 // Unsubscribe removes subscriber, unless it has been replaced.
 func (s *Store) Unsubscribe(subscriber *Subscriber) {
-	if s.subscribers.byHypervisor[subscriber.hypervisor] == subscriber {
-		s.changeReferences(subscriber, s.roots[subscriber.hypervisor], -1)
+	if s.subscribers.byHypervisor[*subscriber.hypervisor] == subscriber {
+		s.changeReferences(subscriber, s.roots[*subscriber.hypervisor], -1)
 		s.subscribers.remove(subscriber)
 	}
 }
