@@ -85,11 +85,11 @@ func (s *Snapshot) WriteTo(destination io.Writer) (byteCount int64, err error) {
 
 func (s *Snapshot) newCheckpointHeader() *CheckpointHeader {
 	header := &CheckpointHeader{
-		Version:        s.version,
-		Settings:       s.settings,
-		LogTimeMs:      s.retention.logTimeMs,
-		ElapsedMs:      s.retention.elapsedMs,
-		EvictionCursor: s.retention.cursor[:],
+		Version:         s.version,
+		Settings:        s.settings,
+		LogTimeMs:       s.retention.logTimeMs,
+		ElapsedMs:       s.retention.elapsedMs,
+		RequestSequence: s.retention.sequence,
 	}
 	for _, evicted := range s.retention.ranges[:s.retention.rangeCount] {
 		header.EvictedRanges = append(header.EvictedRanges,
@@ -181,7 +181,7 @@ func (r *checkpointReader) readHeader() error {
 	r.state.version, r.state.settings = header.Version, header.Settings
 	retention := &r.state.retention
 	retention.logTimeMs, retention.elapsedMs, retention.rangeCount = header.LogTimeMs, header.ElapsedMs, len(header.EvictedRanges)
-	copy(retention.cursor[:], header.EvictionCursor)
+	retention.sequence = header.RequestSequence
 	for i, evicted := range header.EvictedRanges {
 		retention.ranges[i] = evictedRange{evicted.First, evicted.Last, evicted.UpdatedAt}
 	}

@@ -30,6 +30,10 @@ func (e *encoder) writeCount(count int)     { e.writeVarint(uint64(count)) }
 func (e *encoder) writeFixed(value uint32)  { e.buffer = binary.BigEndian.AppendUint32(e.buffer, value) }
 func (e *encoder) writeIP(ip entry.IP)      { e.writeFixed(uint32(ip)) }
 
+func (e *encoder) writeFixed64(value uint64) {
+	e.buffer = binary.BigEndian.AppendUint64(e.buffer, value)
+}
+
 // writeTail appends text without a length. Nothing can be read after it.
 func (e *encoder) writeTail(text string) { e.buffer = append(e.buffer, text...) }
 
@@ -96,7 +100,12 @@ func (d *decoder) readBounded(limit int) int {
 // readCount reads the length of a list whose elements take at least one byte each.
 func (d *decoder) readCount() int { return d.readBounded(max(len(d.remaining)-1, 0)) }
 
+// readFixedWidth reads an integer of at most 8 bytes.
 func (d *decoder) readFixedWidth(length int) (value uint64) {
+	if len(d.remaining) >= 8 {
+		value, d.remaining = binary.BigEndian.Uint64(d.remaining)>>(64-8*length), d.remaining[length:]
+		return value
+	}
 	for _, octet := range d.readExactly(length) {
 		value = value<<8 | uint64(octet)
 	}

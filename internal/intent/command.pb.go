@@ -727,15 +727,16 @@ func (x *Error) GetReason() string {
 
 // The part of the state that is not in a table.
 type CheckpointHeader struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Settings       *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	LogTimeMs      int64                  `protobuf:"varint,3,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
-	ElapsedMs      int64                  `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	EvictionCursor []byte                 `protobuf:"bytes,5,opt,name=eviction_cursor,json=evictionCursor,proto3" json:"eviction_cursor,omitempty"`
-	EvictedRanges  []*EvictedRange        `protobuf:"bytes,6,rep,name=evicted_ranges,json=evictedRanges,proto3" json:"evicted_ranges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Settings  *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	LogTimeMs int64                  `protobuf:"varint,3,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	ElapsedMs int64                  `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The sequence number of the last key of a request record.
+	RequestSequence uint32          `protobuf:"varint,5,opt,name=request_sequence,json=requestSequence,proto3" json:"request_sequence,omitempty"`
+	EvictedRanges   []*EvictedRange `protobuf:"bytes,6,rep,name=evicted_ranges,json=evictedRanges,proto3" json:"evicted_ranges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -796,11 +797,11 @@ func (x *CheckpointHeader) GetElapsedMs() int64 {
 	return 0
 }
 
-func (x *CheckpointHeader) GetEvictionCursor() []byte {
+func (x *CheckpointHeader) GetRequestSequence() uint32 {
 	if x != nil {
-		return x.EvictionCursor
+		return x.RequestSequence
 	}
-	return nil
+	return 0
 }
 
 func (x *CheckpointHeader) GetEvictedRanges() []*EvictedRange {
@@ -928,14 +929,14 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x05field\x18\x05 \x01(\tR\x05field\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\tR\x05value\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reasonB\x12\n" +
-	"\x10_operation_index\"\x97\x02\n" +
+	"\x10_operation_index\"\x99\x02\n" +
 	"\x10CheckpointHeader\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.holdfast.intent.v1.SettingsR\bsettings\x12\x1e\n" +
 	"\vlog_time_ms\x18\x03 \x01(\x03R\tlogTimeMs\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12'\n" +
-	"\x0feviction_cursor\x18\x05 \x01(\fR\x0eevictionCursor\x12G\n" +
+	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12)\n" +
+	"\x10request_sequence\x18\x05 \x01(\rR\x0frequestSequence\x12G\n" +
 	"\x0eevicted_ranges\x18\x06 \x03(\v2 .holdfast.intent.v1.EvictedRangeR\revictedRanges\"W\n" +
 	"\fEvictedRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +

@@ -280,11 +280,7 @@ func (m *CheckpointHeader) CloneVT() *CheckpointHeader {
 	r.Settings = m.Settings.CloneVT()
 	r.LogTimeMs = m.LogTimeMs
 	r.ElapsedMs = m.ElapsedMs
-	if rhs := m.EvictionCursor; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.EvictionCursor = tmpBytes
-	}
+	r.RequestSequence = m.RequestSequence
 	if rhs := m.EvictedRanges; rhs != nil {
 		tmpContainer := make([]*EvictedRange, len(rhs))
 		for k, v := range rhs {
@@ -723,7 +719,7 @@ func (this *CheckpointHeader) EqualVT(that *CheckpointHeader) bool {
 	if this.ElapsedMs != that.ElapsedMs {
 		return false
 	}
-	if string(this.EvictionCursor) != string(that.EvictionCursor) {
+	if this.RequestSequence != that.RequestSequence {
 		return false
 	}
 	if len(this.EvictedRanges) != len(that.EvictedRanges) {
@@ -1423,12 +1419,10 @@ func (m *CheckpointHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if len(m.EvictionCursor) > 0 {
-		i -= len(m.EvictionCursor)
-		copy(dAtA[i:], m.EvictionCursor)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EvictionCursor)))
+	if m.RequestSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestSequence))
 		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x28
 	}
 	if m.ElapsedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
@@ -1780,9 +1774,8 @@ func (m *CheckpointHeader) SizeVT() (n int) {
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
 	}
-	l = len(m.EvictionCursor)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.RequestSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestSequence))
 	}
 	if len(m.EvictedRanges) > 0 {
 		for _, e := range m.EvictedRanges {
@@ -3358,10 +3351,10 @@ func (m *CheckpointHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EvictionCursor", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestSequence", wireType)
 			}
-			var byteLen int
+			m.RequestSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3371,26 +3364,11 @@ func (m *CheckpointHeader) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.RequestSequence |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EvictionCursor = append(m.EvictionCursor[:0], dAtA[iNdEx:postIndex]...)
-			if m.EvictionCursor == nil {
-				m.EvictionCursor = []byte{}
-			}
-			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EvictedRanges", wireType)

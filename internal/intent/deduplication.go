@@ -1,9 +1,9 @@
 package intent
 
 import (
-	"crypto/sha256"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
@@ -17,8 +17,6 @@ const (
 	// FieldIssuedAt is the Error.Field of an attempt that is rejected because of
 	// its issued_at. An attempt before the retention period may have been applied.
 	FieldIssuedAt = "issued_at"
-
-	requestKeyLength = 16
 )
 
 // requestStatus says how the first attempt of a request ended. The values are
@@ -35,6 +33,7 @@ const (
 
 // requestRecord is a value of tableRequests.
 type requestRecord struct {
+	digest requestDigest
 	status requestStatus
 	// recordedAt is the elapsed log time in seconds.
 	recordedAt  int64
@@ -48,12 +47,13 @@ type requestRecord struct {
 }
 
 func (r *requestRecord) encode(e *encoder) {
+	e.writeFixed64(r.digest[0])
+	e.writeFixed64(r.digest[1])
 	e.writeVarint(uint64(r.status))
 	e.writeVarint(uint64(r.recordedAt))
 	e.writeBool(r.hasIssuedAt)
 	e.writeVarint(uint64(r.issuedAt))
-	e.writeFixed(uint32(r.payloadHash >> 32))
-	e.writeFixed(uint32(r.payloadHash))
+	e.writeFixed64(r.payloadHash)
 	e.writeVarint(r.version)
 	e.buffer = append(e.buffer, r.failure...)
 }
@@ -61,6 +61,7 @@ func (r *requestRecord) encode(e *encoder) {
 func decodeRequestRecord(stored []byte) requestRecord {
 	d := decoder{remaining: stored}
 	record := requestRecord{
+		digest:      d.readDigest(),
 		status:      requestStatus(d.readBounded(int(statusInFuture))),
 		recordedAt:  int64(d.readVarint()),
 		hasIssuedAt: d.readBool(),
@@ -72,28 +73,44 @@ func decodeRequestRecord(stored []byte) requestRecord {
 	return record
 }
 
-// executeOnce calls execute unless requestID has a recorded outcome or
+// requestIdentity is what deduplication knows of a request.
+type requestIdentity struct {
+	id string
+	// digest is zero, which the requestIndex never contains, if id is "".
+	digest      requestDigest
+	issuedAt    *timestamppb.Timestamp
+	payloadHash uint64
+}
+
+// newRequestIdentity takes the canonical form of the request's payload.
+func newRequestIdentity(id string, issuedAt *timestamppb.Timestamp, payload []byte) requestIdentity {
+	identity := requestIdentity{id: id, issuedAt: issuedAt, payloadHash: xxh3.Hash(payload)}
+	if id != "" {
+		identity.digest = hashRequestID(id)
+	}
+	return identity
+}
+
+// executeOnce calls execute unless request has a recorded outcome or its
 // issuedAt is unacceptable, and records the outcome.
-func (s *State) executeOnce(requestID string, issuedAt *timestamppb.Timestamp, payloadHash uint64, execute func() *Error) *Result {
+func (s *State) executeOnce(request requestIdentity, execute func() *Error) *Result {
 	retention := &s.current.retention
 	record := requestRecord{
+		digest:      request.digest,
 		recordedAt:  retention.getElapsedSeconds(),
-		hasIssuedAt: issuedAt != nil,
-		issuedAt:    issuedAt.GetSeconds(),
-		payloadHash: payloadHash,
+		hasIssuedAt: request.issuedAt != nil,
+		issuedAt:    request.issuedAt.GetSeconds(),
+		payloadHash: request.payloadHash,
 	}
 	if record.hasIssuedAt {
 		record.status = retention.classifyIssuedAt(record.issuedAt)
 	}
-	digest := sha256.Sum256([]byte(requestID))
-	key := digest[:requestKeyLength]
-	if stored, found := s.current.tables[tableRequests].Get(key); found {
-		recorded := decodeRequestRecord(stored)
-		result := s.repeatOutcome(requestID, recorded, payloadHash)
+	if key, recorded, found := s.findRequest(request.digest); found {
+		result := s.repeatOutcome(request.id, recorded, request.payloadHash)
 		// If the client stamps each attempt anew, keep the record until this attempt is too old as well.
 		if record.hasIssuedAt && record.status == statusApplied && record.issuedAt > recorded.issuedAt {
 			recorded.hasIssuedAt, recorded.issuedAt = true, record.issuedAt
-			s.storeRequest(key, recorded)
+			s.storeRequest(key, &recorded)
 		}
 		return result
 	}
@@ -105,9 +122,9 @@ func (s *State) executeOnce(requestID string, issuedAt *timestamppb.Timestamp, p
 		record.status = statusFailed
 		record.failure, _ = result.Error.MarshalVT() // It fails only for a buffer that is too small.
 	}
-	if requestID != "" {
+	if request.id != "" {
 		record.version = result.Version
-		s.storeRequest(key, record)
+		s.addRequest(&record)
 	}
 	return result
 }
@@ -126,12 +143,6 @@ func (s *State) repeatOutcome(requestID string, recorded requestRecord, payloadH
 		result.Error = s.current.retention.newIssuedAtError(recorded)
 	}
 	return result
-}
-
-func (s *State) storeRequest(key []byte, record requestRecord) {
-	e := s.transaction.value.reset()
-	record.encode(e)
-	s.current.tables[tableRequests].Put(key, e.buffer)
 }
 
 func (r *retentionState) newIssuedAtError(record requestRecord) *Error {

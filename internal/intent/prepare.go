@@ -1,8 +1,6 @@
 package intent
 
 import (
-	"github.com/zeebo/xxh3"
-
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 )
 
@@ -33,10 +31,10 @@ func (s *State) GetTargets() *Targets {
 // Prepared is a command together with the work on it that needs no current
 // state, and that another goroutine can therefore do ahead of ApplyPrepared.
 type Prepared struct {
-	command     *Command
-	parser      parser
-	operations  []operation
-	payloadHash uint64
+	command    *Command
+	parser     parser
+	operations []operation
+	identity   requestIdentity
 	// resolved holds lookups in targets. Each is used only if its table has not changed since.
 	targets  *Targets
 	resolved []resolvedTarget
@@ -55,6 +53,7 @@ func (p *Prepared) Reset() {
 	clear(p.operations)
 	clear(p.resolved)
 	p.command, p.targets, p.operations, p.resolved, p.parser.err = nil, nil, p.operations[:0], p.resolved[:0], nil
+	p.identity = requestIdentity{}
 	p.parser.canonical.reset()
 }
 
@@ -68,7 +67,7 @@ func (p *Prepared) Prepare(command *Command, targets *Targets) {
 		return
 	}
 	p.operations = p.parser.parseRequest(transaction.Transaction, p.operations)
-	p.payloadHash = xxh3.Hash(p.parser.canonical.buffer)
+	p.identity = newRequestIdentity(transaction.Transaction.GetRequestId(), transaction.Transaction.GetIssuedAt(), p.parser.canonical.buffer)
 	if targets == nil || p.parser.err != nil {
 		return
 	}

@@ -21,11 +21,8 @@ const (
 	rangeRetentionSeconds = 24 * 60 * 60
 	maxEvictedRanges      = 32
 
-	// Each log entry advances the eviction cursor past this many retained
-	// records, which leaves about 1/16 of the table expired, or past
-	// maxEvictionsPerEntry expired ones.
-	retainedRecordsPerEntry = 8
-	maxEvictionsPerEntry    = 64
+	// maxEvictionsPerEntry is the most records that one log entry examines.
+	maxEvictionsPerEntry = 64
 )
 
 // retentionState is copied by value into each snapshot.
@@ -34,8 +31,8 @@ type retentionState struct {
 	logTimeMs int64
 	// elapsedMs sums the forward steps of logTimeMs, each limited to maxStepMs.
 	elapsedMs int64
-	// cursor is the key of tableRequests at which eviction continues.
-	cursor [requestKeyLength]byte
+	// sequence is the low half of the last requestKey. It wraps around.
+	sequence uint32
 	// ranges has rangeCount disjoint elements in ascending order, and room to insert one.
 	ranges     [maxEvictedRanges + 1]evictedRange
 	rangeCount int
@@ -75,24 +72,47 @@ func (s *State) advanceLogTime(logTime time.Time) {
 		return r.getElapsedSeconds()-evicted.updatedAt > rangeRetentionSeconds
 	}))
 
-	var expiredKeys [maxEvictionsPerEntry][requestKeyLength]byte
-	expiredCount, retainedCount := 0, 0
-	start := r.cursor
-	clear(r.cursor[:])
-	for key, stored := range s.current.tables[tableRequests].Ascend(start[:]) {
-		if expiredCount == maxEvictionsPerEntry || retainedCount == retainedRecordsPerEntry {
-			copy(r.cursor[:], key)
+	if key, _, found := s.current.tables[tableRequests].GetFirst(); found && r.isDue(decodeRequestKey(key)) {
+		s.evictRequests()
+	}
+}
+
+func (r *retentionState) isDue(key requestKey) bool {
+	return int64(key.getDueTime()) <= r.getElapsedSeconds()
+}
+
+// newRequestKey returns a key that is due when record expires if the clock runs steadily.
+// A record from the far future is examined every few minutes, in case the clock jumps.
+func (r *retentionState) newRequestKey(record *requestRecord) requestKey {
+	now := r.getElapsedSeconds()
+	dueTime := max(record.recordedAt+retentionSeconds, now) + 1
+	if record.hasIssuedAt {
+		// The seconds of the log time and of the elapsed time start at different instants, hence 2.
+		dueTime = max(dueTime, now+min(record.issuedAt-r.logTimeMs/1000, maxLeadSeconds)+retentionSeconds+2)
+	}
+	r.sequence++
+	return requestKey(dueTime)<<32 | requestKey(r.sequence)
+}
+
+// evictRequests removes the first records that are due, and adds those again that have not expired.
+func (s *State) evictRequests() {
+	r, table, index := &s.current.retention, &s.current.tables[tableRequests], s.getRequestIndex()
+	keys, digests := make([]requestKey, 0, maxEvictionsPerEntry), make([]requestDigest, 0, maxEvictionsPerEntry)
+	for key, stored := range table.Ascend(nil) {
+		if len(keys) == maxEvictionsPerEntry || !r.isDue(decodeRequestKey(key)) {
 			break
 		}
-		if r.expireRecord(decodeRequestRecord(stored)) {
-			copy(expiredKeys[expiredCount][:], key)
-			expiredCount++
-		} else {
-			retainedCount++
-		}
+		d := decoder{remaining: stored}
+		keys, digests = append(keys, decodeRequestKey(key)), append(digests, d.readDigest())
 	}
-	for i := range expiredCount {
-		s.current.tables[tableRequests].Delete(expiredKeys[i][:])
+	index.prefetch(digests)
+	for _, key := range keys {
+		stored, _ := table.Delete(key.encode())
+		if record := decodeRequestRecord(stored); r.expireRecord(record) {
+			index.getShard(record.digest).Delete(record.digest)
+		} else {
+			s.addRequest(&record)
+		}
 	}
 }
 

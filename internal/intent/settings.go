@@ -3,8 +3,6 @@ package intent
 import (
 	"slices"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 )
 
 // Limits and defaults of Settings.
@@ -43,7 +41,7 @@ func (s *State) applySettingsChange(change *SettingsChange) (outcome Outcome) {
 	if p.checkSettingsChange(change); p.err != nil {
 		return Outcome{Result: &Result{Error: p.err}}
 	}
-	outcome.Result = s.executeOnce(change.GetRequestId(), change.GetIssuedAt(), xxh3.Hash(p.canonical.buffer), func() *Error {
+	outcome.Result = s.executeOnce(newRequestIdentity(change.GetRequestId(), change.GetIssuedAt(), p.canonical.buffer), func() *Error {
 		settings := s.current.settings.CloneVT()
 		if err := settings.applyChange(change); err != nil {
 			return err

@@ -21,6 +21,8 @@ var ErrUnsupported = errors.New("unsupported by this release")
 // State is the mutable state machine. It is not safe for concurrent use.
 type State struct {
 	current Snapshot
+	// requests is nil until getRequestIndex.
+	requests *requestIndex
 	// prepared and transaction keep their buffers between commands.
 	prepared    Prepared
 	transaction transaction
@@ -93,7 +95,7 @@ func (s *State) ResetIncarnation() {
 	var empty Snapshot
 	s.current.tables[tableMasterships] = empty.tables[tableMasterships]
 	s.current.tables[tableRequests] = empty.tables[tableRequests]
-	s.current.retention = empty.retention
+	s.current.retention, s.requests = empty.retention, nil
 }
 
 // Apply executes the log entry at index, which the leader stamped with logTime.
@@ -148,7 +150,7 @@ func (s *State) applyTransaction(request *holdfastv1.ApplyRequest, prepared *Pre
 		t.rollBack()
 		return Outcome{Result: s.newResult(err)}
 	}
-	outcome.Result = s.executeOnce(request.RequestId, request.IssuedAt, prepared.payloadHash, func() *Error {
+	outcome.Result = s.executeOnce(prepared.identity, func() *Error {
 		if err := t.execute(); err != nil {
 			t.rollBack()
 			return err

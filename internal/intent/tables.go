@@ -32,7 +32,7 @@ const (
 	tableRules       // (group, rule ID) -> nothing
 	tableRemoteRules // (remote group, rule ID) -> nothing
 	tableMasterships // hypervisor ID -> epoch, nonce, controller
-	tableRequests    // hash of request_id -> requestRecord
+	tableRequests    // requestKey -> requestRecord
 
 	tableLimit
 )

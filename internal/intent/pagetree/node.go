@@ -61,6 +61,9 @@ func (n *node) prefetch() {
 
 // find returns the index of the first key that is at least key.
 func (n *node) find(key []byte) (index int, found bool) {
+	if len(key) == 0 {
+		return 0, len(n.slots) > 0 && len(n.getKey(0)) == 0
+	}
 	if n.children == nil {
 		n.prefetch()
 	}

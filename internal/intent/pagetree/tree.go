@@ -60,6 +60,14 @@ func (t *Tree) Get(key []byte) (value []byte, found bool) {
 	return current.getValue(index), true
 }
 
+// GetFirst returns the lowest key and its value, which are valid until t is modified.
+func (t *Tree) GetFirst() (key, value []byte, found bool) {
+	for key, value := range t.Ascend(nil) {
+		return key, value, true
+	}
+	return nil, nil, false
+}
+
 // Put sets the value of key and returns the previous one, which is valid until
 // t is modified again. Neither argument may refer to memory of t.
 func (t *Tree) Put(key, value []byte) (previous []byte, found bool) {
