@@ -24,6 +24,7 @@ const (
 type entryGroup struct {
 	entries  []consensus.Entry
 	prepared [maxGroupSize]intent.Prepared
+	resolver intent.Resolver
 	// hub is nil if the entries were executed before attach.
 	hub          *session.Hub
 	changes      [maxGroupSize][]intent.Change
@@ -40,14 +41,14 @@ type entryGroup struct {
 func (m *stateMachine) Apply(entries []consensus.Entry) [][]byte {
 	results := make([][]byte, 0, len(entries))
 	first := &m.groups[0]
-	if len(entries) <= maxGroupSize {
-		results = m.executeGroup(first.prepareEntries(entries, nil), results)
-		m.publishGroups([]*entryGroup{first})
-		return results
-	}
 	m.mutex.Lock()
 	targets := m.state.GetTargets()
 	m.mutex.Unlock()
+	if len(entries) <= maxGroupSize {
+		results = m.executeGroup(first.prepareEntries(entries, targets), results)
+		m.publishGroups([]*entryGroup{first})
+		return results
+	}
 	unused, prepared, executed := make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth)
 	for position := 1; position < pipelineDepth; position++ {
 		unused <- &m.groups[position]
@@ -72,7 +73,7 @@ func (m *stateMachine) Apply(entries []consensus.Entry) [][]byte {
 			}
 		}
 	})
-	for group := first.prepareEntries(entries[:maxGroupSize], nil); group != nil; group = <-prepared {
+	for group := first.prepareEntries(entries[:maxGroupSize], targets); group != nil; group = <-prepared {
 		results = m.executeGroup(group, results)
 		executed <- group
 	}
@@ -92,8 +93,9 @@ func (g *entryGroup) prepareEntries(entries []consensus.Entry, targets *intent.T
 				panic(fmt.Errorf("decode log entry %d: %w", entry.Index, err))
 			}
 		}
-		g.prepared[position].Prepare(command, targets)
+		g.prepared[position].Prepare(command)
 	}
+	g.resolver.Resolve(g.prepared[:len(entries)], targets)
 	return g
 }
 
@@ -102,7 +104,11 @@ func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byt
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	group.hub = m.hub
+	prefetchedCount := 0
 	for position, entry := range group.entries {
+		if position == prefetchedCount {
+			prefetchedCount += m.state.Prefetch(group.prepared[position:len(group.entries)])
+		}
 		outcome := m.executeCommand(entry, &group.prepared[position])
 		// The slices of outcome are valid only until the next command.
 		group.changes[position] = slices.Clone(outcome.Changes)

@@ -111,11 +111,10 @@ func (t *transaction) releaseTenant(number uint32) {
 func (t *transaction) retainSlot(current *operation) *Error {
 	old, _ := current.Old.(*Port)
 	port, _ := current.New.(*Port)
-	if old == nil || port == nil || old.Slot == 0 {
+	if old == nil || port == nil || old.Slot == 0 || port.Hypervisor != old.Hypervisor {
 		return nil
 	}
-	if target := t.findTarget(KindHypervisor, current.source.GetPort().Hypervisor); target != nil && target.GetMetadata().Number == old.Hypervisor {
-		port.Slot = old.Slot
+	if port.Slot = old.Slot; !current.retained.slot {
 		t.putName(tableSlots, newPairKey(old.Hypervisor, uint32(old.Slot)), old.ID)
 	}
 	return nil

@@ -24,12 +24,13 @@ var (
 
 // operation is a parsed put or delete.
 type operation struct {
-	index           int
-	kind            Kind
-	id              string
+	index int
+	resourceName
 	expectedVersion *uint64
 	// source has the names of the references. It is nil for a delete.
-	source *holdfastv1.Resource
+	source     *holdfastv1.Resource
+	references []reference
+	retained   retainedKeys
 	// Change.New has only the addresses and values of source until the references are resolved.
 	Change
 }
@@ -91,6 +92,9 @@ func (p *parser) parseOperation(source *holdfastv1.Operation) (parsed operation)
 		return parsed
 	}
 	p.checkName(field{name: "id"}, parsed.id)
+	if parsed.New != nil {
+		parsed.New.GetMetadata().ID = parsed.id
+	}
 	parsed.expectedVersion = source.ExpectedVersion
 	p.canonical.writeBool(source.ExpectedVersion != nil)
 	p.canonical.writeVarint(source.GetExpectedVersion())

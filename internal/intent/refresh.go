@@ -73,13 +73,14 @@ func (t *transaction) refreshKinds(target Resource, firstKind, lastKind Kind, ch
 
 // refreshResource keeps the resource's version, because its API form does not change.
 func (t *transaction) refreshResource(kind Kind, id string) *Error {
-	change := Change{Old: t.FindResource(kind, id), New: t.FindResource(kind, id)}
-	if change.Old == nil {
+	refresh := &operation{resourceName: resourceName{kind, id}, Change: Change{Old: t.FindResource(kind, id), New: t.FindResource(kind, id)}}
+	if refresh.Old == nil {
 		return newConflict("id", id, "is in an index but does not exist")
 	}
-	t.removeFromIndexes(change.Old)
-	if port, isPort := change.Old.(*Port); isPort && port.Slot != 0 {
-		t.putName(tableSlots, newPairKey(port.Hypervisor, uint32(port.Slot)), id)
-	}
-	return t.storeChange(change, change.Old.export(t.Snapshot))
+	refresh.source, refresh.retained.slot = refresh.Old.export(t.Snapshot), true
+	refresh.listReferences(nil)
+	t.resolver.addOperation(refresh, true)
+	t.resolver.flush()
+	t.removeFromIndexes(refresh)
+	return t.storeChange(refresh)
 }

@@ -7,55 +7,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// The add methods resolve the references of a resource, check it against the
-// state and add it to the indexes. removeFromIndexes is their inverse.
+// The add methods check a resource against the state and add it to the indexes,
+// except for the keys that its operation retains.
 
-func (t *transaction) removeFromIndexes(resource Resource) {
-	switch resource := resource.(type) {
-	case *Hypervisor:
-		t.deleteKey(tableTunnels, newScopeKey(uint32(resource.TunnelIP)))
-	case *Router:
-		for _, attachment := range resource.Interfaces {
-			t.deleteKey(tableAttachments, newScopeKey(attachment.Network))
-			t.deleteKey(tableMACs, newMACKey(attachment.Network, attachment.MAC))
-			t.deleteKey(tableIPs, newPairKey(attachment.Network, uint32(attachment.IP)))
-		}
-	case *SecurityRule:
-		t.deleteKey(tableRules, newNameKey(resource.Group, resource.ID))
-		if resource.RemoteGroup.Number != 0 {
-			t.deleteKey(tableRemoteRules, newNameKey(resource.RemoteGroup.Number, resource.ID))
-		}
-	case *Port:
-		t.deleteKey(tableMACs, newMACKey(resource.Network, resource.MAC))
-		for _, ip := range resource.IPs {
-			t.deleteKey(tableIPs, newPairKey(resource.Network, uint32(ip)))
-		}
-		for _, group := range resource.Groups {
-			t.deleteKey(tableMembers, newNameKey(group.Number, resource.ID))
-		}
-		if resource.Slot != 0 {
-			t.deleteKey(tableSlots, newPairKey(resource.Hypervisor, uint32(resource.Slot)))
-		}
-	}
-}
-
-// findTarget returns a hypervisor, network or security group of the end state, or nil.
-func (t *transaction) findTarget(kind Kind, id string) Resource {
-	if target, isResolved := t.prepared.findResolved(t.Snapshot, resourceName{kind, id}); isResolved {
-		return target
-	}
-	target, cached := t.targets[resourceName{kind, id}]
-	if !cached {
-		target = t.FindResource(kind, id)
-		t.targets[resourceName{kind, id}] = target
-	}
-	return target
-}
-
-// resolveReference returns the target of the reference at path. Unless tenant is 0, the target must belong to it.
-func resolveReference[R Resource](t *transaction, path field, id string, tenant uint32) (target R, err *Error) {
-	kind := target.GetKind()
-	target, found := t.findTarget(kind, id).(R)
+// checkReference returns the target of the reference at path. Unless tenant is 0, the target must belong to it.
+func checkReference[R Resource](t *transaction, path field, source *reference, tenant uint32) (target R, err *Error) {
+	kind, id := source.kind, source.id
+	target, found := source.target.(R)
 	if !found {
 		return target, newConflict(path.String(), id, "the %s does not exist", kind)
 	}
@@ -87,39 +45,39 @@ func (t *transaction) addGroup(group, old *SecurityGroup, source *holdfastv1.Sec
 	return nil
 }
 
-func (t *transaction) addRule(rule *SecurityRule, source *holdfastv1.SecurityRule) *Error {
-	group, err := resolveReference[*SecurityGroup](t, field{name: "security_group"}, source.SecurityGroup, 0)
+func (t *transaction) addRule(rule *SecurityRule, current *operation) *Error {
+	group, err := checkReference[*SecurityGroup](t, field{name: "security_group"}, &current.references[ruleGroupPosition], 0)
 	if err != nil {
 		return err
 	}
-	rule.Group, rule.Tenant = group.Number, group.Tenant
+	rule.Tenant = group.Tenant
 	t.putKey(tableRules, newNameKey(rule.Group, rule.ID), nil)
-	if source.RemoteGroup == "" {
+	remote := &current.references[ruleRemoteGroupPosition]
+	if remote.id == "" {
 		return nil
 	}
-	remote, err := resolveReference[*SecurityGroup](t, field{name: "remote_group"}, source.RemoteGroup, rule.Tenant)
-	if err != nil {
+	if _, err := checkReference[*SecurityGroup](t, field{name: "remote_group"}, remote, rule.Tenant); err != nil {
 		return err
 	}
-	rule.RemoteGroup = GroupReference{remote.Number, remote.Index}
-	t.putKey(tableRemoteRules, newNameKey(remote.Number, rule.ID), nil)
+	t.putKey(tableRemoteRules, newNameKey(rule.RemoteGroup.Number, rule.ID), nil)
 	return nil
 }
 
-func (t *transaction) addPort(port *Port, source *holdfastv1.Port) *Error {
-	network, err := resolveReference[*Network](t, field{name: "network"}, source.Network, 0)
+func (t *transaction) addPort(port *Port, current *operation) *Error {
+	network, err := checkReference[*Network](t, field{name: "network"}, &current.references[portNetworkPosition], 0)
 	if err != nil {
 		return err
 	}
-	port.Network, port.Tenant = network.Number, network.Tenant
-	if err := t.bindPort(port, source.Hypervisor); err != nil {
+	port.Tenant = network.Tenant
+	if err := t.bindPort(port, &current.references[portHypervisorPosition]); err != nil {
 		return err
 	}
-	if err := t.claimMAC(field{name: "mac"}, source.Mac, network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}, port); err != nil {
+	if err := t.claimPortAddresses(port, network, current); err != nil {
 		return err
 	}
-	for i, ip := range port.IPs {
-		if err := t.claimIP(newElementField("ips", i, ""), network, entry.Neighbor{IP: ip, MAC: port.MAC}); err != nil {
+	groups := current.references[portFirstGroupPosition:]
+	for i := range groups {
+		if _, err := checkReference[*SecurityGroup](t, newElementField("security_groups", i, ""), &groups[i], port.Tenant); err != nil {
 			return err
 		}
 	}
@@ -127,46 +85,59 @@ func (t *transaction) addPort(port *Port, source *holdfastv1.Port) *Error {
 	for _, ip := range port.IPs {
 		t.value.writeIP(ip)
 	}
-	port.Groups = make([]GroupReference, 0, len(source.SecurityGroups))
-	for i, id := range source.SecurityGroups {
-		group, err := resolveReference[*SecurityGroup](t, newElementField("security_groups", i, ""), id, port.Tenant)
-		if err != nil {
-			return err
-		}
-		if _, repeated := t.putKey(tableMembers, newNameKey(group.Number, port.ID), t.value.buffer); !repeated {
-			port.Groups = append(port.Groups, GroupReference{group.Number, group.Index})
+	for _, group := range port.Groups {
+		if !current.retained.hasMembership(current.Old, group) {
+			t.putKey(tableMembers, newNameKey(group.Number, port.ID), t.value.buffer)
 		}
 	}
 	return nil
 }
 
-// bindPort sets the hypervisor of port, and allocates a slot unless port.Slot is set.
-func (t *transaction) bindPort(port *Port, hypervisorID string) *Error {
-	if hypervisorID == "" {
+// bindPort checks the hypervisor of port, and allocates a slot unless port.Slot is set.
+func (t *transaction) bindPort(port *Port, hypervisor *reference) *Error {
+	if hypervisor.id == "" {
 		return nil
 	}
-	hypervisor, err := resolveReference[*Hypervisor](t, field{name: "hypervisor"}, hypervisorID, 0)
-	if err != nil {
+	if _, err := checkReference[*Hypervisor](t, field{name: "hypervisor"}, hypervisor, 0); err != nil || port.Slot != 0 {
 		return err
 	}
-	port.Hypervisor, port.TunnelIP = hypervisor.Number, hypervisor.TunnelIP
-	if port.Slot != 0 {
-		return nil
-	}
 	if port.Slot = uint16(t.allocateNumber(tableSlots, port.Hypervisor, MaxPortsPerHypervisor, port.ID)); port.Slot == 0 {
-		return newLimitError("hypervisor", hypervisorID, MaxPortsPerHypervisor, "ports per hypervisor")
+		return newLimitError("hypervisor", hypervisor.id, MaxPortsPerHypervisor, "ports per hypervisor")
 	}
 	return nil
+}
+
+func (t *transaction) claimPortAddresses(port *Port, network *Network, current *operation) *Error {
+	location := entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}
+	if current.retained.addresses {
+		if !current.retained.slot {
+			t.putMAC(network, location, port)
+		}
+		return nil
+	}
+	if err := t.claimMAC(field{name: "mac"}, current.source.GetPort().Mac, network, location, port); err != nil {
+		return err
+	}
+	for i, ip := range port.IPs {
+		if err := t.claimIP(newElementField("ips", i, ""), network, entry.Neighbor{IP: ip, MAC: port.MAC}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) putMAC(network *Network, location entry.MACLocation, owner Resource) (previous []byte, found bool) {
+	t.value.reset().writeIP(location.TunnelIP)
+	t.value.writeCount(int(owner.GetKind()))
+	t.value.writeTail(owner.GetMetadata().ID)
+	return t.putKey(tableMACs, newMACKey(network.Number, location.MAC), t.value.buffer)
 }
 
 const addressInUse = "is already used in network %q by %s %q"
 
 // claimMAC assigns location.MAC, which the request spells as text, to owner.
 func (t *transaction) claimMAC(path field, text string, network *Network, location entry.MACLocation, owner Resource) *Error {
-	t.value.reset().writeIP(location.TunnelIP)
-	t.value.writeCount(int(owner.GetKind()))
-	t.value.writeTail(owner.GetMetadata().ID)
-	if previous, found := t.putKey(tableMACs, newMACKey(network.Number, location.MAC), t.value.buffer); found {
+	if previous, found := t.putMAC(network, location, owner); found {
 		other := decodeMACOwner(previous)
 		return newConflict(path.String(), text, addressInUse, network.ID, other.kind, other.id)
 	}
@@ -186,17 +157,14 @@ func (t *transaction) claimIP(path field, network *Network, neighbor entry.Neigh
 	return nil
 }
 
-func (t *transaction) addRouter(router *Router, source *holdfastv1.Router) *Error {
-	if err := t.assignTenant(&router.Metadata, source.Tenant); err != nil {
+func (t *transaction) addRouter(router *Router, current *operation) *Error {
+	if err := t.assignTenant(&router.Metadata, current.source.GetRouter().Tenant); err != nil {
 		return err
 	}
-	router.ConnectedRoutes = make([]entry.Route, 0, len(router.Interfaces))
-	for i := range router.Interfaces {
-		if err := t.addInterface(router, i, source.Interfaces[i]); err != nil {
-			return err
-		}
-	}
-	if err := t.sortConnectedRoutes(router); err != nil {
+	// With another tenant, addInterfaces rejects the first retained interface before it writes a key.
+	if old, _ := current.Old.(*Router); current.retained.addresses && router.Tenant == old.Tenant {
+		router.ConnectedRoutes = old.ConnectedRoutes
+	} else if err := t.addInterfaces(router, current); err != nil {
 		return err
 	}
 	for i := range router.StaticRoutes {
@@ -216,13 +184,22 @@ func (t *transaction) addRouter(router *Router, source *holdfastv1.Router) *Erro
 	return nil
 }
 
-func (t *transaction) addInterface(router *Router, index int, source *holdfastv1.RouterInterface) *Error {
-	path, attachment := newElementField("interfaces", index, "network"), &router.Interfaces[index]
-	network, err := resolveReference[*Network](t, path, source.Network, router.Tenant)
+func (t *transaction) addInterfaces(router *Router, current *operation) *Error {
+	router.ConnectedRoutes = make([]entry.Route, 0, len(router.Interfaces))
+	for i := range router.Interfaces {
+		if err := t.addInterface(router, i, current); err != nil {
+			return err
+		}
+	}
+	return t.sortConnectedRoutes(router)
+}
+
+func (t *transaction) addInterface(router *Router, index int, current *operation) *Error {
+	path, attachment, source := newElementField("interfaces", index, "network"), &router.Interfaces[index], current.source.GetRouter().Interfaces[index]
+	network, err := checkReference[*Network](t, path, &current.references[index], router.Tenant)
 	if err != nil {
 		return err
 	}
-	attachment.Network = network.Number
 	owner, attached := t.putName(tableAttachments, newScopeKey(network.Number), router.ID)
 	if attached && string(owner) != router.ID {
 		return newConflict(path.String(), network.ID, "the network is already attached to router %q", owner)

@@ -34,11 +34,7 @@ func (s *Snapshot) Get(kind Kind, id string) (resource *holdfastv1.Resource, fou
 
 // FindResource returns the resolved form of a resource, or nil.
 func (s *Snapshot) FindResource(kind Kind, id string) Resource {
-	return findResource(&s.tables[kind], kind, id)
-}
-
-func findResource(table *pagetree.Tree, kind Kind, id string) Resource {
-	stored, found := table.Get([]byte(id))
+	stored, found := s.tables[kind].Get([]byte(id))
 	if !found {
 		return nil
 	}

@@ -23,6 +23,8 @@ type State struct {
 	current Snapshot
 	// requests is nil until getRequestIndex.
 	requests *requestIndex
+	// targets is the last result of GetTargets.
+	targets *Targets
 	// prepared and transaction keep their buffers between commands.
 	prepared    Prepared
 	transaction transaction
@@ -102,7 +104,7 @@ func (s *State) ResetIncarnation() {
 // command is nil for an empty entry, and is not modified. The slices of the
 // Outcome are valid until the next call.
 func (s *State) Apply(index uint64, logTime time.Time, command *Command) Outcome {
-	s.prepared.Prepare(command, nil)
+	s.prepared.Prepare(command)
 	return s.ApplyPrepared(index, logTime, &s.prepared)
 }
 
@@ -173,7 +175,7 @@ func (s *State) newResult(err *Error) *Result {
 func (s *Snapshot) DryRun(request *holdfastv1.ApplyRequest) ([]Change, error) {
 	var t transaction
 	var prepared Prepared
-	prepared.Prepare(NewTransactionCommand(request), nil)
+	prepared.Prepare(NewTransactionCommand(request))
 	err := t.begin(&s.Fork().current, &prepared)
 	if err == nil {
 		err = t.execute()

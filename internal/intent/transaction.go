@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 )
 
 // transaction executes one request. It writes directly to the tables and keeps
@@ -16,6 +16,9 @@ import (
 //  3. Put hypervisors, networks and security groups.
 //  4. Resolve again the unnamed resources that copied a value which changed.
 //  5. Put routers, rules and ports.
+//
+// Only steps 2 and 4 scan the indexes. A request that writes no target has
+// neither, so its step 1 leaves the keys that step 5 would put back.
 type transaction struct {
 	*Snapshot
 	prepared   *Prepared
@@ -24,8 +27,6 @@ type transaction struct {
 	lastIndexes map[resourceName]int
 	// byKind has those last operations.
 	byKind [kindLimit][]*operation
-	// targets caches the referenced resources, which are final after step 3.
-	targets map[resourceName]Resource
 	// releasedTenants lose a reference at the end, so that a tenant keeps its
 	// number when its only resource is replaced.
 	releasedTenants []uint32
@@ -34,19 +35,18 @@ type transaction struct {
 	undoLog     encoder
 	undoOffsets []int
 	value       encoder
+	resolver    Resolver
+	keys        keyList
+	batch       pagetree.Batch
 }
 
 // begin discards the previous request and returns the error of parsing the prepared one.
 func (t *transaction) begin(state *Snapshot, prepared *Prepared) *Error {
 	// Clearing a map takes time in proportion to its greatest size.
-	if t.targets == nil || max(len(t.operations), len(t.changes), len(t.targets)) > maxReusedSize {
-		*t = transaction{
-			lastIndexes: make(map[resourceName]int, len(prepared.operations)),
-			targets:     map[resourceName]Resource{},
-		}
+	if t.lastIndexes == nil || max(len(t.operations), len(t.changes), len(prepared.operations)) > maxReusedSize {
+		*t = transaction{lastIndexes: make(map[resourceName]int, len(prepared.operations))}
 	}
 	clear(t.lastIndexes)
-	clear(t.targets)
 	for kind := range t.byKind {
 		t.byKind[kind] = t.byKind[kind][:0]
 	}
@@ -58,29 +58,27 @@ func (t *transaction) begin(state *Snapshot, prepared *Prepared) *Error {
 
 // execute applies the parsed operations. After an error the tables are inconsistent until rollBack.
 func (t *transaction) execute() *Error {
+	writesTargets := t.prepared.writesTargets
+	if !writesTargets && !t.prepared.targets.isCurrent(t.Snapshot) {
+		t.resolveReferences()
+	}
 	if err := t.loadOldForms(); err != nil {
 		return err
 	}
 	t.changes = slices.Grow(t.changes, len(t.operations))
-	for _, step := range [...]struct {
-		firstKind, lastKind Kind
-		run                 func(*transaction, *operation) *Error
-	}{
-		{KindHypervisor, KindPort, (*transaction).removeOldForm},
-		{KindHypervisor, KindSecurityGroup, (*transaction).checkUnreferenced},
-		{KindSecurityGroup, KindSecurityGroup, (*transaction).releaseGroupIndex},
-		{KindHypervisor, KindSecurityGroup, (*transaction).putNewForm},
-		{KindHypervisor, KindSecurityGroup, (*transaction).refreshReferrers},
-		{KindPort, KindPort, (*transaction).retainSlot},
-		{KindRouter, KindPort, (*transaction).putNewForm},
-	} {
-		for _, operations := range t.byKind[step.firstKind : step.lastKind+1] {
-			for _, current := range operations {
-				if err := step.run(t, current); err != nil {
-					return err.attributeTo(current)
-				}
-			}
+	if err := t.runSteps(step{KindHypervisor, KindPort, (*transaction).removeOldForm, (*keyList).addRemovalKeys}); err != nil {
+		return err
+	}
+	if writesTargets {
+		if err := t.putTargets(); err != nil {
+			return err
 		}
+	}
+	if err := t.runSteps(
+		step{KindPort, KindPort, (*transaction).retainSlot, nil},
+		step{KindRouter, KindPort, (*transaction).putNewForm, (*keyList).addPutKeys},
+	); err != nil {
+		return err
 	}
 	for _, tenant := range t.releasedTenants {
 		t.releaseTenant(tenant)
@@ -88,20 +86,78 @@ func (t *transaction) execute() *Error {
 	return nil
 }
 
+// putTargets runs steps 2 to 4, and resolves the references in the result.
+func (t *transaction) putTargets() *Error {
+	if err := t.runSteps(
+		step{KindHypervisor, KindSecurityGroup, (*transaction).checkUnreferenced, nil},
+		step{KindSecurityGroup, KindSecurityGroup, (*transaction).releaseGroupIndex, nil},
+		step{KindHypervisor, KindSecurityGroup, (*transaction).putNewForm, nil},
+	); err != nil {
+		return err
+	}
+	t.resolveReferences()
+	return t.runSteps(step{KindHypervisor, KindSecurityGroup, (*transaction).refreshReferrers, nil})
+}
+
+// resolveReferences needs the targets to be those of the end state.
+func (t *transaction) resolveReferences() {
+	t.resolver.begin(t.tables[:])
+	t.resolver.addOperations(t.operations)
+	t.resolver.flush()
+}
+
+// step is one pass over the last operations on the resources of a range of kinds.
+type step struct {
+	firstKind, lastKind Kind
+	run                 func(*transaction, *operation) *Error
+	// addKeys, unless it is nil, lists the keys to prefetch for run.
+	addKeys func(*keyList, *operation)
+}
+
+func (t *transaction) runSteps(steps ...step) *Error {
+	for _, step := range steps {
+		for _, operations := range t.byKind[step.firstKind : step.lastKind+1] {
+			for i, current := range operations {
+				if i%prefetchWindow == 0 && step.addKeys != nil && len(t.operations) > prefetchWindow {
+					t.keys.reset()
+					for _, next := range operations[i:min(i+prefetchWindow, len(operations))] {
+						step.addKeys(&t.keys, next)
+					}
+					t.prefetchKeys()
+				}
+				if err := step.run(t, current); err != nil {
+					return err.attributeTo(current)
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // loadOldForms checks every expected_version and selects the last operation on each resource.
 func (t *transaction) loadOldForms() *Error {
+	buffer := make([]*operation, 0, prefetchWindow)
+	for operations := range slices.Chunk(t.operations, prefetchWindow) {
+		window := buffer
+		for i := range operations {
+			window = append(window, &operations[i])
+		}
+		t.lookUpOldForms(window)
+	}
 	for i := range t.operations {
 		current := &t.operations[i]
-		current.Old = t.FindResource(current.kind, current.id)
 		if err := current.checkExpectedVersion(); err != nil {
 			return err.attributeTo(current)
 		}
-		t.lastIndexes[resourceName{current.kind, current.id}] = i
+		if current.retained = (retainedKeys{}); !t.prepared.writesTargets {
+			current.retained = current.findRetainedKeys()
+		}
+		t.lastIndexes[current.resourceName] = i
 	}
 	allDistinct := len(t.lastIndexes) == len(t.operations)
 	for i := range t.operations {
 		current := &t.operations[i]
-		if (allDistinct || t.lastIndexes[resourceName{current.kind, current.id}] == i) && cmp.Or(current.Old, current.New) != nil {
+		if (allDistinct || t.lastIndexes[current.resourceName] == i) && cmp.Or(current.Old, current.New) != nil {
 			t.byKind[current.kind] = append(t.byKind[current.kind], current)
 		}
 	}
@@ -121,7 +177,7 @@ func (o *operation) checkExpectedVersion() *Error {
 }
 
 func (t *transaction) removeOldForm(current *operation) *Error {
-	t.removeFromIndexes(current.Old)
+	t.removeFromIndexes(current)
 	if current.New == nil {
 		t.releaseNumbers(current.Old)
 		t.deleteKey(tableID(current.kind), []byte(current.id))
@@ -150,12 +206,13 @@ func (t *transaction) putNewForm(current *operation) *Error {
 	if current.Old != nil {
 		*metadata = *current.Old.GetMetadata()
 	}
-	metadata.ID, metadata.Version = current.id, t.version
-	return t.storeChange(current.Change, current.source)
+	metadata.Version = t.version
+	return t.storeChange(current)
 }
 
-// storeChange resolves change.New with the names in source, validates it and writes it.
-func (t *transaction) storeChange(change Change, source *holdfastv1.Resource) (err *Error) {
+// storeChange validates current.New, whose references are resolved, and writes it.
+func (t *transaction) storeChange(current *operation) (err *Error) {
+	change, source := current.Change, current.source
 	if err := t.assignNumber(change.New); err != nil {
 		return err
 	}
@@ -168,11 +225,11 @@ func (t *transaction) storeChange(change Change, source *holdfastv1.Resource) (e
 		old, _ := change.Old.(*SecurityGroup)
 		err = t.addGroup(resource, old, source.GetSecurityGroup())
 	case *Router:
-		err = t.addRouter(resource, source.GetRouter())
+		err = t.addRouter(resource, current)
 	case *SecurityRule:
-		err = t.addRule(resource, source.GetSecurityRule())
+		err = t.addRule(resource, current)
 	case *Port:
-		err = t.addPort(resource, source.GetPort())
+		err = t.addPort(resource, current)
 	}
 	if err != nil {
 		return err

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"runtime"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -45,18 +45,19 @@ func (n *node) getValue(index int) []byte {
 	return n.data[slot>>keyLengthBits+slot&MaxKeyLength : n.getOffset(index+1)]
 }
 
-// prefetch reads each cache line of n. These loads overlap, whereas the cache
+// prefetch starts to load the items of n. These loads overlap, whereas the cache
 // misses of a binary search each wait for the one before.
 func (n *node) prefetch() {
-	const cacheLineSize = 64
-	var sum uint32
-	for i := 0; i < len(n.slots); i += cacheLineSize / 4 {
-		sum += n.slots[i]
+	prefetchMemory(unsafe.Pointer(unsafe.SliceData(n.slots)), uintptr(4*len(n.slots)))
+	prefetchMemory(unsafe.Pointer(unsafe.SliceData(n.data)), uintptr(min(len(n.data), pageSize)))
+}
+
+func (n *node) get(key []byte) (value []byte, found bool) {
+	index, found := n.find(key)
+	if !found {
+		return nil, false
 	}
-	for i := 0; i < min(len(n.data), pageSize); i += cacheLineSize {
-		sum += uint32(n.data[i])
-	}
-	runtime.KeepAlive(sum)
+	return n.getValue(index), true
 }
 
 // find returns the index of the first key that is at least key.

@@ -53,11 +53,7 @@ func (t *Tree) Get(key []byte) (value []byte, found bool) {
 	for current.children != nil {
 		current = current.children[current.findChild(key)]
 	}
-	index, found := current.find(key)
-	if !found {
-		return nil, false
-	}
-	return current.getValue(index), true
+	return current.get(key)
 }
 
 // GetFirst returns the lowest key and its value, which are valid until t is modified.

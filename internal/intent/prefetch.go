@@ -1,0 +1,98 @@
+package intent
+
+import "math"
+
+// This file loads the pages that operations will need into the CPU cache, with
+// overlapping misses. See journal/log-execution.md.
+
+// prefetchWindow is the number of operations whose pages are loaded together.
+const prefetchWindow = 16
+
+// Prefetch speeds up ApplyPrepared for the first count of commands, which is at
+// least 1 unless there are none. It is optional, and changes no outcome.
+func (s *State) Prefetch(commands []Prepared) (count int) {
+	t := &s.transaction
+	t.Snapshot = &s.current
+	operations, digests := make([]*operation, 0, prefetchWindow), make([]requestDigest, 0, prefetchWindow)
+	for ; count < min(len(commands), prefetchWindow); count++ {
+		prepared := &commands[count]
+		if prepared.parser.err != nil {
+			continue
+		}
+		if len(operations)+len(prepared.operations) > prefetchWindow {
+			// A transaction above the window prefetches while it executes.
+			count = max(count, 1)
+			break
+		}
+		digests = append(digests, prepared.identity.digest)
+		for i := range prepared.operations {
+			operations = append(operations, &prepared.operations[i])
+		}
+	}
+	s.getRequestIndex().prefetch(digests)
+	// These old forms are predictions: an earlier command can change them, so execution looks them up again.
+	t.lookUpOldForms(operations)
+	t.keys.reset()
+	for _, current := range operations {
+		current.retained = current.findRetainedKeys()
+		t.keys.addRemovedKeys(current)
+		t.keys.addInsertedKeys(current)
+	}
+	t.prefetchKeys()
+	return count
+}
+
+// lookUpOldForms sets the Old of operations.
+func (t *transaction) lookUpOldForms(operations []*operation) {
+	for _, current := range operations {
+		t.batch.Add(&t.tables[current.kind], []byte(current.id))
+	}
+	t.batch.Descend()
+	for i, current := range operations {
+		current.Old = decodeLookup(&t.batch, i, current.resourceName)
+	}
+	t.batch.Reset()
+}
+
+func (t *transaction) prefetchKeys() {
+	for _, item := range t.keys.items {
+		t.batch.Add(&t.tables[item.table], t.keys.getKey(item))
+	}
+	t.batch.Descend()
+	t.batch.Reset()
+}
+
+func (l *keyList) addRemovedKeys(current *operation) {
+	l.addIndexKeys(current.Old, current.New, current.retained)
+}
+
+// addInsertedKeys predicts the index keys that putNewForm writes.
+func (l *keyList) addInsertedKeys(current *operation) {
+	l.addIndexKeys(current.New, current.Old, current.retained)
+	port, isPort := current.New.(*Port)
+	if !isPort || current.retained.slot {
+		return
+	}
+	if current.retained.addresses {
+		l.add(tableMACs, newMACKey(port.Network, port.MAC))
+	}
+	if port.Hypervisor != 0 {
+		// The allocation cursor is the first key of a hypervisor, and the new slot is usually the last.
+		l.add(tableSlots, newPairKey(port.Hypervisor, 0))
+		l.add(tableSlots, newPairKey(port.Hypervisor, math.MaxUint32))
+	}
+}
+
+// addRemovalKeys adds the keys that removeOldForm writes.
+func (l *keyList) addRemovalKeys(current *operation) {
+	if l.addRemovedKeys(current); current.New == nil {
+		l.add(tableID(current.kind), []byte(current.id))
+	}
+}
+
+// addPutKeys adds the keys that putNewForm writes.
+func (l *keyList) addPutKeys(current *operation) {
+	if l.addInsertedKeys(current); current.New != nil {
+		l.add(tableID(current.kind), []byte(current.id))
+	}
+}
