@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -12,12 +13,15 @@ import (
 )
 
 const (
-	// maxGroupSize bounds how long Apply holds its own lock.
-	maxGroupSize = 8
+	// maxGroupSize and maxGroupBytes bound how long Apply holds its own lock.
+	maxGroupSize  = 32
+	maxGroupBytes = 16 << 10
+	// minPipelinedBytes is the size of the commands below which waking two goroutines takes longer than it saves.
+	minPipelinedBytes = 16 << 10
 	// pipelineDepth is the number of groups that are between preparation and publication.
-	pipelineDepth = 64
+	pipelineDepth = 16
 	// maxPublishedGroups bounds how long Apply holds the hub's lock.
-	maxPublishedGroups = 24
+	maxPublishedGroups = 6
 )
 
 // entryGroup carries consecutive entries through three stages: prepare, execute and publish.
@@ -36,17 +40,20 @@ type entryGroup struct {
 // that succeeded at its own index. All entries are published when it returns.
 //
 // Every controller executes every entry on one goroutine, which limits the
-// cluster's write rate. If there are several groups, the other two stages
-// therefore run on goroutines of their own. See journal/scaling.md.
+// cluster's write rate. For a large batch, the other two stages
+// therefore run on goroutines of their own. See journal/log-execution.md.
 func (m *stateMachine) Apply(entries []consensus.Entry) [][]byte {
 	results := make([][]byte, 0, len(entries))
 	first := &m.groups[0]
 	m.mutex.Lock()
 	targets := m.state.GetTargets()
 	m.mutex.Unlock()
-	if len(entries) <= maxGroupSize {
-		results = m.executeGroup(first.prepareEntries(entries, targets), results)
-		m.publishGroups([]*entryGroup{first})
+	firstEntries, laterEntries := splitGroup(entries)
+	if len(laterEntries) == 0 || countCommandBytes(entries) < minPipelinedBytes {
+		for chunk := range splitGroups(entries) {
+			results = m.executeGroup(first.prepareEntries(chunk, targets), results)
+			m.publishGroups([]*entryGroup{first})
+		}
 		return results
 	}
 	unused, prepared, executed := make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth)
@@ -56,7 +63,7 @@ func (m *stateMachine) Apply(entries []consensus.Entry) [][]byte {
 	var stages sync.WaitGroup
 	stages.Go(func() {
 		defer close(prepared)
-		for chunk := range slices.Chunk(entries[maxGroupSize:], maxGroupSize) {
+		for chunk := range splitGroups(laterEntries) {
 			prepared <- (<-unused).prepareEntries(chunk, targets)
 		}
 	})
@@ -73,13 +80,37 @@ func (m *stateMachine) Apply(entries []consensus.Entry) [][]byte {
 			}
 		}
 	})
-	for group := first.prepareEntries(entries[:maxGroupSize], targets); group != nil; group = <-prepared {
+	for group := first.prepareEntries(firstEntries, targets); group != nil; group = <-prepared {
 		results = m.executeGroup(group, results)
 		executed <- group
 	}
 	close(executed)
 	stages.Wait()
 	return results
+}
+
+func countCommandBytes(entries []consensus.Entry) (count int) {
+	for i := range entries {
+		count += len(entries[i].Command)
+	}
+	return count
+}
+
+// splitGroup returns the entries of the first group, and the rest.
+func splitGroup(entries []consensus.Entry) (group, rest []consensus.Entry) {
+	count := 0
+	for byteCount := 0; count < min(len(entries), maxGroupSize) && byteCount < maxGroupBytes; count++ {
+		byteCount += len(entries[count].Command)
+	}
+	return entries[:count], entries[count:]
+}
+
+func splitGroups(entries []consensus.Entry) iter.Seq[[]consensus.Entry] {
+	return func(yield func([]consensus.Entry) bool) {
+		for group, rest := splitGroup(entries); len(group) > 0 && yield(group); {
+			group, rest = splitGroup(rest)
+		}
+	}
 }
 
 // prepareEntries returns g. It panics on an entry that it cannot decode.

@@ -1,6 +1,10 @@
 package intent
 
-import "math"
+import (
+	"math"
+
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+)
 
 // This file loads the pages that operations will need into the CPU cache, with
 // overlapping misses. See journal/log-execution.md.
@@ -45,7 +49,7 @@ func (s *State) Prefetch(commands []Prepared) (count int) {
 // lookUpOldForms sets the Old of operations.
 func (t *transaction) lookUpOldForms(operations []*operation) {
 	for _, current := range operations {
-		t.batch.Add(&t.tables[current.kind], []byte(current.id))
+		t.batch.Add(&t.tables[current.kind], []byte(current.id), pagetree.Access(current.New == nil))
 	}
 	t.batch.Descend()
 	for i, current := range operations {
@@ -56,7 +60,7 @@ func (t *transaction) lookUpOldForms(operations []*operation) {
 
 func (t *transaction) prefetchKeys() {
 	for _, item := range t.keys.items {
-		t.batch.Add(&t.tables[item.table], t.keys.getKey(item))
+		t.batch.Add(&t.tables[item.table], t.keys.getKey(item), pagetree.Write)
 	}
 	t.batch.Descend()
 	t.batch.Reset()

@@ -171,7 +171,7 @@ func (r *Resolver) addOperation(current *operation, useCache bool) {
 			}
 			r.cache[added.resourceName] = added
 		}
-		r.batch.Add(&r.tables[added.kind], []byte(added.id))
+		r.batch.Add(&r.tables[added.kind], []byte(added.id), pagetree.Read)
 		r.lookups = append(r.lookups, added)
 	}
 	if r.operations = append(r.operations, current); len(r.operations) == prefetchWindow {

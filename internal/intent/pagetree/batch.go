@@ -23,7 +23,18 @@ type lookup struct {
 	node             *node
 	child            **node
 	keyStart, keyEnd int
+	access           Access
 }
+
+// Access says how much of a leaf a lookup loads into the CPU cache.
+type Access bool
+
+const (
+	// Read loads the item, which suffices to replace its value with one of the same length.
+	Read Access = false
+	// Write also loads the items after it, which an insertion or deletion moves.
+	Write Access = true
+)
 
 // Reset removes all lookups and keeps the buffers.
 func (b *Batch) Reset() {
@@ -31,12 +42,9 @@ func (b *Batch) Reset() {
 	b.lookups, b.keys = b.lookups[:0], b.keys[:0]
 }
 
-// Len returns the number of lookups, which is the index of the next one.
-func (b *Batch) Len() int { return len(b.lookups) }
-
 // Add appends the lookup of key in tree, which must not be modified until the last use of its result.
-func (b *Batch) Add(tree *Tree, key []byte) {
-	b.lookups = append(b.lookups, lookup{node: tree.root, keyStart: len(b.keys), keyEnd: len(b.keys) + len(key)})
+func (b *Batch) Add(tree *Tree, key []byte, access Access) {
+	b.lookups = append(b.lookups, lookup{access: access, node: tree.root, keyStart: len(b.keys), keyEnd: len(b.keys) + len(key)})
 	b.keys = append(b.keys, key...)
 }
 
@@ -53,13 +61,24 @@ func (b *Batch) Descend() {
 		for b.active = active; len(active) > 0; {
 			active = b.descendLevel(active)
 		}
+		for i := range lookups {
+			if current := &lookups[i]; current.node != nil {
+				low, high := current.node.findRange(b.getKey(current))
+				if current.access == Write {
+					high = len(current.node.slots)
+				}
+				current.node.prefetchData(current.node.getOffset(low), current.node.getOffset(high))
+			}
+		}
 	}
 }
+
+func (b *Batch) getKey(current *lookup) []byte { return b.keys[current.keyStart:current.keyEnd] }
 
 // descendLevel returns the lookups that have not reached a leaf. Each loop requests the memory that the next one reads.
 func (b *Batch) descendLevel(active []*lookup) []*lookup {
 	for _, current := range active {
-		current.child = &current.node.children[current.node.findChild(b.keys[current.keyStart:current.keyEnd])]
+		current.child = &current.node.children[current.node.findChild(b.getKey(current))]
 		prefetchMemory(unsafe.Pointer(current.child), 1)
 	}
 	for _, current := range active {
@@ -68,7 +87,7 @@ func (b *Batch) descendLevel(active []*lookup) []*lookup {
 	}
 	remaining := active[:0]
 	for _, current := range active {
-		if current.node.prefetch(); current.node.children != nil {
+		if current.node.prefetchSlots(); current.node.children != nil {
 			remaining = append(remaining, current)
 		}
 	}
@@ -81,5 +100,5 @@ func (b *Batch) Get(index int) (value []byte, found bool) {
 	if current.node == nil {
 		return nil, false
 	}
-	return current.node.get(b.keys[current.keyStart:current.keyEnd])
+	return current.node.get(b.getKey(current))
 }

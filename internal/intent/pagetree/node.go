@@ -1,9 +1,6 @@
 package pagetree
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
 	"slices"
 	"unsafe"
 )
@@ -14,16 +11,24 @@ const (
 	// mergeSize is the size below which a node is merged with a sibling.
 	mergeSize     = pageSize / 3
 	keyLengthBits = 9
+	locationMask  = 1<<32 - 1
 )
+
+// slot describes one item: the head of its key in the high half, then its offset in data, then the length of its key.
+type slot uint64
+
+func (s slot) getOffset() int { return int(uint32(s) >> keyLengthBits) }
+func (s slot) getKeyEnd() int { return s.getOffset() + int(s&MaxKeyLength) }
 
 // node is a leaf, or an interior node if children is not nil. Key i of an
 // interior node is the lower bound of child i, and has no value.
 type node struct {
 	owner uint64
+	// prefixLength is a length up to which the keys from getFirstSearched are equal.
+	prefixLength int
 	// data is the concatenation of each item's key and value, in key order.
-	data []byte
-	// slots has each item's offset in data above the length of its key.
-	slots    []uint32
+	data     []byte
+	slots    []slot
 	children []*node
 }
 
@@ -31,25 +36,28 @@ func (n *node) getOffset(index int) int {
 	if index == len(n.slots) {
 		return len(n.data)
 	}
-	return int(n.slots[index] >> keyLengthBits)
+	return n.slots[index].getOffset()
 }
 
 func (n *node) getKey(index int) []byte {
-	slot := n.slots[index]
-	start := slot >> keyLengthBits
-	return n.data[start : start+slot&MaxKeyLength]
+	return n.data[n.slots[index].getOffset():n.slots[index].getKeyEnd()]
 }
 
 func (n *node) getValue(index int) []byte {
-	slot := n.slots[index]
-	return n.data[slot>>keyLengthBits+slot&MaxKeyLength : n.getOffset(index+1)]
+	return n.data[n.slots[index].getKeyEnd():n.getOffset(index+1)]
 }
 
-// prefetch starts to load the items of n. These loads overlap, whereas the cache
-// misses of a binary search each wait for the one before.
-func (n *node) prefetch() {
-	prefetchMemory(unsafe.Pointer(unsafe.SliceData(n.slots)), uintptr(4*len(n.slots)))
-	prefetchMemory(unsafe.Pointer(unsafe.SliceData(n.data)), uintptr(min(len(n.data), pageSize)))
+// prefetchSlots starts to load what findRange reads. These loads overlap, whereas
+// the cache misses of a binary search each wait for the one before.
+func (n *node) prefetchSlots() {
+	prefetchMemory(unsafe.Pointer(unsafe.SliceData(n.slots)), uintptr(len(n.slots))*unsafe.Sizeof(slot(0)))
+	n.prefetchData(0, min(2*n.prefixLength+1, len(n.data)))
+}
+
+func (n *node) prefetchData(start, end int) {
+	if start < end {
+		prefetchMemory(unsafe.Pointer(&n.data[start]), uintptr(min(end-start, pageSize)))
+	}
 }
 
 func (n *node) get(key []byte) (value []byte, found bool) {
@@ -60,53 +68,6 @@ func (n *node) get(key []byte) (value []byte, found bool) {
 	return n.getValue(index), true
 }
 
-// find returns the index of the first key that is at least key.
-func (n *node) find(key []byte) (index int, found bool) {
-	if len(key) == 0 {
-		return 0, len(n.slots) > 0 && len(n.getKey(0)) == 0
-	}
-	if n.children == nil {
-		n.prefetch()
-	}
-	low, high := 0, len(n.slots)
-	head := getHead(key)
-	for low < high {
-		middle := int(uint(low+high) >> 1)
-		other := n.getKey(middle)
-		order := cmp.Compare(getHead(other), head)
-		if order == 0 {
-			if order = bytes.Compare(other, key); order == 0 {
-				return middle, true
-			}
-		}
-		if order < 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low, false
-}
-
-// getHead returns the first eight bytes of key, padded with zeros. Unequal heads order their keys.
-func getHead(key []byte) (head uint64) {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	for i, octet := range key {
-		head |= uint64(octet) << (56 - 8*i)
-	}
-	return head
-}
-
-func (n *node) findChild(key []byte) int {
-	index, found := n.find(key)
-	if found {
-		return index
-	}
-	return max(index-1, 0)
-}
-
 func (n *node) insert(index int, key, value []byte) {
 	offset, size := n.getOffset(index), len(key)+len(value)
 	n.data = slices.Grow(n.data, size)[:len(n.data)+size]
@@ -114,19 +75,26 @@ func (n *node) insert(index int, key, value []byte) {
 	copy(n.data[offset:], key)
 	copy(n.data[offset+len(key):], value)
 	n.slots = append(n.slots, 0)
-	for i := len(n.slots) - 1; i > index; i-- {
-		n.slots[i] = n.slots[i-1] + uint32(size)<<keyLengthBits
+	following := n.slots[index+1:]
+	copy(following, n.slots[index:])
+	shiftOffsets(following, size)
+	n.slots[index] = getHead(key, n.prefixLength) | slot(offset<<keyLengthBits|len(key))
+	if index <= n.getFirstSearched() || len(following) == 0 {
+		n.fitPrefix(len(n.slots))
 	}
-	n.slots[index] = uint32(offset<<keyLengthBits | len(key))
+}
+
+func shiftOffsets(slots []slot, distance int) {
+	for i := range slots {
+		slots[i] += slot(distance) << keyLengthBits
+	}
 }
 
 func (n *node) remove(index int) {
 	start, end := n.getOffset(index), n.getOffset(index+1)
 	n.data = append(n.data[:start], n.data[end:]...)
-	for i := index + 1; i < len(n.slots); i++ {
-		n.slots[i-1] = n.slots[i] - uint32(end-start)<<keyLengthBits
-	}
-	n.slots = n.slots[:len(n.slots)-1]
+	n.slots = append(n.slots[:index], n.slots[index+1:]...)
+	shiftOffsets(n.slots[index:], start-end)
 }
 
 // insertOrSplit inserts an item at index, with child unless n is a leaf. If n
@@ -144,23 +112,25 @@ func (n *node) insertOrSplit(index int, key, value []byte, child *node) (right *
 		if child != nil {
 			n.children = slices.Delete(n.children, splitIndex, count)
 		}
+		n.fitPrefix(splitIndex)
 		if index > splitIndex || index == count {
 			target, index = right, index-splitIndex
 		}
 	}
-	target.insert(index, key, value)
 	if child != nil {
 		target.children = slices.Insert(target.children, index, child)
 	}
+	target.insert(index, key, value)
 	return right
 }
 
 // copyItems returns a new node with the items of n from index start.
 func (n *node) copyItems(owner uint64, start int) *node {
 	copied := &node{
-		owner: owner,
-		data:  make([]byte, 0, pageSize),
-		slots: make([]uint32, 0, len(n.slots)+1),
+		owner:        owner,
+		prefixLength: n.prefixLength,
+		data:         make([]byte, 0, pageSize),
+		slots:        make([]slot, 0, len(n.slots)+1),
 	}
 	copied.appendItems(n, start)
 	return copied
@@ -168,15 +138,17 @@ func (n *node) copyItems(owner uint64, start int) *node {
 
 // appendItems appends the items of source from index start.
 func (n *node) appendItems(source *node, start int) {
-	offset := source.getOffset(start)
-	shift := uint32(len(n.data)-offset) << keyLengthBits
+	offset, count := source.getOffset(start), len(n.slots)
+	n.slots = append(n.slots, source.slots[start:]...)
+	shiftOffsets(n.slots[count:], len(n.data)-offset)
 	n.data = append(n.data, source.data[offset:]...)
-	for _, slot := range source.slots[start:] {
-		n.slots = append(n.slots, slot+shift)
-	}
 	if source.children != nil {
 		n.children = append(n.children, source.children[start:]...)
 	}
+	if n.prefixLength == source.prefixLength {
+		count = len(n.slots)
+	}
+	n.fitPrefix(count)
 }
 
 func (n *node) ascend(start []byte, yield func(key, value []byte) bool) (more bool) {

@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 )
 
-// Size limits of one item, which keep every offset and key length within a
-// 32-bit slot. Callers must respect them.
+// Size limits of one item, which keep every offset and key length within the
+// low half of a slot. Callers must respect them.
 const (
 	MaxKeyLength   = 1<<keyLengthBits - 1
 	MaxValueLength = 1 << 19
@@ -53,6 +53,7 @@ func (t *Tree) Get(key []byte) (value []byte, found bool) {
 	for current.children != nil {
 		current = current.children[current.findChild(key)]
 	}
+	current.prefetchSlots()
 	return current.get(key)
 }
 

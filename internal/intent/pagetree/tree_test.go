@@ -17,11 +17,21 @@ func requireContent(t *testing.T, tree *pagetree.Tree, expected map[string]strin
 	t.Helper()
 	require.Equal(t, len(expected), tree.Len())
 	var keys []string
+	var batch pagetree.Batch
 	for key, value := range tree.AscendPrefix([]byte(prefix)) {
 		keys = append(keys, string(key))
+		batch.Add(tree, key, pagetree.Read)
+		batch.Add(tree, append(slices.Clone(key), 1), pagetree.Write)
 		found, _ := tree.Get(key)
 		if expected[string(key)] != string(value) || !bytes.Equal(found, value) {
 			t.Fatalf("key %q has a wrong value", key)
+		}
+	}
+	batch.Descend()
+	for i, key := range keys {
+		value, found := batch.Get(2 * i)
+		if _, foundMissing := batch.Get(2*i + 1); !found || foundMissing || string(value) != expected[key] {
+			t.Fatalf("the batch has a wrong result for key %q or its successor", key)
 		}
 	}
 	expectedKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(expected)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
@@ -72,6 +82,30 @@ func TestTreeAndFrozenCopiesEqualMaps(t *testing.T) {
 		}
 		requireContent(t, &tree, expected, "")
 	}
+}
+
+// Short keys of the extreme byte values are prefixes of each other, and have equal padded heads.
+func TestKeysWithSharedPrefixesAreOrdered(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var tree pagetree.Tree
+	expected := map[string]string{}
+	for step := range 200000 {
+		key := make([]byte, random.IntN(15))
+		for i := range key {
+			key[i] = byte(-random.IntN(2))
+		}
+		if putPercent := []int{80, 5}[step/50000%2]; random.IntN(100) < putPercent {
+			expected[string(key)] = strings.Repeat("v", random.IntN(200))
+			tree.Put(key, []byte(expected[string(key)]))
+		} else {
+			delete(expected, string(key))
+			tree.Delete(key)
+		}
+		if step%10000 == 0 {
+			requireContent(t, &tree, expected, string(key[:len(key)/4]))
+		}
+	}
+	requireContent(t, &tree, expected, "")
 }
 
 func TestAppendLoadsAscendingKeys(t *testing.T) {
