@@ -166,7 +166,7 @@ func (n *Network) encode(e *encoder) {
 }
 
 func (n *Network) decode(d *decoder) {
-	n.CIDRs = make([]entry.Prefix, d.readCount())
+	n.CIDRs = resize(n.CIDRs, d.readCount())
 	for i := range n.CIDRs {
 		n.CIDRs[i] = d.readPrefix()
 	}
@@ -250,11 +250,11 @@ func (p *Port) decode(d *decoder) {
 	p.Hypervisor = d.readNumber()
 	p.TunnelIP = d.readIP()
 	p.Slot = uint16(d.readVarint())
-	p.IPs = make([]entry.IP, d.readCount())
+	p.IPs = resize(p.IPs, d.readCount())
 	for i := range p.IPs {
 		p.IPs[i] = d.readIP()
 	}
-	p.Groups = make([]GroupReference, d.readCount())
+	p.Groups = resize(p.Groups, d.readCount())
 	for i := range p.Groups {
 		p.Groups[i] = d.readGroup()
 	}

@@ -78,13 +78,14 @@ type requestIdentity struct {
 	id string
 	// digest is zero, which the requestIndex never contains, if id is "".
 	digest      requestDigest
-	issuedAt    *timestamppb.Timestamp
+	hasIssuedAt bool
+	issuedAt    int64
 	payloadHash uint64
 }
 
 // newRequestIdentity takes the canonical form of the request's payload.
 func newRequestIdentity(id string, issuedAt *timestamppb.Timestamp, payload []byte) requestIdentity {
-	identity := requestIdentity{id: id, issuedAt: issuedAt, payloadHash: xxh3.Hash(payload)}
+	identity := requestIdentity{id: id, hasIssuedAt: issuedAt != nil, issuedAt: issuedAt.GetSeconds(), payloadHash: xxh3.Hash(payload)}
 	if id != "" {
 		identity.digest = hashRequestID(id)
 	}
@@ -98,8 +99,8 @@ func (s *State) executeOnce(request requestIdentity, execute func() *Error) *Res
 	record := requestRecord{
 		digest:      request.digest,
 		recordedAt:  retention.getElapsedSeconds(),
-		hasIssuedAt: request.issuedAt != nil,
-		issuedAt:    request.issuedAt.GetSeconds(),
+		hasIssuedAt: request.hasIssuedAt,
+		issuedAt:    request.issuedAt,
 		payloadHash: request.payloadHash,
 	}
 	if record.hasIssuedAt {

@@ -11,12 +11,16 @@ func (t *transaction) allocateNumber(table tableID, scope, limit uint32, name st
 			return 0
 		}
 	}
-	t.putKey(table, newPairKey(scope, 0), newScopeKey(number))
 	t.putName(table, newPairKey(scope, number), name)
+	t.putKey(table, newPairKey(scope, 0), newScopeKey(number))
 	return number
 }
 
 func (t *transaction) findFreeNumber(table tableID, scope, number uint32) uint32 {
+	// Get is the faster way to learn that the first candidate is free.
+	if _, isUsed := t.tables[table].Get(newPairKey(scope, number)); !isUsed {
+		return number
+	}
 	for key := range t.tables[table].Ascend(newPairKey(scope, number)) {
 		if string(key) != string(newPairKey(scope, number)) {
 			break

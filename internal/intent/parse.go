@@ -145,10 +145,9 @@ func (p *parser) parsePort(source *holdfastv1.Port) *Port {
 	p.canonical.writeCount(int(KindPort))
 	p.checkName(field{name: "network"}, source.Network)
 	p.checkOptionalName(field{name: "hypervisor"}, source.Hypervisor)
-	port := &Port{
-		MAC: p.parseMAC(field{name: "mac"}, source.Mac),
-		IPs: make([]entry.IP, p.checkCount("ips", len(source.Ips), MaxIPsPerPort)),
-	}
+	port := newPort()
+	port.MAC = p.parseMAC(field{name: "mac"}, source.Mac)
+	port.IPs = resize(port.IPs, p.checkCount("ips", len(source.Ips), MaxIPsPerPort))
 	for i := range port.IPs {
 		path := newElementField("ips", i, "")
 		if port.IPs[i] = p.parseIP(path, source.Ips[i]); slices.Contains(port.IPs[:i], port.IPs[i]) {

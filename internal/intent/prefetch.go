@@ -2,8 +2,10 @@ package intent
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
 
 // This file loads the pages that operations will need into the CPU cache, with
@@ -17,6 +19,7 @@ const prefetchWindow = 16
 func (s *State) Prefetch(commands []Prepared) (count int) {
 	t := &s.transaction
 	t.Snapshot = &s.current
+	prefetch.Slice(commands[:min(len(commands), prefetchWindow)])
 	operations, digests := make([]*operation, 0, prefetchWindow), make([]requestDigest, 0, prefetchWindow)
 	for ; count < min(len(commands), prefetchWindow); count++ {
 		prepared := &commands[count]
@@ -28,16 +31,19 @@ func (s *State) Prefetch(commands []Prepared) (count int) {
 			count = max(count, 1)
 			break
 		}
+		prefetch.Slice(prepared.operations)
+		prefetch.Slice(prepared.references)
 		digests = append(digests, prepared.identity.digest)
 		for i := range prepared.operations {
 			operations = append(operations, &prepared.operations[i])
 		}
 	}
 	s.getRequestIndex().prefetch(digests)
-	// These old forms are predictions: an earlier command can change them, so execution looks them up again.
-	t.lookUpOldForms(operations)
+	t.prefetchOldForms(operations)
 	t.keys.reset()
 	for _, current := range operations {
+		// This is a prediction: an earlier command can change the old form, so execution looks it up again.
+		current.Old = t.FindResource(current.kind, current.id)
 		current.retained = current.findRetainedKeys()
 		t.keys.addRemovedKeys(current)
 		t.keys.addInsertedKeys(current)
@@ -46,16 +52,29 @@ func (s *State) Prefetch(commands []Prepared) (count int) {
 	return count
 }
 
-// lookUpOldForms sets the Old of operations.
-func (t *transaction) lookUpOldForms(operations []*operation) {
+// prefetchOldForms also loads the objects of operations, which another core may have written.
+func (t *transaction) prefetchOldForms(operations []*operation) {
+	for _, current := range operations {
+		prefetch.Lines(unsafe.StringData(current.id), 1)
+		prefetchResource(current.New)
+		for i := range current.references {
+			prefetchResource(current.references[i].target)
+		}
+	}
 	for _, current := range operations {
 		t.batch.Add(&t.tables[current.kind], []byte(current.id), pagetree.Access(current.New == nil))
 	}
 	t.batch.Descend()
-	for i, current := range operations {
-		current.Old = decodeLookup(&t.batch, i, current.resourceName)
-	}
 	t.batch.Reset()
+}
+
+func prefetchResource(resource Resource) {
+	const portLineCount = 3 // The allocation of newPort.
+	if port, isPort := resource.(*Port); isPort {
+		prefetch.Lines(port, portLineCount)
+	} else if resource != nil {
+		prefetch.Lines(resource.GetMetadata(), 1)
+	}
 }
 
 func (t *transaction) prefetchKeys() {

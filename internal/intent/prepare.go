@@ -12,6 +12,8 @@ type Prepared struct {
 	parser     parser
 	operations []operation
 	identity   requestIdentity
+	// These copies spare ApplyPrepared the cache misses of reading command.
+	isTransaction, isDryRun bool
 	// writesTargets says that an operation names a hypervisor, network or security group.
 	writesTargets bool
 	// references is the buffer for those of the operations.
@@ -41,6 +43,7 @@ func (p *Prepared) Prepare(command *Command) {
 		return
 	}
 	request := transaction.Transaction
+	p.isTransaction, p.isDryRun = true, request.GetDryRun()
 	if p.operations = p.parser.parseRequest(request, p.operations); p.parser.err != nil {
 		return
 	}
@@ -53,5 +56,5 @@ func (p *Prepared) Prepare(command *Command) {
 	}
 }
 
-// GetCommand returns the command of the last Prepare.
-func (p *Prepared) GetCommand() *Command { return p.command }
+// IsTransaction reports whether the command of the last Prepare is a transaction.
+func (p *Prepared) IsTransaction() bool { return p.isTransaction }

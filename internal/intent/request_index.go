@@ -3,7 +3,6 @@ package intent
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"runtime"
 
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
 )
@@ -40,11 +39,9 @@ func (i *requestIndex) getShard(digest requestDigest) *hashtable.Table[requestDi
 
 // prefetch loads the slots of digests into the CPU cache, with overlapping misses.
 func (i *requestIndex) prefetch(digests []requestDigest) {
-	var sum uint64
 	for _, digest := range digests {
-		sum += i.getShard(digest).Touch(digest)
+		i.getShard(digest).Prefetch(digest)
 	}
-	runtime.KeepAlive(sum)
 }
 
 // getRequestIndex builds the index at its first use after a fork or a restore.

@@ -115,7 +115,7 @@ func (t *transaction) claimPortAddresses(port *Port, network *Network, current *
 		}
 		return nil
 	}
-	if err := t.claimMAC(field{name: "mac"}, current.source.GetPort().Mac, network, location, port); err != nil {
+	if err := t.claimMAC(field{name: "mac"}, func() string { return current.source.GetPort().Mac }, network, location, port); err != nil {
 		return err
 	}
 	for i, ip := range port.IPs {
@@ -135,11 +135,11 @@ func (t *transaction) putMAC(network *Network, location entry.MACLocation, owner
 
 const addressInUse = "is already used in network %q by %s %q"
 
-// claimMAC assigns location.MAC, which the request spells as text, to owner.
-func (t *transaction) claimMAC(path field, text string, network *Network, location entry.MACLocation, owner Resource) *Error {
+// claimMAC assigns location.MAC, which the request spells as getText returns, to owner.
+func (t *transaction) claimMAC(path field, getText func() string, network *Network, location entry.MACLocation, owner Resource) *Error {
 	if previous, found := t.putMAC(network, location, owner); found {
 		other := decodeMACOwner(previous)
-		return newConflict(path.String(), text, addressInUse, network.ID, other.kind, other.id)
+		return newConflict(path.String(), getText(), addressInUse, network.ID, other.kind, other.id)
 	}
 	return nil
 }
@@ -211,7 +211,7 @@ func (t *transaction) addInterface(router *Router, index int, current *operation
 		for _, cidr := range network.CIDRs {
 			router.ConnectedRoutes = append(router.ConnectedRoutes, entry.Route{Destination: cidr, Connected: true, Network: network.Number})
 		}
-		if err := t.claimMAC(newElementField("interfaces", index, "mac"), source.Mac, network, entry.MACLocation{MAC: attachment.MAC}, router); err != nil {
+		if err := t.claimMAC(newElementField("interfaces", index, "mac"), source.GetMac, network, entry.MACLocation{MAC: attachment.MAC}, router); err != nil {
 			return err
 		}
 	}

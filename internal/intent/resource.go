@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"slices"
 	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -158,7 +159,7 @@ func newResource(kind Kind) Resource {
 	case KindHypervisor:
 		return &Hypervisor{}
 	case KindNetwork:
-		return &Network{}
+		return newNetwork()
 	case KindSecurityGroup:
 		return &SecurityGroup{}
 	case KindRouter:
@@ -166,5 +167,29 @@ func newResource(kind Kind) Resource {
 	case KindSecurityRule:
 		return &SecurityRule{}
 	}
-	return &Port{}
+	return newPort()
 }
+
+// newNetwork and newPort put the elements of typical lists into the resource's own allocation.
+
+func newNetwork() *Network {
+	block := new(struct {
+		Network
+		cidrs [1]entry.Prefix
+	})
+	block.CIDRs = block.cidrs[:0]
+	return &block.Network
+}
+
+func newPort() *Port {
+	block := new(struct {
+		Port
+		ips    [2]entry.IP
+		groups [3]GroupReference
+	})
+	block.IPs, block.Groups = block.ips[:0], block.groups[:0]
+	return &block.Port
+}
+
+// resize returns list with count elements, in its own memory if that suffices.
+func resize[T any](list []T, count int) []T { return slices.Grow(list[:0], count)[:count] }

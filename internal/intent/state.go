@@ -85,7 +85,7 @@ func (s *State) Snapshot() *Snapshot {
 }
 
 // Peek returns the current state without freezing it. The result may be read
-// only until the next call of Apply, and must not be forked.
+// only until the next call of Apply and by one goroutine at a time, and must not be forked.
 func (s *State) Peek() *Snapshot { return &s.current }
 
 // Fork returns an independent state that starts at s, in constant time.
@@ -110,6 +110,11 @@ func (s *State) Apply(index uint64, logTime time.Time, command *Command) Outcome
 
 // ApplyPrepared is Apply for a prepared command, which it consumes.
 func (s *State) ApplyPrepared(index uint64, logTime time.Time, prepared *Prepared) Outcome {
+	if prepared.isTransaction {
+		s.current.version = index
+		s.advanceLogTime(logTime)
+		return s.applyTransaction(prepared)
+	}
 	command := prepared.command
 	if err := checkSupported(command); err != nil {
 		return Outcome{Fatal: fmt.Errorf("log entry %d: %w", index, err)}
@@ -119,10 +124,7 @@ func (s *State) ApplyPrepared(index uint64, logTime time.Time, prepared *Prepare
 		return Outcome{}
 	}
 	s.advanceLogTime(logTime)
-	switch kind := command.Kind.(type) {
-	case *Command_Transaction:
-		return s.applyTransaction(kind.Transaction, prepared)
-	case *Command_AcquireBatch:
+	if kind, isAcquire := command.Kind.(*Command_AcquireBatch); isAcquire {
 		return s.applyAcquires(kind.AcquireBatch)
 	}
 	return s.applySettingsChange(command.GetSettingsChange())
@@ -142,12 +144,12 @@ func checkFeatureVersion(version uint32) error {
 	return nil
 }
 
-func (s *State) applyTransaction(request *holdfastv1.ApplyRequest, prepared *Prepared) (outcome Outcome) {
+func (s *State) applyTransaction(prepared *Prepared) (outcome Outcome) {
 	t := &s.transaction
 	if err := t.begin(&s.current, prepared); err != nil {
 		return Outcome{Result: &Result{Error: err}}
 	}
-	if request.DryRun {
+	if prepared.isDryRun {
 		err := t.execute()
 		t.rollBack()
 		return Outcome{Result: s.newResult(err)}

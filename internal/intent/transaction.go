@@ -136,16 +136,16 @@ func (t *transaction) runSteps(steps ...step) *Error {
 
 // loadOldForms checks every expected_version and selects the last operation on each resource.
 func (t *transaction) loadOldForms() *Error {
-	buffer := make([]*operation, 0, prefetchWindow)
-	for operations := range slices.Chunk(t.operations, prefetchWindow) {
-		window := buffer
-		for i := range operations {
-			window = append(window, &operations[i])
-		}
-		t.lookUpOldForms(window)
-	}
 	for i := range t.operations {
 		current := &t.operations[i]
+		if i%prefetchWindow == 0 && len(t.operations) > prefetchWindow {
+			window := make([]*operation, 0, prefetchWindow)
+			for next := i; next < min(i+prefetchWindow, len(t.operations)); next++ {
+				window = append(window, &t.operations[next])
+			}
+			t.prefetchOldForms(window)
+		}
+		current.Old = t.FindResource(current.kind, current.id)
 		if err := current.checkExpectedVersion(); err != nil {
 			return err.attributeTo(current)
 		}

@@ -2,7 +2,8 @@ package pagetree
 
 import (
 	"slices"
-	"unsafe"
+
+	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
 
 // maxInterleaved is the number of lookups whose nodes fit into the first cache levels together.
@@ -21,6 +22,7 @@ type Batch struct {
 type lookup struct {
 	// node is nil for an empty tree, and otherwise the leaf after Descend.
 	node             *node
+	hints            *hintTable
 	child            **node
 	keyStart, keyEnd int
 	access           Access
@@ -44,7 +46,7 @@ func (b *Batch) Reset() {
 
 // Add appends the lookup of key in tree, which must not be modified until the last use of its result.
 func (b *Batch) Add(tree *Tree, key []byte, access Access) {
-	b.lookups = append(b.lookups, lookup{access: access, node: tree.root, keyStart: len(b.keys), keyEnd: len(b.keys) + len(key)})
+	b.lookups = append(b.lookups, lookup{access: access, node: tree.root, hints: tree.hints, keyStart: len(b.keys), keyEnd: len(b.keys) + len(key)})
 	b.keys = append(b.keys, key...)
 }
 
@@ -63,6 +65,7 @@ func (b *Batch) Descend() {
 		}
 		for i := range lookups {
 			if current := &lookups[i]; current.node != nil {
+				current.hints.addHint(b.getKey(current), current.node)
 				low, high := current.node.findRange(b.getKey(current))
 				if current.access == Write {
 					high = len(current.node.slots)
@@ -79,11 +82,11 @@ func (b *Batch) getKey(current *lookup) []byte { return b.keys[current.keyStart:
 func (b *Batch) descendLevel(active []*lookup) []*lookup {
 	for _, current := range active {
 		current.child = &current.node.children[current.node.findChild(b.getKey(current))]
-		prefetchMemory(unsafe.Pointer(current.child), 1)
+		prefetch.Lines(current.child, 1)
 	}
 	for _, current := range active {
 		current.node = *current.child
-		prefetchMemory(unsafe.Pointer(current.node), unsafe.Sizeof(node{}))
+		prefetch.Lines(current.node, nodeLineCount)
 	}
 	remaining := active[:0]
 	for _, current := range active {

@@ -2,7 +2,8 @@ package pagetree
 
 import (
 	"slices"
-	"unsafe"
+
+	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	// mergeSize is the size below which a node is merged with a sibling.
 	mergeSize     = pageSize / 3
 	keyLengthBits = 9
+	// nodeLineCount is the number of cache lines of a node, without its slices.
+	nodeLineCount = 2
 	locationMask  = 1<<32 - 1
 )
 
@@ -50,15 +53,14 @@ func (n *node) getValue(index int) []byte {
 // prefetchSlots starts to load what findRange reads. These loads overlap, whereas
 // the cache misses of a binary search each wait for the one before.
 func (n *node) prefetchSlots() {
-	prefetchMemory(unsafe.Pointer(unsafe.SliceData(n.slots)), uintptr(len(n.slots))*unsafe.Sizeof(slot(0)))
+	prefetch.Slice(n.slots)
 	n.prefetchData(0, min(2*n.prefixLength+1, len(n.data)))
 }
 
-func (n *node) prefetchData(start, end int) {
-	if start < end {
-		prefetchMemory(unsafe.Pointer(&n.data[start]), uintptr(min(end-start, pageSize)))
-	}
-}
+func (n *node) prefetchData(start, end int) { prefetch.Slice(n.data[start:min(end, start+pageSize)]) }
+
+// hasRoom reports whether an item of size bytes can be inserted without a split.
+func (n *node) hasRoom(size int) bool { return len(n.slots) == 0 || len(n.data)+size <= pageSize }
 
 func (n *node) get(key []byte) (value []byte, found bool) {
 	index, found := n.find(key)
@@ -101,7 +103,7 @@ func (n *node) remove(index int) {
 // is full, it moves the last items to a new node and returns that.
 func (n *node) insertOrSplit(index int, key, value []byte, child *node) (right *node) {
 	target := n
-	if count := len(n.slots); count > 0 && len(n.data)+len(key)+len(value) > pageSize {
+	if count := len(n.slots); !n.hasRoom(len(key) + len(value)) {
 		// Splitting at the end leaves full pages behind ascending insertions.
 		splitIndex := count
 		if index < count {

@@ -20,13 +20,13 @@ const (
 	MaxValueLength = 1 << 19
 )
 
-// Tree is an ordered map. The zero value is empty. A Tree may be copied only
-// between a call of Freeze and the next modification.
+// Tree is an ordered map. The zero value is empty. A Tree may be copied, or read
+// concurrently, only between a call of Freeze and the next modification.
 type Tree struct {
 	root  *node
 	count int
-	// owner identifies the nodes that this tree may modify without copying. 0 matches none.
-	owner uint64
+	// hints has the owner of the nodes that this tree may modify without copying. It is nil if there are none.
+	hints *hintTable
 	// previous is the buffer for the values that Put and Delete return.
 	previous []byte
 }
@@ -38,7 +38,7 @@ func (t *Tree) Len() int { return t.count }
 
 // Freeze makes all current nodes immutable. Copies of t are then independent
 // of each other and may be used by different goroutines.
-func (t *Tree) Freeze() { t.owner, t.previous = 0, nil }
+func (t *Tree) Freeze() { t.hints, t.previous = nil, nil }
 
 // IsUnchangedSince reports whether t has not been written since frozen was
 // copied from it. The first write after Freeze replaces the root.
@@ -46,12 +46,21 @@ func (t *Tree) IsUnchangedSince(frozen *Tree) bool { return t.root == frozen.roo
 
 // Get returns the value of key, which is valid until t is modified.
 func (t *Tree) Get(key []byte) (value []byte, found bool) {
+	if leaf, index, found := t.hints.findHinted(key); leaf != nil {
+		if !found {
+			return nil, false
+		}
+		return leaf.getValue(index), true
+	}
 	current := t.root
 	if current == nil {
 		return nil, false
 	}
 	for current.children != nil {
 		current = current.children[current.findChild(key)]
+	}
+	if t.hints != nil {
+		t.hints.last = current
 	}
 	current.prefetchSlots()
 	return current.get(key)
@@ -69,7 +78,11 @@ func (t *Tree) GetFirst() (key, value []byte, found bool) {
 // t is modified again. Neither argument may refer to memory of t.
 func (t *Tree) Put(key, value []byte) (previous []byte, found bool) {
 	count := t.count
-	t.putAtRoot(key, value, false)
+	if leaf, index, found := t.hints.findHinted(key); leaf != nil && (leaf.hasRoom(len(key)+len(value)) || found && len(leaf.getValue(index)) == len(value)) {
+		t.putInLeaf(leaf, index, found, key, value)
+	} else {
+		t.putAtRoot(key, value, false)
+	}
 	if t.count > count {
 		return nil, false
 	}
@@ -85,7 +98,7 @@ func (t *Tree) putAtRoot(key, value []byte, atEnd bool) {
 		t.root = &node{}
 	}
 	if right := t.put(t.acquireNode(&t.root), key, value, atEnd); right != nil {
-		root := &node{owner: t.owner, children: []*node{t.root, right}}
+		root := &node{owner: t.hints.owner, children: []*node{t.root, right}}
 		root.insert(0, nil, nil)
 		root.insert(1, right.getKey(0), nil)
 		t.root = root
@@ -105,29 +118,44 @@ func (t *Tree) put(current *node, key, value []byte, atEnd bool) (right *node) {
 		}
 		return current.insertOrSplit(index+1, child.getKey(0), nil, child)
 	}
+	found := false
 	if !atEnd {
-		var found bool
-		if index, found = current.find(key); found {
-			existing := current.getValue(index)
+		index, found = current.find(key)
+	}
+	return t.putInLeaf(current, index, found, key, value)
+}
+
+// putInLeaf takes the result of leaf.find, and returns as put does.
+func (t *Tree) putInLeaf(leaf *node, index int, found bool, key, value []byte) (right *node) {
+	t.hints.last = leaf
+	if found {
+		if existing := leaf.getValue(index); len(existing) == len(value) {
 			t.previous = append(t.previous[:0], existing...)
-			if len(existing) == len(value) {
-				copy(existing, value)
-				return nil
-			}
-			current.remove(index)
-			t.count--
+			copy(existing, value)
+			return nil
 		}
+		t.deleteInLeaf(leaf, index)
 	}
 	t.count++
-	return current.insertOrSplit(index, key, value, nil)
+	return leaf.insertOrSplit(index, key, value, nil)
+}
+
+func (t *Tree) deleteInLeaf(leaf *node, index int) {
+	t.previous = append(t.previous[:0], leaf.getValue(index)...)
+	leaf.remove(index)
+	t.count--
 }
 
 // Delete removes key and returns its value, which is valid until t is modified again.
 func (t *Tree) Delete(key []byte) (previous []byte, found bool) {
+	// Only a descent can merge a leaf that becomes small.
+	if leaf, index, found := t.hints.findHinted(key); found && len(leaf.data)-len(key)-len(leaf.getValue(index)) >= mergeSize {
+		t.deleteInLeaf(leaf, index)
+		return t.previous, true
+	}
 	if t.root == nil || !t.delete(t.acquireNode(&t.root), key) {
 		return nil, false
 	}
-	t.count--
 	for len(t.root.children) == 1 {
 		t.root = t.root.children[0]
 	}
@@ -137,9 +165,8 @@ func (t *Tree) Delete(key []byte) (previous []byte, found bool) {
 func (t *Tree) delete(current *node, key []byte) (found bool) {
 	if current.children == nil {
 		index, found := current.find(key)
-		if found {
-			t.previous = append(t.previous[:0], current.getValue(index)...)
-			current.remove(index)
+		if t.hints.last = current; found {
+			t.deleteInLeaf(current, index)
 		}
 		return found
 	}
@@ -162,6 +189,9 @@ func (t *Tree) mergeChildren(parent *node, index int) (merged bool) {
 		return false
 	}
 	t.acquireNode(&parent.children[index]).appendItems(right, 0)
+	if right.owner == t.hints.owner {
+		right.owner = 0 // This invalidates the hints at it.
+	}
 	parent.remove(index + 1)
 	parent.children = slices.Delete(parent.children, index+1, index+2)
 	return true
@@ -169,11 +199,11 @@ func (t *Tree) mergeChildren(parent *node, index int) (merged bool) {
 
 // acquireNode returns *pointer, after replacing it with a copy if t does not own it.
 func (t *Tree) acquireNode(pointer **node) *node {
-	if t.owner == 0 {
-		t.owner = lastOwner.Add(1)
+	if t.hints == nil {
+		t.hints = &hintTable{owner: lastOwner.Add(1)}
 	}
-	if (*pointer).owner != t.owner {
-		*pointer = (*pointer).copyItems(t.owner, 0)
+	if owner := t.hints.owner; (*pointer).owner != owner {
+		*pointer = (*pointer).copyItems(owner, 0)
 	}
 	return *pointer
 }

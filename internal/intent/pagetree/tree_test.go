@@ -47,12 +47,23 @@ func TestTreeAndFrozenCopiesEqualMaps(t *testing.T) {
 		expected := map[string]string{}
 		var copies []pagetree.Tree
 		var expectedCopies []map[string]string
-		for step := range 30000 {
-			key := fmt.Sprint(random.IntN(3000)) + padding
+		formatKey := func(step int) string {
 			if seed%2 == 1 {
-				key = fmt.Sprintf("%04d", step%3000) + padding
+				return fmt.Sprintf("%04d", step%3000) + padding
 			}
+			return fmt.Sprint(random.IntN(3000)) + padding
+		}
+		for step := range 30000 {
+			key := formatKey(step)
 			expectedPrevious, expectedFound := expected[key]
+			// The hints for the next keys outlive splits, merges and Freeze.
+			if step%50 == 0 {
+				var batch pagetree.Batch
+				for range 100 {
+					batch.Add(&tree, []byte(formatKey(step+random.IntN(500))), pagetree.Write)
+				}
+				batch.Descend()
+			}
 			var previous []byte
 			var found bool
 			if putPercent := []int{90, 0, 50, 5}[step/6000%4]; random.IntN(100) < putPercent {
