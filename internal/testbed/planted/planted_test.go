@@ -15,8 +15,10 @@ import (
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // Every run has the same load and faults: two of three controllers die for
-// 1.5 s, and later a few agents miss a second of changes. The run without a
-// defect shows that the defect alone causes the violations.
+// 1.5 s, and later a few agents miss two seconds of changes. Their partition
+// outlasts the 3 s after which an agent reconnects, so the missed changes arrive
+// in a snapshot and not on the old session. The run without a defect shows that
+// the defect alone causes the violations.
 func TestEachDefectIsCaught(t *testing.T) {
 	profile, err := workload.ParseProfile("nalora-0.01x")
 	if err != nil {
@@ -26,7 +28,7 @@ func TestEachDefectIsCaught(t *testing.T) {
 	replay.Faults = []workload.Fault{
 		{At: 1500 * time.Millisecond, Action: workload.ActionKill, Target: workload.TargetLeader, Duration: 1500 * time.Millisecond},
 		{At: 1500 * time.Millisecond, Action: workload.ActionKill, Target: workload.TargetBusiest, Duration: 1500 * time.Millisecond},
-		{At: 5 * time.Second, Action: workload.ActionPartitionAgents, Target: "hypervisors:0-9", Duration: time.Second},
+		{At: 5 * time.Second, Action: workload.ActionPartitionAgents, Target: "hypervisors:0-9", Duration: 4 * time.Second},
 	}
 	for defect, expected := range map[planted.Defect][]checker.Kind{
 		"":                              nil,
