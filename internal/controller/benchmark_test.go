@@ -148,6 +148,9 @@ func BenchmarkApply(b *testing.B) {
 	require.NoError(b, <-written)
 	measurePhase(b, "bulk", len(bulkEntries), func() { log.applyEntries(b, bulkEntries, 1) })
 	measurePhase(b, "collect-garbage", 1, runtime.GC)
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	b.ReportMetric(float64(statistics.HeapAlloc)/(1<<20), "heap-MiB")
 
 	var checkpoint bytes.Buffer
 	measurePhase(b, "checkpoint", 1, func() {

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 )
@@ -103,8 +105,6 @@ type checkpointReader struct {
 	checksum uint32
 	buffer   []byte
 	state    *Snapshot
-	// lastKey is the last tableID and key that was loaded.
-	lastKey []byte
 }
 
 // ReadCheckpoint returns the state that Snapshot.WriteTo wrote, and reads
@@ -116,17 +116,44 @@ func ReadCheckpoint(source io.Reader) (*State, error) {
 	if err := r.readHeader(); err != nil {
 		return nil, err
 	}
+	blocks, err := r.readTableBlocks()
+	if err != nil {
+		return nil, err
+	}
+	var runs [tableLimit][]*pagetree.Run
+	for i, block := range blocks {
+		if block.isMalformed || i > 0 && !blocks[i-1].precedes(block) {
+			return nil, fmt.Errorf("%w: an item of table %d is malformed or out of order", ErrCorruptCheckpoint, block.table)
+		}
+		runs[block.table] = append(runs[block.table], &block.run)
+	}
+	for table := range runs {
+		state.current.tables[table] = pagetree.Join(runs[table])
+	}
+	return state, nil
+}
+
+// readTableBlocks reads up to the last block, and decodes the blocks in parallel.
+func (r *checkpointReader) readTableBlocks() (blocks []*tableBlock, err error) {
+	var decoders sync.WaitGroup
+	defer decoders.Wait()
+	// A block holds its buffer until it is decoded, which bounds the goroutines and their memory.
+	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
+	for range cap(buffers) {
+		buffers <- nil
+	}
 	for {
+		r.buffer = <-buffers
 		payload, err := r.readBlock()
-		if err != nil {
-			return nil, err
+		if err != nil || len(payload) == 0 {
+			return blocks, err
 		}
-		if len(payload) == 0 {
-			return state, nil
-		}
-		if err := r.loadItems(payload); err != nil {
-			return nil, err
-		}
+		block := new(tableBlock)
+		blocks = append(blocks, block)
+		decoders.Go(func() {
+			block.decode(payload)
+			buffers <- payload
+		})
 	}
 }
 
@@ -188,21 +215,34 @@ func (r *checkpointReader) readHeader() error {
 	return checkFeatureVersion(header.Settings.FeatureVersion)
 }
 
-func (r *checkpointReader) loadItems(payload []byte) error {
+// tableBlock is a decoded block of items.
+type tableBlock struct {
+	table             int
+	run               pagetree.Run
+	firstKey, lastKey string
+	isMalformed       bool
+}
+
+func (b *tableBlock) decode(payload []byte) {
 	d := decoder{remaining: payload}
-	table := byte(d.readBounded(int(tableLimit) - 1))
-	for len(d.remaining) > 0 {
+	b.table = d.readBounded(int(tableLimit) - 1)
+	var lastKey []byte
+	// The first iteration also runs for a block without items, which is malformed.
+	for isFirst := true; isFirst || len(d.remaining) > 0; isFirst = false {
 		key, value := d.readBytes(), d.readBytes()
-		ordered := len(r.lastKey) == 0 || r.lastKey[0] < table || r.lastKey[0] == table && bytes.Compare(r.lastKey[1:], key) < 0
-		if !ordered || len(key) > pagetree.MaxKeyLength || len(value) > pagetree.MaxValueLength {
+		if isFirst {
+			b.firstKey = string(key)
+		}
+		if !isFirst && bytes.Compare(lastKey, key) >= 0 || len(key) > pagetree.MaxKeyLength || len(value) > pagetree.MaxValueLength {
 			d.setMalformed()
 			break
 		}
-		r.state.tables[table].Append(key, value)
-		r.lastKey = append(append(r.lastKey[:0], table), key...)
+		b.run.Append(key, value)
+		lastKey = key
 	}
-	if d.malformed {
-		return fmt.Errorf("%w: an item of table %d is malformed or out of order", ErrCorruptCheckpoint, table)
-	}
-	return nil
+	b.lastKey, b.isMalformed = string(lastKey), d.malformed
+}
+
+func (b *tableBlock) precedes(next *tableBlock) bool {
+	return b.table < next.table || b.table == next.table && b.lastKey < next.firstKey
 }

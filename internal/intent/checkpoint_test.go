@@ -114,6 +114,32 @@ func repairChecksums(checkpoint []byte) {
 	}
 }
 
+func TestCheckpointItemsMustAscend(t *testing.T) {
+	empty := writeCheckpoint(t, intent.NewState().Snapshot())
+	const emptyBlockLength = 8
+	// Each payload is a table ID and items with a key of one byte and no value.
+	for payloads, isValid := range map[[2]string]bool{
+		{"\x03\x01a\x00", "\x03\x01b\x00"}:          true,
+		{"\x03\x01b\x00", "\x04\x01a\x00"}:          true,
+		{"\x03\x01a\x00", "\x03\x01a\x00"}:          false,
+		{"\x03\x01a\x00\x01c\x00", "\x03\x01b\x00"}: false,
+		{"\x04\x01a\x00", "\x03\x01b\x00"}:          false,
+		{"\x03\x01a\x00\x01a\x00", "\x04\x01a\x00"}: false,
+		{"\x03\x01a\x00", "\x04"}:                   false,
+	} {
+		checkpoint := slices.Clone(empty[:len(empty)-emptyBlockLength])
+		for _, payload := range append(payloads[:], "") {
+			checkpoint = append(binary.BigEndian.AppendUint32(checkpoint, uint32(len(payload))), payload+"\x00\x00\x00\x00"...)
+		}
+		repairChecksums(checkpoint)
+		if _, err := intent.ReadCheckpoint(bytes.NewReader(checkpoint)); isValid {
+			require.NoError(t, err, "%q", payloads)
+		} else {
+			require.ErrorIs(t, err, intent.ErrCorruptCheckpoint, "%q", payloads)
+		}
+	}
+}
+
 func FuzzCheckpoint(f *testing.F) {
 	for _, state := range []*intent.State{intent.NewState(), newBaseState(f), newPopulatedState(80)} {
 		f.Add(writeCheckpoint(f, state.Snapshot()))

@@ -39,11 +39,10 @@ func (s *State) Prefetch(commands []Prepared) (count int) {
 		}
 	}
 	s.getRequestIndex().prefetch(digests)
-	t.prefetchOldForms(operations)
+	// These old forms are predictions: an earlier command can change them, so execution looks them up again.
+	t.lookUpOldForms(operations)
 	t.keys.reset()
 	for _, current := range operations {
-		// This is a prediction: an earlier command can change the old form, so execution looks it up again.
-		current.Old = t.FindResource(current.kind, current.id)
 		current.retained = current.findRetainedKeys()
 		t.keys.addRemovedKeys(current)
 		t.keys.addInsertedKeys(current)
@@ -52,8 +51,8 @@ func (s *State) Prefetch(commands []Prepared) (count int) {
 	return count
 }
 
-// prefetchOldForms also loads the objects of operations, which another core may have written.
-func (t *transaction) prefetchOldForms(operations []*operation) {
+// lookUpOldForms sets the Old of operations. It also loads their other objects, which another core may have written.
+func (t *transaction) lookUpOldForms(operations []*operation) {
 	for _, current := range operations {
 		prefetch.Lines(unsafe.StringData(current.id), 1)
 		prefetchResource(current.New)
@@ -65,6 +64,9 @@ func (t *transaction) prefetchOldForms(operations []*operation) {
 		t.batch.Add(&t.tables[current.kind], []byte(current.id), pagetree.Access(current.New == nil))
 	}
 	t.batch.Descend()
+	for i, current := range operations {
+		current.Old = decodeLookup(&t.batch, i, current.resourceName)
+	}
 	t.batch.Reset()
 }
 

@@ -2,7 +2,7 @@ package intent
 
 import "slices"
 
-// maxReusedSize is the number of elements above which a transaction's buffers are not reused.
+// maxReusedSize is the number of elements above which a map, or a buffer of a Prepared, is not reused.
 const maxReusedSize = 64
 
 // Prepared is a command together with the work on it that needs no current

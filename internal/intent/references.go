@@ -182,11 +182,7 @@ func (r *Resolver) addOperation(current *operation, useCache bool) {
 func (r *Resolver) flush() {
 	r.batch.Descend()
 	for i, pending := range r.lookups {
-		if stored, found := r.batch.Get(i); found {
-			pending.target = decodeResource(pending.kind, pending.id, stored)
-		} else {
-			pending.target = nil
-		}
+		pending.target = decodeLookup(&r.batch, i, pending.resourceName)
 	}
 	for _, pair := range r.repeats {
 		pair[0].target = pair[1].target
@@ -196,6 +192,15 @@ func (r *Resolver) flush() {
 	}
 	r.batch.Reset()
 	r.operations, r.lookups, r.repeats = truncate(r.operations), truncate(r.lookups), truncate(r.repeats)
+}
+
+// decodeLookup returns the resource that the lookup at index found, or nil.
+func decodeLookup(batch *pagetree.Batch, index int, name resourceName) Resource {
+	stored, found := batch.Get(index)
+	if !found {
+		return nil
+	}
+	return decodeResource(name.kind, name.id, stored)
 }
 
 // truncate empties buffer and releases what its elements refer to.

@@ -7,6 +7,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 )
 
+// maxReusedUndoBytes admits the undo log of MaxOperations typical ports.
+const maxReusedUndoBytes = 8 << 20
+
 // transaction executes one request. It writes directly to the tables and keeps
 // an undo log, so every check is a lookup in the end state:
 //
@@ -42,16 +45,19 @@ type transaction struct {
 
 // begin discards the previous request and returns the error of parsing the prepared one.
 func (t *transaction) begin(state *Snapshot, prepared *Prepared) *Error {
+	if cap(t.undoLog.buffer) > maxReusedUndoBytes {
+		*t = transaction{}
+	}
 	// Clearing a map takes time in proportion to its greatest size.
-	if t.lastIndexes == nil || max(len(t.operations), len(t.changes), len(prepared.operations)) > maxReusedSize {
-		*t = transaction{lastIndexes: make(map[resourceName]int, len(prepared.operations))}
+	if t.lastIndexes == nil || max(len(t.lastIndexes), len(t.operations), len(prepared.operations)) > maxReusedSize {
+		t.lastIndexes = make(map[resourceName]int, len(prepared.operations))
 	}
 	clear(t.lastIndexes)
 	for kind := range t.byKind {
-		t.byKind[kind] = t.byKind[kind][:0]
+		t.byKind[kind] = truncate(t.byKind[kind])
 	}
 	t.Snapshot, t.prepared, t.operations = state, prepared, prepared.operations
-	t.releasedTenants, t.changes, t.undoOffsets = t.releasedTenants[:0], t.changes[:0], t.undoOffsets[:0]
+	t.releasedTenants, t.changes, t.undoOffsets = t.releasedTenants[:0], truncate(t.changes), t.undoOffsets[:0]
 	t.undoLog.reset()
 	return prepared.parser.err
 }
@@ -138,14 +144,15 @@ func (t *transaction) runSteps(steps ...step) *Error {
 func (t *transaction) loadOldForms() *Error {
 	for i := range t.operations {
 		current := &t.operations[i]
-		if i%prefetchWindow == 0 && len(t.operations) > prefetchWindow {
+		if len(t.operations) <= prefetchWindow {
+			current.Old = t.FindResource(current.kind, current.id)
+		} else if i%prefetchWindow == 0 {
 			window := make([]*operation, 0, prefetchWindow)
 			for next := i; next < min(i+prefetchWindow, len(t.operations)); next++ {
 				window = append(window, &t.operations[next])
 			}
-			t.prefetchOldForms(window)
+			t.lookUpOldForms(window)
 		}
-		current.Old = t.FindResource(current.kind, current.id)
 		if err := current.checkExpectedVersion(); err != nil {
 			return err.attributeTo(current)
 		}

@@ -60,7 +60,9 @@ func (n *node) prefetchSlots() {
 func (n *node) prefetchData(start, end int) { prefetch.Slice(n.data[start:min(end, start+pageSize)]) }
 
 // hasRoom reports whether an item of size bytes can be inserted without a split.
-func (n *node) hasRoom(size int) bool { return len(n.slots) == 0 || len(n.data)+size <= pageSize }
+func (n *node) hasRoom(size int) bool {
+	return len(n.slots) == 0 || len(n.data)+size <= pageSize
+}
 
 func (n *node) get(key []byte) (value []byte, found bool) {
 	index, found := n.find(key)
@@ -155,7 +157,14 @@ func (n *node) appendItems(source *node, start int) {
 
 func (n *node) ascend(start []byte, yield func(key, value []byte) bool) (more bool) {
 	if n.children != nil {
-		for _, child := range n.children[n.findChild(start):] {
+		children := n.children[n.findChild(start):]
+		for i, child := range children {
+			// Most scans end within two leaves. A longer one loads the next leaves ahead.
+			if i >= 2 && i+2 < len(children) {
+				prefetch.Lines(children[i+2], nodeLineCount)
+				prefetch.Slice(children[i+1].slots)
+				children[i+1].prefetchData(0, len(children[i+1].data))
+			}
 			if !child.ascend(start, yield) {
 				return false
 			}

@@ -81,7 +81,7 @@ func (t *Tree) Put(key, value []byte) (previous []byte, found bool) {
 	if leaf, index, found := t.hints.findHinted(key); leaf != nil && (leaf.hasRoom(len(key)+len(value)) || found && len(leaf.getValue(index)) == len(value)) {
 		t.putInLeaf(leaf, index, found, key, value)
 	} else {
-		t.putAtRoot(key, value, false)
+		t.putAtRoot(key, value)
 	}
 	if t.count > count {
 		return nil, false
@@ -89,15 +89,11 @@ func (t *Tree) Put(key, value []byte) (previous []byte, found bool) {
 	return t.previous, true
 }
 
-// Append is a faster Put for a tree that is being loaded in ascending order.
-// key must be greater than every key that t has ever contained.
-func (t *Tree) Append(key, value []byte) { t.putAtRoot(key, value, true) }
-
-func (t *Tree) putAtRoot(key, value []byte, atEnd bool) {
+func (t *Tree) putAtRoot(key, value []byte) {
 	if t.root == nil {
 		t.root = &node{}
 	}
-	if right := t.put(t.acquireNode(&t.root), key, value, atEnd); right != nil {
+	if right := t.put(t.acquireNode(&t.root), key, value); right != nil {
 		root := &node{owner: t.hints.owner, children: []*node{t.root, right}}
 		root.insert(0, nil, nil)
 		root.insert(1, right.getKey(0), nil)
@@ -106,22 +102,16 @@ func (t *Tree) putAtRoot(key, value []byte, atEnd bool) {
 }
 
 // put returns the new right sibling of current if current was split.
-func (t *Tree) put(current *node, key, value []byte, atEnd bool) (right *node) {
-	index := len(current.slots)
+func (t *Tree) put(current *node, key, value []byte) (right *node) {
 	if current.children != nil {
-		if index--; !atEnd {
-			index = current.findChild(key)
-		}
-		child := t.put(t.acquireNode(&current.children[index]), key, value, atEnd)
+		index := current.findChild(key)
+		child := t.put(t.acquireNode(&current.children[index]), key, value)
 		if child == nil {
 			return nil
 		}
 		return current.insertOrSplit(index+1, child.getKey(0), nil, child)
 	}
-	found := false
-	if !atEnd {
-		index, found = current.find(key)
-	}
+	index, found := current.find(key)
 	return t.putInLeaf(current, index, found, key, value)
 }
 

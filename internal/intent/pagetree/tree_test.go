@@ -119,13 +119,29 @@ func TestKeysWithSharedPrefixesAreOrdered(t *testing.T) {
 	requireContent(t, &tree, expected, "")
 }
 
-func TestAppendLoadsAscendingKeys(t *testing.T) {
-	var tree pagetree.Tree
-	expected := map[string]string{}
-	for i := range 100000 {
-		key := fmt.Sprintf("%06d", i)
-		expected[key] = fmt.Sprint(i)
-		tree.Append([]byte(key), []byte(expected[key]))
+func TestJoinedRunsFormAModifiableTree(t *testing.T) {
+	for _, count := range []int{0, 1, 100000} {
+		runs := []*pagetree.Run{{}, {}}
+		expected := map[string]string{}
+		for i := range count {
+			if i%7001 == 7000 {
+				runs = append(runs, new(pagetree.Run))
+			}
+			key := fmt.Sprintf("k%06d", i)
+			expected[key] = fmt.Sprint(i)
+			runs[len(runs)-1].Append([]byte(key), []byte(expected[key]))
+		}
+		tree := pagetree.Join(runs)
+		requireContent(t, &tree, expected, "")
+		for i := range count {
+			lower, removed := fmt.Sprint("a", i), fmt.Sprintf("k%06d", i*7919%count)
+			expected[lower] = "lower"
+			tree.Put([]byte(lower), []byte("lower"))
+			if i%10 != 0 {
+				delete(expected, removed)
+				tree.Delete([]byte(removed))
+			}
+		}
+		requireContent(t, &tree, expected, "")
 	}
-	requireContent(t, &tree, expected, "")
 }
