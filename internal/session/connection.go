@@ -23,7 +23,7 @@ type state uint8
 const (
 	stateStandby   state = iota // The connection only answers probes.
 	stateAcquiring              // A Hello is open.
-	stateSnapshot               // The epoch is granted; the view is not subscribed yet.
+	stateSnapshot               // The epoch is granted; the snapshot is not taken yet.
 	stateStreaming
 	stateEnded
 )
@@ -112,15 +112,10 @@ func (c *connection) register() error {
 
 func (c *connection) unregister() {
 	h := c.hub
-	h.subscriptionMutex.Lock()
-	defer h.subscriptionMutex.Unlock()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	c.end(nil)
-	if c.subscriber != nil {
-		h.store.Unsubscribe(c.subscriber)
-		c.subscriber = nil
-	}
+	c.releaseSubscriber()
 	index := slices.Index(c.sender.connections, c)
 	c.sender.connections = slices.Delete(c.sender.connections, index, index+1)
 }
@@ -221,6 +216,7 @@ func (c *connection) schedule() {
 func (c *connection) refuse(refusal *protocol.Refusal) {
 	delete(c.hub.acquiring, c.acquireNonce)
 	c.state, c.inventory = stateStandby, nil
+	c.releaseSubscriber()
 	c.hub.statistics.HellosRefused++
 	c.queueFrames(protocol.AppendMessage(nil, refusal))
 }

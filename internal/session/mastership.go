@@ -53,6 +53,11 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	h.acquiring[c.acquireNonce] = c
 	h.acquireQueue = append(h.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
 	signal(h.acquireSignal)
+	// The view is traversed while the Acquire commits, which after a leader's crash takes an election.
+	// The changes meanwhile reach the agent as patches.
+	if hello.AcceptsPatches {
+		go h.subscribe(c)
+	}
 	return nil
 }
 

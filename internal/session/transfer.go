@@ -18,30 +18,61 @@ func (g gate) leave() { <-g }
 
 var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// sendSnapshot subscribes c to its view and sends the snapshot. Changes queue up behind it.
+// sendSnapshot sends c's snapshot. Changes queue up behind it.
 func (h *Hub) sendSnapshot(c *connection) {
 	h.transferGate.enter()
 	defer h.transferGate.leave()
-	begin, snapshot := h.subscribe(c)
+	begin, snapshot := h.takeSnapshot(c)
 	if begin != nil {
 		h.transfer(c, protocol.AppendMessage(nil, begin), snapshot.Chunks,
 			protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, snapshot.Summary))
 	}
 }
 
-// subscribe returns a nil message if the session has ended.
-func (h *Hub) subscribe(c *connection) (*protocol.SnapshotBegin, view.Changes) {
+// takeSnapshot returns the view at the current version, which is at least c's
+// epoch, or a nil message if the session has ended.
+func (h *Hub) takeSnapshot(c *connection) (*protocol.SnapshotBegin, view.Changes) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for c.state == stateSnapshot && (c.subscriber == nil || c.subscriber.HasOverflowed()) {
+		c.releaseSubscriber()
+		h.mutex.Unlock()
+		h.subscribe(c)
+		h.mutex.Lock()
+	}
+	if c.state != stateSnapshot {
+		return nil, view.Changes{}
+	}
+	snapshot := h.store.TakeChanges(c.subscriber, nil)
+	c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
+	h.statistics.SnapshotBytes += uint64(snapshot.Size)
+	return &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch}, snapshot
+}
+
+// subscribe gives c a subscriber if it has an open or granted Hello and no subscriber.
+func (h *Hub) subscribe(c *connection) {
 	h.subscriptionMutex.Lock()
 	defer h.subscriptionMutex.Unlock()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if c.state != stateSnapshot {
-		return nil, view.Changes{}
+	if (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil {
+		c.subscriber = h.store.Subscribe(c.hypervisor, c.inventory, c.schedule)
 	}
-	subscriber, snapshot := h.store.Subscribe(c.hypervisor, c.inventory, c.schedule)
-	c.state, c.subscriber, c.sentVersion, c.inventory = stateStreaming, subscriber, snapshot.Version, nil
-	h.statistics.SnapshotBytes += uint64(snapshot.Size)
-	return &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch}, snapshot
+}
+
+// releaseSubscriber unsubscribes c in the background. The caller holds Hub.mutex.
+func (c *connection) releaseSubscriber() {
+	h, store, subscriber := c.hub, c.hub.store, c.subscriber
+	if c.subscriber = nil; subscriber == nil {
+		return
+	}
+	go func() {
+		h.subscriptionMutex.Lock()
+		defer h.subscriptionMutex.Unlock()
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		store.Unsubscribe(subscriber)
+	}()
 }
 
 func (h *Hub) sendLargeDelta(c *connection, baseVersion uint64, changes view.Changes) {

@@ -72,7 +72,8 @@ type replica struct {
 }
 
 func (r *replica) subscribe(hypervisor string, inventory *view.Inventory) (subscriber *view.Subscriber) {
-	subscriber, _ = r.store.Subscribe(hypervisor, inventory, func() { r.scheduled = append(r.scheduled, subscriber) })
+	subscriber = r.store.Subscribe(hypervisor, inventory, func() { r.scheduled = append(r.scheduled, subscriber) })
+	r.chunks = r.store.TakeChanges(subscriber, r.chunks[:0]).Chunks
 	return subscriber
 }
 

@@ -51,7 +51,7 @@ func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
 		encoded:     map[partitionIndex][]entry.Chunk{},
 		roots:       map[string]partitionIndex{},
 		hypervisors: map[entry.PartitionID]string{},
-		subscribers: subscriberSet{byHypervisor: map[string]*Subscriber{}, byIndex: []*Subscriber{nil}},
+		subscribers: subscriberSet{byHypervisor: map[string][]*Subscriber{}, byIndex: []*Subscriber{nil}},
 		history:     history{disabled: true},
 	}
 	if state != nil {
@@ -100,6 +100,7 @@ const maxScratchLength = 1 << 12
 // applyEntryChange encodes the net change of one partition once, for its subscribers and for the history.
 func (s *Store) applyEntryChange(change *entryChange) {
 	p := s.partitions.get(change.partition)
+	wasEmpty := p.entries.Len() == 0
 	var difference entry.Summary
 	s.puts, s.deletes = s.puts[:0], s.deletes[:0]
 	for removed, added := change.removed, change.added; len(removed)+len(added) > 0; {
@@ -131,11 +132,17 @@ func (s *Store) applyEntryChange(change *entryChange) {
 	if p.entries.Len() == 0 {
 		s.reduced = append(s.reduced, change.partition)
 	}
-	if !s.history.disabled {
+	if s.history.disabled {
+		return
+	}
+	if wasEmpty {
+		// The change may follow a snapshot that omits p. A Put would then unmark the agent's stale entries of p.
+		s.encoder.Replace(p.getID(), s.puts)
+	} else {
 		s.encoder.Delete(p.getID(), s.deletes)
 		s.encoder.Put(p.getID(), s.puts)
-		s.publishBlocks(p, previousDigest, difference)
 	}
+	s.publishBlocks(p, previousDigest, difference)
 }
 
 // applyContributions adds countDifference to the number of contributions to
@@ -241,7 +248,7 @@ func (s *Store) applyRoots(update *Update) {
 		final[added.Hypervisor], s.hypervisors[added.Partition], s.partitions.get(root).isRoot = root, added.Hypervisor, true
 	}
 	for hypervisor, root := range final {
-		previous, subscriber := s.roots[hypervisor], s.subscribers.byHypervisor[hypervisor]
+		previous := s.roots[hypervisor]
 		if root == previous {
 			continue
 		}
@@ -250,10 +257,8 @@ func (s *Store) applyRoots(update *Update) {
 		if root != 0 {
 			s.roots[hypervisor] = root
 		}
-		if root != 0 && subscriber != nil {
+		for _, subscriber := range s.subscribers.byHypervisor[hypervisor] {
 			s.extendView(subscriber, root)
-		}
-		if previous != 0 && subscriber != nil {
 			s.reduceView(subscriber, previous)
 		}
 		if previous != 0 {

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"slices"
+
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
 )
@@ -26,7 +28,7 @@ type Subscriber struct {
 }
 
 type subscriberSet struct {
-	byHypervisor map[string]*Subscriber
+	byHypervisor map[string][]*Subscriber
 	// byIndex has nil at 0 and at freeIndexes.
 	byIndex     []*Subscriber
 	freeIndexes []uint32
@@ -38,12 +40,17 @@ func (s *subscriberSet) add(subscriber *Subscriber) {
 	} else {
 		subscriber.index, s.byIndex = uint32(len(s.byIndex)), append(s.byIndex, nil)
 	}
-	s.byIndex[subscriber.index], s.byHypervisor[*subscriber.hypervisor] = subscriber, subscriber
+	s.byIndex[subscriber.index] = subscriber
+	s.byHypervisor[*subscriber.hypervisor] = append(s.byHypervisor[*subscriber.hypervisor], subscriber)
 }
 
 func (s *subscriberSet) remove(subscriber *Subscriber) {
 	s.byIndex[subscriber.index], s.freeIndexes = nil, append(s.freeIndexes, subscriber.index)
-	delete(s.byHypervisor, *subscriber.hypervisor)
+	hypervisor := *subscriber.hypervisor
+	s.byHypervisor[hypervisor] = slices.DeleteFunc(s.byHypervisor[hypervisor], func(other *Subscriber) bool { return other == subscriber })
+	if len(s.byHypervisor[hypervisor]) == 0 {
+		delete(s.byHypervisor, hypervisor)
+	}
 }
 
 // Changes lead an agent to the view at Version.
@@ -75,18 +82,16 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 	return inventory
 }
 
-// Subscribe returns a snapshot of hypervisor's view and queues all later
-// changes. The snapshot accounts for every partition, in the shortest form that
-// inventory allows. Apply calls notify when the queue stops being empty. The
-// subscriber replaces the hypervisor's previous one.
-func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) (*Subscriber, Changes) {
-	if previous := s.subscribers.byHypervisor[hypervisor]; previous != nil {
-		s.Unsubscribe(previous)
-	}
+// Subscribe queues a snapshot of hypervisor's view, and all later changes. The
+// snapshot accounts for every partition, in the shortest form that inventory
+// allows. With the changes behind it, it is a snapshot of their version, so the
+// first TakeChanges may come at any time. Apply calls notify when the queue
+// stops being empty. A hypervisor may have several subscribers.
+func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) *Subscriber {
 	subscriber := &Subscriber{hypervisor: &hypervisor, notify: notify}
 	s.subscribers.add(subscriber)
 
-	var snapshot entry.Encoder
+	snapshot := &subscriber.queue
 	entered := s.changeReferences(subscriber, s.roots[hypervisor], 1)
 	missing := entered[:0]
 	for _, index := range entered {
@@ -95,21 +100,18 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 		digest, known := inventory.digests.Get([1]uint64{uint64(p.getID())})
 		if known && digest == p.digestLow {
 			snapshot.Keep(p.getID())
-		} else if !known || !inventory.acceptsPatches || !s.history.encodePatch(p, digest, &snapshot) {
+		} else if !known || !inventory.acceptsPatches || !s.history.encodePatch(p, digest, snapshot) {
 			missing = append(missing, index)
 		}
 	}
-	s.encodePartitions(missing, &snapshot)
-	size := snapshot.GetSize()
-	return subscriber, Changes{snapshot.Finish(), size, s.version, subscriber.summary}
+	s.encodePartitions(missing, snapshot)
+	return subscriber
 }
 
-// Unsubscribe removes subscriber, unless it has been replaced.
+// Unsubscribe removes subscriber. Call it once.
 func (s *Store) Unsubscribe(subscriber *Subscriber) {
-	if s.subscribers.byHypervisor[*subscriber.hypervisor] == subscriber {
-		s.changeReferences(subscriber, s.roots[*subscriber.hypervisor], -1)
-		s.subscribers.remove(subscriber)
-	}
+	s.changeReferences(subscriber, s.roots[*subscriber.hypervisor], -1)
+	s.subscribers.remove(subscriber)
 }
 
 // TakeChanges empties subscriber's queue, appending its chunks to buffer. They

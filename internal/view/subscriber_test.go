@@ -25,6 +25,8 @@ type modelAgent struct {
 	// subscriber is nil while the agent is disconnected.
 	subscriber *view.Subscriber
 	isNotified bool
+	// isStreaming is false until the agent has taken subscriber's snapshot.
+	isStreaming bool
 	// taken is the result of the last TakeChanges, which the agent has not applied yet.
 	taken      view.Changes
 	patchCount int
@@ -39,7 +41,7 @@ func (a *modelAgent) getRecords() (records []entry.Record) {
 	return records
 }
 
-// applyChanges takes the partitions of Keep blocks from previous.
+// applyChanges unmarks a partition of previous on any block but a Replace.
 func (a *modelAgent) applyChanges(t *testing.T, changes view.Changes, previous map[entry.PartitionID]map[uint64]uint64) {
 	require.Equal(t, entry.GetSize(changes.Chunks), changes.Size)
 	var lastKept entry.PartitionID
@@ -52,12 +54,14 @@ func (a *modelAgent) applyChanges(t *testing.T, changes view.Changes, previous m
 				a.patchCount++
 			}
 			chunk, lastKept = remaining, 0
-			if block.Operation == entry.OperationReplace || a.partitions[block.Partition] == nil {
+			if a.partitions[block.Partition] == nil {
 				a.partitions[block.Partition] = map[uint64]uint64{}
+				maps.Copy(a.partitions[block.Partition], previous[block.Partition])
 			}
 			switch entries := a.partitions[block.Partition]; block.Operation {
+			case entry.OperationReplace:
+				clear(entries)
 			case entry.OperationKeep:
-				maps.Copy(entries, previous[block.Partition])
 				lastKept = block.Partition
 			case entry.OperationPut:
 				for index := range block.Count {
@@ -77,12 +81,19 @@ func (a *modelAgent) applyChanges(t *testing.T, changes view.Changes, previous m
 	require.Equal(t, summary, changes.Summary, "%s at version %d", a.hypervisor, changes.Version)
 }
 
-func (a *modelAgent) subscribe(t *testing.T, store *view.Store) {
-	var snapshot view.Changes
-	a.subscriber, snapshot = store.Subscribe(a.hypervisor, newInventory(a.getRecords()), func() { a.isNotified = true })
+// subscribe replaces the agent's subscriber, so that its hypervisor briefly has two.
+func (a *modelAgent) subscribe(store *view.Store) {
+	added := store.Subscribe(a.hypervisor, newInventory(a.getRecords()), func() { a.isNotified = true })
+	if a.subscriber != nil {
+		store.Unsubscribe(a.subscriber)
+	}
+	a.subscriber, a.isStreaming = added, false
+}
+
+func (a *modelAgent) takeSnapshot(t *testing.T, store *view.Store) {
 	previous := a.partitions
-	a.partitions, a.isNotified, a.taken = map[entry.PartitionID]map[uint64]uint64{}, false, view.Changes{}
-	a.applyChanges(t, snapshot, previous)
+	a.partitions, a.isNotified, a.isStreaming, a.taken = map[entry.PartitionID]map[uint64]uint64{}, false, true, view.Changes{}
+	a.applyChanges(t, store.TakeChanges(a.subscriber, nil), previous)
 }
 
 // takeChanges applies the previous result only now, the latest time that TakeChanges allows.
@@ -108,11 +119,13 @@ func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests 
 			switch action := random.IntN(10); {
 			case random.IntN(100) >= actionPercent && len(request.Operations) < 1000:
 			case agent.subscriber == nil || action == 0:
-				agent.subscribe(t, store)
-				requireComputedView(t, view.Compute(state.Snapshot(), agent.hypervisor), agent.getRecords())
+				agent.subscribe(store)
 			case action == 1:
 				store.Unsubscribe(agent.subscriber)
 				agent.subscriber = nil
+			case !agent.isStreaming:
+				agent.takeSnapshot(t, store)
+				requireComputedView(t, view.Compute(state.Snapshot(), agent.hypervisor), agent.getRecords())
 			case action == 2:
 				agent.takeChanges(t, store)
 				agent.takeChanges(t, store)

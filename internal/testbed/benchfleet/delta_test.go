@@ -55,8 +55,8 @@ func generateRounds(b *testing.B, generated *workload.Workload, changeCount int)
 	var subscribers [benchmarkAgentCount]*view.Subscriber
 	for index := range subscribers {
 		begin := &protocol.SnapshotBegin{Cluster: "cluster", Hypervisor: workload.FormatHypervisor(index), Epoch: 1}
-		var snapshot view.Changes
-		subscribers[index], snapshot = store.Subscribe(begin.Hypervisor, &view.Inventory{}, func() {})
+		subscribers[index] = store.Subscribe(begin.Hypervisor, &view.Inventory{}, func() {})
+		snapshot := store.TakeChanges(subscribers[index], nil)
 		rounds[0][index] = encodeFrames(b, protocol.AppendMessage(nil, begin), snapshot.Chunks,
 			protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, snapshot.Summary))
 	}
