@@ -118,7 +118,7 @@ func (c *controller) gatherReports(ctx context.Context, includeAgents bool) []me
 // callMasters groups hypervisors by the master that the local replica records,
 // and runs call for all groups at once. The group without a master gets nil.
 func (c *controller) callMasters(hypervisors []string, call func(master peerClient, hypervisors []string)) {
-	snapshot, members := c.machine.getSnapshot(), c.node.GetStatus().Members
+	snapshot, members := c.machine.getHypervisorSnapshot(), c.node.GetStatus().Members
 	groups := map[string][]string{}
 	for _, hypervisor := range hypervisors {
 		master := snapshot.GetMastership(hypervisor).Controller

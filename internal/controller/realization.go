@@ -33,10 +33,10 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		return nil, newError(connect.CodeInvalidArgument, "timeout_ms is %d, expected at most %d", request.TimeoutMs, maxWaitMilliseconds)
 	}
 	deadline := time.Now().Add(time.Duration(cmp.Or(request.TimeoutMs, defaultWaitMilliseconds)) * time.Millisecond)
-	snapshot, err := s.readSnapshot(ctx)
-	if err != nil {
+	if err := s.waitForRead(ctx); err != nil {
 		return nil, err
 	}
+	snapshot := s.machine.getHypervisorSnapshot()
 	if request.Version == 0 || request.Version > snapshot.GetVersion() {
 		return nil, newError(connect.CodeInvalidArgument, "version is %d, expected 1 to the current version %d", request.Version, snapshot.GetVersion())
 	}

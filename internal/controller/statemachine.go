@@ -51,7 +51,7 @@ func (m *stateMachine) attach(hub *session.Hub, onSettings func(*intent.Settings
 }
 
 func (m *stateMachine) publishSettings() {
-	settings := m.state.Snapshot().GetSettings()
+	settings := m.state.Peek().GetSettings()
 	m.settings.Store(settings)
 	if m.onSettings != nil {
 		m.onSettings(settings)
@@ -91,6 +91,14 @@ func (m *stateMachine) getSnapshot() *intent.Snapshot {
 		m.snapshot = m.state.Snapshot()
 	}
 	return m.snapshot
+}
+
+// getHypervisorSnapshot is getSnapshot for State.SnapshotHypervisors. Status
+// requests and waits are frequent, and a full snapshot slows Apply for seconds.
+func (m *stateMachine) getHypervisorSnapshot() *intent.Snapshot {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.SnapshotHypervisors()
 }
 
 // inspect calls read with the local replica, and blocks Apply meanwhile. Unlike

@@ -91,7 +91,7 @@ func (c *controller) getClusterStatus(ctx context.Context) *holdfastv1.GetStatus
 	// The log position is read first, so that entries committed during the call do not count as lag.
 	local := c.getLocalStatus()
 	reports := c.gatherReports(ctx, true)
-	snapshot := c.machine.getSnapshot()
+	snapshot := c.machine.getHypervisorSnapshot()
 	status := summarizeControllers(local, reports, snapshot.GetSettings())
 	status.Agents = summarizeAgents(mergeAgents(reports, snapshot))
 	status.Warnings = listWarnings(local, status)

@@ -22,7 +22,7 @@ type switchService struct{ *controller }
 
 func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfastv1.ListAgentsRequest]) (*connect.Response[holdfastv1.ListAgentsResponse], error) {
 	reports := s.gatherReports(ctx, true)
-	response := &holdfastv1.ListAgentsResponse{Agents: mergeAgents(reports, s.machine.getSnapshot())}
+	response := &holdfastv1.ListAgentsResponse{Agents: mergeAgents(reports, s.machine.getHypervisorSnapshot())}
 	for _, result := range reports {
 		if result.err != nil {
 			response.UnreachableControllers = append(response.UnreachableControllers, result.member.Name)

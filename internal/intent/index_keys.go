@@ -87,10 +87,14 @@ func (l *keyList) addIndexKeys(form, other Resource, retained retainedKeys) {
 	}
 }
 
+func (l *keyList) addOldIndexKeys(current *operation) {
+	l.addIndexKeys(current.Old, current.New, current.retained)
+}
+
 // removeFromIndexes is the inverse of the add methods, for current.Old.
 func (t *transaction) removeFromIndexes(current *operation) {
 	t.keys.reset()
-	t.keys.addIndexKeys(current.Old, current.New, current.retained)
+	t.keys.addOldIndexKeys(current)
 	for _, item := range t.keys.items {
 		t.deleteKey(item.table, t.keys.getKey(item))
 	}

@@ -2,7 +2,6 @@ package intent
 
 import (
 	"math"
-	"unsafe"
 
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 	"github.com/nalora-cloud/holdfast/internal/prefetch"
@@ -19,6 +18,7 @@ const prefetchWindow = 16
 func (s *State) Prefetch(commands []Prepared) (count int) {
 	t := &s.transaction
 	t.Snapshot = &s.current
+	// Another core may have written the commands.
 	prefetch.Slice(commands[:min(len(commands), prefetchWindow)])
 	operations, digests := make([]*operation, 0, prefetchWindow), make([]requestDigest, 0, prefetchWindow)
 	for ; count < min(len(commands), prefetchWindow); count++ {
@@ -44,39 +44,27 @@ func (s *State) Prefetch(commands []Prepared) (count int) {
 	t.keys.reset()
 	for _, current := range operations {
 		current.retained = current.findRetainedKeys()
-		t.keys.addRemovedKeys(current)
-		t.keys.addInsertedKeys(current)
+		t.keys.addOldIndexKeys(current)
+		t.keys.addNewIndexKeys(current)
 	}
 	t.prefetchKeys()
 	return count
 }
 
-// lookUpOldForms sets the Old of operations. It also loads their other objects, which another core may have written.
+// lookUpOldForms sets the Old of operations.
 func (t *transaction) lookUpOldForms(operations []*operation) {
 	for _, current := range operations {
-		prefetch.Lines(unsafe.StringData(current.id), 1)
-		prefetchResource(current.New)
-		for i := range current.references {
-			prefetchResource(current.references[i].target)
+		access := pagetree.Read
+		if current.New == nil {
+			access = pagetree.Write
 		}
-	}
-	for _, current := range operations {
-		t.batch.Add(&t.tables[current.kind], []byte(current.id), pagetree.Access(current.New == nil))
+		t.batch.Add(&t.tables[current.kind], []byte(current.id), access)
 	}
 	t.batch.Descend()
 	for i, current := range operations {
 		current.Old = decodeLookup(&t.batch, i, current.resourceName)
 	}
 	t.batch.Reset()
-}
-
-func prefetchResource(resource Resource) {
-	const portLineCount = 3 // The allocation of newPort.
-	if port, isPort := resource.(*Port); isPort {
-		prefetch.Lines(port, portLineCount)
-	} else if resource != nil {
-		prefetch.Lines(resource.GetMetadata(), 1)
-	}
 }
 
 func (t *transaction) prefetchKeys() {
@@ -87,12 +75,8 @@ func (t *transaction) prefetchKeys() {
 	t.batch.Reset()
 }
 
-func (l *keyList) addRemovedKeys(current *operation) {
-	l.addIndexKeys(current.Old, current.New, current.retained)
-}
-
-// addInsertedKeys predicts the index keys that putNewForm writes.
-func (l *keyList) addInsertedKeys(current *operation) {
+// addNewIndexKeys predicts the index keys that putNewForm writes.
+func (l *keyList) addNewIndexKeys(current *operation) {
 	l.addIndexKeys(current.New, current.Old, current.retained)
 	port, isPort := current.New.(*Port)
 	if !isPort || current.retained.slot {
@@ -110,14 +94,14 @@ func (l *keyList) addInsertedKeys(current *operation) {
 
 // addRemovalKeys adds the keys that removeOldForm writes.
 func (l *keyList) addRemovalKeys(current *operation) {
-	if l.addRemovedKeys(current); current.New == nil {
+	if l.addOldIndexKeys(current); current.New == nil {
 		l.add(tableID(current.kind), []byte(current.id))
 	}
 }
 
 // addPutKeys adds the keys that putNewForm writes.
 func (l *keyList) addPutKeys(current *operation) {
-	if l.addInsertedKeys(current); current.New != nil {
+	if l.addNewIndexKeys(current); current.New != nil {
 		l.add(tableID(current.kind), []byte(current.id))
 	}
 }

@@ -21,8 +21,9 @@ const (
 	rangeRetentionSeconds = 24 * 60 * 60
 	maxEvictedRanges      = 32
 
-	// maxEvictionsPerEntry is the most records that one log entry examines.
-	maxEvictionsPerEntry = 64
+	// maxEvictionsPerEntry is the most records that one log entry examines. The
+	// records of a whole second become due together, and this spreads their cost.
+	maxEvictionsPerEntry = 16
 )
 
 // retentionState is copied by value into each snapshot.

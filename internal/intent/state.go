@@ -84,6 +84,17 @@ func (s *State) Snapshot() *Snapshot {
 	return new(s.current)
 }
 
+// SnapshotHypervisors is Snapshot for the version, settings, hypervisors and
+// masterships. Its other tables are empty, so writes of ports copy no pages.
+func (s *State) SnapshotHypervisors() *Snapshot {
+	partial := &Snapshot{version: s.current.version, settings: s.current.settings}
+	for _, table := range []tableID{tableID(KindHypervisor), tableMasterships} {
+		s.current.tables[table].Freeze()
+		partial.tables[table] = s.current.tables[table]
+	}
+	return partial
+}
+
 // Peek returns the current state without freezing it. The result may be read
 // only until the next call of Apply and by one goroutine at a time, and must not be forked.
 func (s *State) Peek() *Snapshot { return &s.current }
