@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,8 +80,8 @@ func (g *Generator) Run(ctx context.Context, changes []workload.Change, start hi
 	calls := make([]history.Call, len(changes))
 	// returned maps an ordering key to a channel that is closed when its latest change returns.
 	returned := make(map[string]chan struct{})
-	var senders sync.WaitGroup
-	defer senders.Wait()
+	senders := newWorkerPool()
+	defer senders.close()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for index, change := range changes {
@@ -106,7 +105,7 @@ func (g *Generator) Run(ctx context.Context, changes []workload.Change, start hi
 			returned[change.OrderingKey] = done
 		}
 		g.sentCount.Add(1)
-		senders.Go(func() {
+		senders.startTask(func() {
 			defer close(done)
 			if predecessor != nil {
 				<-predecessor
