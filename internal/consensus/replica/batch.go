@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// A batch is appended at once while fewer than maxEagerBatches are uncommitted.
-	// Otherwise it grows for up to batchInterval, because the cost is per batch.
+	// A batch is appended at once while fewer than maxEagerBatches are uncommitted
+	// and the last one was shorter than busyBatchLength. Otherwise it grows for up
+	// to batchInterval, because the cost is per batch. See journal/api-batching.md.
 	maxEagerBatches = 2
-	batchInterval   = time.Millisecond
+	busyBatchLength = 16
+	batchInterval   = 2 * time.Millisecond
 	// maxChangeDelay is how long an operator's change waits for the changes before it.
 	maxChangeDelay = 3 * time.Second
 )
@@ -27,6 +29,7 @@ type batchState struct {
 	nextBatchAt time.Duration
 	// batchEndIndexes has the last index of the latest batches, oldest first.
 	batchEndIndexes [maxEagerBatches]uint64
+	lastBatchLength int
 }
 
 type acceptedRelay struct {
@@ -84,7 +87,8 @@ func (r *Replica) refuseBatch() {
 // appendBatch appends the batch if it is due, and returns the next deadline of proposals.
 func (r *Replica) appendBatch() time.Duration {
 	wakeAt := never
-	if len(r.batch) > 0 && r.now < r.nextBatchAt && r.state.CommitIndex < r.batchEndIndexes[0] {
+	isBusy := r.lastBatchLength >= busyBatchLength || r.state.CommitIndex < r.batchEndIndexes[0]
+	if len(r.batch) > 0 && r.now < r.nextBatchAt && isBusy {
 		wakeAt = r.nextBatchAt
 	} else if len(r.batch) > 0 {
 		r.proposeBatch()
@@ -119,7 +123,7 @@ func (r *Replica) proposeBatch() {
 	r.processReady()
 	copy(r.batchEndIndexes[:], r.batchEndIndexes[1:])
 	r.batchEndIndexes[maxEagerBatches-1] = r.state.LastIndex
-	r.nextBatchAt = r.now + batchInterval
+	r.nextBatchAt, r.lastBatchLength = r.now+batchInterval, len(entries)
 }
 
 // proposeEntries appends all of entries or none.

@@ -251,7 +251,7 @@ func TestLeaderCostPerLearnerIsBounded(t *testing.T) {
 		s.runFor(duration / 1000)
 	}
 	// Each tick adds a heartbeat and a read response.
-	require.LessOrEqual(t, toLearner.messageCount, int(duration/learnerAppendInterval+2*duration/tickInterval)+3)
+	require.LessOrEqual(t, toLearner.messageCount, int(duration/minLearnerAppendInterval+2*duration/tickInterval)+3)
 	s.runFor(5 * time.Millisecond)
 	require.Equal(t, leader.appliedIndex, learner.appliedIndex)
 }

@@ -10,9 +10,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-// learnerAppendInterval is the least time between appends to a non-voting member.
-// It bounds the leader's cost per member at any proposal rate.
-const learnerAppendInterval = 2 * time.Millisecond
+// The least time between appends to a non-voting member grows with the number of
+// members. It bounds the leader's cost per member at any proposal rate.
+const (
+	minLearnerAppendInterval = 2 * time.Millisecond
+	maxLearnerAppendInterval = 4 * time.Millisecond
+	appendIntervalPerMember  = 125 * time.Microsecond
+)
 
 // peer is the state kept per member name, this replica's included.
 type peer struct {
@@ -195,6 +199,7 @@ func (r *Replica) holdAcknowledgement(to *peer, message *raftpb.Message) {
 // flushPeers sends the held messages and returns when the remaining ones are due.
 func (r *Replica) flushPeers() time.Duration {
 	wakeAt := never
+	learnerAppendInterval := min(max(time.Duration(len(r.peersByID))*appendIntervalPerMember, minLearnerAppendInterval), maxLearnerAppendInterval)
 	for _, p := range r.peers {
 		if p.heldAcknowledgement != nil {
 			r.transmit(p, p.heldAcknowledgement)
