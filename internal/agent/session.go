@@ -31,6 +31,8 @@ type session struct {
 	// snapshotEntries counts the entries of the snapshot.
 	snapshotEntries int
 	background      sync.WaitGroup
+	// pendingQueryCount counts the queries whose reply has not been sent.
+	pendingQueryCount atomic.Int32
 
 	// These fields connect the read loop and searchAlternatives.
 	searchMode       atomic.Int32
@@ -105,7 +107,8 @@ func (s *session) readFrames() error {
 		}
 		now := time.Now()
 		mode, reason := s.health.decide(now, s.alternative.Load())
-		if reason != nil {
+		// A return waits for the replies to queries: a repeated adoption would report no writes.
+		if reason != nil && (!errors.Is(reason, errReturning) || s.pendingQueryCount.Load() == 0) {
 			return reason
 		}
 		s.setSearchMode(mode)
@@ -234,7 +237,9 @@ func (s *session) handleQuery(payload []byte) error {
 	if err := query.UnmarshalVT(payload); err != nil {
 		return err
 	}
+	s.pendingQueryCount.Add(1)
 	s.background.Go(func() {
+		defer s.pendingQueryCount.Add(-1)
 		if s.link.send(protocol.AppendMessage(nil, s.agent.table.answerQuery(query))) != nil {
 			s.link.close()
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
@@ -30,6 +31,26 @@ func TestFailoverWritesNothingAndAgentReturnsAfterHoldDown(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			h.expectMaster(ranked[0])
 		})
+	})
+}
+
+// slowListingSwitch lists its flows only after the agent could have returned to a preferred controller.
+type slowListingSwitch struct{ vswitch.Switch }
+
+func (s slowListingSwitch) ListFlows() ([]string, error) {
+	time.Sleep(holdDown + 5*time.Second)
+	return s.Switch.ListFlows()
+}
+
+func TestReturnWaitsForTheReplyToAQuery(t *testing.T) {
+	runScenario(t, func(config *agent.Config) { config.Switch = slowListingSwitch{config.Switch} }, func(w *world, h *hypervisor) {
+		preferred := w.rankControllers(h)[0]
+		preferred.kill()
+		w.waitForDelivery(time.Second)
+		preferred.start(w.log)
+		h.query(protocol.Query_KIND_LIST_FLOWS)
+		time.Sleep(5 * time.Second)
+		h.expectMaster(preferred)
 	})
 }
 
