@@ -51,7 +51,7 @@ Scenarios:` + scenarioHelp.String(),
 	}
 	values, format := addBenchFlags(command.Flags()), addFormatFlag(command)
 	command.MarkFlagsMutuallyExclusive("profile", "scale")
-	for _, name := range []string{"controllers", "non-voters", "fleets", "round-trip", "controller-flag", "keep-directory"} {
+	for _, name := range []string{"controllers", "non-voters", "fleets", "round-trip", "sync-delay", "controller-flag", "keep-directory"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -91,6 +91,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.Uint32Var(&f.voterWeight, "voter-weight", 100, "each voter's share of the agents, where a non-voter's is 100")
 	flags.IntVar(&f.Local.FleetCount, "fleets", 0, "number of fleet processes (default: one per 1,000 agents)")
 	flags.DurationVar(&f.Local.RoundTrip, "round-trip", 0, "round-trip time to add between controllers")
+	flags.DurationVar(&f.Local.SyncDelay, "sync-delay", 0, "time to add to every fsync")
 	flags.StringArrayVar(&f.Local.ControllerArguments, "controller-flag", nil, "`flag` for every controller, as --name=value; repeatable")
 	addAgentTuningFlags(flags, &f.AgentTuning)
 	flags.BoolVar(&f.DisableHedging, "disable-hedging", false, "send each change to one controller at a time")

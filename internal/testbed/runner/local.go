@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -57,6 +58,11 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		BenchmarkFleetCount: cmp.Or(r.Local.FleetCount, (len(r.hypervisors)+agentsPerFleet-1)/agentsPerFleet),
 		ControllerArguments: r.Local.ControllerArguments,
 		ProxyPeers:          r.Scenario.NeedsProxies || r.Local.RoundTrip > 0,
+	}
+	if r.Local.SyncDelay > 0 {
+		if err := process.DelaySyncs(r.Local.SyncDelay); err != nil {
+			return err
+		}
 	}
 	r.Logger.Info("starting the cluster", "controllers", options.VoterCount+options.NonVoterCount, "fleets", options.BenchmarkFleetCount)
 	startContext, cancel := context.WithTimeout(ctx, setupTimeout)

@@ -64,7 +64,9 @@ type LocalOptions struct {
 	// VoterCount defaults to 5, and FleetCount to one per 1,000 agents.
 	VoterCount, NonVoterCount, FleetCount int
 	// RoundTrip is added between every two controllers.
-	RoundTrip           time.Duration
+	RoundTrip time.Duration
+	// SyncDelay is added to every fsync, of the calling process too, until that exits.
+	SyncDelay           time.Duration
 	ControllerArguments []string
 }
 
@@ -86,7 +88,7 @@ func (o *Options) applyDefaults() error {
 		voterCount = o.Topology.GetVoterCount()
 	}
 	switch {
-	case min(o.Rate, o.ClientCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip) < 0:
+	case min(o.Rate, o.ClientCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
 		return errors.New("the rate, the counts and the durations must not be negative")
 	case !(o.AgentFraction > 0 && o.AgentFraction <= 1):
 		return fmt.Errorf("the agent fraction must be above 0 and at most 1, not %v", o.AgentFraction)
