@@ -30,6 +30,9 @@ const DefaultHoldDown = 5 * time.Second
 // handoverRate is the number of agents per second that return to a controller or leave a drained one.
 const handoverRate = 500
 
+// maxPublishDuration is the time after which Publish releases the hub's lock between two publications.
+const maxPublishDuration = 2 * time.Millisecond
+
 // Config configures a Hub.
 type Config struct {
 	Name        string
@@ -158,7 +161,13 @@ func (h *Hub) Publish(publications ...Publication) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := time.Now()
-	for _, publication := range publications {
+	for index, publication := range publications {
+		// Heartbeats need the lock too, and a batch of large transactions takes far longer than their interval.
+		if index > 0 && time.Since(now) > maxPublishDuration {
+			h.mutex.Unlock()
+			h.mutex.Lock() //nolint:staticcheck // A goroutine that has waited for 1 ms acquires the mutex first.
+			now = time.Now()
+		}
 		if h.store == nil {
 			h.clusterID = h.config.GetClusterID()
 			h.store = view.NewStore(entry.NewSeed(h.clusterID), publication.Version-1, nil)
