@@ -5,9 +5,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
 
-// Reaching an entry takes three dependent cache misses: the directory, the
-// partition and the slot. Apply therefore takes each step for a whole update
-// before the next, and prefetches, so that the misses of one step overlap.
+// Reaching an entry takes up to four dependent cache misses: the directory, the
+// partition, the address of a hash table and the slot. Apply therefore takes each
+// step for a whole update before the next, so that the misses of one step overlap.
 
 // lookahead is the number of items that are prefetched before their use.
 const lookahead = 12
@@ -78,6 +78,17 @@ func (s *Store) resolveUpdate(update *Update) {
 	applyWithLookahead(r.entryChanges, s.prefetchEntryChangeID, s.resolveEntryChange)
 	applyWithLookahead(r.addedEdges, s.prefetchEdgeIDs, s.resolveEdge)
 	applyWithLookahead(r.removedEdges, s.prefetchEdgeIDs, s.resolveEdge)
+	for _, change := range r.entryChanges {
+		p := s.partitions.get(change.partition)
+		s.entries.PrefetchAddress(p.entries)
+		s.links.PrefetchAddress(p.subscribers)
+	}
+	for _, edges := range [...][]edge{r.addedEdges, r.removedEdges} {
+		for _, e := range edges {
+			s.links.PrefetchAddress(s.partitions.get(e.parent).children)
+			s.links.PrefetchAddress(s.partitions.get(e.child).parents)
+		}
+	}
 	prefetchStart(r.entryChanges, s.prefetchEntryChange)
 	prefetchStart(r.addedEdges, s.prefetchEdge)
 	prefetchStart(r.removedEdges, s.prefetchEdge)

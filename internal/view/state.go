@@ -2,65 +2,128 @@ package view
 
 import (
 	"iter"
-	"runtime"
+	"maps"
+	"slices"
 	"sync"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
 const (
-	// stateBatchSize is the number of resources in one update of DeriveState.
-	stateBatchSize = 128
-	// maxDeriverCount goroutines produce updates faster than a Store applies them.
-	maxDeriverCount = 3
-	stateQueueDepth = 16
+	// bucketWidth is the size of a bucket's range of partition IDs.
+	bucketWidth    = 1 << 12
+	maxBlockLength = 1024
 )
 
-// DeriveState returns updates that, in any order, take an empty Store to
-// snapshot. Each is valid until the next. Other goroutines decode and derive
-// the resources while the caller applies the updates.
-func DeriveState(snapshot *intent.Snapshot) iter.Seq[*Update] {
-	return func(yield func(*Update) bool) {
-		batches := make(chan []intent.Change, stateQueueDepth)
-		go scanState(snapshot, batches)
-		unused, derived := make(chan *Update, stateQueueDepth), make(chan *Update, stateQueueDepth)
-		for range stateQueueDepth {
-			unused <- new(Update)
-		}
-		var derivers sync.WaitGroup
-		for range min(maxDeriverCount, runtime.GOMAXPROCS(0)) {
-			derivers.Go(func() {
-				for batch := range batches {
-					update := <-unused
-					DeriveUpdate(batch, update)
-					derived <- update
-				}
-			})
-		}
-		go func() {
-			derivers.Wait()
-			close(derived)
-		}()
-		// The loop continues after yield returns false, so that the goroutines end.
-		isActive := true
-		for update := range derived {
-			isActive = isActive && yield(update)
-			unused <- update
-		}
+// buckets groups items by partition ID / bucketWidth. A bucket is a list of blocks, so that it grows without copying.
+type buckets[T any] map[entry.PartitionID]*[][]T
+
+func (b buckets[T]) add(id entry.PartitionID, item T) {
+	blocks := b[id/bucketWidth]
+	if blocks == nil {
+		blocks = &[][]T{make([]T, 0, 16)}
+		b[id/bucketWidth] = blocks
+	}
+	last := &(*blocks)[len(*blocks)-1]
+	if len(*last) < cap(*last) {
+		*last = append(*last, item)
+	} else {
+		*blocks = append(*blocks, append(make([]T, 0, min(2*cap(*last), maxBlockLength)), item))
 	}
 }
 
-// scanState sends the creation of every resource of snapshot to batches, and closes it.
-func scanState(snapshot *intent.Snapshot, batches chan<- []intent.Change) {
-	defer close(batches)
-	batch := make([]intent.Change, 0, stateBatchSize)
-	for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
-		for resource := range snapshot.ScanResources(kind) {
-			if batch = append(batch, intent.Change{New: resource}); len(batch) == stateBatchSize {
-				batches <- batch
-				batch = make([]intent.Change, 0, stateBatchSize)
-			}
+// takeBlocks removes a bucket and appends its blocks to taken.
+func (b buckets[T]) takeBlocks(bucket entry.PartitionID, taken [][]T) [][]T {
+	if blocks := b[bucket]; blocks != nil {
+		delete(b, bucket)
+		return append(taken, *blocks...)
+	}
+	return taken
+}
+
+// derivedKind is what all resources of one kind add to the views.
+type derivedKind struct {
+	records buckets[entry.Record]
+	// dependencies are grouped by Child, because the parents of most are the few partitions of local ports.
+	dependencies buckets[Dependency]
+	roots        []Root
+}
+
+func deriveKind(snapshot *intent.Snapshot, kind intent.Kind) derivedKind {
+	derived := derivedKind{records: buckets[entry.Record]{}, dependencies: buckets[Dependency]{}}
+	var added derivation
+	for resource := range snapshot.ScanResources(kind) {
+		added.records, added.dependencies = added.records[:0], added.dependencies[:0]
+		added.addResource(resource)
+		for _, record := range added.records {
+			derived.records.add(record.Partition, record)
+		}
+		for _, dependency := range added.dependencies {
+			derived.dependencies.add(dependency.Child, dependency)
 		}
 	}
-	batches <- batch
+	derived.roots = added.roots
+	return derived
+}
+
+// DeriveState returns updates that take an empty Store to snapshot. Each is
+// valid until the next. One update has all entries of a range of partitions, so
+// the Store fills each table once, at its final size and while it is in the cache.
+func DeriveState(snapshot *intent.Snapshot) iter.Seq[*Update] {
+	return func(yield func(*Update) bool) {
+		kinds := make([]derivedKind, intent.KindPort-intent.KindHypervisor+1)
+		var group sync.WaitGroup
+		for index := range kinds {
+			group.Go(func() { kinds[index] = deriveKind(snapshot, intent.KindHypervisor+intent.Kind(index)) })
+		}
+		group.Wait()
+		var order []entry.PartitionID
+		var roots []Root
+		for _, derived := range kinds {
+			order = slices.AppendSeq(slices.AppendSeq(order, maps.Keys(derived.records)), maps.Keys(derived.dependencies))
+			roots = append(roots, derived.roots...)
+		}
+		slices.Sort(order)
+		var sorted []entry.Record
+		for _, bucket := range slices.Compact(order) {
+			var records [][]entry.Record
+			var dependencies [][]Dependency
+			for _, derived := range kinds {
+				records, dependencies = derived.records.takeBlocks(bucket, records), derived.dependencies.takeBlocks(bucket, dependencies)
+			}
+			if sorted = sortBucket(records, sorted[:0]); !yield(&Update{Added: sorted}) {
+				return
+			}
+			for _, block := range dependencies {
+				if !yield(&Update{AddedDependencies: block}) {
+					return
+				}
+			}
+		}
+		yield(&Update{AddedRoots: roots})
+	}
+}
+
+// sortBucket returns the records of one bucket in order of partition, in the memory of the empty buffer.
+func sortBucket(blocks [][]entry.Record, buffer []entry.Record) []entry.Record {
+	var offsets [bucketWidth]int
+	for _, block := range blocks {
+		for _, record := range block {
+			offsets[record.Partition%bucketWidth]++
+		}
+	}
+	total := 0
+	for index, count := range &offsets {
+		offsets[index], total = total, total+count
+	}
+	sorted := slices.Grow(buffer, total)[:total]
+	for _, block := range blocks {
+		for _, record := range block {
+			offset := &offsets[record.Partition%bucketWidth]
+			sorted[*offset] = record
+			*offset++
+		}
+	}
+	return sorted
 }

@@ -95,12 +95,15 @@ func resetScratch[T any](scratch []T) []T {
 	return scratch[:0]
 }
 
-const maxScratchLength = 1 << 12
+const maxScratchLength = 1 << 15
 
 // applyEntryChange encodes the net change of one partition once, for its subscribers and for the history.
 func (s *Store) applyEntryChange(change *entryChange) {
 	p := s.partitions.get(change.partition)
 	wasEmpty := p.entries.Len() == 0
+	if wasEmpty {
+		s.entries.Reserve(&p.entries, len(change.added))
+	}
 	var difference entry.Summary
 	s.puts, s.deletes = s.puts[:0], s.deletes[:0]
 	for removed, added := change.removed, change.added; len(removed)+len(added) > 0; {

@@ -11,7 +11,7 @@ import "github.com/nalora-cloud/holdfast/internal/entry"
 // in both lists cancels. After the update, all contributions to one key of a
 // partition have the same value.
 type Update struct {
-	// Removed and Added are sorted by partition and key.
+	// Removed and Added are sorted by partition, and then by key unless Removed is empty.
 	Removed, Added                         []entry.Record
 	RemovedDependencies, AddedDependencies []Dependency
 	RemovedRoots, AddedRoots               []Root

@@ -118,8 +118,11 @@ func (a *Arena[T]) Insert(t *Table, key T) (value *T, found bool) {
 	if found {
 		return &slots[index].Value, true
 	}
-	if count := t.Len(); count == t.getCapacity() && !t.isHashed() || t.isHashed() && count*4 >= len(slots)*3 {
-		a.resize(t, count+1)
+	if count := t.Len() + 1; count > a.getKeyLimit(*t) {
+		if t.isHashed() {
+			count += count / 4
+		}
+		a.resize(t, count)
 		slots = a.GetSlots(*t)
 		index, _ = a.findIndex(*t, slots, key)
 	}
@@ -127,6 +130,21 @@ func (a *Arena[T]) Insert(t *Table, key T) (value *T, found bool) {
 	added := &slots[:index+1][index]
 	*added = Slot[T]{Key: key}
 	return &added.Value, false
+}
+
+// getKeyLimit returns the number of keys that t can hold without a resize.
+func (a *Arena[T]) getKeyLimit(t Table) int {
+	if t.isHashed() {
+		return len(a.hashTables[t.location]) * 3 / 4
+	}
+	return t.getCapacity()
+}
+
+// Reserve resizes t unless it can hold count keys. The caller must then add a key.
+func (a *Arena[T]) Reserve(t *Table, count int) {
+	if count > a.getKeyLimit(*t) {
+		a.resize(t, count)
+	}
 }
 
 // Delete removes key if it is present.
@@ -171,7 +189,7 @@ func (a *Arena[T]) closeGap(slots []Slot[T], gap int) {
 	}
 }
 
-// resize moves t to new slots with room for count keys.
+// resize moves t to new slots that can hold count keys.
 func (a *Arena[T]) resize(t *Table, count int) {
 	previous, previousSlots := *t, a.GetSlots(*t)
 	*t = a.allocate(count)
@@ -194,7 +212,7 @@ func (a *Arena[T]) resize(t *Table, count int) {
 	}
 }
 
-// allocate returns a table without keys that has room for count.
+// allocate returns a table without keys that can hold count.
 func (a *Arena[T]) allocate(count int) Table {
 	if count == 0 {
 		return Table{}
@@ -218,9 +236,16 @@ func (a *Arena[T]) allocate(count int) Table {
 		*last = (*last)[:len(*last)+capacity]
 	}
 	if t.isHashed() {
-		a.hashTables[t.location] = make([]Slot[T], 2*count)
+		a.hashTables[t.location] = make([]Slot[T], count*5/3)
 	}
 	return t
+}
+
+// PrefetchAddress prefetches the address of t's slots, for which the other methods would wait.
+func (a *Arena[T]) PrefetchAddress(t Table) {
+	if t.isHashed() {
+		prefetch.Slice(a.hashTables[t.location:][:1])
+	}
 }
 
 // PrefetchKey prefetches the slots that a lookup of key in t reads first.
