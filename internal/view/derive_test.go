@@ -33,15 +33,22 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 			incremental := view.NewStore(1, 0, nil)
 			var update view.Update
 			kinds := map[entry.Kind]bool{}
+			previousViews := map[string][]entry.Record{}
 			for range 600 {
 				view.DeriveUpdate(intenttest.Apply(state, generator.GenerateRequest()).Changes, &update)
 				incremental.Apply(state.GetVersion(), &update, time.Time{})
 				snapshot := state.Snapshot()
 				whole := view.NewStore(1, state.GetVersion(), view.DeriveState(snapshot))
+				affected, known := incremental.GetAffectedHypervisors(state.GetVersion())
+				require.True(t, known)
 				for _, hypervisor := range intenttest.ListHypervisors() {
 					expected := view.Compute(snapshot, hypervisor)
 					requireComputedView(t, expected, incremental.GetRecords(hypervisor))
 					requireComputedView(t, expected, whole.GetRecords(hypervisor))
+					if !slices.Equal(previousViews[hypervisor], expected) {
+						require.Contains(t, affected, hypervisor)
+					}
+					previousViews[hypervisor] = expected
 					for _, record := range expected {
 						kinds[record.Kind()] = true
 					}

@@ -135,6 +135,11 @@ func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests 
 			}
 		}
 	}
+	snapshot := state.Snapshot()
+	whole := view.NewStore(1, state.GetVersion(), view.DeriveState(snapshot))
+	for _, hypervisor := range hypervisors {
+		requireComputedView(t, view.Compute(snapshot, hypervisor), whole.GetRecords(hypervisor))
+	}
 	require.True(t, slices.ContainsFunc(agents, func(agent modelAgent) bool { return agent.patchCount > 0 }), "a snapshot has a patch")
 }
 
