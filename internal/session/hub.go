@@ -165,7 +165,7 @@ func (h *Hub) Publish(publications ...Publication) {
 		// Heartbeats need the lock too, and a batch of large transactions takes far longer than their interval.
 		if index > 0 && time.Since(now) > maxPublishDuration {
 			h.mutex.Unlock()
-			h.mutex.Lock() //nolint:staticcheck // A goroutine that has waited for 1 ms acquires the mutex first.
+			h.mutex.Lock() // A goroutine that has waited for 1 ms acquires the mutex first.
 			now = time.Now()
 		}
 		if h.store == nil {
