@@ -42,7 +42,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	}{
 		{"steady", r.LatencyMs.Steady}, {"fault", r.LatencyMs.Fault}, {"recovery", r.LatencyMs.Recovery},
 		{"steady, fan-out > 1,000", r.WideLatencyMs.Steady}, {"fault, fan-out > 1,000", r.WideLatencyMs.Fault},
-		{"recovery, fan-out > 1,000", r.WideLatencyMs.Recovery}, {"bulk transactions", r.BulkLatencyMs},
+		{"recovery, fan-out > 1,000", r.WideLatencyMs.Recovery}, {"bulk changes", r.BulkLatencyMs},
 		{"all, to the acknowledgement only", r.AcknowledgementMs},
 	} {
 		if row.Count > 0 {

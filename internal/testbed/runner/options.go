@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
@@ -30,8 +31,9 @@ type Options struct {
 	Duration time.Duration
 	// FaultCount is the number of repetitions of the scenario's fault. Default: 1.
 	FaultCount int
-	// Fairness is workload.Options.Fairness.
+	// Fairness and BulkLoad are those of workload.Options.
 	Fairness bool
+	BulkLoad workload.BulkLoad
 	// AgentFraction is the share of the hypervisors that get an agent. Default: 1.
 	AgentFraction float64
 	// VoterWeight, if set, is each voter's share of the agents, where a non-voter's is 100.
@@ -90,6 +92,8 @@ func (o *Options) applyDefaults() error {
 	switch {
 	case min(o.Rate, o.ClientCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
 		return errors.New("the rate, the counts and the durations must not be negative")
+	case o.BulkLoad != "" && (!o.Fairness || !slices.Contains(workload.BulkLoads, o.BulkLoad)):
+		return fmt.Errorf("bulk load %q needs fairness, and must be one of %q", o.BulkLoad, workload.BulkLoads)
 	case !(o.AgentFraction > 0 && o.AgentFraction <= 1):
 		return fmt.Errorf("the agent fraction must be above 0 and at most 1, not %v", o.AgentFraction)
 	case voterCount < o.Scenario.MinVoterCount:

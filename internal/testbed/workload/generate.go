@@ -19,15 +19,10 @@ type Options struct {
 	// Rate is the number of changes per second. 0 means Profile.Rate.
 	Rate     int
 	Duration time.Duration
-	// Fairness adds a tenant with 10,000 ports to the profile, and every 5 s a
-	// Bulk transaction of 10,000 operations that migrates all of them.
+	// Fairness adds 10,000 ports to the profile, and the Bulk changes of BulkLoad.
 	Fairness bool
+	BulkLoad BulkLoad
 }
-
-const (
-	bulkPortCount = 10_000
-	bulkInterval  = 5 * time.Second
-)
 
 // hotRanks are the positions, by descending size, of the tenants that receive
 // hotShare of the changes. Other changes fall on tenants in proportion to size.
@@ -83,7 +78,7 @@ func Generate(options Options) *Workload {
 		})
 	}
 	if options.Fairness {
-		g.addBulkTenant(result, options.Duration)
+		g.addBulkLoad(result, options, rate)
 	}
 	return result
 }
@@ -197,21 +192,6 @@ func (g *generator) generateRuleChange(t *tenant) (operation *holdfastv1.Operati
 		PortMin: firstPort, PortMax: firstPort + g.random.Uint32N(4),
 		RemoteCidr: formatAddress(g.random.IntN(t.networkCount), 0) + "/16",
 	}), id
-}
-
-func (g *generator) addBulkTenant(result *Workload, duration time.Duration) {
-	const networkCount = 4
-	bulk := g.newTenant("bulk", bulkPortCount, networkCount)
-	result.Initial = bulk.appendInitial(result.Initial)
-	for at := bulkInterval / 2; at < duration; at += bulkInterval {
-		change := Change{At: at, OrderingKey: bulk.id, Bulk: true}
-		for index := range bulkPortCount {
-			g.migratePort(&bulk.ports[index])
-			change.Operations = append(change.Operations, bulk.newPortPut(index))
-		}
-		result.Changes = append(result.Changes, change)
-	}
-	sortChanges(result.Changes)
 }
 
 func sortChanges(changes []Change) {

@@ -120,3 +120,20 @@ func TestChangesCommuteAcrossOrderingKeys(t *testing.T) {
 		t.Errorf("the number of ports grew by %d, expected at most one for each tenant", growth)
 	}
 }
+
+func TestEachBulkLoadIsValid(t *testing.T) {
+	for load, expected := range map[BulkLoad][2]int{BulkBoth: {1, 10_000}, BulkTransaction: {1, 10_000}, BulkTenant: {1091, 1}} {
+		generated, _ := generateProfile(t, "small", Options{Duration: 3 * time.Second, Fairness: true, BulkLoad: load})
+		state := intent.NewState()
+		applyOperations(t, state, generated.Initial)
+		var actual [2]int
+		for _, change := range generated.Changes {
+			if applyOperations(t, state, change.Operations); change.Bulk {
+				actual = [2]int{actual[0] + 1, len(change.Operations)}
+			}
+		}
+		if actual != expected {
+			t.Errorf("%s: got %d bulk changes of %d operations, expected %v", load, actual[0], actual[1], expected)
+		}
+	}
+}

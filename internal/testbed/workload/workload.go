@@ -27,7 +27,7 @@ type Change struct {
 	// OrderingKey, if not empty, delays the change until its predecessor with
 	// the same key is acknowledged. Changes with different keys commute.
 	OrderingKey string
-	// Bulk marks the large transactions of Options.Fairness.
+	// Bulk marks the changes of Options.Fairness.
 	Bulk bool
 }
 

@@ -1,0 +1,62 @@
+package workload
+
+import (
+	"strconv"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+const (
+	bulkPortCount = 10_000
+	bulkInterval  = 5 * time.Second
+)
+
+// BulkLoad says how Options.Fairness divides and migrates its 10,000 ports.
+type BulkLoad string
+
+const (
+	// BulkBoth migrates one tenant's ports in one transaction every 5 s. It is the default.
+	BulkBoth BulkLoad = "both"
+	// BulkTenant migrates one tenant's ports singly, as often as the profile's ports change.
+	BulkTenant BulkLoad = "tenant"
+	// BulkTransaction migrates the ports of 2,000 small tenants in one transaction every 5 s.
+	BulkTransaction BulkLoad = "transaction"
+)
+
+// BulkLoads lists the valid values.
+var BulkLoads = []BulkLoad{BulkBoth, BulkTenant, BulkTransaction}
+
+func (g *generator) addBulkLoad(result *Workload, options Options, rate int) {
+	tenantCount, networkCount := 1, 4
+	if options.BulkLoad == BulkTransaction {
+		tenantCount, networkCount = 2000, 1
+	}
+	tenants, size := make([]tenant, tenantCount), bulkPortCount/tenantCount
+	for index := range tenants {
+		tenants[index] = g.newTenant("bulk"+strconv.Itoa(index), size, networkCount)
+		result.Initial = tenants[index].appendInitial(result.Initial)
+	}
+	migrate := func(index int) *holdfastv1.Operation {
+		owner := &tenants[index/size]
+		g.migratePort(&owner.ports[index%size])
+		return owner.newPortPut(index % size)
+	}
+	interval := bulkInterval
+	if options.BulkLoad == BulkTenant {
+		interval = time.Second * time.Duration(options.Profile.Ports) / time.Duration(bulkPortCount*rate)
+	}
+	for at := interval / 2; at < options.Duration; at += interval {
+		change := Change{At: at, OrderingKey: "bulk", Bulk: true}
+		if options.BulkLoad == BulkTenant {
+			index := g.random.IntN(bulkPortCount)
+			change.Operations, change.OrderingKey = append(change.Operations, migrate(index)), tenants[0].formatID("port", index)
+		} else {
+			for index := range bulkPortCount {
+				change.Operations = append(change.Operations, migrate(index))
+			}
+		}
+		result.Changes = append(result.Changes, change)
+	}
+	sortChanges(result.Changes)
+}
