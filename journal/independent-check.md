@@ -65,6 +65,8 @@ Reading the main paths of `agent`, `session`, `view`, `reconcile`, `controller` 
 | `7e7bd64` | The bridge test compares the table instead of counting adds, and has a second case | As strict. |
 | `0202c72` | The simulation draws delays differently | Same assertions. |
 | `e139777` | Any move up the preference order is no false failover | A looser figure, but no promise check changed. |
+| `4c053e6` | `RunInParallel` limits the loaded clusters that run at once | Same workloads, seeds, bounds and assertions. The runs lose only the contention that they caused each other. |
+| `f5ec454` | The planted defects' partition lasts 4 s instead of 1 s | Same assertions. After 1 s an agent could resume its session, so `apply-before-end` sometimes had nothing to write early (2 of 9 runs). Not reviewed by a second checker. |
 
 ## Not covered
 
