@@ -33,7 +33,7 @@ Chosen: `pagetree`, for every table. Go maps were not measured, because they hav
 
 Wrong guesses: smaller pages and the last-leaf hint were both expected to help, and neither did.
 
-**The 20 ms goal is missed by a factor of about five**: the final code takes 75–112 ms. A port migration makes about 17 tree operations, and its profile is spread over all of them. 2 µs per operation would need hash indexes for addresses and slots, with their own copy-on-write scheme, or validation off the apply goroutine. Neither was built.
+**The 20 ms goal is missed by a factor of about five**: this version took 75–112 ms. A port migration made about 17 tree operations, and its profile was spread over all of them. 2 µs per operation would need hash indexes for addresses and slots, with their own copy-on-write scheme, or validation off the apply goroutine. Neither was built. [log-execution.md](log-execution.md) describes the later work, which changed the slots, the search and the checkpoint loader.
 
 A snapshot after every transaction raises a migration from 21–25 µs to 66–73 µs, because each table's path is copied. Controllers therefore take a snapshot only when a reader asks for one.
 
@@ -43,7 +43,7 @@ A stored port has copies of its tunnel IP, tenant number and group indexes. Deri
 
 ## Checkpoints contain the indexes
 
-Rebuilding them would cost about as much as applying every resource again, which at 8 to 10 µs per port is 2 s for the ports alone. Loading the dump takes 0.22–0.27 s, and 2.4 s at scale 10. The price is that key layouts are part of the format (pinned by a golden file) and that consistency between tables rests on the checksums. Decoders return zeros on malformed input, and the fuzz target repairs checksums to exercise that.
+Rebuilding them would cost about as much as applying every resource again, which at 8 to 10 µs per port is 2 s for the ports alone. Loading the dump on one goroutine took 0.22–0.27 s, and 2.4 s at scale 10. The price is that key layouts are part of the format (pinned by a golden file) and that consistency between tables rests on the checksums. Decoders return zeros on malformed input, and the fuzz target repairs checksums to exercise that.
 
 ## A bug that the tests found
 

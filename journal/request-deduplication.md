@@ -25,7 +25,9 @@ The payload hash covers the parsed values, not protobuf bytes, whose order can d
 
 ## Storage
 
-The records are one more `pagetree` table, keyed by 128 bits of the SHA-256 of `request_id`, so snapshots and checkpoints need no extra code. There is no expiry queue: each log entry moves a cursor past 8 live records and evicts the expired ones on the way. At 2,000 requests/s the table held 383,500 records, 6.5% above the 360,000 that 3 minutes require; at 20,000/s it held 3,836,000.
+The records are one more `pagetree` table, so snapshots and checkpoints need no extra code. Its key is the elapsed log time at which a record should expire, plus a sequence number. Each log entry examines up to 16 records that are due, and evicts them or, if a clock has moved, adds them again with a later key. A hash index from 128 bits of the SHA-256 of `request_id` to the key is outside the snapshots, and is rebuilt after a restore or a fork. At 20,000 requests/s the table held 3,635,000 records, 1% above what 3 minutes require.
+
+The first version was keyed by the hash and had no expiry order: each log entry moved a cursor past 8 live records. It held 3,836,000 records, and every request wrote to a random page ([log-execution.md](log-execution.md)).
 
 ## Evidence
 
