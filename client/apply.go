@@ -124,15 +124,13 @@ func (c *call) run() (*holdfastv1.ApplyResponse, error) {
 				backoff, c.failed = min(2*backoff, maximumRetryBackoff), nil
 				continue
 			}
-			if c.lastError != nil {
-				timer.Reset(c.attemptTimeout)
-			}
+			timer.Reset(c.attemptTimeout)
 		}
 		select {
 		case <-c.resultSignal:
 		case <-timer.C:
 			c.handleTimeout()
-			timer.Reset(min(c.attemptTimeout, hedgeRetryInterval+c.sizeDelay))
+			timer.Reset(minimumHedgeDelay + c.sizeDelay)
 		case <-c.ctx.Done():
 		}
 		for finished := c.takeFinishedAttempt(); finished != nil; finished = c.takeFinishedAttempt() {

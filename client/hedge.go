@@ -12,8 +12,11 @@ const (
 	// succeed before a silent leader is replaced, which takes longer than the upper one.
 	minimumHedgeDelay = 25 * time.Millisecond
 	maximumHedgeDelay = 200 * time.Millisecond
-	// hedgeRetryInterval bounds the time between a call's later decisions to hedge.
-	hedgeRetryInterval = 50 * time.Millisecond
+	// demotionDelay is the silence after which an endpoint gets no new calls, even
+	// without evidence. Shorter gaps are common under overload, when relaying makes it worse.
+	demotionDelay = 150 * time.Millisecond
+	// lostAttemptTimeout is the wait before a hedge if the endpoint completes other calls.
+	lostAttemptTimeout = time.Second
 	// delayPerOperation extends delays and timeouts for large transactions.
 	delayPerOperation = 200 * time.Microsecond
 	// unhedgedAttemptTimeout ends an attempt when hedging is disabled.
@@ -61,9 +64,9 @@ func (b *hedgeBudget) takeCredit(callCount uint64) bool {
 	return true
 }
 
-// selectHedgeTarget runs each time the hedge delay passes without a result. It
+// selectHedgeTarget runs after the hedge delay, and then every minimumHedgeDelay. It
 // steers new calls away from silent endpoints, and returns the endpoint for an
-// additional attempt, or nil.
+// additional attempt, or nil. An endpoint that completes other calls is only slow.
 //
 // There is evidence that a hedge helps if another endpoint has served a whole
 // call, from request to response, during which this call's endpoints completed
@@ -71,21 +74,28 @@ func (b *hedgeBudget) takeCredit(callCount uint64) bool {
 // of responses is no evidence. Any other hedge is speculative. Each kind has its
 // own budget, so that speculation cannot use up what a failover needs.
 func (c *call) selectHedgeTarget() *endpoint {
-	threshold := getMonotonicTime() - c.attemptTimeout
-	silentSince := c.lastAttemptStart
+	now, silentSince := getMonotonicTime(), c.lastAttemptStart
 	for _, pending := range c.pending {
-		if pending.target.getLastCompletion() < threshold {
+		lastCompletion := pending.target.getLastCompletion()
+		if now-max(pending.start, lastCompletion) > max(c.attemptTimeout, demotionDelay) {
 			pending.target.demote(healthSilent)
 		}
-		silentSince = max(silentSince, pending.target.getLastCompletion())
+		silentSince = max(silentSince, lastCompletion)
 	}
-	if silentSince < threshold {
+	if now-silentSince >= c.attemptTimeout {
 		lacksEvidence := func(e *endpoint) bool {
 			return time.Duration(e.lastCompletedStart.Load()) <= silentSince || c.isPending(e)
 		}
-		if target := c.client.pool.selectEndpoint(lacksEvidence); target != nil && c.client.hedgeBudget.takeCredit(c.client.callCount.Load()) {
-			return target
+		if target := c.client.pool.selectEndpoint(lacksEvidence); target != nil {
+			for _, pending := range c.pending {
+				pending.target.demote(healthSilent)
+			}
+			if c.client.hedgeBudget.takeCredit(c.client.callCount.Load()) {
+				return target
+			}
 		}
+	} else if now-c.lastAttemptStart < lostAttemptTimeout+c.sizeDelay {
+		return nil
 	}
 	if target := c.client.pool.selectEndpoint(c.isPendingOrFailed); target != nil && c.client.hedgeBudget.takeToken() {
 		return target
