@@ -14,7 +14,11 @@ import (
 func DeriveUpdate(changes []intent.Change, update *Update) {
 	removed := derivation{update.Removed[:0], update.RemovedDependencies[:0], update.RemovedRoots[:0]}
 	added := derivation{update.Added[:0], update.AddedDependencies[:0], update.AddedRoots[:0]}
-	for _, change := range changes {
+	for index, change := range changes {
+		if index == sampleSize {
+			removed.extrapolateCapacity(len(changes))
+			added.extrapolateCapacity(len(changes))
+		}
 		removedBefore, addedBefore := removed, added
 		removed.addResource(change.Old)
 		added.addResource(change.New)
@@ -28,6 +32,16 @@ func DeriveUpdate(changes []intent.Change, update *Update) {
 		Removed: removed.records, RemovedDependencies: removed.dependencies, RemovedRoots: removed.roots,
 		Added: added.records, AddedDependencies: added.dependencies, AddedRoots: added.roots,
 	}
+}
+
+// sampleSize is the number of changes from which DeriveUpdate estimates the size of a large update.
+const sampleSize = 64
+
+// extrapolateCapacity grows c, which has sampleSize changes, for changeCount typical ones.
+func (c *derivation) extrapolateCapacity(changeCount int) {
+	const maxItemsPerChange = 16
+	estimate := func(length int) int { return min(length, maxItemsPerChange*sampleSize) * changeCount / sampleSize }
+	c.records, c.dependencies = slices.Grow(c.records, estimate(len(c.records))), slices.Grow(c.dependencies, estimate(len(c.dependencies)))
 }
 
 // sortRecords sorts by partition and key.

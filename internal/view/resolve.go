@@ -1,6 +1,8 @@
 package view
 
 import (
+	"slices"
+
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
@@ -65,6 +67,7 @@ func (s *Store) resolveUpdate(update *Update) {
 		change.added, added = cutPartition(added, change.id)
 		r.entryChanges = append(r.entryChanges, change)
 	}
+	r.addedEdges, r.removedEdges = slices.Grow(r.addedEdges, len(update.AddedDependencies)), slices.Grow(r.removedEdges, len(update.RemovedDependencies))
 	for _, added := range update.AddedDependencies {
 		r.addedEdges = append(r.addedEdges, edge{Dependency: added})
 	}

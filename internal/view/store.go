@@ -95,7 +95,7 @@ func resetScratch[T any](scratch []T) []T {
 	return scratch[:0]
 }
 
-const maxScratchLength = 1 << 15
+const maxScratchLength = 1 << 12
 
 // applyEntryChange encodes the net change of one partition once, for its subscribers and for the history.
 func (s *Store) applyEntryChange(change *entryChange) {
