@@ -29,6 +29,8 @@ The heap includes the history, which is full (32 MiB). A change costs more at 1x
 
 The goal was a third of the cost per change; the result is half. `Unsubscribe` gained nothing, because it now traverses the graph where it used to read a table.
 
+One run of `steady --fairness` for 11 s at `nalora`, after step 7, had no false failover; [failover-levers.md](failover-levers.md) reports 214 on another machine. Its p99 was still 2.5 s.
+
 ## Each step
 
 | Step | Its own gain |
@@ -40,6 +42,7 @@ The goal was a third of the cost per change; the result is half. `Unsubscribe` g
 | 5. Build in order of partition, so that each table is filled once | 10x: build from 6.3–7.5 to 4.6–6.2 s (not side by side) |
 | 6. Prefetch the address of a hash table; build edges in blocks of 1,024 | 10x, four runs: change from 6.1–7.5 to 4.9–5.8 µs, build from 5.8–6.2 to 3.8–5.2 s |
 | 7. `Publish` releases the lock every 2 ms between log entries | Not measured. Before, the bound was 192 entries of any size |
+| 8. Presize a large update from its first 64 changes (after the table above) | 1x, the controller's `BenchmarkApply`: a transaction of 10,000 migrations allocates 29 MB instead of 38, and takes 88 and 103 ms instead of 117 (single runs) |
 
 The layout of step 1:
 
