@@ -30,7 +30,7 @@ One profile of the leader at 4,000 calls/s (three controllers, three agents, `sm
 | State machine and views | 47 |
 | Whole process | 369 |
 
-The transport costs five times as much as the handler, so the handler was left simple. A streaming Apply is the lever if the leader's CPU becomes the limit; it was not built.
+The transport costs five times as much as the handler. That led to [ApplyStream](api-batching.md).
 
 ## Logging that cannot block
 

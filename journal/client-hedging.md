@@ -8,10 +8,34 @@ The client is on the measured path. A killed leader closes its connections, but 
 
 - Calls go to the leader, so a follower's fault delays no call. Probes and the `Holdfast-Leader` header name it.
 - Requests use `http.ClientConn` directly. `http.Transport` dials and retries by itself, which hides whether a request was sent; "refused" needs that fact.
-- After 25 to 50 ms without a completion, an endpoint stops receiving new calls until a probe succeeds.
-- A hedge is free if another endpoint served a whole call while this call's endpoints completed nothing. Other hedges share a budget of 100 per second.
+- An endpoint is silent when it has completed no call for four times the mean latency (25 to 200 ms). Only then are its calls hedged; on an endpoint that is merely slow, after 1 s.
+- There is evidence for a hedge if another endpoint served a whole call during that silence. Such hedges spend credit: one per ten calls, 512 at the start, at most 4,096. Other hedges share a budget of 100 per second.
+- With evidence, or after 150 ms of silence, the endpoint receives no new calls until a probe succeeds.
 
-## Measurements
+## Hedging under overload
+
+In the first design, hedges with evidence were free, the delay was at most 50 ms, and any silence of that length sent all new calls through the followers. At 14,000 changes/s the p99 was 1.3 s with hedging and 159 ms without. Followers relay to the same leader, so under overload both reactions only add work.
+
+The runs are `bench --profile small --agent-fraction 0.02 --rate 20000 --duration 8s`, 160,000 changes from ten clients, with every process on six cores that other work also used (load average 30 to 85). That is at or above capacity. Runs with and without hedging alternated.
+
+| Version | Hedges | Acknowledgement p99 (ms) | The same with `--disable-hedging` |
+|---|---|---|---|
+| First design, unary calls | 51,910 | 23,615 | Not run |
+| Streams; credit; delay up to 200 ms | 2,989; 1,152; 7,172; 1,324; 6,321; 5,419 | 1,695; 867; 2,296; 239; 2,193; 2,812 | 558; 233; 500; 43; 1,259; 276 |
+| And new calls stay for 150 ms | 36; 1,611; 1,227; 6,663 | 274; 458; 425; 3,168 | 500; 43; 1,259; 276 |
+| And no hedge of a slow endpoint (current) | 1,099; 1,905; 2,696 | 779; 3,337; 2,945 | 1,176; 2,841; 249 |
+
+I expected the budget to be enough. It was not: with under 5% of hedges, the second row is still worse in all six pairs, which pointed to the diverted new calls. The last two rows are better than no hedging in three pairs of seven. The noise is larger than any remaining difference, so these runs show that the current rule hedges under 2% of the calls, not that it costs nothing. One more run of the second row's version, without a partner, had 17,521 hedges and a p99 of 7,290 ms.
+
+Faults did not get slower. `small` at 2,000 changes/s on the same cores, fault-window p99 in ms, one value per fault:
+
+| Scenario | First design (`fd3fc96`) | Second row above | Current |
+|---|---|---|---|
+| `crash-leader` | 20, 18, 17 | 11, 16, 18 | Not run; a reset is retried, not hedged |
+| `pause-leader` | 252, 254, 258 | 222, 220, 218 | 222, 229, 224 |
+| `isolate-master` | 306, 296 | Not run | 292, 301 |
+
+## Measurements of the first design
 
 Five controllers and one client on 12 cores of a shared 32-core machine, no agents. An open loop of one-operation transactions; the figure is the p99 from scheduled send to acknowledgement in the 5 s after the fault, one value per run. It excludes delivery to switches, which `holdfast bench` includes.
 
@@ -34,7 +58,7 @@ With the machine's load average near 100, the same runs at 2,000 calls/s gave 11
 1. **Silence as evidence.** The first rule made a hedge free when this endpoint had completed nothing for 25 ms and another had. Starved controllers answer in batches, so that was true most of the time: 12,000 calls sent 18,605 hedges. `TestHedgesStayWithinBudgetWhileControllersAnswerInBatches` reproduces it (3,238 hedges for 2,000 calls). Requiring a whole call elsewhere scales the threshold with the current latency. It is not a hard bound: saturated runs of 120,000 calls still sent up to 30,000 hedges.
 2. **`rate.Limiter.Allow` from many goroutines** gave 188 tokens where 175 were due, because it reads the clock before it locks. A mutex around it fixed that.
 3. **At most three pending attempts.** With three of seven controllers paused, a call could have all three on them and waited 2.8 s for the ping timeout. The limit is gone.
-4. **One connection per controller.** I assumed that HTTP/2 multiplexing would do. `net/http` serializes each connection's frames, and one connection saturated with most cores idle. Alternating runs:
+4. **One connection per controller.** I assumed that HTTP/2 multiplexing would do. `net/http` serializes each connection's frames, and one connection saturated with most cores idle. Eight connections fixed that, until [one stream](api-batching.md) replaced them. Alternating runs:
 
 | Connections | `BenchmarkApply`, 12 cores (µs per call) | p99 at 20,000 calls/s, no fault |
 |---|---|---|

@@ -9,8 +9,8 @@ import (
 	"github.com/nalora-cloud/holdfast/client"
 )
 
-// changesPerClient is the rate above which the load gets another client. One
-// HTTP/2 connection writes its requests one at a time: see journal/benchmark.md.
+// changesPerClient is the rate above which the load gets another client, so that a
+// higher rate does not come with larger, cheaper messages: see journal/api-batching.md.
 const changesPerClient = 2000
 
 // clientPool spreads calls over clients in turn.
