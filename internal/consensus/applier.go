@@ -23,7 +23,10 @@ const (
 	// Entries that are small but slow to apply also trigger a checkpoint: after
 	// minApplyDuration, or checkpointDurationRatio times the last one's duration.
 	minApplyDuration        = 3 * time.Second
-	checkpointDurationRatio = 4
+	checkpointDurationRatio = 8
+	// backlogFactor raises both thresholds while the state machine is behind,
+	// because writing a checkpoint slows it further.
+	backlogFactor = 4
 )
 
 // applier owns the state machine.
@@ -94,26 +97,31 @@ func (a *applier) applyEntries(task replica.Task) error {
 	clear(a.entries)
 	a.entries = a.entries[:0]
 
-	if a.isCheckpointDue() && !a.isWritingCheckpoint.Swap(true) {
+	if a.isCheckpointDue(task.HasBacklog) && !a.isWritingCheckpoint.Swap(true) {
 		a.startCheckpoint(task.Entries[len(task.Entries)-1])
 	}
 	return nil
 }
 
-func (a *applier) isCheckpointDue() bool {
+func (a *applier) isCheckpointDue(hasBacklog bool) bool {
+	factor := a.thresholdFactor
+	if hasBacklog {
+		factor *= backlogFactor
+	}
 	byteLimit := max(a.config.CheckpointLogBytes, a.checkpointBytes.Load()/checkpointSizeRatio)
 	durationLimit := max(int64(minApplyDuration), a.checkpointDuration.Load()*checkpointDurationRatio)
-	return max(float64(a.logBytes)/float64(byteLimit), float64(a.applyDuration)/float64(durationLimit)) >= a.thresholdFactor
+	return max(float64(a.logBytes)/float64(byteLimit), float64(a.applyDuration)/float64(durationLimit)) >= factor
 }
 
 func (a *applier) startCheckpoint(lastEntry *raftpb.Entry) {
 	header := checkpoint.Header{Index: lastEntry.GetIndex(), Term: lastEntry.GetTerm()}
-	payload := a.config.StateMachine.Checkpoint()
+	payload, release := a.config.StateMachine.Checkpoint()
 	a.logBytes, a.applyDuration = 0, 0
 	a.startWorker(func() error {
 		defer a.isWritingCheckpoint.Store(false)
 		startedAt := time.Now()
 		size, err := a.directory.checkpoints.Write(a.ctx, header, payload)
+		release()
 		if err != nil {
 			// The log still holds every entry, and the next threshold tries again.
 			if a.ctx.Err() == nil {

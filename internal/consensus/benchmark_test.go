@@ -18,9 +18,9 @@ import (
 // discardMachine has no state, so that a benchmark measures consensus alone.
 type discardMachine struct{}
 
-func (discardMachine) Apply(entries []Entry) [][]byte  { return make([][]byte, len(entries)) }
-func (discardMachine) Checkpoint() io.WriterTo         { return strings.NewReader("") }
-func (discardMachine) Restore(uint64, io.Reader) error { return nil }
+func (discardMachine) Apply(entries []Entry) [][]byte    { return make([][]byte, len(entries)) }
+func (discardMachine) Checkpoint() (io.WriterTo, func()) { return strings.NewReader(""), func() {} }
+func (discardMachine) Restore(uint64, io.Reader) error   { return nil }
 
 func configureBenchmark(config *Config) {
 	config.Logger, config.StateMachine = slog.New(slog.DiscardHandler), discardMachine{}

@@ -70,8 +70,8 @@ func (c listCheckpoint) WriteTo(writer io.Writer) (int64, error) {
 	return buffer.WriteTo(writer)
 }
 
-func (m *listMachine) Checkpoint() io.WriterTo {
-	return listCheckpoint{&m.checkpointGate, m.getCommands()}
+func (m *listMachine) Checkpoint() (io.WriterTo, func()) {
+	return listCheckpoint{&m.checkpointGate, m.getCommands()}, func() {}
 }
 
 func (m *listMachine) Restore(index uint64, reader io.Reader) error {

@@ -53,8 +53,9 @@ type StateMachine interface {
 	// Apply receives every index in order and returns one result per entry.
 	// It must not retain the entries slice.
 	Apply(entries []Entry) (results [][]byte)
-	// Checkpoint returns the current state at once; WriteTo runs in the background.
-	Checkpoint() io.WriterTo
+	// Checkpoint returns the current state at once. WriteTo runs in the background,
+	// and release is called after it.
+	Checkpoint() (payload io.WriterTo, release func())
 	// Restore replaces the state with a checkpoint taken at index. The checksum
 	// is verified before the call. It is not called for the empty initial state
 	// of a new cluster, whose first entry has index 2.

@@ -133,14 +133,21 @@ func BenchmarkApply(b *testing.B) {
 			measurePhase(b, fmt.Sprint("batch-", batchSize), changesPerPhase, func() { applyChanges(batchSize) })
 		}
 	}
-	measurePhase(b, "after-snapshot", changesPerPhase, func() {
-		log.machine.Checkpoint()
+	measurePhase(b, "after-checkpoint", changesPerPhase, func() {
+		_, release := log.machine.Checkpoint()
+		release()
 		applyChanges(500)
 	})
+	writeCheckpoint := func(writer io.Writer) (byteCount int64, err error) {
+		payload, release := log.machine.Checkpoint()
+		defer release()
+		return payload.WriteTo(writer)
+	}
 	written := make(chan error)
 	measurePhase(b, "with-checkpoint", changesPerPhase, func() {
-		go func(checkpoint io.WriterTo) {
-			_, err := checkpoint.WriteTo(io.Discard)
+		go func(payload io.WriterTo, release func()) {
+			_, err := payload.WriteTo(io.Discard)
+			release()
 			written <- err
 		}(log.machine.Checkpoint())
 		applyChanges(500)
@@ -154,11 +161,11 @@ func BenchmarkApply(b *testing.B) {
 
 	var checkpoint bytes.Buffer
 	measurePhase(b, "checkpoint", 1, func() {
-		byteCount, err := log.machine.Checkpoint().WriteTo(io.Discard)
+		byteCount, err := writeCheckpoint(io.Discard)
 		require.NoError(b, err)
 		b.ReportMetric(float64(byteCount)/(1<<20), "checkpoint-MiB")
 	})
-	_, err = log.machine.Checkpoint().WriteTo(&checkpoint)
+	_, err = writeCheckpoint(&checkpoint)
 	require.NoError(b, err)
 	log.machine = newBenchmarkMachine(b)
 	measurePhase(b, "restore", 1, func() {

@@ -61,11 +61,21 @@ func (m *stateMachine) publishSettings() {
 func (m *stateMachine) publishState() {
 	m.publishSettings()
 	if m.hub != nil {
-		m.hub.Reset(m.state.GetVersion(), view.DeriveState(m.state.Snapshot()))
+		defer m.state.ReleaseSnapshot()
+		m.hub.Reset(m.state.GetVersion(), view.DeriveState(m.state.ShareSnapshot()))
 	}
 }
 
-func (m *stateMachine) Checkpoint() io.WriterTo { return m.getSnapshot() }
+func (m *stateMachine) Checkpoint() (payload io.WriterTo, release func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := m.state // Restore may replace it before the release.
+	return state.ShareSnapshot(), func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		state.ReleaseSnapshot()
+	}
+}
 
 func (m *stateMachine) Restore(index uint64, reader io.Reader) error {
 	state, err := intent.ReadCheckpoint(reader)

@@ -23,6 +23,8 @@ type State struct {
 	current Snapshot
 	// requests is nil until getRequestIndex.
 	requests *requestIndex
+	// sharedCount is the number of results of ShareSnapshot that have not been released.
+	sharedCount int
 	// targets is the last result of GetTargets.
 	targets *Targets
 	// prepared and transaction keep their buffers between commands.
@@ -82,6 +84,26 @@ func (s *State) Snapshot() *Snapshot {
 		s.current.tables[i].Freeze()
 	}
 	return new(s.current)
+}
+
+// ShareSnapshot is Snapshot for a reader that calls ReleaseSnapshot when it is
+// done. Writes copy pages only until then, instead of once for each page of the state.
+func (s *State) ShareSnapshot() *Snapshot {
+	shared := s.current
+	for i := range shared.tables {
+		shared.tables[i] = s.current.tables[i].Share()
+	}
+	s.sharedCount++
+	return &shared
+}
+
+// ReleaseSnapshot ends the use of one result of ShareSnapshot.
+func (s *State) ReleaseSnapshot() {
+	if s.sharedCount--; s.sharedCount == 0 {
+		for i := range s.current.tables {
+			s.current.tables[i].Unshare()
+		}
+	}
 }
 
 // SnapshotHypervisors is Snapshot for the version, settings, hypervisors and

@@ -25,6 +25,8 @@ type Task struct {
 	Entries    []*raftpb.Entry
 	// Proposals are this replica's proposals among Entries, in order.
 	Proposals []*Proposal
+	// HasBacklog says that committed entries wait long for the state machine.
+	HasBacklog bool
 }
 
 // deliveryState decouples the state machine from Raft. Raft considers an entry
@@ -95,7 +97,7 @@ func (r *Replica) deliverEntries() {
 			panic(fmt.Errorf("read committed entry %d: %w", r.deliveredIndex+1, err))
 		}
 		r.deliveredIndex += uint64(len(entries))
-		r.submitTask(Task{Entries: entries, Proposals: r.takeCommittedProposals(r.deliveredIndex)})
+		r.submitTask(Task{Entries: entries, Proposals: r.takeCommittedProposals(r.deliveredIndex), HasBacklog: r.getBacklogAge() > backlogThreshold})
 	}
 }
 

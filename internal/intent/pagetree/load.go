@@ -30,7 +30,7 @@ func (r *Run) finishNode() {
 	}
 }
 
-// Join returns a frozen tree with the items of runs, which must be in ascending order.
+// Join returns a tree with the items of runs, which must be in ascending order.
 func Join(runs []*Run) (tree Tree) {
 	var level []*node
 	for _, run := range runs {

@@ -25,8 +25,10 @@ const (
 type Tree struct {
 	root  *node
 	count int
-	// hints has the owner of the nodes that this tree may modify without copying. It is nil if there are none.
+	// hints has the owner that marks the nodes written since the last Freeze or Share. It is nil if there are none.
 	hints *hintTable
+	// A node whose owner is below one of these may belong to a copy, from Freeze or from Share.
+	frozenLimit, sharedLimit uint64
 	// previous is the buffer for the values that Put and Delete return.
 	previous []byte
 }
@@ -38,7 +40,19 @@ func (t *Tree) Len() int { return t.count }
 
 // Freeze makes all current nodes immutable. Copies of t are then independent
 // of each other and may be used by different goroutines.
-func (t *Tree) Freeze() { t.hints, t.previous = nil, nil }
+func (t *Tree) Freeze() { t.hints, t.previous, t.frozenLimit = nil, nil, lastOwner.Load()+1 }
+
+// Share returns a frozen copy that is valid until Unshare. Unlike Freeze, it
+// does not make t copy the nodes that it writes after that.
+func (t *Tree) Share() Tree {
+	shared := *t
+	shared.Freeze()
+	t.hints, t.sharedLimit = nil, shared.frozenLimit
+	return shared
+}
+
+// Unshare invalidates all results of Share, and the copies made of them.
+func (t *Tree) Unshare() { t.sharedLimit = 0 }
 
 // IsUnchangedSince reports whether t has not been written since frozen was
 // copied from it. The first write after Freeze replaces the root.
@@ -187,14 +201,15 @@ func (t *Tree) mergeChildren(parent *node, index int) (merged bool) {
 	return true
 }
 
-// acquireNode returns *pointer, after replacing it with a copy if t does not own it.
+// acquireNode returns *pointer, after replacing it with a copy if another tree may have it too.
 func (t *Tree) acquireNode(pointer **node) *node {
 	if t.hints == nil {
 		t.hints = &hintTable{owner: lastOwner.Add(1)}
 	}
-	if owner := t.hints.owner; (*pointer).owner != owner {
-		*pointer = (*pointer).copyItems(owner, 0)
+	if (*pointer).owner < max(t.frozenLimit, t.sharedLimit) {
+		*pointer = (*pointer).copyItems(t.hints.owner, 0)
 	}
+	(*pointer).owner = t.hints.owner
 	return *pointer
 }
 

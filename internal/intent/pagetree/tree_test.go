@@ -47,6 +47,8 @@ func TestTreeAndFrozenCopiesEqualMaps(t *testing.T) {
 		expected := map[string]string{}
 		var copies []pagetree.Tree
 		var expectedCopies []map[string]string
+		var shared pagetree.Tree
+		var expectedShared map[string]string
 		formatKey := func(step int) string {
 			if seed%2 == 1 {
 				return fmt.Sprintf("%04d", step%3000) + padding
@@ -79,6 +81,14 @@ func TestTreeAndFrozenCopiesEqualMaps(t *testing.T) {
 			}
 			if found != expectedFound || string(previous) != expectedPrevious {
 				t.Fatalf("seed %d, step %d: previous = %q, %v; expected %q, %v", seed, step, previous, found, expectedPrevious, expectedFound)
+			}
+			// Some of these periods contain a Freeze, and some lie between two.
+			switch step % 700 {
+			case 100:
+				shared, expectedShared = tree.Share(), maps.Clone(expected)
+			case 400:
+				requireContent(t, &shared, expectedShared, "")
+				tree.Unshare()
 			}
 			if step%2500 == 0 {
 				tree.Freeze()
@@ -144,4 +154,20 @@ func TestJoinedRunsFormAModifiableTree(t *testing.T) {
 		}
 		requireContent(t, &tree, expected, "")
 	}
+}
+
+func TestWritesAfterUnshareCopyNoPages(t *testing.T) {
+	var tree pagetree.Tree
+	keys := make([][]byte, 10000)
+	for index := range keys {
+		keys[index] = fmt.Append(nil, index)
+		tree.Put(keys[index], []byte("a"))
+	}
+	require.Less(t, testing.AllocsPerRun(3, func() {
+		tree.Share()
+		tree.Unshare()
+		for _, key := range keys {
+			tree.Put(key, []byte("b"))
+		}
+	}), 3.0)
 }
