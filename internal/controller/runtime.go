@@ -16,9 +16,7 @@ const (
 	heapGoalBytes = 640 << 20
 	minGCPercent  = 50
 	maxGCPercent  = 400
-	// A collection of several GiB delays the apply loop for seconds, so it must be rare.
-	largeHeapGCPercent = 120
-	gcInterval         = 250 * time.Millisecond
+	gcInterval    = 250 * time.Millisecond
 )
 
 // ConfigureRuntime prepares the Go runtime of a controller process. Call it once, early.
@@ -53,12 +51,8 @@ func TuneGarbageCollector(ctx context.Context) {
 	})
 }
 
-// computeGCPercent returns the multiple of 10 that starts the next collection nearest below heapGoalBytes,
-// or largeHeapGCPercent if the live heap alone is twice that.
+// computeGCPercent returns the multiple of 10 that starts the next collection nearest below heapGoalBytes.
 func computeGCPercent(liveBytes uint64) int {
-	if liveBytes > 2*heapGoalBytes {
-		return largeHeapGCPercent
-	}
 	percent := int(100*heapGoalBytes/max(liveBytes, 1<<20)) - 100
 	return min(max(percent/10*10, minGCPercent), maxGCPercent)
 }
