@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"os"
 	"strconv"
+	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/hugepage"
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
@@ -59,6 +61,7 @@ Scenarios:` + scenarioHelp.String(),
 			return exitError{exitInvalid, err}
 		}
 		hugepage.AdviseHeap(16 << 30) // In a virtual machine, page faults cost the driver more than its calls.
+		limitHeapToMachine()
 		values.Logger = newProgressLogger(command.ErrOrStderr())
 		result, err := runner.Run(command.Context(), values.Options)
 		if err != nil {
@@ -68,6 +71,15 @@ Scenarios:` + scenarioHelp.String(),
 	}
 	command.AddCommand(newBenchPrepareCommand(), newBenchControllerCommand(), newBenchFleetCommand())
 	return command
+}
+
+// limitHeapToMachine makes the collector work harder before the evidence of a
+// long or large run, with its garbage, exhausts the machine's memory.
+func limitHeapToMachine() {
+	var machine unix.Sysinfo_t
+	if os.Getenv("GOMEMLIMIT") == "" && unix.Sysinfo(&machine) == nil {
+		debug.SetMemoryLimit(int64(machine.Totalram) * int64(machine.Unit) * 85 / 100)
+	}
 }
 
 func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
