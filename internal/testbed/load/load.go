@@ -73,11 +73,27 @@ func (g *Generator) Import(ctx context.Context, operations []*holdfastv1.Operati
 	return calls, nil
 }
 
+// Schedule holds the changes of one Run, and the records of their calls.
+type Schedule struct {
+	changes []workload.Change
+	calls   []history.Call
+}
+
+// NewSchedule writes every record once. For a million changes that takes up to
+// a second, which would otherwise count as latency.
+func NewSchedule(changes []workload.Change) Schedule {
+	calls := make([]history.Call, len(changes))
+	for index := range changes {
+		calls[index].Operations = changes[index].Operations
+	}
+	return Schedule{changes, calls}
+}
+
 // Run sends each change at start plus its offset, whether or not earlier ones
 // have returned, until stop is closed. It returns the calls of the changes
 // that became due, once all have returned. Ending ctx abandons them.
-func (g *Generator) Run(ctx context.Context, changes []workload.Change, start history.Time, stop <-chan struct{}) []history.Call {
-	calls := make([]history.Call, len(changes))
+func (g *Generator) Run(ctx context.Context, schedule Schedule, start history.Time, stop <-chan struct{}) []history.Call {
+	changes, calls := schedule.changes, schedule.calls
 	// returned maps an ordering key to a channel that is closed when its latest change returns.
 	returned := make(map[string]chan struct{})
 	senders := newWorkerPool()
@@ -99,7 +115,7 @@ func (g *Generator) Run(ctx context.Context, changes []workload.Change, start hi
 			}
 		}
 		call := &calls[index]
-		call.Operations, call.Scheduled = change.Operations, scheduled
+		call.Scheduled = scheduled
 		predecessor, done := returned[change.OrderingKey], make(chan struct{})
 		if change.OrderingKey != "" {
 			returned[change.OrderingKey] = done

@@ -36,7 +36,7 @@ func TestOnlyOrderingKeysDelayChanges(t *testing.T) {
 		stop := make(chan struct{})
 		time.AfterFunc(50*time.Millisecond, func() { close(stop) })
 		start := history.Now()
-		calls := generator.Run(t.Context(), changes, start, stop)
+		calls := generator.Run(t.Context(), NewSchedule(changes), start, stop)
 
 		expectedSendTimes := []time.Duration{0, changes[1].At, changes[2].At, serviceTime, changes[4].At}
 		if len(calls) != len(expectedSendTimes) {
@@ -60,7 +60,7 @@ func TestRetriesKeepTheRequestID(t *testing.T) {
 		results = results[1:]
 		return 7, err
 	}))
-	call := generator.Run(t.Context(), []workload.Change{{}}, history.Now(), nil)[0]
+	call := generator.Run(t.Context(), NewSchedule([]workload.Change{{}}), history.Now(), nil)[0]
 	if call.Outcome != history.Acknowledged || call.Version != 7 || call.RefusedAttempts != 2 || call.UnknownAttempts != 1 || len(requestIDs) != 1 {
 		t.Errorf("call is %+v with %d request IDs; expected version 7 after 2 refused and 1 unknown attempts with one ID", call, len(requestIDs))
 	}
@@ -77,7 +77,7 @@ func TestConflictIsRepeatedAsNewRequestUntilTimeout(t *testing.T) {
 				return 7, nil
 			}))
 			generator.ConflictTimeout = time.Second
-			if call := generator.Run(t.Context(), []workload.Change{{}}, history.Now(), nil)[0]; call.Outcome != expected {
+			if call := generator.Run(t.Context(), NewSchedule([]workload.Change{{}}), history.Now(), nil)[0]; call.Outcome != expected {
 				t.Errorf("after %d conflicts the call is %+v, expected outcome %v", conflictCount, call, expected)
 			}
 		}

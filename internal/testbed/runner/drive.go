@@ -43,6 +43,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 			}
 		}
 	}
+	schedule := load.NewSchedule(r.workload.Changes)
 	// A collection of this process's large heap would delay the schedule: do one now, and few later.
 	runtime.GC()
 	defer debug.SetGCPercent(debug.SetGCPercent(300))
@@ -67,7 +68,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 	r.loadInterval.Start = time.Now()
 	var group sync.WaitGroup
 	group.Go(func() {
-		calls := generator.Run(callContext, r.workload.Changes, r.toRecordTime(r.loadInterval.Start), loadContext.Done())
+		calls := generator.Run(callContext, schedule, r.toRecordTime(r.loadInterval.Start), loadContext.Done())
 		r.evidence.Calls = append(r.evidence.Calls, calls...)
 	})
 	if !r.Scenario.Idle {
