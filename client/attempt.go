@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // attempt is one transmission of a call to one endpoint. Its methods run
@@ -83,5 +84,5 @@ func (a *attempt) finish(result attemptResult, leaderAddress string) {
 		a.target.demote(healthSilent)
 	}
 	a.result.Store(&result)
-	signal(a.call.resultSignal)
+	wait.Signal(a.call.resultSignal)
 }

@@ -106,7 +106,7 @@ func (e *endpoint) demote(level health) {
 	}
 }
 
-func (e *endpoint) requestProbe() { signal(e.probeSignal) }
+func (e *endpoint) requestProbe() { wait.Signal(e.probeSignal) }
 
 // maintain keeps the endpoint connected and its health current until ctx ends.
 func (e *endpoint) maintain(ctx context.Context, owner *pool) {

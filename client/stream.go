@@ -15,6 +15,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -105,7 +106,7 @@ func (s *applyStream) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
-	signal(s.sendSignal)
+	wait.Signal(s.sendSignal)
 	return nil
 }
 
@@ -124,7 +125,7 @@ func (s *applyStream) enqueue(added *attempt) bool {
 		return false
 	}
 	if s.queued, s.queuedBytes = append(s.queued, added), s.queuedBytes+size; len(s.queued) == 1 {
-		signal(s.sendSignal)
+		wait.Signal(s.sendSignal)
 	}
 	return true
 }
@@ -216,7 +217,7 @@ func (s *applyStream) takeSentAttempt(callID uint64) *attempt {
 	defer s.mutex.Unlock()
 	taken := s.sent[callID]
 	if delete(s.sent, callID); len(s.sent) == 0 && len(s.queued) > 0 {
-		signal(s.sendSignal)
+		wait.Signal(s.sendSignal)
 	}
 	return taken
 }
@@ -261,12 +262,4 @@ func (r *responseReader) readMessage() (*holdfastv1.ApplyStreamResponse, error) 
 	}
 	response := &holdfastv1.ApplyStreamResponse{}
 	return response, response.UnmarshalVT(r.buffer)
-}
-
-// signal wakes the receiver of wakeUp, whose capacity is 1, without blocking.
-func signal(wakeUp chan<- struct{}) {
-	select {
-	case wakeUp <- struct{}{}:
-	default:
-	}
 }

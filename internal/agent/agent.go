@@ -20,6 +20,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // Controller is a controller's name and agent address. A seed's name may be empty.
@@ -166,7 +167,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.table.repair()
 	group.Go(func() { a.table.repairContinuously(ctx) })
 
-	for failureCount := 0; sleep(ctx, a.getRetryDelay(failureCount), nil); failureCount++ {
+	for failureCount := 0; wait.SleepUntilSignal(ctx, a.getRetryDelay(failureCount), nil); failureCount++ {
 		isLastResort := failureCount >= immediateAttemptCount
 		link := a.selector.takeLink(ctx, isLastResort)
 		if link == nil {
@@ -225,16 +226,4 @@ func newJitter(hypervisor string, stream uint64) jitter {
 // apply returns a duration between 0.5 and 1.5 times mean.
 func (j *jitter) apply(mean time.Duration) time.Duration {
 	return mean/2 + time.Duration(j.source.Uint64()%uint64(mean))
-}
-
-// sleep waits for duration or for interrupt. It returns false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration, interrupt <-chan struct{}) bool {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-interrupt:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

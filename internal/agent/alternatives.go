@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 func (s *session) searchAlternatives(ctx context.Context) {
 	selector, master := s.agent.selector, s.link.controller.Name
 	failureCount := 0
-	for delay := selector.jitter.apply(routineSearchInterval); sleep(ctx, delay, s.escalationSignal); {
+	for delay := selector.jitter.apply(routineSearchInterval); wait.SleepUntilSignal(ctx, delay, s.escalationSignal); {
 		mode := searchMode(s.searchMode.Load())
 		delay = selector.jitter.apply(routineSearchInterval)
 		if mode == searchRoutine && s.agent.config.Tuning.DisableStandby && selector.isFirstChoice(master) {
@@ -75,8 +76,5 @@ func (s *session) setSearchMode(mode searchMode) {
 	if cancel := s.cancelSearch.Load(); cancel != nil {
 		(*cancel)()
 	}
-	select {
-	case s.escalationSignal <- struct{}{}:
-	default:
-	}
+	wait.Signal(s.escalationSignal)
 }

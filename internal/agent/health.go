@@ -79,8 +79,11 @@ type health struct {
 	unhealthySince time.Time
 }
 
+// getSuspicionTimeout returns the silence after which the master is suspected.
+func (h *health) getSuspicionTimeout() time.Duration { return h.masterTimeout - minSuspicion }
+
 func (h *health) getReadDeadline(now time.Time) time.Time {
-	deadline, earliest := h.lastHeard.Add(h.masterTimeout-minSuspicion), now.Add(silentReadTimeout)
+	deadline, earliest := h.lastHeard.Add(h.getSuspicionTimeout()), now.Add(silentReadTimeout)
 	if deadline.Before(earliest) {
 		return earliest
 	}
@@ -96,7 +99,7 @@ func (h *health) recordRead(start, end time.Time, timedOut bool) {
 		return
 	}
 	h.silence = start.Sub(h.lastHeard)
-	h.timedOut = end.Sub(h.lastHeard) >= h.masterTimeout-minSuspicion
+	h.timedOut = end.Sub(h.lastHeard) >= h.getSuspicionTimeout()
 }
 
 func (h *health) recordStatus(status *protocol.Status, isEcho bool) {
@@ -146,7 +149,7 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 		// A master that is behind but advancing is probably overloaded, like all
 		// the others. Handshakes and moves would make that worse.
 		requiredCurrentMs := uint32(minCurrentMs)
-		if now.Sub(h.lastAdvance) < h.masterTimeout-minSuspicion && h.staleness < maxToleratedLag {
+		if now.Sub(h.lastAdvance) < h.getSuspicionTimeout() && h.staleness < maxToleratedLag {
 			mode, requiredCurrentMs = searchStandbyOnly, minSteadyCurrentMs
 		}
 		shouldLeave = shouldLeave && alternative.status.CurrentMs >= requiredCurrentMs && h.lastStatus.After(alternative.answered)

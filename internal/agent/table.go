@@ -13,6 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // repairInterval is the time between two attempts to write to a failing switch.
@@ -206,10 +207,7 @@ func (t *table) recordResult(err error) {
 	if previous := t.switchError.Swap(&message); previous == nil || *previous != message {
 		t.logger.Error("cannot write to the switch", "error", err)
 	}
-	select {
-	case t.failureSignal <- struct{}{}:
-	default:
-	}
+	wait.Signal(t.failureSignal)
 }
 
 // repair makes the table equal to the input, with or without a controller. Without input it does nothing.
@@ -230,7 +228,7 @@ func (t *table) repairContinuously(ctx context.Context) {
 		case <-t.target.Invalidated():
 			t.repair()
 		case <-t.failureSignal:
-			if sleep(ctx, repairInterval, t.target.Invalidated()) {
+			if wait.SleepUntilSignal(ctx, repairInterval, t.target.Invalidated()) {
 				t.repair()
 			}
 		case <-ctx.Done():

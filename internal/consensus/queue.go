@@ -3,6 +3,8 @@ package consensus
 import (
 	"context"
 	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // queue passes work from the Raft loop, which must never block, to one worker.
@@ -19,10 +21,7 @@ func (q *queue[T]) push(item T) {
 	q.mutex.Lock()
 	q.items = append(q.items, item)
 	q.mutex.Unlock()
-	select {
-	case q.nonEmpty <- struct{}{}:
-	default:
-	}
+	wait.Signal(q.nonEmpty)
 }
 
 // takeAll waits for at least one item. It returns nil once ctx is done.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // expiryInterval is the resolution of replicationTimeout for writes.
@@ -106,10 +107,7 @@ func (c *committer) queueOutcome(outcome proposalOutcome) {
 func (c *committer) moveToOutcomes(outcome proposalOutcome) {
 	delete(c.pending, outcome.commit)
 	if c.outcomes = append(c.outcomes, outcome); len(c.outcomes) == 1 {
-		select {
-		case c.hasOutcomes <- struct{}{}:
-		default:
-		}
+		wait.Signal(c.hasOutcomes)
 	}
 }
 

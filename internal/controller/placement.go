@@ -9,6 +9,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -29,10 +30,7 @@ func (c *controller) applySettings(settings *intent.Settings) {
 	c.api.SetRevoked(settings.RevokedIdentities)
 	c.hub.SetRevoked(names[pki.RoleAgent])
 	c.node.SetRevoked(names[pki.RoleController])
-	select {
-	case c.settingsChanged <- struct{}{}:
-	default:
-	}
+	wait.Signal(c.settingsChanged)
 }
 
 // followMembers announces the placement to the agents whenever the members or

@@ -39,23 +39,10 @@ func canMap(size int) bool {
 }
 
 func adviseAllocation(size int) {
-	size = limitSize(size)
 	// Unlike make, Grow never clears the allocation, which is aligned to a page at this size.
 	var allocation strings.Builder
 	allocation.Grow(size)
 	allocation.WriteByte(0)
 	// A kernel without huge pages refuses, harmlessly.
 	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(allocation.String()), size), unix.MADV_HUGEPAGE)
-}
-
-// limitSize halves size until the kernel maps twice as much. The kernel refuses
-// a mapping above the machine's memory, which is fatal if the runtime asks.
-func limitSize(size int) int {
-	for ; size > 0; size /= 2 {
-		if mapping, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
-			_ = unix.Munmap(mapping) // It fails only for a range that is not mapped.
-			break
-		}
-	}
-	return size
 }

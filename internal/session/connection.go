@@ -13,6 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // agentTimeout limits a handshake, the time between two frames of an agent, and a blocked write.
@@ -208,7 +209,7 @@ func (c *connection) schedule() {
 	if !c.scheduled {
 		c.scheduled = true
 		c.sender.scheduled = append(c.sender.scheduled, c)
-		signal(c.sender.signal)
+		wait.Signal(c.sender.signal)
 	}
 }
 

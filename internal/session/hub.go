@@ -298,10 +298,3 @@ func (h *Hub) GetRecords(hypervisor string) (version uint64, records []entry.Rec
 	}
 	return h.store.GetVersion(), h.store.GetRecords(hypervisor)
 }
-
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

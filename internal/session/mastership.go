@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -52,7 +53,7 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	c.lastStatus = time.Now()
 	h.acquiring[c.acquireNonce] = c
 	h.acquireQueue = append(h.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
-	signal(h.acquireSignal)
+	wait.Signal(h.acquireSignal)
 	// The view is traversed while the Acquire commits, which after a leader's crash takes an election.
 	// The changes meanwhile reach the agent as patches.
 	if hello.AcceptsPatches {
@@ -131,7 +132,7 @@ func (h *Hub) proposeBatch(ctx context.Context, batch []Acquire) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.acquireQueue = append(h.acquireQueue, batch...)
-	signal(h.acquireSignal)
+	wait.Signal(h.acquireSignal)
 }
 
 // applyAcquisition is the only way into a session. The controller has then

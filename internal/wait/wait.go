@@ -1,4 +1,4 @@
-// Package wait provides a sleep that a context can interrupt.
+// Package wait provides interruptible sleeps, and signals between goroutines.
 package wait
 
 import (
@@ -13,5 +13,26 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	}
+}
+
+// SleepUntilSignal waits for duration, or for signal, which may be nil. It returns false if ctx has ended.
+func SleepUntilSignal(ctx context.Context, duration time.Duration, signal <-chan struct{}) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-signal:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Signal wakes the receiver of signal, whose capacity is 1, without blocking.
+// Signals that it has not received yet are merged into one.
+func Signal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
 }

@@ -150,7 +150,7 @@ func (t *Transport) registerStream(key streamKey, conn *tls.Conn, peerAddress st
 	}
 	// The peer is up, so the reverse stream need not wait for its redial delay.
 	if s := t.getSender(key); s != nil {
-		s.signal()
+		wait.Signal(s.wakeUp)
 	}
 }
 

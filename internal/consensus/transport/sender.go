@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -78,16 +79,9 @@ func (s *sender) enqueue(message schema.Message) bool {
 	}
 	s.mutex.Unlock()
 	if isAccepted {
-		s.signal()
+		wait.Signal(s.wakeUp)
 	}
 	return isAccepted
-}
-
-func (s *sender) signal() {
-	select {
-	case s.wakeUp <- struct{}{}:
-	default:
-	}
 }
 
 // swapQueue returns the queued messages and reuses spare for the next ones.

@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/view"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // hypervisor is a real agent, and a switch that checks the promises on every write.
@@ -98,10 +99,7 @@ func (h *hypervisor) restartSwitch() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.table = memory.New()
-	select {
-	case h.invalidated <- struct{}{}:
-	default:
-	}
+	wait.Signal(h.invalidated)
 }
 
 func (h *hypervisor) setFailure(err error) {

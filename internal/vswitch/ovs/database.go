@@ -16,6 +16,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -90,9 +91,9 @@ func connectDatabase(ctx context.Context, config Config) (*database, error) {
 		return nil, client.ErrNotConnected
 	}
 	d.replica.AddEventHandler(&cache.EventHandlerFuncs{
-		AddFunc:    func(string, model.Model) { sendSignal(d.changed) },
-		UpdateFunc: func(string, model.Model, model.Model) { sendSignal(d.changed) },
-		DeleteFunc: func(string, model.Model) { sendSignal(d.changed) },
+		AddFunc:    func(string, model.Model) { wait.Signal(d.changed) },
+		UpdateFunc: func(string, model.Model, model.Model) { wait.Signal(d.changed) },
+		DeleteFunc: func(string, model.Model) { wait.Signal(d.changed) },
 	})
 	_, err = connection.Monitor(ctx, connection.NewMonitor(
 		client.WithTable(root, &root.Bridges),
@@ -105,13 +106,6 @@ func connectDatabase(ctx context.Context, config Config) (*database, error) {
 		return nil, err
 	}
 	return d, nil
-}
-
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 // getBridge returns nil if the bridge does not exist.

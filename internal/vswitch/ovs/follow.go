@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // databaseProbeInterval bounds the effect of a disconnect notification that libovsdb drops.
@@ -86,7 +87,7 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 		return nil
 	}
 	if previous := s.bindings.Swap(&bindings); previous != nil && !maps.Equal(*previous, bindings) {
-		sendSignal(s.invalidated)
+		wait.Signal(s.invalidated)
 	}
 	ready(nil)
 	return nil
@@ -96,7 +97,7 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 	path := filepath.Join(s.config.RunDirectory, s.config.Bridge+".mgmt")
 	otherWriter := make(chan struct{}, 1)
-	connection, err := openflow.Dial(ctx, path, requestTimeout, func() { sendSignal(otherWriter) })
+	connection, err := openflow.Dial(ctx, path, requestTimeout, func() { wait.Signal(otherWriter) })
 	if err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 		return err
 	}
 	s.attachConnection(connection, flowCount)
-	sendSignal(s.invalidated)
+	wait.Signal(s.invalidated)
 	ready(nil)
 	for {
 		select {
@@ -117,7 +118,7 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 			if err := s.recountUnpinnedFlows(); err != nil {
 				return err
 			}
-			sendSignal(s.invalidated)
+			wait.Signal(s.invalidated)
 		}
 	}
 }
