@@ -26,7 +26,7 @@ func TestClientThatKeepsWritingOpensStreams(t *testing.T) {
 
 func TestDryRunsAndLargeRequestsUseUnaryCalls(t *testing.T) {
 	cluster := startFakeCluster(t, 1)
-	apiClient := cluster.newClient(t, true)
+	apiClient := cluster.newClient(t, false)
 	for _, request := range []*holdfastv1.ApplyRequest{{DryRun: true}, {RequestId: strings.Repeat("x", client.MaxStreamedRequestBytes)}, {}} {
 		assert.Zero(t, cluster.controllers[0].streamedCount.Load())
 		_, err := apiClient.Apply(t.Context(), request)
@@ -58,10 +58,13 @@ func TestStatusOfStreamIsNeverTheOutcomeOfItsCalls(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startFakeCluster(t, 1)
-			apiClient := cluster.newClient(t, true)
-			cluster.setBehavior(refuseWithReason("no_majority"))
+			apiClient := cluster.newClient(t, false)
+			// The denial of the retry ends the call without a timeout.
+			cluster.setBehavior(failWithCode(connect.CodePermissionDenied))
 			cluster.controllers[0].streamError.Store(new(behavior(t.Context())))
-			require.ErrorIs(t, applyWithTimeout(t, apiClient, 2*time.Second), client.ErrOutcomeUnknown)
+			require.ErrorIs(t, applyWithTimeout(t, apiClient, 20*time.Second), client.ErrOutcomeUnknown)
+			require.EqualValues(t, 1, cluster.controllers[0].attemptCount.Load(), "the retry was sent")
+			cluster.setBehavior(refuseWithReason("no_majority"))
 			require.Eventually(t, apiClient.AreAllStreamsOpen, 20*time.Second, time.Millisecond)
 			require.ErrorIs(t, applyWithTimeout(t, apiClient, 20*time.Second), client.ErrRefused)
 		})

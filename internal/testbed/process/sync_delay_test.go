@@ -1,6 +1,8 @@
 package process
 
 import (
+	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -9,6 +11,15 @@ import (
 )
 
 func TestSyncDelayAppliesToChildren(t *testing.T) {
+	// DelaySyncs cannot be undone or repeated, so the test runs in a process of its own.
+	const isolationVariable = "HOLDFAST_TEST_SYNC_DELAY"
+	if os.Getenv(isolationVariable) == "" {
+		t.Setenv(isolationVariable, "1")
+		output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "--- PASS: "+t.Name())
+		return
+	}
 	const delay = 300 * time.Millisecond
 	require.NoError(t, DelaySyncs(delay))
 	logFile := filepath.Join(t.TempDir(), "log")
