@@ -54,8 +54,8 @@ func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (
 	}
 	link.close()
 	cancel()
-	a.table.detach()
 	s.background.Wait()
+	a.table.detach()
 	if !s.health.swept {
 		s.countSnapshot()
 		return 0, err
@@ -107,7 +107,7 @@ func (s *session) readFrames() error {
 		}
 		now := time.Now()
 		mode, reason := s.health.decide(now, s.alternative.Load())
-		// A return waits for the replies to queries: a repeated adoption would report no writes.
+		// A return is not urgent, so it waits for the replies to queries.
 		if reason != nil && (!errors.Is(reason, errReturning) || s.pendingQueryCount.Load() == 0) {
 			return reason
 		}

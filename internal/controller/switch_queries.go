@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -38,12 +39,13 @@ func (r switchReply) exportDifference() *holdfastv1.SwitchDifference {
 // reply for each, sorted by hypervisor. Every kind of query is idempotent.
 func (c *controller) querySwitches(ctx context.Context, kind protocol.Query_Kind, minVersion uint64, hypervisors []string) []switchReply {
 	hypervisors = slices.Compact(slices.Sorted(slices.Values(hypervisors)))
+	nonce := rand.Uint64() | 1
 	var mutex sync.Mutex
 	latest := make(map[string]*protocol.Reply, len(hypervisors))
 	// runRound returns the hypervisors that have a master and failed.
 	runRound := func(pending []string) (failed []string) {
 		c.callMasters(pending, func(master peerClient, group []string) {
-			received, err := queryMaster(ctx, master, &peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: group, MinVersion: minVersion})
+			received, err := queryMaster(ctx, master, &peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: group, MinVersion: minVersion, Nonce: nonce})
 			mutex.Lock()
 			defer mutex.Unlock()
 			for position, hypervisor := range group {

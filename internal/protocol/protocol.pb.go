@@ -902,9 +902,12 @@ func (x *Delta) GetDigestLow() uint64 {
 
 // Query is an operator's request, relayed by the master.
 type Query struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind          Query_Kind             `protobuf:"varint,2,opt,name=kind,proto3,enum=holdfast.protocol.v1.Query_Kind" json:"kind,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind  Query_Kind             `protobuf:"varint,2,opt,name=kind,proto3,enum=holdfast.protocol.v1.Query_Kind" json:"kind,omitempty"`
+	// Equal in all attempts of one operator's call, through any master. The agent
+	// answers a repeated adoption with the writes of the first. 0 means none.
+	Nonce         uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,6 +954,13 @@ func (x *Query) GetKind() Query_Kind {
 		return x.Kind
 	}
 	return Query_KIND_UNSPECIFIED
+}
+
+func (x *Query) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 type Reply struct {
@@ -1129,10 +1139,11 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\vdigest_high\x18\x04 \x01(\x06R\n" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
-	"digest_low\x18\x05 \x01(\x06R\tdigestLow\"\xa1\x01\n" +
+	"digest_low\x18\x05 \x01(\x06R\tdigestLow\"\xb7\x01\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
-	"\x04kind\x18\x02 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\"R\n" +
+	"\x04kind\x18\x02 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"R\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_LIST_FLOWS\x10\x01\x12\x0f\n" +

@@ -26,7 +26,7 @@ func (h *Hub) Query(ctx context.Context, hypervisor string, query *protocol.Quer
 		c.queries = map[uint64]chan<- *protocol.Reply{}
 	}
 	c.queries[id] = replies
-	c.queueFrames(protocol.AppendMessage(nil, &protocol.Query{Id: id, Kind: query.Kind}))
+	c.queueFrames(protocol.AppendMessage(nil, &protocol.Query{Id: id, Kind: query.Kind, Nonce: query.Nonce}))
 	h.mutex.Unlock()
 
 	select {

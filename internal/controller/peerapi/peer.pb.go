@@ -259,7 +259,9 @@ type QuerySwitchesRequest struct {
 	Kind        protocol.Query_Kind    `protobuf:"varint,1,opt,name=kind,proto3,enum=holdfast.protocol.v1.Query_Kind" json:"kind,omitempty"`
 	Hypervisors []string               `protobuf:"bytes,2,rep,name=hypervisors,proto3" json:"hypervisors,omitempty"`
 	// If set, a switch that does not reach this version soon is reported as failed.
-	MinVersion    uint64 `protobuf:"varint,3,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	MinVersion uint64 `protobuf:"varint,3,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	// The Query.nonce of each query.
+	Nonce         uint64 `protobuf:"varint,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *QuerySwitchesRequest) GetHypervisors() []string {
 func (x *QuerySwitchesRequest) GetMinVersion() uint64 {
 	if x != nil {
 		return x.MinVersion
+	}
+	return 0
+}
+
+func (x *QuerySwitchesRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
 	}
 	return 0
 }
@@ -379,12 +388,13 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"3\n" +
 	"\x17WaitForSwitchesResponse\x12\x18\n" +
-	"\areached\x18\x01 \x03(\tR\areached\"\x8f\x01\n" +
+	"\areached\x18\x01 \x03(\tR\areached\"\xa5\x01\n" +
 	"\x14QuerySwitchesRequest\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1f\n" +
 	"\vmin_version\x18\x03 \x01(\x04R\n" +
-	"minVersion\"N\n" +
+	"minVersion\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"N\n" +
 	"\x15QuerySwitchesResponse\x125\n" +
 	"\areplies\x18\x01 \x03(\v2\x1b.holdfast.protocol.v1.ReplyR\areplies2\xb4\x02\n" +
 	"\vPeerService\x12O\n" +

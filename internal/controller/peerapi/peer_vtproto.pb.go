@@ -130,6 +130,7 @@ func (m *QuerySwitchesRequest) CloneVT() *QuerySwitchesRequest {
 	r := new(QuerySwitchesRequest)
 	r.Kind = m.Kind
 	r.MinVersion = m.MinVersion
+	r.Nonce = m.Nonce
 	if rhs := m.Hypervisors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -326,6 +327,9 @@ func (this *QuerySwitchesRequest) EqualVT(that *QuerySwitchesRequest) bool {
 		}
 	}
 	if this.MinVersion != that.MinVersion {
+		return false
+	}
+	if this.Nonce != that.Nonce {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -651,6 +655,11 @@ func (m *QuerySwitchesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Nonce != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MinVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinVersion))
 		i--
@@ -843,6 +852,9 @@ func (m *QuerySwitchesRequest) SizeVT() (n int) {
 	}
 	if m.MinVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinVersion))
+	}
+	if m.Nonce != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nonce))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1491,6 +1503,25 @@ func (m *QuerySwitchesRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Nonce |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -87,9 +87,14 @@ func (h *hypervisor) expectMaster(expected *controller) {
 
 func (h *hypervisor) query(kind protocol.Query_Kind) *protocol.Reply {
 	h.world.t.Helper()
-	reply, err := h.getMaster().getHub().Query(h.world.ctx, h.name, &protocol.Query{Kind: kind})
+	return h.sendQuery(&protocol.Query{Kind: kind})
+}
+
+func (h *hypervisor) sendQuery(query *protocol.Query) *protocol.Reply {
+	h.world.t.Helper()
+	reply, err := h.getMaster().getHub().Query(h.world.ctx, h.name, query)
 	if err != nil || reply.Error != "" {
-		h.world.t.Fatalf("query %s: reply %v, error %v", kind, reply, err)
+		h.world.t.Fatalf("query %s: reply %v, error %v", query.Kind, reply, err)
 	}
 	return reply
 }

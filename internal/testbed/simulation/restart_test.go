@@ -105,6 +105,28 @@ func TestRebuiltEmptyClusterCannotWipeTable(t *testing.T) {
 	})
 }
 
+func TestAdoptionRepeatedThroughAnotherMasterReportsItsWrites(t *testing.T) {
+	runScenario(t, nil, func(w *world, h *hypervisor) {
+		w.killAll()
+		w.startAll(w.logs["second"])
+		time.Sleep(holdDown + 5*time.Second)
+		adopt := func(nonce uint64) *protocol.Writes {
+			return h.sendQuery(&protocol.Query{Kind: protocol.Query_KIND_ADOPT, Nonce: nonce}).Writes
+		}
+		first := adopt(1)
+		h.expectWrites(noWrites, func() {
+			h.getMaster().kill()
+			time.Sleep(time.Second)
+			if repeated := adopt(1); first.Deletes == 0 || !repeated.EqualVT(first) {
+				w.t.Errorf("the adoption reported %v, and its repetition %v", first, repeated)
+			}
+			if other := adopt(2); !other.EqualVT(&protocol.Writes{}) {
+				w.t.Errorf("another adoption reported %v, expected no writes", other)
+			}
+		})
+	})
+}
+
 func TestClusterThatWentBackInTimeCannotChangeTable(t *testing.T) {
 	runScenario(t, useRuntimeDirectory(t), func(w *world, h *hypervisor) {
 		w.killAll()

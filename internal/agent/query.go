@@ -1,0 +1,74 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// adoption is the result of the Query with nonce.
+type adoption struct {
+	nonce      uint64
+	difference vswitch.Difference
+}
+
+var errNoSnapshot = errors.New("the agent has no verified snapshot of this session yet")
+
+func (t *table) answerQuery(query *protocol.Query) *protocol.Reply {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	reply := &protocol.Reply{Id: query.Id, Version: t.getFollower().GetFence().Version}
+	var difference vswitch.Difference
+	var err error
+	switch {
+	case query.Kind == protocol.Query_KIND_LIST_FLOWS:
+		reply.Version = t.target.GetState().Fence.Version
+		reply.Flows, err = t.target.ListFlows()
+	case query.Kind == protocol.Query_KIND_ADOPT && query.Nonce != 0 && query.Nonce == t.lastAdoption.nonce:
+		difference = t.lastAdoption.difference
+	case !t.getFollower().IsStreaming():
+		err = errNoSnapshot
+	case query.Kind == protocol.Query_KIND_VERIFY:
+		compiler := pipeline.New()
+		compiler.SetBindings(t.target.GetBindings())
+		difference, err = t.target.Synchronize(vswitch.Fence{}, compiler.Compile(t.getFollower().All()), vswitch.DryRun)
+	case query.Kind == protocol.Query_KIND_ADOPT:
+		difference, err = t.adopt(query.Nonce)
+	default:
+		err = fmt.Errorf("query kind %d is not supported", query.Kind)
+	}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	reply.Writes, reply.FlowCount = convertWrites(difference), t.target.GetState().FlowCount
+	reply.HoldReason, _ = t.getAlarms()
+	return reply
+}
+
+// adopt makes the preview the input and writes the difference. If that fails, the hold continues.
+func (t *table) adopt(nonce uint64) (vswitch.Difference, error) {
+	if t.preview == nil {
+		return vswitch.Difference{}, nil
+	}
+	held := t.input
+	t.input = t.preview
+	difference, err := t.synchronize(vswitch.Adopt)
+	if err != nil {
+		t.input = held
+		return difference, err
+	}
+	t.preview, t.lastAdoption = nil, adoption{nonce, difference}
+	t.retain(nil)
+	t.setRolledBack(false)
+	t.holdReason.Store(nil)
+	t.logger.Warn("adopted", "cluster", t.input.GetFence().Cluster,
+		"adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
+	return difference, nil
+}
+
+func convertWrites(writes vswitch.Difference) *protocol.Writes {
+	return &protocol.Writes{Adds: writes.Adds, Modifies: writes.Modifies, Deletes: writes.Deletes}
+}
