@@ -52,6 +52,8 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 			return ctx.Err()
 		case len(message.Calls) > maxCallsPerMessage:
 			return newError(connect.CodeResourceExhausted, "calls has %d elements, but at most %d are allowed", len(message.Calls), maxCallsPerMessage)
+		case hasUnknownFields(message):
+			return newError(connect.CodeInvalidArgument, "ApplyStreamRequest has an unknown field")
 		}
 		queue.reserveResults(len(message.Calls))
 		commits := make([]*commit, 0, len(message.Calls))
@@ -77,6 +79,8 @@ func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, 
 		s.metrics.CountCall(api.IntentServiceApplyProcedure, apiserver.GetOutcome(err))
 	}
 	switch callID := call.CallId; {
+	case hasUnknownFields(call):
+		err = newError(connect.CodeInvalidArgument, "ApplyCall has an unknown field")
 	case call.Request == nil:
 		err = newError(connect.CodeInvalidArgument, "request is not set")
 	case call.Request.DryRun:

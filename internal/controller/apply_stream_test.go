@@ -84,6 +84,7 @@ func TestApplyStream(t *testing.T) {
 	shared := startFixture(t, cluster.Options{VoterCount: 3, ControllerArguments: []string{"--max-concurrent-writes=16"}})
 	for name, test := range map[string]func(*fixture){
 		"independent calls":  testIndependentCalls,
+		"unknown fields":     testStreamUnknownFields,
 		"limits":             testStreamLimits,
 		"revocation":         testStreamRevocation,
 		"certificate expiry": testStreamCertificateExpiry,
@@ -122,6 +123,23 @@ func testIndependentCalls(f *fixture) {
 		}
 		return err
 	})
+}
+
+func testStreamUnknownFields(f *fixture) {
+	unknownField := []byte{15 << 3, 1}
+	requests := newNetworkRequests("unknown-field-", 2)
+	message := &holdfastv1.ApplyStreamRequest{Calls: []*holdfastv1.ApplyCall{{CallId: 0, Request: requests[0]}, {CallId: 1, Request: requests[1]}}}
+	message.Calls[0].ProtoReflect().SetUnknown(unknownField)
+	stream := f.openStream(f.dial(f.Controllers[0]))
+	f.requireNoError(stream.Send(message))
+	results := stream.receiveResults(len(requests))
+	assert.Equal(f.t, "invalid_argument", getResultOutcome(results[0]))
+	assert.Equal(f.t, "ok", getResultOutcome(results[1]))
+
+	message.ProtoReflect().SetUnknown(unknownField)
+	f.requireNoError(stream.Send(message))
+	_, err := stream.Receive()
+	assert.Equal(f.t, connect.CodeInvalidArgument, connect.CodeOf(err), "error: %v", err)
 }
 
 func testStreamLimits(f *fixture) {

@@ -8,6 +8,11 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
+// hasUnknownFields ignores the nested messages of message.
+func hasUnknownFields(message protoreflect.ProtoMessage) bool {
+	return len(message.ProtoReflect().GetUnknown()) > 0
+}
+
 // checkUnknownFields rejects a binary request with a field of a later release.
 // In the log, that field would be ignored by some replicas and obeyed by others.
 // It scans the encoding, which takes a tenth of the time of reflection on the message.
