@@ -36,9 +36,9 @@ type conn struct {
 	writeCount, previousWriteCount int
 }
 
-// Wrap returns a connection that writes through to inner unless it is busy.
+// wrapConnection returns a connection that writes through to inner unless it is busy.
 // The error of a held write is returned by the next one.
-func Wrap(inner net.Conn) net.Conn {
+func wrapConnection(inner net.Conn) net.Conn {
 	c := &conn{Conn: inner}
 	c.timer = time.AfterFunc(flushDelay, c.flush)
 	return c
@@ -99,7 +99,7 @@ func (c *conn) Close() error {
 
 type listener struct{ net.Listener }
 
-// WrapListener applies Wrap to each connection that inner accepts.
+// WrapListener applies wrapConnection to each connection that inner accepts.
 func WrapListener(inner net.Listener) net.Listener { return listener{inner} }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -107,5 +107,5 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Wrap(accepted), nil
+	return wrapConnection(accepted), nil
 }

@@ -50,7 +50,7 @@ func writeBytes(t *testing.T, output io.Writer, count int, interval time.Duratio
 func TestIdleConnectionWritesThrough(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inner := new(recordingConn)
-		writeBytes(t, Wrap(inner), 200, time.Millisecond)
+		writeBytes(t, wrapConnection(inner), 200, time.Millisecond)
 		require.Len(t, inner.getWrites(), 200)
 	})
 }
@@ -58,7 +58,7 @@ func TestIdleConnectionWritesThrough(t *testing.T) {
 func TestBusyConnectionMergesWritesInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inner := new(recordingConn)
-		wrapped := Wrap(inner)
+		wrapped := wrapConnection(inner)
 		expected := writeBytes(t, wrapped, 1005, 100*time.Microsecond)
 		large := bytes.Repeat([]byte{1}, maxHeldBytes)
 		_, err := wrapped.Write(large)
@@ -75,7 +75,7 @@ func TestBusyConnectionMergesWritesInOrder(t *testing.T) {
 func TestCloseFlushes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inner := new(recordingConn)
-		wrapped := Wrap(inner)
+		wrapped := wrapConnection(inner)
 		expected := writeBytes(t, wrapped, 2*busyWriteCount, 0)
 		require.NoError(t, wrapped.Close())
 		require.Equal(t, expected, bytes.Join(inner.getWrites(), nil))
@@ -85,7 +85,7 @@ func TestCloseFlushes(t *testing.T) {
 func TestFailedFlushFailsLaterWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inner := new(recordingConn)
-		wrapped := Wrap(inner)
+		wrapped := wrapConnection(inner)
 		writeBytes(t, wrapped, 2*busyWriteCount, 0)
 		inner.mutex.Lock()
 		inner.err = io.ErrClosedPipe
@@ -98,7 +98,7 @@ func TestFailedFlushFailsLaterWrites(t *testing.T) {
 
 func TestCloseEndsABlockedWrite(t *testing.T) {
 	inner, _ := net.Pipe()
-	wrapped := Wrap(inner)
+	wrapped := wrapConnection(inner)
 	result := make(chan error)
 	go func() {
 		_, err := wrapped.Write([]byte{1})
