@@ -8,8 +8,8 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"strconv"
 	"runtime/debug"
+	"strconv"
 	"strings"
 	"time"
 
