@@ -42,7 +42,7 @@ Ten cores of a shared 32-core machine, at load averages between 15 and 180.
 1. The P2 check allowed no modify. A port that is deleted and created again within one batch gets a new slot, which rightly modifies one flow. The check now allows one for each such pair, on that port's hypervisor only.
 2. The P5 check started an outage when `kill` returned, but SIGSTOP is asynchronous. A write and a read completed within 10 ms of that time, and one of the "stopped" controllers answered the write itself. The outage now starts when every thread is stopped.
 
-No second checker has reviewed these two corrections. One more run of the random schedule ended on an exception in the harness and gave no verdict.
+The second check reviewed both corrections and agrees with them. One more run of the random schedule ended on an exception in the harness and gave no verdict.
 
 ## Findings
 
@@ -66,7 +66,8 @@ Reading the main paths of `agent`, `session`, `view`, `reconcile`, `controller` 
 | `0202c72` | The simulation draws delays differently | Same assertions. |
 | `e139777` | Any move up the preference order is no false failover | A looser figure, but no promise check changed. |
 | `4c053e6` | `RunInParallel` limits the loaded clusters that run at once | Same workloads, seeds, bounds and assertions. The runs lose only the contention that they caused each other. |
-| `f5ec454` | The planted defects' partition lasts 4 s instead of 1 s | Same assertions. After 1 s an agent could resume its session, so `apply-before-end` sometimes had nothing to write early (2 of 9 runs). Not reviewed by a second checker. |
+| `f5ec454` | The planted defects' partition lasts 4 s instead of 1 s | Same assertions. After 1 s an agent could resume its session, so `apply-before-end` sometimes had nothing to write early (2 of 9 runs). The second check agrees: the run without a defect has the same partition. |
+| `4212a82` | Two client tests enable hedging and wait 20 s; a denial, not a 2 s timeout, ends one call | As strict, and it also asserts that the retry was sent. |
 
 ## Not covered
 
@@ -75,3 +76,43 @@ Open vSwitch, packet forwarding, full-size clusters, real loss of unsynced write
 ## Repeat after the last fix
 
 The same harness, unchanged, was run on `1b1564d` by an author of the product: P1 to P5, the interface checks and the four replays pass, and each check still fails on its doctored record.
+
+## Second check: streams, execution, views and non-voters
+
+Another model, which had written none of the code, ran the harness again and extended it for the changes since `fd3fc96`. It found no violation of P1 to P5, and one departure from the version-skew policy.
+
+The new parts have their own Python model of validation and of the addresses in tables 32, 33, 50, 60 and 65. A Go driver uses only the public `api` and `client` packages. It opens streams in both the Connect and the gRPC protocol.
+
+| Promise | Check | Size of the final run |
+|---|---|---|
+| A streamed call has the outcomes of `Apply` | 1,500 writes/s by the Go client, by raw streams, or by both with one `request_id`. Acknowledged versions are in the final `List` and agree with real time. No refused write appears. | 195,063 calls |
+| P5 on a stream | No call is acknowledged within an outage. From 1 s on, live controllers refuse within 1 s. | 1,790 refusals |
+| A controller that stops answers what it has read | No call that SIGTERM left unanswered appears. | Each SIGTERM |
+| Stream limits and access | Invalid calls among valid ones, compared with the unary code; 1,025 calls; over 1 MiB; malformed envelopes; 1,025 streams; half-close; roles; revocation and expiry on an open stream; a client that does not read, also during SIGTERM (exit after 5.1 s). | 202 checks |
+| Only the end state is validated | Random transactions on small sets of IDs and addresses, with swaps, cascading deletes, tenant moves and `expected_version`. The model predicts each acceptance and rejection. | 19,428 transactions, 25% rejected |
+| Replicas are equal | After restarts from checkpoints written under load, each controller's `List` and filtered lists equal the model, and its desired flows equal the switches'. | 221 checkpoints, about 15,000 ports |
+| A backup is one consistent copy | Taken under load. The restored state equals the model at the backup's version. Tables are held until `adopt`, and are then exact. | 1 |
+| An outcome is kept for 3 minutes | Repeats for 245 s across restarts, with `issued_at` absent or 150 s behind to 50 s ahead. Each gets the first outcome, or `out_of_range` after the window. | 29,173 repeats |
+| P2 across a gap | While the agents are stopped, their masters die, hypervisors are deleted and registered again, and a transaction of 15,000 operations commits. The counters must equal the difference between the two tables. | 31 comparisons, 5,941 writes |
+| P4 with a subscription on `Hello` | Partitions are emptied and refilled during failovers. Tables equal the model, and no agent reports a digest mismatch. | 581 snapshots |
+| Non-voters | Two join under load, take agents, are paused, killed, wiped and drained. One is removed while it runs, serves no read, and joins again. | 1 schedule |
+
+The faults are SIGKILL, SIGSTOP and SIGTERM of the leader, of a follower and of three voters; SIGKILL and SIGTERM of all; and wiped disks.
+
+| Commit | Parts | Result |
+|---|---|---|
+| `d8b4356` | The first harness, unchanged | Pass |
+| `d8b4356` | Streams, model, non-voters | The finding below, and two harness errors: `verify` included hypervisors that have no agent, and a log pattern matched "verified a snapshot". |
+| `ed10834` | All, in 246 s on 16 shared cores | Pass. The first harness had 59 faults and 97,855 calls; its slowest delivery took 0.41 s and its slowest refusal 0.02 s. |
+| `ed10834` with `-race` | Model, non-voters | No data race in about 4 minutes each, but no verdict. At a load average of about 70, one run exceeded the 40 s timeout for all members to be current, and the other was ended early. |
+
+**Finding.** `ApplyStream` ignored an unknown binary field in `ApplyCall` or `ApplyStreamRequest`, and applied the write. `ed10834` rejects it.
+
+Two defects were planted to test the new checks:
+
+| Defect | Result |
+|---|---|
+| The page tree writes to pages that a checkpoint shares | Caught: a controller panicked. |
+| A partition that was empty is published as `Put`, not `Replace` | Missed at first, because few changes fall between a `Hello` and its snapshot. The P4 check above was added for it, and caught it once in 21 rounds, so its sensitivity is low. |
+
+**Not covered.** The limits of the first check still apply. In addition: overload of the write pool, rates above about 2,000 transactions/s, more than two non-voters, promotion and replacement of members, and the client's hedge budget. Rule flows, routes and allocated numbers are compared between replicas and by `verify`, not with the model. The model's prefixes are all /24, and it predicts that a transaction is rejected but not which error is reported. Revocation is checked 0.3 s after the command returns.
