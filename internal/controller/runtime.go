@@ -39,14 +39,21 @@ func TuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	currentPercent := 0
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	currentPercent, populatedGoal := 0, uint64(0)
 	runPeriodically(ctx, gcInterval, func(context.Context) {
 		metrics.Read(samples)
 		// SetGCPercent stops the world, so it is called only for a change.
 		if percent := computeGCPercent(samples[0].Value.Uint64()); percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
+			return
+		}
+		// While a checkpoint is written, the apply loop of a large intent allocates
+		// faster than a virtual machine supplies new pages. See journal/scaling.md.
+		if goal := samples[1].Value.Uint64(); samples[0].Value.Uint64() > heapGoalBytes && goal != populatedGoal {
+			hugepage.PopulateHeap(int(goal + goal/16)) // The goal leaves out the unused parts of spans.
+			populatedGoal = goal
 		}
 	})
 }

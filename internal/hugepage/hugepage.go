@@ -12,6 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// advisedStart and advisedSize delimit the range of AdviseHeap. A pointer would keep it allocated.
+var (
+	advisedStart uintptr
+	advisedSize  int
+)
+
 // AdviseHeap asks for huge pages in the next size bytes by which the heap
 // grows. It makes none of them resident. Call it once, early.
 //
@@ -23,8 +29,8 @@ import (
 func AdviseHeap(size int) {
 	// The runtime cannot survive a refused mapping, so take only a part of what the kernel would grant.
 	const minSize = 64 << 20
-	for size >= minSize && !canMap(4*size) {
-		size /= 2
+	for size >= minSize && !canMap(2*size) {
+		size -= size / 4
 	}
 	if size < minSize {
 		return
@@ -43,6 +49,22 @@ func adviseAllocation(size int) {
 	var allocation strings.Builder
 	allocation.Grow(size)
 	allocation.WriteByte(0)
+	start := unsafe.StringData(allocation.String())
 	// A kernel without huge pages refuses, harmlessly.
-	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(allocation.String()), size), unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(unsafe.Slice(start, size), unix.MADV_HUGEPAGE)
+	advisedStart, advisedSize = uintptr(unsafe.Pointer(start)), size
+}
+
+// PopulateHeap makes the first size bytes of the advised range resident, and
+// changes none of them. The runtime allocates from the lowest free address, so
+// this takes the page faults of a growing heap off the goroutines that allocate.
+// Before Linux 5.14 it does nothing.
+func PopulateHeap(size int) {
+	// Each call holds the address space's lock, which a larger step would keep from other threads.
+	const stepSize = 2 << 20
+	for offset := 0; offset+stepSize <= min(size, advisedSize); offset += stepSize {
+		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, advisedStart+uintptr(offset), stepSize, unix.MADV_POPULATE_WRITE); errno != 0 {
+			return
+		}
+	}
 }
