@@ -21,9 +21,10 @@ type link struct {
 	transport  net.Conn
 	tls        *tls.Conn
 	reader     *protocol.Reader
-	// onWelcome receives the placement.
-	onWelcome func(*protocol.Welcome)
-	nonce     uint64
+	// onWelcome receives the placement. pendingWelcome is one that it has yet to receive.
+	onWelcome      func(*protocol.Welcome)
+	pendingWelcome *protocol.Welcome
+	nonce          uint64
 
 	writeMutex sync.Mutex
 }
@@ -79,7 +80,20 @@ func (l *link) handleWelcome(payload []byte) error {
 	if welcome.ProtocolVersion < protocol.Version {
 		return fmt.Errorf("the controller has protocol version %d, expected at least %d", welcome.ProtocolVersion, protocol.Version)
 	}
-	l.onWelcome(welcome)
+	l.pendingWelcome = welcome
+	return nil
+}
+
+// decodeStatus also passes on the placement, unless the controller lags. One
+// that recovers from an empty or old disk does not know today's members.
+func (l *link) decodeStatus(payload []byte, status *protocol.Status) error {
+	if err := status.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	if l.pendingWelcome != nil && status.GetStaleness() <= protocol.LagLimit {
+		l.onWelcome(l.pendingWelcome)
+		l.pendingWelcome = nil
+	}
 	return nil
 }
 
@@ -112,7 +126,7 @@ func (l *link) probe(ctx context.Context, requestsReturn bool) (*protocol.Status
 		case protocol.TypeWelcome:
 			err = l.handleWelcome(frame.Payload)
 		case protocol.TypeStatus:
-			err = status.UnmarshalVT(frame.Payload)
+			err = l.decodeStatus(frame.Payload, status)
 		default:
 			err = fmt.Errorf("unexpected frame type %d on a standby connection", frame.Type)
 		}

@@ -155,7 +155,7 @@ func (s *session) handleBufferedFrames() error {
 
 func (s *session) handleStatus(payload []byte) error {
 	var status protocol.Status
-	if err := status.UnmarshalVT(payload); err != nil {
+	if err := s.link.decodeStatus(payload, &status); err != nil {
 		return err
 	}
 	s.health.recordStatus(&status, status.Nonce == s.link.nonce)

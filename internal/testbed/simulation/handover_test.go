@@ -383,3 +383,25 @@ func TestWaitForVersionNamesOnlySwitchesThatHaveIt(t *testing.T) {
 		}
 	})
 }
+
+// A controller that recovers from an empty or old disk has an outdated list of members.
+func TestPlacementOfALaggingControllerIsIgnored(t *testing.T) {
+	runScenario(t, nil, func(w *world, h *hypervisor) {
+		ranked := w.rankControllers(h)
+		ranked[0].kill()
+		w.waitForDelivery(time.Second)
+		time.Sleep(5 * time.Second)
+		ranked[0].start(w.log)
+		ranked[0].peers.close()
+		ranked[0].configure(func(c *controller) { c.lastCurrent = time.Now().Add(-time.Hour) })
+		ranked[0].getHub().SetPlacement([]protocol.Controller{
+			{Name: ranked[1].name, Address: ranked[1].name, Weight: 1}, {Name: ranked[2].name, Address: ranked[2].name, Weight: 1},
+		})
+		time.Sleep(20 * time.Second)
+		ranked[0].kill()
+		ranked[0].peers.open()
+		ranked[0].start(w.log)
+		time.Sleep(holdDown + 10*time.Second)
+		h.expectMaster(ranked[0])
+	})
+}
