@@ -5,15 +5,35 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
-// The range lies below Linux's default ephemeral range, so that no outgoing
-// connection takes the port of a controller while that controller is down.
 const (
 	firstLoopbackPort = 10000
-	loopbackPortCount = 22000
+	portLimit         = 1 << 16
 )
+
+// selectPort returns a random port outside the kernel's ephemeral range, so that
+// no outgoing connection takes the port of a controller while that controller is down.
+func selectPort() (int, error) {
+	const path = "/proc/sys/net/ipv4/ip_local_port_range"
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	var first, last int
+	if _, err := fmt.Sscan(string(content), &first, &last); err != nil {
+		return 0, fmt.Errorf("read %s: %w", path, err)
+	}
+	switch {
+	case first > firstLoopbackPort:
+		return firstLoopbackPort + rand.IntN(first-firstLoopbackPort), nil
+	case last+1 < portLimit:
+		return last + 1 + rand.IntN(portLimit-last-1), nil
+	}
+	return firstLoopbackPort + rand.IntN(portLimit-firstLoopbackPort), nil // Every port is ephemeral.
+}
 
 // PortReservations keeps other testbed processes from choosing the same
 // loopback ports, also while nothing listens on them. A reservation is an
@@ -26,7 +46,11 @@ type PortReservations struct {
 func (r *PortReservations) ReserveFreeAddress() (string, error) {
 	var err error
 	for range 1000 {
-		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstLoopbackPort+rand.IntN(loopbackPortCount)))
+		var port int
+		if port, err = selectPort(); err != nil {
+			break
+		}
+		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
 		if err = r.ReserveAddress(address); err == nil {
 			return address, nil
 		}
