@@ -8,7 +8,7 @@ A controller should stay under 1 GiB at the `nalora` size, and each collection c
 
 - **A high `GOGC` with a `GOMEMLIMIT` of about 900 MiB.** The usual advice. Rejected without a run: the same binary must hold a ten times larger intent, and a live heap above the limit makes the collector run continuously, which could starve the Raft loop.
 - **A fixed high `GOGC`.** Memory grows to a multiple of the live heap at every size.
-- **A percentage that follows the live heap** (chosen). Four times a second the controller sets the percentage that puts the next collection at 640 MiB, clamped to 50..400. There is no limit to run into; a large intent gets 50% headroom, and 120% above 1.25 GiB (see [scaling.md](scaling.md)). `GOGC` or `GOMEMLIMIT` in the environment turns it off.
+- **A percentage that follows the live heap** (chosen). Four times a second the controller sets the percentage that puts the next collection at 640 MiB, clamped to 50..400. There is no limit to run into; a large intent gets 50% headroom. It had 120% while the view store was full of pointers (see [scaling.md](scaling.md)). `GOGC` or `GOMEMLIMIT` in the environment turns it off.
 
 ## Measurement
 

@@ -62,7 +62,20 @@ In a fleet every table is cold. Loading the first slot of each key in a batch be
 
 The host stole CPU time from the first two pairs, and the second column also has the change in [overload.md](overload.md) that ended false moves. Only the last pair compares this change alone. Fleet CPU did not fall (11.1 and 11.3 cores), because shorter queues mean more, smaller messages.
 
+### Prefetching every write
+
+That touch covered one cache line, of the first keys only, while a probe sequence spans up to three. A dependent miss takes 260 ns on this machine; overlapped, one line takes 36 ns and three adjacent lines 48. Every write is now prefetched 8 to 12 writes ahead. Tables also keep their hash seed when they grow, which makes growth sequential, and scratch tables keep their memory.
+
+`BenchmarkApplyDeltas` in `internal/testbed/benchfleet`, 400 agents, ns per flow write from the frame to the switch. Old and new ran side by side, once, on a busy machine; the three parts were not measured apart.
+
+| Writes per delta | Before | After |
+|---|---|---|
+| 5 (2,000 changes/s) | 1,124 | 762 |
+| 140 (20,000 changes/s) | 917 | 577 |
+| 2,200 (`--fairness`) | 599 | 487 |
+
+A large delta is not bound by memory: it makes about seven hash operations per entry, in staging, the pipeline and the switch. A real hypervisor would spend about 7 ms on the largest one, so I left that.
+
 ## Not done
 
-- Delaying TCP acknowledgements on the agent would save about 4% of the machine (`tcp_cleanup_rbuf` in the profile).
-- Carrying several `Apply` calls in one HTTP request would save most of 7 cores at 20,000 changes/s. By the [roofline](roofline.md) that alone would not reach that rate on one machine.
+Delaying TCP acknowledgements on the agent would save about 4% of the machine (`tcp_cleanup_rbuf` in the profile).

@@ -4,7 +4,7 @@ Machines and network are those of [separate-machines.md](separate-machines.md). 
 voters have weight 0, and non-voters master about 1,000 agents each. Latencies are
 p50 / p99 / max in ms.
 
-## What limited the old design
+## What limited the first design
 
 Agents divide among controllers, but every controller executes every transaction. At
 20,000 changes/s, that leaves 50 µs per change on one goroutine. Most of that time is
@@ -37,7 +37,7 @@ Wrong guesses: prefetching interior nodes, and pages of 1 KiB or 512 bytes, chan
 nothing (`BenchmarkLargeState/MigratePort` at scale 10, five machines: 33 to 41 µs
 before, 33 to 39, 30 to 38 and 35 to 42 µs after).
 
-## The smaller sizes
+## The first design at smaller sizes
 
 | Size | Non-voters | Steady | Site loss: p99, worst change | False failovers |
 |---|---|---|---|---|
@@ -51,7 +51,7 @@ None had a violation. The last two ran on the build that forgot a packet loss af
 10 s, and the first three before that gate existed. One more pair of runs was
 discarded unread, because its fault came after the load had ended.
 
-## The full runs
+## The first design's full runs
 
 40,000 agents on 74 to 77 fleet machines, and 20,000 changes/s offered for 45 or 50 s.
 The bench counts a replica that is 1 s behind as a fault, so `steady` covers only the
@@ -87,20 +87,93 @@ faults, so the gain of the agent's change is not measured by itself.
   site at 10x was not measured. The same failure was later reproduced in one process and
   [fixed](raft-and-log-store.md#members-that-catch-up).
 
+## The second design
+
+The first plan was to execute tenants in parallel, or to send non-voters derived entries. Neither was
+built. The profiles showed cache misses and page copies, not computation, so one goroutine could be made
+fast enough, and every controller still holds the same state.
+
+| Change | Its own gain at 10x | Record |
+|---|---|---|
+| Execution: overlapped misses, retained index keys | 20–30 to 8.5–11 µs per change | [log-execution.md](log-execution.md) |
+| A pointer-free view store | 11–12 to about 6 µs; 2.4 to 1.0 GiB | [view-store.md](view-store.md) |
+| Many `Apply` calls in one stream | 350 to 122 µs per call | [api-batching.md](api-batching.md) |
+| The leader reads the log for lagging members outside the Raft loop | With 18 of them, its longest stall fell from 635–2,077 to 66–104 ms | [raft-and-log-store.md](raft-and-log-store.md) |
+
+### Cheap tests
+
+One 32-core machine, the whole 10x intent at 20,000 changes/s, 6% of the agents, three non-voters and
+`site-loss`. Single runs, with some other work on the machine.
+
+| Build | Fault window | Recovery | Catch-up | Memory |
+|---|---|---|---|---|
+| The table above | 43 / 774 / 912 | 42 / 190 / 499 | 34 s | 4.5–5.4 GiB |
+| And the three changes below | 28 / 347 / 436 | 25 / 129 / 231 | 22 s | 3.3–3.9 GiB |
+
+- A checkpoint froze the state for good, so the apply loop copied every page that it wrote afterwards.
+  The pages are now shared only until the checkpoint is written.
+- A replica that is behind defers its checkpoints. One that was catching up had written five.
+- The heap's headroom went back from 120% to 50%, since a collection no longer scans the view store.
+
+They were measured together. Two earlier runs with 10% of the agents and five non-voters broke the 5 s
+bound: one had 13 late changes while its CPUs waited 420 s for the host, and one collapsed at a load
+average of 55 to 77. Ten controllers of this size and their agents need an idle machine.
+
+The first second of both runs above was slow (855 ms in the second). The likely cause was the driver,
+which allocated 1.4 million call records after it had started the clock. It now does that first.
+
+### The full run
+
+Commit `d8b4356`: 5 voters with 8 vCPUs, 40 non-voters with 6, 64 fleet machines with 4, and
+`--message-rate 30000`, below what the tunnel carries. That is about half the cores of the first runs.
+Two voters and 16 non-voters were cut off from second 20 to 35 of 60. The leader had changed during the
+import, and so was not among them; at the three smaller sizes it was.
+
+| Steady | Site loss | Site's return | Acknowledgement | Violations | False failovers |
+|---|---|---|---|---|---|
+| 152 / 705 / 1,831 | 248 / 1,102 / 1,494 | 154 / 699 / 906 | 25 / 132 / 433 | 0 | 26,541 |
+
+It sustained 19,993 changes/s with no election, and the site was current 13 s after its return.
+[docs/performance.md](../docs/performance.md#scaling) has the curve.
+
+### Why agents still moved
+
+Most false failovers began 1 to 3 s after their master had started a checkpoint; others came with the
+site's loss and return. I suspected the disk. Two non-voters with 1,000 agents each, sampled three times
+a second, showed something else: whenever they fell behind, resident memory was growing at 120 MB/s, and
+no huge page was being faulted. Copied pages came from memory that the process had never touched, and
+these virtual machines return free memory to their host. The huge-page advice had also stopped at an eighth
+of the machine's memory.
+
+The advice now covers up to half, and a background goroutine makes the heap resident up to the
+collector's goal (`7472f34`). The two parts were measured together, on the same machines, 76 s each:
+
+| | Greatest staleness of each non-voter | Agents moved |
+|---|---|---|
+| Before | 258, 558 ms | All of one non-voter's |
+| After | 197, 56 ms | None seen |
+
+What remains coincides with collections. The 2.5x and 5x runs have this change and no false failover.
+**The full run was not repeated with it.**
+
+## What limits 10x now
+
+The median, not the tail: 152 ms against 55 at 1x, while the acknowledgement takes 25. A change waits for
+the slowest of up to 40 controllers, and each spaces its rounds by 40 to 80 ms on this network. With 6% of
+the agents on loopback the median is 25 ms. I could not test a faster network.
+
 ## What breaks first at 100x
 
 These are estimates from the measurements above, for 400,000 agents and 200,000 changes/s.
 
 | Order | Limit | At 10x | At 100x |
 |---|---|---|---|
-| 1 | One goroutine executes the log on every controller | 29 to 44 µs of the 50 available | 5 µs available. It is at its limit at 10x already. |
-| 2 | Every controller holds the whole intent | 7 to 8.5 GiB; a 550 MB checkpoint takes 3.5 s | 80 GiB; 35 s per checkpoint, and minutes per restart |
-| 3 | The leader sends the log to every member | 0.7 cores for 39 members | 400 members at ten times the bytes: about 16 GB/s |
-| 4 | A replica catches up only with its spare time | A third of real time is spare | None |
-| 5 | Each controller polls all others once a second for its status page | 45 calls/s each | 400 calls/s each |
+| 1 | The leader sends the log to every member | 140 MB/s to 44 members | 400 members at ten times the bytes: 13 GB/s |
+| 2 | One goroutine executes the log on every controller | 11 µs of the 50 available | 5 µs available. It ends near 45x, with no time to catch up. |
+| 3 | Every controller holds the whole intent | 4.6 GiB; a 580 MB checkpoint takes 2 to 5 s, a restart 20 s | 45 GiB; 35 s per checkpoint, and minutes per restart |
+| 4 | Each controller polls all others once a second for its status page | 45 calls/s each | 400 calls/s each |
 
-No reference crosses tenants except to hypervisors, so the way past the first two is to
-execute tenants in parallel, and then to give groups of tenants their own Raft groups.
-A switch's version would become a vector. A cheaper step is to send non-voters the
-derived entries instead of the transactions: they would keep only the view store, at
-about 20 µs per change. The third needs a relay tree among the non-voters.
+The first grows with the square of the size: a 10 Gbit/s link is full near 30x. It needs a relay tree among
+the non-voters. No reference crosses tenants except to hypervisors, so the way past the next two is to
+execute tenants in parallel, and then to give groups of tenants their own Raft groups. A switch's version
+would become a vector.

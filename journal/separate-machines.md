@@ -112,3 +112,23 @@ one crash run without any gate had none.
 
 Changes to one resource are sent in order. At 20,000/s a hot port gets about 50 per
 second, and an acknowledgement took longer than 20 ms, so their queue grew.
+
+## After the work on scaling
+
+Commit `3d63f97`, default settings, 12 fleet machines, 190 s. None of 380,000 changes was lost or late.
+
+| Fault | Fault-window p99 of each | Worst change | Catch-up |
+|---|---|---|---|
+| SIGKILL, leader | 131, 131, 102, 77, 80 | 252 | 1.9 to 2.5 s |
+| Partition and power loss: follower, leader, follower | 280, 394, 279 | 470 | 1.9 to 2.7 s |
+| Power loss of all five for 3.8 s | 8,062 | 8,736 | 3.2 s |
+
+The steady latency was 39 / 97. There were 148 false failovers, 147 of them from one controller, 3 s after
+the leader's power loss had given it a quarter more agents.
+
+A sender could also let a heartbeat that was almost due wait for another 80 ms round, so that a stall of
+150 ms exceeded the master timeout. That was found by reading and fixed before this run; its share of the
+earlier false failovers is unknown.
+
+With `--message-rate 30000` and five non-voters as masters, a run with a site loss had no false failover, and a
+steady latency of 55 / 108.
