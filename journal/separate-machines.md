@@ -132,3 +132,9 @@ earlier false failovers is unknown.
 
 With `--message-rate 30000` and five non-voters as masters, a run with a site loss had no false failover, and a
 steady latency of 55 / 108.
+
+Commit `0c537ce` then ran 30 faults in 470 s, with 10 fleet machines and default settings; its figures are in
+[docs/performance.md](../docs/performance.md#separate-machines). The crash target is missed there because the
+steady p99 is already 130 ms: a crash adds nothing visible to it. The median moves between 22 and 95 ms within
+the run, which fits congestion control widening the rounds. The 729 false failovers were not examined. The same
+machines took 20,000 changes/s for 20 s at 59 / 200 / 916, with no false failover.
