@@ -29,4 +29,6 @@ The fourth batch found two defects:
 
 `holdfast bench --scenario soak --duration 1h` at `small`, commit `fbdfa64`, at raised priority on a machine that ran everything else meanwhile: 3,103 stalls of up to 165 ms, 720,000 changes, no election, no violation, and **16 false failovers**.
 
-All 16 were one event, in the 43rd minute: one controller's replica was stale, and its agents left and returned 5 s later. At that moment the test suite was running 19 clusters on the same cores and disk, and one of those logged a disk stall of 258 ms. That is the likely cause, but the target of zero is not shown by this run, and no hour was run at `nalora`.
+All 16 were one event, in the 43rd minute: one controller's replica was stale, and its agents left and returned 5 s later. At that moment the test suite was running 19 clusters on the same cores and disk, and one of those logged a disk stall of 258 ms. That is the likely cause, but the target of zero is not shown by this run.
+
+The same hour at `nalora`, commit `a9872e1`, with only a few builds and tests beside it at idle priority: 3,112 stalls of up to 175 ms, 7.2 million changes, 5.9 billion flow writes, no election, no violation, no redundant write and **no false failover**. The controllers peaked at 815 MiB. The fleets grew to 43 GiB with the evidence of 1.1 billion batches, which took under five minutes to check.

@@ -27,7 +27,7 @@ The standby stays on for another reason: it is how an agent learns, without dial
 
 ## The next bottleneck
 
-From Hello to sweep, orphans took 75, 115 and 183 ms (10th, 50th and 90th percentile) in the default run, spread evenly like a queue. The suspect is `view.Store.Subscribe`: each survivor walks several hundred cold partitions for each of 200 agents, one agent at a time, under the hub's lock. This was not profiled. Subscribing a standby's view ahead of the failover, or walking outside the lock, would be the things to try.
+From Hello to sweep, orphans took 75, 115 and 183 ms (10th, 50th and 90th percentile) in the default run, spread evenly like a queue. The suspect is `view.Store.Subscribe`: each survivor walks several hundred cold partitions for each of 200 agents, one agent at a time, under the hub's lock. This was not profiled. Subscribing a standby's view ahead of the failover, or walking outside the lock, would be the things to try. The guess was right: [view-store.md](view-store.md) has the fix.
 
 ## Fairness is missed
 
@@ -41,3 +41,14 @@ From Hello to sweep, orphans took 75, 115 and 183 ms (10th, 50th and 90th percen
 A profile showed a quarter of the fleets' CPU in sorting and searching the puts of large batches, which a hash index replaced; large batches also skip the prefetch and presize their stage. The two runs are not comparable enough to state the gain.
 
 What remains is mostly the simulation: 4,000 agents share about 17 cores, where real ones would each spend about 10 ms. But the transaction also holds every controller's apply loop for 75 to 112 ms ([intent-storage.md](intent-storage.md)), which alone exceeds the 25 ms target. A switch has one version, so nothing may overtake it. Meeting the target needs validation off the apply loop and per-tenant versions; neither was tried.
+
+After [log-execution.md](log-execution.md) and [view-store.md](view-store.md), `--bulk-load` separates the two causes:
+
+| Load | Others' p99, ms | Before those changes |
+|---|---|---|
+| The large tenant alone, with single migrations | 25.1 | Not measured |
+| The large transaction alone, over 2,000 small tenants | 127 | Not measured |
+| Both, a tenth of the agents | 152 | 279 |
+| Both | 1,231 | 2,606 |
+
+The transaction takes 54 to 65 ms to decode and execute, 16 to 21 to derive and 22 to 30 to publish, in sequence. Every 5 s, a stall would have to stay under 75 ms to leave the p99 at 25. Decoding on several goroutines would not be enough, by these figures, so the miss stands.

@@ -21,6 +21,8 @@ Messages are the budget at 2,000 changes/s: 300,000 of them at 43 µs are 13 of 
 
 At 20,000 changes/s coalescing holds messages near the heartbeat floor (4 cores), and the terms that are linear in the rate take over: 16 million flow writes per second (14 cores), API calls (7), apply on five replicas (5), Raft and garbage collection (4). That is 34 cores, so one 32-core machine that also hosts all 4,000 agents cannot reach that rate with these constants. On real hypervisors the first term vanishes: each has its own cores and warm caches.
 
+Those constants then fell: an API call to 122 µs ([api-batching.md](api-batching.md)), applying to about half ([log-execution.md](log-execution.md), [view-store.md](view-store.md)) and a flow write by 40% ([fan-out.md](fan-out.md)). At 20,000 changes/s the five controllers now use 9 cores and the fleets about 12. The machine takes 25,000 and saturates below 30,000.
+
 ## Per snapshot entry
 
 | | Floor | Consequence |
@@ -42,5 +44,7 @@ At 20,000 changes/s coalescing holds messages near the heartbeat floor (4 cores)
 | Sweep | Tens of µs per agent | The same |
 | Client retry | At once on the reset | A hedge; it then waits for the election |
 | **Floor for the worst change** | **About 60 ms** | **About 300 ms** |
+
+Subscriptions have since moved ahead of the commit ([view-store.md](view-store.md)), which lowers the floor of a crash to about 40 ms. The worst change now takes 65 ms after a crash and 309 after a pause.
 
 The p99 of a 5 s window is lower than the worst change: it leaves out 100 changes, which is 50 ms of arrivals if the leader failed and about 100 ms otherwise.
