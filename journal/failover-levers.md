@@ -19,6 +19,23 @@ The machine was otherwise idle, but its host was noisy: the default's own two fa
 
 No run had a violation.
 
+### Again, on a quiet machine
+
+The same removals at `97a3a27`, after the queue described below was gone. One run each; the default's ranges are from its ten faults of each kind.
+
+| Without | Fault p99, ms | Last sweep, ms | Its own gain |
+|---|---|---|---|
+| Nothing (crash) | 23 to 30 | 59 (median) | |
+| Fast election | 371; 316 | 443; 385 | About 320 ms |
+| Compact snapshots | 102; 102 | 201; 192 | 75 ms of the p99, 140 of the last sweep |
+| Warm standby | 47; 34 | 125; 105 | 15 ms of the p99, 55 of the last sweep |
+| Batched `Acquire` | 23; 23 | 56; 63 | None |
+| Coalescing | 18; 20 | 66; 66 | 0.3 core per controller. It costs 10 ms of steady p99 (21 against 11). |
+| Nothing (pause) | 229 to 247 | 305 (median) | |
+| Hedging (pause) | 2,027 | 285 | 1.8 s |
+
+The standby's gain had been hidden by that queue. Coalescing stays on for weaker networks and higher rates.
+
 ## Wrong guesses
 
 The standby was expected to save at least 50 ms of handshakes, and batching a queue of 800 commits. Neither shows. Consensus already merges concurrent proposals into one append, which makes the hub's batching nearly redundant. The handshakes probably overlap with the election and with the queue described next.

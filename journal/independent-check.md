@@ -116,3 +116,7 @@ Two defects were planted to test the new checks:
 | A partition that was empty is published as `Put`, not `Replace` | Missed at first, because few changes fall between a `Hello` and its snapshot. The P4 check above was added for it, and caught it once in 21 rounds, so its sensitivity is low. |
 
 **Not covered.** The limits of the first check still apply. In addition: overload of the write pool, rates above about 2,000 transactions/s, more than two non-voters, promotion and replacement of members, and the client's hedge budget. Rule flows, routes and allocated numbers are compared between replicas and by `verify`, not with the model. The model's prefixes are all /24, and it predicts that a transaction is rejected but not which error is reported. Revocation is checked 0.3 s after the command returns.
+
+## After the last fix
+
+The whole harness, old and new parts, was run again on `97a3a27` and found nothing. Only documents changed afterwards.
