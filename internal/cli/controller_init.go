@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
 // foundingFlags describe a founding member of a new cluster incarnation.
@@ -73,16 +74,17 @@ func newControllerInitCommand() *cobra.Command {
 		Short: "Create the data directory of a founding member",
 		Long: `Create the data directory of a founding member of a new cluster.
 
-Run it once on each founding member, with the same --cluster-id and the same
+Run it once on each founding member, with the same release, --cluster-id and
 --member flags. Never run it to replace a lost disk: start the controller with
 an empty directory and --peers instead.`,
 		Args: cobra.NoArgs,
 	}
 	founding := addFoundingFlags(command)
+	featureVersion := command.Flags().Uint32("feature-version", intent.SupportedFeatureVersion, "feature `version` of the new cluster; lower it only for agents or members of an earlier release")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := founding.parseOptions()
 		if err == nil {
-			err = consensus.Create(founding.dataDirectory, options)
+			err = controller.Initialize(founding.dataDirectory, options, *featureVersion)
 		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Initialized %s as member %s of cluster %s.\n", founding.dataDirectory, options.Name, options.ClusterID)

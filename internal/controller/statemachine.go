@@ -34,7 +34,8 @@ type stateMachine struct {
 }
 
 func newStateMachine() *stateMachine {
-	m := &stateMachine{state: intent.NewState()}
+	// A cluster at a later feature version has a checkpoint or a log entry that says so.
+	m := &stateMachine{state: intent.NewStateAt(intent.FeatureVersion1)}
 	m.publishSettings()
 	return m
 }

@@ -33,7 +33,8 @@ func newPopulatedState(commandCount uint64) *intent.State {
 
 // newGoldenState has items in every table and an evicted range.
 func newGoldenState(t *testing.T) *intent.State {
-	state := newBaseState(t)
+	state := intent.NewStateAt(intent.FeatureVersion1)
+	applyValid(t, state, baseIntent)
 	apply := func(command *intent.Command) {
 		index := state.GetVersion() + 1
 		state.Apply(index, time.Unix(int64(1e9+5*index), 0), command)

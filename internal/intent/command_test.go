@@ -54,7 +54,7 @@ func TestSettingsChanges(t *testing.T) {
 
 	require.True(t, drained.GetController("b").Drained && drained.IsRevoked("agent/x"))
 	require.EqualValues(t, intent.DefaultWeight, drained.GetController("b").Weight)
-	expected := &intent.Settings{Controllers: []*intent.ControllerSettings{{Name: "a"}}, RevokedIdentities: []string{"agent/y"}, FeatureVersion: 1}
+	expected := &intent.Settings{Controllers: []*intent.ControllerSettings{{Name: "a"}}, RevokedIdentities: []string{"agent/y"}, FeatureVersion: intent.SupportedFeatureVersion}
 	require.True(t, expected.EqualVT(restoreCopy(t, state).Snapshot().GetSettings()))
 }
 

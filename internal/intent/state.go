@@ -12,9 +12,6 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
 
-// SupportedFeatureVersion is the highest feature version that this release implements.
-const SupportedFeatureVersion = 1
-
 // ErrUnsupported marks a command or checkpoint that needs a later release.
 var ErrUnsupported = errors.New("unsupported by this release")
 
@@ -51,11 +48,6 @@ type Outcome struct {
 	// Fatal wraps ErrUnsupported. The entry was not applied, and the replica
 	// would diverge if it continued.
 	Fatal error
-}
-
-// NewState returns the state of an empty log.
-func NewState() *State {
-	return &State{current: Snapshot{settings: &Settings{FeatureVersion: 1}}}
 }
 
 // NewTransactionCommand returns the command that applies request.
@@ -168,13 +160,6 @@ func checkSupported(command *Command) error {
 		return fmt.Errorf("the command kind is %w", ErrUnsupported)
 	}
 	return checkFeatureVersion(command.GetSettingsChange().GetFeatureVersion())
-}
-
-func checkFeatureVersion(version uint32) error {
-	if version > SupportedFeatureVersion {
-		return fmt.Errorf("feature version %d is %w, which supports up to %d", version, ErrUnsupported, SupportedFeatureVersion)
-	}
-	return nil
 }
 
 func (s *State) applyTransaction(prepared *Prepared) (outcome Outcome) {

@@ -1,0 +1,39 @@
+package intent
+
+import "fmt"
+
+// The feature version is replicated state that selects the behavior of
+// validation, views and flows, and the commands that the log may hold. It never
+// decreases. Code that depends on it compares it with one of these constants.
+const (
+	// FeatureVersion1 is the behavior of the first release. A log that
+	// no checkpoint precedes starts at it, so it must never change.
+	FeatureVersion1 uint32 = 1
+	// FeatureVersion2 is the behavior that docs/operations.md lists under "Feature versions".
+	FeatureVersion2 uint32 = 2
+	// SupportedFeatureVersion is the highest feature version that this release implements.
+	SupportedFeatureVersion = FeatureVersion2
+)
+
+// NewState returns the state of a new cluster, which is at SupportedFeatureVersion.
+func NewState() *State { return NewStateAt(SupportedFeatureVersion) }
+
+// NewStateAt returns an empty state at featureVersion.
+func NewStateAt(featureVersion uint32) *State {
+	return &State{current: Snapshot{settings: &Settings{FeatureVersion: featureVersion}}}
+}
+
+// NewRaiseCommand returns the command that raises the feature version to featureVersion.
+func NewRaiseCommand(featureVersion uint32) *Command {
+	return NewSettingsCommand(&SettingsChange{FeatureVersion: featureVersion})
+}
+
+// GetFeatureVersion returns the active feature version.
+func (s *Snapshot) GetFeatureVersion() uint32 { return s.settings.GetFeatureVersion() }
+
+func checkFeatureVersion(version uint32) error {
+	if version > SupportedFeatureVersion {
+		return fmt.Errorf("feature version %d is %w, which supports up to %d", version, ErrUnsupported, SupportedFeatureVersion)
+	}
+	return nil
+}
