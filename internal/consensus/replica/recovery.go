@@ -36,6 +36,7 @@ const (
 )
 
 type recoveryState struct {
+	witnessState
 	unprovenReason string
 	// recoveryDetail says what a recovery waits for.
 	recoveryDetail string

@@ -1,0 +1,32 @@
+package replica
+
+import "time"
+
+// witnessLifetime is how long the counts of one ReportWitnesses call are used.
+const witnessLifetime = time.Second
+
+// Witnesses summarizes the receipts that agents without a session have
+// presented. A receipt is an authenticated statement by a master that an index
+// of this cluster incarnation was committed.
+type Witnesses struct {
+	// ExpectedCount is the number of hypervisors that have a master in the local state.
+	ExpectedCount int
+	// PresentedCount is the number of those that recently presented a valid receipt.
+	PresentedCount int
+	// HighestIndex is the highest index in any valid receipt. It proves that the index was committed.
+	HighestIndex uint64
+	// ClaimedIndex is the highest switch version that those agents state. It is not
+	// authenticated, so it only withdraws the witnesses' support for a shorter log.
+	ClaimedIndex uint64
+}
+
+type witnessState struct {
+	witnesses         Witnesses
+	witnessesExpireAt time.Duration
+}
+
+// ReportWitnesses replaces the agents' evidence. HighestIndex never decreases.
+func (r *Replica) ReportWitnesses(witnesses Witnesses) {
+	witnesses.HighestIndex = max(witnesses.HighestIndex, r.witnesses.HighestIndex)
+	r.witnesses, r.witnessesExpireAt = witnesses, r.now+witnessLifetime
+}
