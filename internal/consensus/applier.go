@@ -78,9 +78,10 @@ func (a *applier) runTask(task replica.Task) error {
 
 func (a *applier) applyEntries(task replica.Task) error {
 	for _, stored := range task.Entries {
-		entry := Entry{Index: stored.GetIndex()}
+		entry := Entry{Index: stored.GetIndex(), Term: stored.GetTerm()}
 		if decoded := schema.MustDecodeEntry(stored); decoded.Command != nil {
 			entry.Time, entry.Command = time.Unix(0, decoded.UnixNano), decoded.Command
+			entry.Nonce, entry.Sequence = decoded.Nonce, decoded.Sequence
 		}
 		a.entries = append(a.entries, entry)
 		a.logBytes += int64(len(stored.Data)) + entryOverheadBytes

@@ -39,7 +39,9 @@ const MaxCommandSize = schema.MaxCommandSize
 
 // Entry is one committed log entry.
 type Entry struct {
-	Index uint64
+	Index, Term uint64
+	// Nonce and Sequence identify the proposal: Nonce is random for each process. Both are zero when Command is nil.
+	Nonce, Sequence uint64
 	// Time is the leader's wall clock when it appended the entry. It follows
 	// clock jumps, and is zero when Command is nil.
 	Time time.Time

@@ -165,6 +165,7 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 		panic(fmt.Errorf("%w: upgrade this controller", outcome.Fatal))
 	}
 	m.snapshot = nil
+	m.advanceHistory(entry)
 	if prepared.IsTransaction() && outcome.Result.Error == nil && !outcome.Result.Duplicate {
 		m.transactionCount.Add(1)
 	}

@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
@@ -16,6 +18,8 @@ import (
 // intent and publishes its effect on the views.
 type stateMachine struct {
 	settings atomic.Pointer[intent.Settings]
+	// history is stored before the hub learns of any version that it names.
+	history atomic.Pointer[loghistory.Table]
 	// transactionCount counts the successful transactions that this process has applied.
 	transactionCount atomic.Uint64
 
@@ -59,7 +63,19 @@ func (m *stateMachine) publishSettings() {
 	}
 }
 
+// advanceHistory follows the execution of entry. The caller holds mutex.
+func (m *stateMachine) advanceHistory(entry consensus.Entry) {
+	named := loghistory.Entry{Index: entry.Index, Term: entry.Term}
+	if entry.Command != nil {
+		named.Stamp = [...]uint64{entry.Nonce, entry.Sequence, uint64(entry.Time.UnixNano())}
+	}
+	if history := m.state.AdvanceHistory(named); history != m.history.Load() {
+		m.history.Store(history)
+	}
+}
+
 func (m *stateMachine) publishState() {
+	m.history.Store(m.state.Peek().GetHistory())
 	m.publishSettings()
 	if m.hub != nil {
 		defer m.state.ReleaseSnapshot()

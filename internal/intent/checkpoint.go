@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 )
 
 // A checkpoint is checkpointMagic, a 4-byte format version and a sequence of
@@ -92,6 +93,7 @@ func (s *Snapshot) newCheckpointHeader() *CheckpointHeader {
 		LogTimeMs:       s.retention.logTimeMs,
 		ElapsedMs:       s.retention.elapsedMs,
 		RequestSequence: s.retention.sequence,
+		History:         s.history.Encode(),
 	}
 	for _, evicted := range s.retention.ranges[:s.retention.rangeCount] {
 		header.EvictedRanges = append(header.EvictedRanges,
@@ -204,6 +206,9 @@ func (r *checkpointReader) readHeader() error {
 	var header CheckpointHeader
 	if header.UnmarshalVT(data) != nil || header.Settings == nil || len(header.EvictedRanges) > maxEvictedRanges {
 		return fmt.Errorf("%w: the header is malformed", ErrCorruptCheckpoint)
+	}
+	if r.state.history, err = loghistory.Decode(header.History); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorruptCheckpoint, err)
 	}
 	r.state.version, r.state.settings = header.Version, header.Settings
 	retention := &r.state.retention

@@ -735,8 +735,10 @@ type CheckpointHeader struct {
 	// The sequence number of the last key of a request record.
 	RequestSequence uint32          `protobuf:"varint,5,opt,name=request_sequence,json=requestSequence,proto3" json:"request_sequence,omitempty"`
 	EvictedRanges   []*EvictedRange `protobuf:"bytes,6,rep,name=evicted_ranges,json=evictedRanges,proto3" json:"evicted_ranges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An encoded loghistory.Table. Empty before feature version 2.
+	History       []byte `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -807,6 +809,13 @@ func (x *CheckpointHeader) GetRequestSequence() uint32 {
 func (x *CheckpointHeader) GetEvictedRanges() []*EvictedRange {
 	if x != nil {
 		return x.EvictedRanges
+	}
+	return nil
+}
+
+func (x *CheckpointHeader) GetHistory() []byte {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -929,7 +938,7 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x05field\x18\x05 \x01(\tR\x05field\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\tR\x05value\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reasonB\x12\n" +
-	"\x10_operation_index\"\x99\x02\n" +
+	"\x10_operation_index\"\xb3\x02\n" +
 	"\x10CheckpointHeader\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.holdfast.intent.v1.SettingsR\bsettings\x12\x1e\n" +
@@ -937,7 +946,8 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12)\n" +
 	"\x10request_sequence\x18\x05 \x01(\rR\x0frequestSequence\x12G\n" +
-	"\x0eevicted_ranges\x18\x06 \x03(\v2 .holdfast.intent.v1.EvictedRangeR\revictedRanges\"W\n" +
+	"\x0eevicted_ranges\x18\x06 \x03(\v2 .holdfast.intent.v1.EvictedRangeR\revictedRanges\x12\x18\n" +
+	"\ahistory\x18\a \x01(\fR\ahistory\"W\n" +
 	"\fEvictedRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x1d\n" +

@@ -288,6 +288,11 @@ func (m *CheckpointHeader) CloneVT() *CheckpointHeader {
 		}
 		r.EvictedRanges = tmpContainer
 	}
+	if rhs := m.History; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.History = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -738,6 +743,9 @@ func (this *CheckpointHeader) EqualVT(that *CheckpointHeader) bool {
 				return false
 			}
 		}
+	}
+	if string(this.History) != string(that.History) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1407,6 +1415,13 @@ func (m *CheckpointHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.History) > 0 {
+		i -= len(m.History)
+		copy(dAtA[i:], m.History)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.History)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.EvictedRanges) > 0 {
 		for iNdEx := len(m.EvictedRanges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EvictedRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1782,6 +1797,10 @@ func (m *CheckpointHeader) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.History)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3401,6 +3420,40 @@ func (m *CheckpointHeader) UnmarshalVT(dAtA []byte) error {
 			m.EvictedRanges = append(m.EvictedRanges, &EvictedRange{})
 			if err := m.EvictedRanges[len(m.EvictedRanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = append(m.History[:0], dAtA[iNdEx:postIndex]...)
+			if m.History == nil {
+				m.History = []byte{}
 			}
 			iNdEx = postIndex
 		default:

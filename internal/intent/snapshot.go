@@ -6,6 +6,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 )
 
 // Snapshot is the state at one version. It is immutable and safe for concurrent use.
@@ -15,6 +16,7 @@ type Snapshot struct {
 	// settings is replaced by a change, never modified.
 	settings  *Settings
 	retention retentionState
+	history   *loghistory.Table
 }
 
 // GetVersion returns the index of the last applied log entry.

@@ -116,13 +116,13 @@ func (s *State) Peek() *Snapshot { return &s.current }
 // Fork returns an independent state that starts at s, in constant time.
 func (s *Snapshot) Fork() *State { return &State{current: *s} }
 
-// ResetIncarnation drops the masterships and request records. Call it on the
+// ResetIncarnation drops the masterships, request records and history. Call it on the
 // state of a backup that starts a new cluster incarnation.
 func (s *State) ResetIncarnation() {
 	var empty Snapshot
 	s.current.tables[tableMasterships] = empty.tables[tableMasterships]
 	s.current.tables[tableRequests] = empty.tables[tableRequests]
-	s.current.retention, s.requests = empty.retention, nil
+	s.current.retention, s.requests, s.current.history = empty.retention, nil, nil
 }
 
 // Apply executes the log entry at index, which the leader stamped with logTime.
