@@ -25,6 +25,8 @@ type link struct {
 	onWelcome      func(*protocol.Welcome)
 	pendingWelcome *protocol.Welcome
 	nonce          uint64
+	// protocolVersion is the highest that both ends speak. The first probe sets it, before any Hello.
+	protocolVersion uint32
 
 	writeMutex sync.Mutex
 }
@@ -77,10 +79,10 @@ func (l *link) handleWelcome(payload []byte) error {
 	if err := welcome.UnmarshalVT(payload); err != nil {
 		return err
 	}
-	if welcome.ProtocolVersion < protocol.Version {
-		return fmt.Errorf("the controller has protocol version %d, expected at least %d", welcome.ProtocolVersion, protocol.Version)
+	if welcome.ProtocolVersion < protocol.MinVersion {
+		return fmt.Errorf("the controller has protocol version %d, expected at least %d", welcome.ProtocolVersion, protocol.MinVersion)
 	}
-	l.pendingWelcome = welcome
+	l.pendingWelcome, l.protocolVersion = welcome, min(welcome.ProtocolVersion, protocol.Version)
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/buildinfo"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
@@ -67,10 +68,8 @@ func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (
 func (s *session) sendHello() error {
 	a := s.agent
 	encoding := a.config.Tuning.SnapshotEncoding
-	hello := &protocol.Hello{
-		ProtocolVersion: protocol.Version, Hypervisor: a.config.Hypervisor,
-		ExpectedEpoch: a.expectedEpoch, AcceptsPatches: encoding == SnapshotPatch, LastResort: s.isLastResort,
-	}
+	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
+	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
 	if encoding != SnapshotFull && !a.needsFullSnapshot {
 		hello.Partitions, hello.Digests = a.table.getInventory()
 	}

@@ -19,7 +19,7 @@ const (
 	transferTimeout = 2 * time.Second
 )
 
-// applySettings enforces the revocations. It runs on the apply goroutine.
+// applySettings enforces the revocations and the feature version. It runs on the apply goroutine.
 func (c *controller) applySettings(settings *intent.Settings) {
 	names := map[pki.Role][]string{}
 	for _, text := range settings.RevokedIdentities {
@@ -27,6 +27,7 @@ func (c *controller) applySettings(settings *intent.Settings) {
 			names[identity.Role] = append(names[identity.Role], identity.Name)
 		}
 	}
+	c.hub.SetFeatureVersion(settings.FeatureVersion)
 	c.api.SetRevoked(settings.RevokedIdentities)
 	c.hub.SetRevoked(names[pki.RoleAgent])
 	c.node.SetRevoked(names[pki.RoleController])

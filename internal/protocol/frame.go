@@ -11,9 +11,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// Version is the version of this wire format.
-const Version = 1
-
 // Limits on the payload of one frame.
 const (
 	MaxControllerFrameSize = 1 << 20

@@ -150,9 +150,10 @@ func (Query_Kind) EnumDescriptor() ([]byte, []int) {
 
 // Welcome opens a connection, and is repeated when the placement changes.
 type Welcome struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	Controllers     []*Placement           `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest version that the controller speaks.
+	ProtocolVersion uint32       `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	Controllers     []*Placement `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -523,16 +524,23 @@ func (x *Status) GetRequestsProbe() bool {
 
 // Hello asks for a new epoch. The agent has left all earlier ones.
 type Hello struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	Hypervisor      string                 `protobuf:"bytes,2,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
-	ExpectedEpoch   uint64                 `protobuf:"varint,3,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest version that the agent speaks.
+	ProtocolVersion uint32 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	Hypervisor      string `protobuf:"bytes,2,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
+	ExpectedEpoch   uint64 `protobuf:"varint,3,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
 	// The partitions that the agent has, and the low half of each one's digest.
 	Partitions     []uint64 `protobuf:"varint,4,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	Digests        []uint64 `protobuf:"fixed64,5,rep,packed,name=digests,proto3" json:"digests,omitempty"`
 	AcceptsPatches bool     `protobuf:"varint,6,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
 	// The agent has found no current controller. This one should try although it lags.
-	LastResort    bool `protobuf:"varint,7,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	LastResort bool `protobuf:"varint,7,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	// Version 2. The highest version that the agent speaks. 0 means protocol_version.
+	MaxProtocolVersion uint32 `protobuf:"varint,8,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
+	// Version 2. The highest feature version whose views the agent compiles. 0 means 1.
+	SupportedFeatureVersion uint32 `protobuf:"varint,9,opt,name=supported_feature_version,json=supportedFeatureVersion,proto3" json:"supported_feature_version,omitempty"`
+	// Version 2. The release of the agent's binary, for operators.
+	BuildVersion  string `protobuf:"bytes,10,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +622,27 @@ func (x *Hello) GetLastResort() bool {
 		return x.LastResort
 	}
 	return false
+}
+
+func (x *Hello) GetMaxProtocolVersion() uint32 {
+	if x != nil {
+		return x.MaxProtocolVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetSupportedFeatureVersion() uint32 {
+	if x != nil {
+		return x.SupportedFeatureVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetBuildVersion() string {
+	if x != nil {
+		return x.BuildVersion
+	}
+	return ""
 }
 
 // Refusal rejects a Hello or ends a session.
@@ -1090,7 +1119,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"current_ms\x18\x03 \x01(\rR\tcurrentMs\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12%\n" +
 	"\x0eaccepts_return\x18\x05 \x01(\bR\racceptsReturn\x12%\n" +
-	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\"\xfd\x01\n" +
+	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\"\x90\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -1103,7 +1132,11 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\adigests\x18\x05 \x03(\x06R\adigests\x12'\n" +
 	"\x0faccepts_patches\x18\x06 \x01(\bR\x0eacceptsPatches\x12\x1f\n" +
 	"\vlast_resort\x18\a \x01(\bR\n" +
-	"lastResort\"\x87\x02\n" +
+	"lastResort\x120\n" +
+	"\x14max_protocol_version\x18\b \x01(\rR\x12maxProtocolVersion\x12:\n" +
+	"\x19supported_feature_version\x18\t \x01(\rR\x17supportedFeatureVersion\x12#\n" +
+	"\rbuild_version\x18\n" +
+	" \x01(\tR\fbuildVersion\"\x87\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

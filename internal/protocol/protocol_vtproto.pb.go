@@ -139,6 +139,9 @@ func (m *Hello) CloneVT() *Hello {
 	r.ExpectedEpoch = m.ExpectedEpoch
 	r.AcceptsPatches = m.AcceptsPatches
 	r.LastResort = m.LastResort
+	r.MaxProtocolVersion = m.MaxProtocolVersion
+	r.SupportedFeatureVersion = m.SupportedFeatureVersion
+	r.BuildVersion = m.BuildVersion
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -484,6 +487,15 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.LastResort != that.LastResort {
+		return false
+	}
+	if this.MaxProtocolVersion != that.MaxProtocolVersion {
+		return false
+	}
+	if this.SupportedFeatureVersion != that.SupportedFeatureVersion {
+		return false
+	}
+	if this.BuildVersion != that.BuildVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1029,6 +1041,23 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BuildVersion) > 0 {
+		i -= len(m.BuildVersion)
+		copy(dAtA[i:], m.BuildVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BuildVersion)))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.SupportedFeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedFeatureVersion))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.MaxProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxProtocolVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.LastResort {
 		i--
@@ -1612,6 +1641,16 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.LastResort {
 		n += 2
+	}
+	if m.MaxProtocolVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxProtocolVersion))
+	}
+	if m.SupportedFeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedFeatureVersion))
+	}
+	l = len(m.BuildVersion)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2789,6 +2828,76 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LastResort = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxProtocolVersion", wireType)
+			}
+			m.MaxProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedFeatureVersion", wireType)
+			}
+			m.SupportedFeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedFeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuildVersion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BuildVersion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

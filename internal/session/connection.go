@@ -59,6 +59,7 @@ type connection struct {
 	sampleStart, nextSample time.Time
 	lostCount               int
 
+	release      Release // From the last Hello.
 	inventory    *view.Inventory
 	acquireNonce uint64
 	epoch        uint64

@@ -86,6 +86,9 @@ type Hub struct {
 	clusterID string
 	placement []protocol.Controller
 	revoked   map[string]bool
+	// featureVersion is the active one. outdated holds the agents that were refused for lacking it, by hypervisor.
+	featureVersion uint32
+	outdated       map[string]OutdatedAgent
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
 	// acquiring holds the connections with an open Hello, by nonce.
@@ -108,6 +111,7 @@ func NewHub(config Config) *Hub {
 		returnLimiter: rate.NewLimiter(handoverRate, handoverRate/50),
 		leaveLimiter:  rate.NewLimiter(handoverRate, handoverRate/50),
 		acquireSignal: make(chan struct{}, 1),
+		outdated:      map[string]OutdatedAgent{},
 		sessions:      map[string]*connection{},
 		acquiring:     map[uint64]*connection{},
 	}

@@ -49,6 +49,12 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 		c.refuse(refusal)
 		return nil
 	}
+	c.release = getRelease(hello)
+	if c.isOutdated() {
+		c.refuseOutdated()
+		return nil
+	}
+	delete(h.outdated, c.hypervisor)
 	c.state, c.inventory, c.acquireNonce = stateAcquiring, inventory, rand.Uint64()|1
 	c.lastStatus = time.Now()
 	h.acquiring[c.acquireNonce] = c
@@ -63,10 +69,10 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 }
 
 func (h *Hub) checkHello(c *connection, hello *protocol.Hello) *protocol.Refusal {
-	if hello.ProtocolVersion != protocol.Version {
+	if _, isSupported := hello.NegotiateVersion(); !isSupported {
 		return &protocol.Refusal{
 			Reason: protocol.Refusal_REASON_INVALID,
-			Detail: fmt.Sprintf("protocol version %d is not supported, expected %d", hello.ProtocolVersion, protocol.Version),
+			Detail: fmt.Sprintf("protocol version %d is not supported, expected %d to %d", hello.ProtocolVersion, protocol.MinVersion, protocol.Version),
 		}
 	}
 	if hello.Hypervisor != c.hypervisor {

@@ -14,6 +14,7 @@ type Info struct {
 	Hypervisor string
 	Address    string
 	Epoch      uint64
+	Release    Release
 	// SentVersion is the last version sent; Version is the last that the switch is known to hold.
 	SentVersion uint64
 	Version     uint64
@@ -49,7 +50,7 @@ func (h *Hub) ListSessions() []Info {
 	infos := make([]Info, 0, len(h.sessions))
 	for _, c := range h.sessions {
 		infos = append(infos, Info{
-			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch,
+			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release,
 			SentVersion: c.sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
 			FlowCount: c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
 			DuplicateIdentity: c.probe.DuplicateIdentity,

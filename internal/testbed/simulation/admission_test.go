@@ -31,7 +31,7 @@ func (h *hypervisor) sendRaw(role pki.Role, name string, frames []byte) *tls.Con
 }
 
 func TestBadInputClosesOnlyItsConnection(t *testing.T) {
-	hello := protocol.AppendMessage(nil, &protocol.Hello{ProtocolVersion: protocol.Version, Hypervisor: "hv-1"})
+	hello := protocol.AppendMessage(nil, protocol.NewHello("hv-1", 0))
 	for name, test := range map[string]struct {
 		role   pki.Role
 		frames []byte
@@ -59,7 +59,7 @@ func TestBadInputClosesOnlyItsConnection(t *testing.T) {
 func TestCertificateAdmitsOnlyItsOwnHypervisor(t *testing.T) {
 	runScenario(t, nil, func(w *world, h *hypervisor) {
 		epoch := w.log.getEpoch(h.name)
-		hello := &protocol.Hello{ProtocolVersion: protocol.Version, Hypervisor: h.name, ExpectedEpoch: epoch}
+		hello := protocol.NewHello(h.name, epoch)
 		reader := protocol.NewReader(h.sendRaw(pki.RoleAgent, "hv-1", protocol.AppendMessage(nil, hello)), protocol.MaxControllerFrameSize)
 		var refusal protocol.Refusal
 		for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {

@@ -1,0 +1,37 @@
+package protocol
+
+// The versions of the wire format. A session uses the highest that both ends
+// speak, and neither end sends a frame type, or relies on a field, of a later one.
+const (
+	// Version1 is that of the first release.
+	Version1 uint32 = 1
+	// Version2 adds the fields and frames that protocol.proto marks with it.
+	Version2 uint32 = 2
+
+	// MinVersion and Version are the lowest and the highest that this release speaks.
+	MinVersion = Version1
+	Version    = Version2
+)
+
+// SupportedFeatureVersion is the highest feature version whose views this
+// release's agent compiles. It equals intent.SupportedFeatureVersion.
+const SupportedFeatureVersion uint32 = 2
+
+// NewHello returns a Hello that announces the versions of this release.
+func NewHello(hypervisor string, expectedEpoch uint64) *Hello {
+	return &Hello{
+		ProtocolVersion: MinVersion, MaxProtocolVersion: Version, SupportedFeatureVersion: SupportedFeatureVersion,
+		Hypervisor: hypervisor, ExpectedEpoch: expectedEpoch,
+	}
+}
+
+// NegotiateVersion returns the wire version of the session that h opens, or
+// false if the agent speaks none of this release's.
+func (h *Hello) NegotiateVersion() (version uint32, isSupported bool) {
+	version = min(Version, max(h.ProtocolVersion, h.MaxProtocolVersion))
+	return version, version >= max(MinVersion, h.ProtocolVersion)
+}
+
+// GetFeatureVersionLimit returns the highest feature version that the agent
+// supports. The first release announces none, and supports version 1.
+func (h *Hello) GetFeatureVersionLimit() uint32 { return max(1, h.SupportedFeatureVersion) }

@@ -1,0 +1,97 @@
+package session
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+const (
+	// outdatedRefusalDelay paces an agent of the first release, which retries
+	// within a second of any refusal. It is below that agent's snapshot timeout,
+	// so the agent logs the refusal's detail.
+	outdatedRefusalDelay = 2 * time.Second
+	// outdatedRetention is how long a refused agent stays listed. It covers
+	// the agent's next attempt, at this controller or another.
+	outdatedRetention = 15 * time.Second
+)
+
+// Release is what an agent's Hello says about its software.
+type Release struct {
+	// BuildVersion is empty for the first release.
+	BuildVersion string
+	// ProtocolVersion is the negotiated one.
+	ProtocolVersion uint32
+	// FeatureVersion is the highest that the agent supports.
+	FeatureVersion uint32
+}
+
+// OutdatedAgent is an agent that was refused because it lacks the active feature version.
+type OutdatedAgent struct {
+	Hypervisor string
+	Address    string
+	Release    Release
+	refusedAt  time.Time
+}
+
+func getRelease(hello *protocol.Hello) Release {
+	const maxBuildVersionLength = 64
+	version, _ := hello.NegotiateVersion()
+	return Release{fmt.Sprintf("%.*s", maxBuildVersionLength, hello.BuildVersion), version, hello.GetFeatureVersionLimit()}
+}
+
+// SetFeatureVersion ends the sessions of the agents that lack featureVersion,
+// and admits them no more. Call it before the first Publish or Reset at that
+// version, so that no agent receives an entry that it cannot compile.
+func (h *Hub) SetFeatureVersion(featureVersion uint32) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if featureVersion == h.featureVersion {
+		return
+	}
+	h.featureVersion = featureVersion
+	for c := range h.getConnections {
+		if c.state != stateStandby && c.state != stateEnded && c.isOutdated() {
+			c.end(c.recordOutdated())
+		}
+	}
+}
+
+func (c *connection) isOutdated() bool { return c.release.FeatureVersion < c.hub.featureVersion }
+
+// recordOutdated lists c's agent as outdated and returns its refusal. The caller holds Hub.mutex.
+func (c *connection) recordOutdated() *protocol.Refusal {
+	h := c.hub
+	h.outdated[c.hypervisor] = OutdatedAgent{c.hypervisor, c.address, c.release, time.Now()}
+	return &protocol.Refusal{
+		Reason: protocol.Refusal_REASON_INVALID,
+		Detail: fmt.Sprintf("the cluster is at feature version %d, and this agent supports up to %d: upgrade the agent; its table is kept",
+			h.featureVersion, c.release.FeatureVersion),
+	}
+}
+
+// refuseOutdated keeps c's Hello open for outdatedRefusalDelay, with
+// heartbeats and without an epoch. The caller holds Hub.mutex.
+func (c *connection) refuseOutdated() {
+	refusal := c.recordOutdated()
+	c.state, c.lastStatus = stateAcquiring, time.Now()
+	time.AfterFunc(outdatedRefusalDelay, func() {
+		c.hub.mutex.Lock()
+		defer c.hub.mutex.Unlock()
+		if c.state == stateAcquiring {
+			c.refuse(refusal)
+		}
+	})
+}
+
+// ListOutdatedAgents returns the agents that were refused within outdatedRetention.
+func (h *Hub) ListOutdatedAgents() []OutdatedAgent {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(h.outdated, func(_ string, agent OutdatedAgent) bool { return now.Sub(agent.refusedAt) > outdatedRetention })
+	return slices.Collect(maps.Values(h.outdated))
+}
