@@ -65,6 +65,8 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		api.ClusterServiceBackupProcedure:         maintenance,
 		api.ClusterServiceRevokeProcedure:         maintenance,
 
+		api.ClusterServiceRaiseFeatureVersionProcedure: maintenance,
+
 		api.SwitchServiceListAgentsProcedure: read,
 		api.SwitchServiceListFlowsProcedure:  read,
 		api.SwitchServiceTraceProcedure:      read,

@@ -392,8 +392,12 @@ type GetStatusResponse struct {
 	RevokedIdentities []string `protobuf:"bytes,10,rep,name=revoked_identities,json=revokedIdentities,proto3" json:"revoked_identities,omitempty"`
 	// The committed feature version.
 	FeatureVersion uint32 `protobuf:"varint,11,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest feature version that the binary of any reachable member supports.
+	SupportedFeatureVersion uint32 `protobuf:"varint,12,opt,name=supported_feature_version,json=supportedFeatureVersion,proto3" json:"supported_feature_version,omitempty"`
+	// What prevents raising feature_version to supported_feature_version, one phrase each.
+	FeatureVersionBlockers []string `protobuf:"bytes,13,rep,name=feature_version_blockers,json=featureVersionBlockers,proto3" json:"feature_version_blockers,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -501,6 +505,20 @@ func (x *GetStatusResponse) GetFeatureVersion() uint32 {
 		return x.FeatureVersion
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetSupportedFeatureVersion() uint32 {
+	if x != nil {
+		return x.SupportedFeatureVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFeatureVersionBlockers() []string {
+	if x != nil {
+		return x.FeatureVersionBlockers
+	}
+	return nil
 }
 
 type ControllerStatus struct {
@@ -622,6 +640,8 @@ type AgentSummary struct {
 	Unconnected      []string               `protobuf:"bytes,9,rep,name=unconnected,proto3" json:"unconnected,omitempty"`
 	// Hypervisors whose identity two agents are using.
 	Duplicates    []string `protobuf:"bytes,10,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
+	OutdatedCount uint32   `protobuf:"varint,11,opt,name=outdated_count,json=outdatedCount,proto3" json:"outdated_count,omitempty"`
+	Outdated      []string `protobuf:"bytes,12,rep,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +742,20 @@ func (x *AgentSummary) GetUnconnected() []string {
 func (x *AgentSummary) GetDuplicates() []string {
 	if x != nil {
 		return x.Duplicates
+	}
+	return nil
+}
+
+func (x *AgentSummary) GetOutdatedCount() uint32 {
+	if x != nil {
+		return x.OutdatedCount
+	}
+	return 0
+}
+
+func (x *AgentSummary) GetOutdated() []string {
+	if x != nil {
+		return x.Outdated
 	}
 	return nil
 }
@@ -1346,6 +1380,131 @@ func (x *RevokeResponse) GetVersion() uint64 {
 	return 0
 }
 
+type RaiseFeatureVersionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required. The active version is accepted and changes nothing.
+	FeatureVersion uint32 `protobuf:"varint,1,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	// Run the checks and change nothing.
+	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFeatureVersionRequest) Reset() {
+	*x = RaiseFeatureVersionRequest{}
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFeatureVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFeatureVersionRequest) ProtoMessage() {}
+
+func (x *RaiseFeatureVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFeatureVersionRequest.ProtoReflect.Descriptor instead.
+func (*RaiseFeatureVersionRequest) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RaiseFeatureVersionRequest) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
+func (x *RaiseFeatureVersionRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type RaiseFeatureVersionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An intent version at which feature_version is active. 0 for a dry run.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The feature version before the call.
+	PreviousFeatureVersion uint32 `protobuf:"varint,2,opt,name=previous_feature_version,json=previousFeatureVersion,proto3" json:"previous_feature_version,omitempty"`
+	// The registered hypervisors whose agents could not be checked. The list holds at most 100.
+	UnconnectedCount uint32   `protobuf:"varint,3,opt,name=unconnected_count,json=unconnectedCount,proto3" json:"unconnected_count,omitempty"`
+	Unconnected      []string `protobuf:"bytes,4,rep,name=unconnected,proto3" json:"unconnected,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RaiseFeatureVersionResponse) Reset() {
+	*x = RaiseFeatureVersionResponse{}
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFeatureVersionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFeatureVersionResponse) ProtoMessage() {}
+
+func (x *RaiseFeatureVersionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFeatureVersionResponse.ProtoReflect.Descriptor instead.
+func (*RaiseFeatureVersionResponse) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RaiseFeatureVersionResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RaiseFeatureVersionResponse) GetPreviousFeatureVersion() uint32 {
+	if x != nil {
+		return x.PreviousFeatureVersion
+	}
+	return 0
+}
+
+func (x *RaiseFeatureVersionResponse) GetUnconnectedCount() uint32 {
+	if x != nil {
+		return x.UnconnectedCount
+	}
+	return 0
+}
+
+func (x *RaiseFeatureVersionResponse) GetUnconnected() []string {
+	if x != nil {
+		return x.Unconnected
+	}
+	return nil
+}
+
 var File_api_holdfast_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
@@ -1382,7 +1541,7 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"started_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12-\n" +
 	"\amembers\x18\x11 \x03(\v2\x13.holdfast.v1.MemberR\amembers\x12:\n" +
 	"\x19supported_feature_version\x18\x12 \x01(\rR\x17supportedFeatureVersion\"\x12\n" +
-	"\x10GetStatusRequest\"\xa0\x03\n" +
+	"\x10GetStatusRequest\"\x96\x04\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1398,7 +1557,9 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\bwarnings\x18\t \x03(\tR\bwarnings\x12-\n" +
 	"\x12revoked_identities\x18\n" +
 	" \x03(\tR\x11revokedIdentities\x12'\n" +
-	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\"\x92\x02\n" +
+	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\x12:\n" +
+	"\x19supported_feature_version\x18\f \x01(\rR\x17supportedFeatureVersion\x128\n" +
+	"\x18feature_version_blockers\x18\r \x03(\tR\x16featureVersionBlockers\"\x92\x02\n" +
 	"\x10ControllerStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.holdfast.v1.MemberR\x06member\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x12\x14\n" +
@@ -1408,7 +1569,7 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\x03lag\x18\x06 \x01(\x04R\x03lag\x12 \n" +
 	"\fsafe_to_stop\x18\a \x01(\bR\n" +
 	"safeToStop\x12#\n" +
-	"\runsafe_reason\x18\b \x01(\tR\funsafeReason\"\xe4\x02\n" +
+	"\runsafe_reason\x18\b \x01(\tR\funsafeReason\"\xa7\x03\n" +
 	"\fAgentSummary\x12)\n" +
 	"\x10registered_count\x18\x01 \x01(\rR\x0fregisteredCount\x12'\n" +
 	"\x0fconnected_count\x18\x02 \x01(\rR\x0econnectedCount\x12\x1f\n" +
@@ -1424,7 +1585,9 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\n" +
 	" \x03(\tR\n" +
-	"duplicates\"B\n" +
+	"duplicates\x12%\n" +
+	"\x0eoutdated_count\x18\v \x01(\rR\routdatedCount\x12\x1a\n" +
+	"\boutdated\x18\f \x03(\tR\boutdated\"B\n" +
 	"\fDrainRequest\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -1459,7 +1622,15 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04undo\x18\x03 \x01(\bR\x04undo\"*\n" +
 	"\x0eRevokeResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion2\x8f\x06\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"^\n" +
+	"\x1aRaiseFeatureVersionRequest\x12'\n" +
+	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xc0\x01\n" +
+	"\x1bRaiseFeatureVersionResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
+	"\x18previous_feature_version\x18\x02 \x01(\rR\x16previousFeatureVersion\x12+\n" +
+	"\x11unconnected_count\x18\x03 \x01(\rR\x10unconnectedCount\x12 \n" +
+	"\vunconnected\x18\x04 \x03(\tR\vunconnected2\xf9\x06\n" +
 	"\x0eClusterService\x12J\n" +
 	"\tGetStatus\x12\x1d.holdfast.v1.GetStatusRequest\x1a\x1e.holdfast.v1.GetStatusResponse\x12N\n" +
 	"\x0eGetLocalStatus\x12\".holdfast.v1.GetLocalStatusRequest\x1a\x18.holdfast.v1.LocalStatus\x12>\n" +
@@ -1470,7 +1641,8 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\fRemoveMember\x12 .holdfast.v1.RemoveMemberRequest\x1a!.holdfast.v1.MemberChangeResponse\x12U\n" +
 	"\rReplaceMember\x12!.holdfast.v1.ReplaceMemberRequest\x1a!.holdfast.v1.MemberChangeResponse\x12@\n" +
 	"\x06Backup\x12\x1a.holdfast.v1.BackupRequest\x1a\x18.holdfast.v1.BackupChunk0\x01\x12A\n" +
-	"\x06Revoke\x12\x1a.holdfast.v1.RevokeRequest\x1a\x1b.holdfast.v1.RevokeResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
+	"\x06Revoke\x12\x1a.holdfast.v1.RevokeRequest\x1a\x1b.holdfast.v1.RevokeResponse\x12h\n" +
+	"\x13RaiseFeatureVersion\x12'.holdfast.v1.RaiseFeatureVersionRequest\x1a(.holdfast.v1.RaiseFeatureVersionResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
 
 var (
 	file_api_holdfast_v1_cluster_service_proto_rawDescOnce sync.Once
@@ -1484,32 +1656,34 @@ func file_api_holdfast_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_cluster_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_holdfast_v1_cluster_service_proto_goTypes = []any{
-	(*Member)(nil),                // 0: holdfast.v1.Member
-	(*GetLocalStatusRequest)(nil), // 1: holdfast.v1.GetLocalStatusRequest
-	(*LocalStatus)(nil),           // 2: holdfast.v1.LocalStatus
-	(*GetStatusRequest)(nil),      // 3: holdfast.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 4: holdfast.v1.GetStatusResponse
-	(*ControllerStatus)(nil),      // 5: holdfast.v1.ControllerStatus
-	(*AgentSummary)(nil),          // 6: holdfast.v1.AgentSummary
-	(*DrainRequest)(nil),          // 7: holdfast.v1.DrainRequest
-	(*DrainResponse)(nil),         // 8: holdfast.v1.DrainResponse
-	(*SetWeightRequest)(nil),      // 9: holdfast.v1.SetWeightRequest
-	(*SetWeightResponse)(nil),     // 10: holdfast.v1.SetWeightResponse
-	(*AddMemberRequest)(nil),      // 11: holdfast.v1.AddMemberRequest
-	(*PromoteMemberRequest)(nil),  // 12: holdfast.v1.PromoteMemberRequest
-	(*RemoveMemberRequest)(nil),   // 13: holdfast.v1.RemoveMemberRequest
-	(*ReplaceMemberRequest)(nil),  // 14: holdfast.v1.ReplaceMemberRequest
-	(*MemberChangeResponse)(nil),  // 15: holdfast.v1.MemberChangeResponse
-	(*BackupRequest)(nil),         // 16: holdfast.v1.BackupRequest
-	(*BackupChunk)(nil),           // 17: holdfast.v1.BackupChunk
-	(*RevokeRequest)(nil),         // 18: holdfast.v1.RevokeRequest
-	(*RevokeResponse)(nil),        // 19: holdfast.v1.RevokeResponse
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*Member)(nil),                      // 0: holdfast.v1.Member
+	(*GetLocalStatusRequest)(nil),       // 1: holdfast.v1.GetLocalStatusRequest
+	(*LocalStatus)(nil),                 // 2: holdfast.v1.LocalStatus
+	(*GetStatusRequest)(nil),            // 3: holdfast.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),           // 4: holdfast.v1.GetStatusResponse
+	(*ControllerStatus)(nil),            // 5: holdfast.v1.ControllerStatus
+	(*AgentSummary)(nil),                // 6: holdfast.v1.AgentSummary
+	(*DrainRequest)(nil),                // 7: holdfast.v1.DrainRequest
+	(*DrainResponse)(nil),               // 8: holdfast.v1.DrainResponse
+	(*SetWeightRequest)(nil),            // 9: holdfast.v1.SetWeightRequest
+	(*SetWeightResponse)(nil),           // 10: holdfast.v1.SetWeightResponse
+	(*AddMemberRequest)(nil),            // 11: holdfast.v1.AddMemberRequest
+	(*PromoteMemberRequest)(nil),        // 12: holdfast.v1.PromoteMemberRequest
+	(*RemoveMemberRequest)(nil),         // 13: holdfast.v1.RemoveMemberRequest
+	(*ReplaceMemberRequest)(nil),        // 14: holdfast.v1.ReplaceMemberRequest
+	(*MemberChangeResponse)(nil),        // 15: holdfast.v1.MemberChangeResponse
+	(*BackupRequest)(nil),               // 16: holdfast.v1.BackupRequest
+	(*BackupChunk)(nil),                 // 17: holdfast.v1.BackupChunk
+	(*RevokeRequest)(nil),               // 18: holdfast.v1.RevokeRequest
+	(*RevokeResponse)(nil),              // 19: holdfast.v1.RevokeResponse
+	(*RaiseFeatureVersionRequest)(nil),  // 20: holdfast.v1.RaiseFeatureVersionRequest
+	(*RaiseFeatureVersionResponse)(nil), // 21: holdfast.v1.RaiseFeatureVersionResponse
+	(*timestamppb.Timestamp)(nil),       // 22: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_cluster_service_proto_depIdxs = []int32{
-	20, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
+	22, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: holdfast.v1.LocalStatus.members:type_name -> holdfast.v1.Member
 	5,  // 2: holdfast.v1.GetStatusResponse.controllers:type_name -> holdfast.v1.ControllerStatus
 	6,  // 3: holdfast.v1.GetStatusResponse.agents:type_name -> holdfast.v1.AgentSummary
@@ -1528,18 +1702,20 @@ var file_api_holdfast_v1_cluster_service_proto_depIdxs = []int32{
 	14, // 16: holdfast.v1.ClusterService.ReplaceMember:input_type -> holdfast.v1.ReplaceMemberRequest
 	16, // 17: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
 	18, // 18: holdfast.v1.ClusterService.Revoke:input_type -> holdfast.v1.RevokeRequest
-	4,  // 19: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
-	2,  // 20: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
-	8,  // 21: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
-	10, // 22: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
-	15, // 23: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
-	15, // 24: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
-	15, // 25: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
-	15, // 26: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
-	17, // 27: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	19, // 28: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
-	19, // [19:29] is the sub-list for method output_type
-	9,  // [9:19] is the sub-list for method input_type
+	20, // 19: holdfast.v1.ClusterService.RaiseFeatureVersion:input_type -> holdfast.v1.RaiseFeatureVersionRequest
+	4,  // 20: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
+	2,  // 21: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
+	8,  // 22: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
+	10, // 23: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
+	15, // 24: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
+	15, // 25: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
+	15, // 26: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
+	15, // 27: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
+	17, // 28: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	19, // 29: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
+	21, // 30: holdfast.v1.ClusterService.RaiseFeatureVersion:output_type -> holdfast.v1.RaiseFeatureVersionResponse
+	20, // [20:31] is the sub-list for method output_type
+	9,  // [9:20] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1556,7 +1732,7 @@ func file_api_holdfast_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_cluster_service_proto_rawDesc), len(file_api_holdfast_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -130,6 +130,7 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.HasQuorum = m.HasQuorum
 	r.Agents = m.Agents.CloneVT()
 	r.FeatureVersion = m.FeatureVersion
+	r.SupportedFeatureVersion = m.SupportedFeatureVersion
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]*ControllerStatus, len(rhs))
 		for k, v := range rhs {
@@ -146,6 +147,11 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RevokedIdentities = tmpContainer
+	}
+	if rhs := m.FeatureVersionBlockers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FeatureVersionBlockers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -193,6 +199,7 @@ func (m *AgentSummary) CloneVT() *AgentSummary {
 	r.HeldCount = m.HeldCount
 	r.UnconnectedCount = m.UnconnectedCount
 	r.DuplicateCount = m.DuplicateCount
+	r.OutdatedCount = m.OutdatedCount
 	if rhs := m.Stale; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -212,6 +219,11 @@ func (m *AgentSummary) CloneVT() *AgentSummary {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Duplicates = tmpContainer
+	}
+	if rhs := m.Outdated; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Outdated = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -460,6 +472,48 @@ func (m *RevokeResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *RaiseFeatureVersionRequest) CloneVT() *RaiseFeatureVersionRequest {
+	if m == nil {
+		return (*RaiseFeatureVersionRequest)(nil)
+	}
+	r := new(RaiseFeatureVersionRequest)
+	r.FeatureVersion = m.FeatureVersion
+	r.DryRun = m.DryRun
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RaiseFeatureVersionRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RaiseFeatureVersionResponse) CloneVT() *RaiseFeatureVersionResponse {
+	if m == nil {
+		return (*RaiseFeatureVersionResponse)(nil)
+	}
+	r := new(RaiseFeatureVersionResponse)
+	r.Version = m.Version
+	r.PreviousFeatureVersion = m.PreviousFeatureVersion
+	r.UnconnectedCount = m.UnconnectedCount
+	if rhs := m.Unconnected; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Unconnected = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RaiseFeatureVersionResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (this *Member) EqualVT(that *Member) bool {
 	if this == that {
 		return true
@@ -675,6 +729,18 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 	if this.FeatureVersion != that.FeatureVersion {
 		return false
 	}
+	if this.SupportedFeatureVersion != that.SupportedFeatureVersion {
+		return false
+	}
+	if len(this.FeatureVersionBlockers) != len(that.FeatureVersionBlockers) {
+		return false
+	}
+	for i, vx := range this.FeatureVersionBlockers {
+		vy := that.FeatureVersionBlockers[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -781,6 +847,18 @@ func (this *AgentSummary) EqualVT(that *AgentSummary) bool {
 	}
 	for i, vx := range this.Duplicates {
 		vy := that.Duplicates[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.OutdatedCount != that.OutdatedCount {
+		return false
+	}
+	if len(this.Outdated) != len(that.Outdated) {
+		return false
+	}
+	for i, vx := range this.Outdated {
+		vy := that.Outdated[i]
 		if vx != vy {
 			return false
 		}
@@ -1066,6 +1144,62 @@ func (this *RevokeResponse) EqualVT(that *RevokeResponse) bool {
 
 func (this *RevokeResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RevokeResponse)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RaiseFeatureVersionRequest) EqualVT(that *RaiseFeatureVersionRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FeatureVersion != that.FeatureVersion {
+		return false
+	}
+	if this.DryRun != that.DryRun {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RaiseFeatureVersionRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RaiseFeatureVersionRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RaiseFeatureVersionResponse) EqualVT(that *RaiseFeatureVersionResponse) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if this.PreviousFeatureVersion != that.PreviousFeatureVersion {
+		return false
+	}
+	if this.UnconnectedCount != that.UnconnectedCount {
+		return false
+	}
+	if len(this.Unconnected) != len(that.Unconnected) {
+		return false
+	}
+	for i, vx := range this.Unconnected {
+		vy := that.Unconnected[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RaiseFeatureVersionResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RaiseFeatureVersionResponse)
 	if !ok {
 		return false
 	}
@@ -1413,6 +1547,20 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FeatureVersionBlockers) > 0 {
+		for iNdEx := len(m.FeatureVersionBlockers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FeatureVersionBlockers[iNdEx])
+			copy(dAtA[i:], m.FeatureVersionBlockers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FeatureVersionBlockers[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
+	if m.SupportedFeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedFeatureVersion))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.FeatureVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
 		i--
@@ -1628,6 +1776,20 @@ func (m *AgentSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Outdated) > 0 {
+		for iNdEx := len(m.Outdated) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Outdated[iNdEx])
+			copy(dAtA[i:], m.Outdated[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Outdated[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
+	if m.OutdatedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutdatedCount))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.Duplicates) > 0 {
 		for iNdEx := len(m.Duplicates) - 1; iNdEx >= 0; iNdEx-- {
@@ -2260,6 +2422,111 @@ func (m *RevokeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *RaiseFeatureVersionRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RaiseFeatureVersionRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RaiseFeatureVersionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DryRun {
+		i--
+		if m.DryRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RaiseFeatureVersionResponse) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RaiseFeatureVersionResponse) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RaiseFeatureVersionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Unconnected) > 0 {
+		for iNdEx := len(m.Unconnected) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unconnected[iNdEx])
+			copy(dAtA[i:], m.Unconnected[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unconnected[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if m.UnconnectedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconnectedCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.PreviousFeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousFeatureVersion))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Member) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2438,6 +2705,15 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	if m.FeatureVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
+	if m.SupportedFeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedFeatureVersion))
+	}
+	if len(m.FeatureVersionBlockers) > 0 {
+		for _, s := range m.FeatureVersionBlockers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2524,6 +2800,15 @@ func (m *AgentSummary) SizeVT() (n int) {
 	}
 	if len(m.Duplicates) > 0 {
 		for _, s := range m.Duplicates {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.OutdatedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutdatedCount))
+	}
+	if len(m.Outdated) > 0 {
+		for _, s := range m.Outdated {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2724,6 +3009,47 @@ func (m *RevokeResponse) SizeVT() (n int) {
 	_ = l
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RaiseFeatureVersionRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
+	}
+	if m.DryRun {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RaiseFeatureVersionResponse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.PreviousFeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousFeatureVersion))
+	}
+	if m.UnconnectedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconnectedCount))
+	}
+	if len(m.Unconnected) > 0 {
+		for _, s := range m.Unconnected {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3875,6 +4201,57 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedFeatureVersion", wireType)
+			}
+			m.SupportedFeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedFeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersionBlockers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FeatureVersionBlockers = append(m.FeatureVersionBlockers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4432,6 +4809,57 @@ func (m *AgentSummary) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Duplicates = append(m.Duplicates, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedCount", wireType)
+			}
+			m.OutdatedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutdatedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outdated", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Outdated = append(m.Outdated, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5595,6 +6023,236 @@ func (m *RevokeResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RaiseFeatureVersionRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RaiseFeatureVersionRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RaiseFeatureVersionRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
+			}
+			m.FeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DryRun = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RaiseFeatureVersionResponse) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RaiseFeatureVersionResponse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RaiseFeatureVersionResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousFeatureVersion", wireType)
+			}
+			m.PreviousFeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousFeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconnectedCount", wireType)
+			}
+			m.UnconnectedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconnectedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unconnected", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unconnected = append(m.Unconnected, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -115,7 +115,8 @@ type AgentStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Hypervisor string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
 	// One of current, stale (it has lacked a change for over 5 s), held (it
-	// keeps its table until Adopt) and unconnected.
+	// keeps its table until Adopt), outdated (it lacks the active feature version,
+	// and keeps its table until it is upgraded) and unconnected.
 	State  string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Master string `protobuf:"bytes,3,opt,name=master,proto3" json:"master,omitempty"`
 	Epoch  uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -129,9 +130,13 @@ type AgentStatus struct {
 	RemoteAddress string `protobuf:"bytes,9,opt,name=remote_address,json=remoteAddress,proto3" json:"remote_address,omitempty"`
 	FlowCount     uint64 `protobuf:"varint,10,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
 	// The switch's last error, while its table differs from the desired one.
-	SwitchError   string `protobuf:"bytes,11,opt,name=switch_error,json=switchError,proto3" json:"switch_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SwitchError string `protobuf:"bytes,11,opt,name=switch_error,json=switchError,proto3" json:"switch_error,omitempty"`
+	// The release of the agent's binary. Empty for the first release.
+	BuildVersion string `protobuf:"bytes,12,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
+	// The highest feature version that the agent supports. 0 if it is unconnected, or its master is of the first release.
+	SupportedFeatureVersion uint32 `protobuf:"varint,13,opt,name=supported_feature_version,json=supportedFeatureVersion,proto3" json:"supported_feature_version,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -239,6 +244,20 @@ func (x *AgentStatus) GetSwitchError() string {
 		return x.SwitchError
 	}
 	return ""
+}
+
+func (x *AgentStatus) GetBuildVersion() string {
+	if x != nil {
+		return x.BuildVersion
+	}
+	return ""
+}
+
+func (x *AgentStatus) GetSupportedFeatureVersion() uint32 {
+	if x != nil {
+		return x.SupportedFeatureVersion
+	}
+	return 0
 }
 
 type ListFlowsRequest struct {
@@ -942,7 +961,7 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\x11ListAgentsRequest\"\x7f\n" +
 	"\x12ListAgentsResponse\x120\n" +
 	"\x06agents\x18\x01 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x127\n" +
-	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\xd3\x02\n" +
+	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\xb4\x03\n" +
 	"\vAgentStatus\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -961,7 +980,9 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\n" +
 	"flow_count\x18\n" +
 	" \x01(\x04R\tflowCount\x12!\n" +
-	"\fswitch_error\x18\v \x01(\tR\vswitchError\"L\n" +
+	"\fswitch_error\x18\v \x01(\tR\vswitchError\x12#\n" +
+	"\rbuild_version\x18\f \x01(\tR\fbuildVersion\x12:\n" +
+	"\x19supported_feature_version\x18\r \x01(\rR\x17supportedFeatureVersion\"L\n" +
 	"\x10ListFlowsRequest\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +

@@ -79,6 +79,8 @@ func (m *AgentStatus) CloneVT() *AgentStatus {
 	r.RemoteAddress = m.RemoteAddress
 	r.FlowCount = m.FlowCount
 	r.SwitchError = m.SwitchError
+	r.BuildVersion = m.BuildVersion
+	r.SupportedFeatureVersion = m.SupportedFeatureVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -435,6 +437,12 @@ func (this *AgentStatus) EqualVT(that *AgentStatus) bool {
 		return false
 	}
 	if this.SwitchError != that.SwitchError {
+		return false
+	}
+	if this.BuildVersion != that.BuildVersion {
+		return false
+	}
+	if this.SupportedFeatureVersion != that.SupportedFeatureVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -921,6 +929,18 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportedFeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedFeatureVersion))
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.BuildVersion) > 0 {
+		i -= len(m.BuildVersion)
+		copy(dAtA[i:], m.BuildVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BuildVersion)))
+		i--
+		dAtA[i] = 0x62
 	}
 	if len(m.SwitchError) > 0 {
 		i -= len(m.SwitchError)
@@ -1696,6 +1716,13 @@ func (m *AgentStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.BuildVersion)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupportedFeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportedFeatureVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2437,6 +2464,57 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SwitchError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuildVersion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BuildVersion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedFeatureVersion", wireType)
+			}
+			m.SupportedFeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedFeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

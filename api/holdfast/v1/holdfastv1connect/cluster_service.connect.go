@@ -60,6 +60,9 @@ const (
 	ClusterServiceBackupProcedure = "/holdfast.v1.ClusterService/Backup"
 	// ClusterServiceRevokeProcedure is the fully-qualified name of the ClusterService's Revoke RPC.
 	ClusterServiceRevokeProcedure = "/holdfast.v1.ClusterService/Revoke"
+	// ClusterServiceRaiseFeatureVersionProcedure is the fully-qualified name of the ClusterService's
+	// RaiseFeatureVersion RPC.
+	ClusterServiceRaiseFeatureVersionProcedure = "/holdfast.v1.ClusterService/RaiseFeatureVersion"
 )
 
 // ClusterServiceClient is a client for the holdfast.v1.ClusterService service.
@@ -88,6 +91,9 @@ type ClusterServiceClient interface {
 	Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.ServerStreamForClient[v1.BackupChunk], error)
 	// Revoke denies an identity on every controller, existing connections included.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
+	// RaiseFeatureVersion activates the behavior of a later release, which cannot be undone. It fails
+	// with failed_precondition unless every member and every connected agent supports that version.
+	RaiseFeatureVersion(context.Context, *connect.Request[v1.RaiseFeatureVersionRequest]) (*connect.Response[v1.RaiseFeatureVersionResponse], error)
 }
 
 // NewClusterServiceClient constructs a client for the holdfast.v1.ClusterService service. By
@@ -161,21 +167,28 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("Revoke")),
 			connect.WithClientOptions(opts...),
 		),
+		raiseFeatureVersion: connect.NewClient[v1.RaiseFeatureVersionRequest, v1.RaiseFeatureVersionResponse](
+			httpClient,
+			baseURL+ClusterServiceRaiseFeatureVersionProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("RaiseFeatureVersion")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // clusterServiceClient implements ClusterServiceClient.
 type clusterServiceClient struct {
-	getStatus      *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	getLocalStatus *connect.Client[v1.GetLocalStatusRequest, v1.LocalStatus]
-	drain          *connect.Client[v1.DrainRequest, v1.DrainResponse]
-	setWeight      *connect.Client[v1.SetWeightRequest, v1.SetWeightResponse]
-	addMember      *connect.Client[v1.AddMemberRequest, v1.MemberChangeResponse]
-	promoteMember  *connect.Client[v1.PromoteMemberRequest, v1.MemberChangeResponse]
-	removeMember   *connect.Client[v1.RemoveMemberRequest, v1.MemberChangeResponse]
-	replaceMember  *connect.Client[v1.ReplaceMemberRequest, v1.MemberChangeResponse]
-	backup         *connect.Client[v1.BackupRequest, v1.BackupChunk]
-	revoke         *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
+	getStatus           *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getLocalStatus      *connect.Client[v1.GetLocalStatusRequest, v1.LocalStatus]
+	drain               *connect.Client[v1.DrainRequest, v1.DrainResponse]
+	setWeight           *connect.Client[v1.SetWeightRequest, v1.SetWeightResponse]
+	addMember           *connect.Client[v1.AddMemberRequest, v1.MemberChangeResponse]
+	promoteMember       *connect.Client[v1.PromoteMemberRequest, v1.MemberChangeResponse]
+	removeMember        *connect.Client[v1.RemoveMemberRequest, v1.MemberChangeResponse]
+	replaceMember       *connect.Client[v1.ReplaceMemberRequest, v1.MemberChangeResponse]
+	backup              *connect.Client[v1.BackupRequest, v1.BackupChunk]
+	revoke              *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
+	raiseFeatureVersion *connect.Client[v1.RaiseFeatureVersionRequest, v1.RaiseFeatureVersionResponse]
 }
 
 // GetStatus calls holdfast.v1.ClusterService.GetStatus.
@@ -228,6 +241,11 @@ func (c *clusterServiceClient) Revoke(ctx context.Context, req *connect.Request[
 	return c.revoke.CallUnary(ctx, req)
 }
 
+// RaiseFeatureVersion calls holdfast.v1.ClusterService.RaiseFeatureVersion.
+func (c *clusterServiceClient) RaiseFeatureVersion(ctx context.Context, req *connect.Request[v1.RaiseFeatureVersionRequest]) (*connect.Response[v1.RaiseFeatureVersionResponse], error) {
+	return c.raiseFeatureVersion.CallUnary(ctx, req)
+}
+
 // ClusterServiceHandler is an implementation of the holdfast.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// GetStatus describes the whole cluster as the called controller sees it. It
@@ -254,6 +272,9 @@ type ClusterServiceHandler interface {
 	Backup(context.Context, *connect.Request[v1.BackupRequest], *connect.ServerStream[v1.BackupChunk]) error
 	// Revoke denies an identity on every controller, existing connections included.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
+	// RaiseFeatureVersion activates the behavior of a later release, which cannot be undone. It fails
+	// with failed_precondition unless every member and every connected agent supports that version.
+	RaiseFeatureVersion(context.Context, *connect.Request[v1.RaiseFeatureVersionRequest]) (*connect.Response[v1.RaiseFeatureVersionResponse], error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -323,6 +344,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("Revoke")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceRaiseFeatureVersionHandler := connect.NewUnaryHandler(
+		ClusterServiceRaiseFeatureVersionProcedure,
+		svc.RaiseFeatureVersion,
+		connect.WithSchema(clusterServiceMethods.ByName("RaiseFeatureVersion")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceGetStatusProcedure:
@@ -345,6 +372,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceBackupHandler.ServeHTTP(w, r)
 		case ClusterServiceRevokeProcedure:
 			clusterServiceRevokeHandler.ServeHTTP(w, r)
+		case ClusterServiceRaiseFeatureVersionProcedure:
+			clusterServiceRaiseFeatureVersionHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -392,4 +421,8 @@ func (UnimplementedClusterServiceHandler) Backup(context.Context, *connect.Reque
 
 func (UnimplementedClusterServiceHandler) Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.Revoke is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) RaiseFeatureVersion(context.Context, *connect.Request[v1.RaiseFeatureVersionRequest]) (*connect.Response[v1.RaiseFeatureVersionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.RaiseFeatureVersion is not implemented"))
 }
