@@ -1,0 +1,48 @@
+package ovs
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// controlTimeout bounds one command on the control socket.
+const controlTimeout = 5 * time.Second
+
+// dialControl connects to the socket of ovs-vswitchd that ovs-appctl uses.
+func dialControl(runDirectory string) (*net.UnixConn, error) {
+	processID, err := os.ReadFile(filepath.Join(runDirectory, "ovs-vswitchd.pid"))
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("ovs-vswitchd.%s.ctl", strings.TrimSpace(string(processID)))
+	return net.DialUnix("unix", nil, &net.UnixAddr{Name: filepath.Join(runDirectory, name)})
+}
+
+// runControlCommand returns the output of `ovs-appctl command arguments...`.
+func runControlCommand(runDirectory, command string, arguments ...string) (string, error) {
+	connection, err := dialControl(runDirectory)
+	if err != nil {
+		return "", fmt.Errorf("ovs-vswitchd command %s: %w", command, err)
+	}
+	defer connection.Close()
+	var reply struct{ Result, Error string }
+	err = connection.SetDeadline(time.Now().Add(controlTimeout))
+	if err == nil {
+		err = json.NewEncoder(connection).Encode(map[string]any{"id": 0, "method": command, "params": append([]string{}, arguments...)})
+	}
+	if err == nil {
+		err = json.NewDecoder(connection).Decode(&reply)
+	}
+	if err != nil {
+		return "", fmt.Errorf("ovs-vswitchd command %s: %w", command, err)
+	}
+	if reply.Error != "" {
+		return "", fmt.Errorf("ovs-vswitchd command %s: %s", command, strings.Join(strings.Fields(reply.Error), " "))
+	}
+	return reply.Result, nil
+}
