@@ -90,7 +90,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Query_Kind int32
@@ -145,7 +145,7 @@ func (x Query_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Query_Kind.Descriptor instead.
 func (Query_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Welcome opens a connection, and is repeated when the placement changes.
@@ -154,8 +154,10 @@ type Welcome struct {
 	// The highest version that the controller speaks.
 	ProtocolVersion uint32       `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	Controllers     []*Placement `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Version 2. Random and not 0. It changes when the controller restarts, and with it its counters.
+	ProcessId     uint64 `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -200,6 +202,13 @@ func (x *Welcome) GetControllers() []*Placement {
 		return x.Controllers
 	}
 	return nil
+}
+
+func (x *Welcome) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 // Placement is one controller as a candidate for mastership.
@@ -280,7 +289,9 @@ type Probe struct {
 	Writes    *Writes `protobuf:"bytes,6,opt,name=writes,proto3" json:"writes,omitempty"`
 	FlowCount uint64  `protobuf:"varint,7,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
 	// The last error of the switch, while its table differs from the agent's input.
-	SwitchError   string `protobuf:"bytes,8,opt,name=switch_error,json=switchError,proto3" json:"switch_error,omitempty"`
+	SwitchError string `protobuf:"bytes,8,opt,name=switch_error,json=switchError,proto3" json:"switch_error,omitempty"`
+	// Version 2. If it is set, the controller counts it instead of the growth of writes.
+	WriteReport   *WriteReport `protobuf:"bytes,9,opt,name=write_report,json=writeReport,proto3" json:"write_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +382,68 @@ func (x *Probe) GetSwitchError() string {
 	return ""
 }
 
+func (x *Probe) GetWriteReport() *WriteReport {
+	if x != nil {
+		return x.WriteReport
+	}
+	return nil
+}
+
+// WriteReport assigns a part of a switch's writes to one controller process.
+// It is cumulative, so a lost or repeated report changes no total.
+type WriteReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. It distinguishes the agents that have had one hypervisor's identity.
+	LedgerId      uint64 `protobuf:"fixed64,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	WriteCount    uint64 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteReport) Reset() {
+	*x = WriteReport{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteReport) ProtoMessage() {}
+
+func (x *WriteReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteReport.ProtoReflect.Descriptor instead.
+func (*WriteReport) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WriteReport) GetLedgerId() uint64 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
+}
+
+func (x *WriteReport) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
 type Writes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Adds          uint64                 `protobuf:"varint,1,opt,name=adds,proto3" json:"adds,omitempty"`
@@ -382,7 +455,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[3]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +467,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[3]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +480,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Writes) GetAdds() uint64 {
@@ -452,7 +525,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[4]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +537,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[4]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +550,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Status) GetNonce() uint64 {
@@ -547,7 +620,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[5]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +632,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[5]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +645,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hello) GetProtocolVersion() uint32 {
@@ -657,7 +730,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +742,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +755,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -717,7 +790,7 @@ type SnapshotBegin struct {
 
 func (x *SnapshotBegin) Reset() {
 	*x = SnapshotBegin{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +802,7 @@ func (x *SnapshotBegin) String() string {
 func (*SnapshotBegin) ProtoMessage() {}
 
 func (x *SnapshotBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +815,7 @@ func (x *SnapshotBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBegin.ProtoReflect.Descriptor instead.
 func (*SnapshotBegin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotBegin) GetCluster() string {
@@ -781,7 +854,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +866,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +879,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotEnd) GetCluster() string {
@@ -866,7 +939,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +951,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +964,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delta) GetBaseVersion() uint64 {
@@ -936,14 +1009,18 @@ type Query struct {
 	Kind  Query_Kind             `protobuf:"varint,2,opt,name=kind,proto3,enum=holdfast.protocol.v1.Query_Kind" json:"kind,omitempty"`
 	// Equal in all attempts of one operator's call, through any master. The agent
 	// answers a repeated adoption with the writes of the first. 0 means none.
-	Nonce         uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Version 2. KIND_LIST_FLOWS returns one page of the listing that nonce identifies.
+	// The page at offset 0 reads the table, and the later ones continue that copy.
+	IsPaged       bool   `protobuf:"varint,4,opt,name=is_paged,json=isPaged,proto3" json:"is_paged,omitempty"`
+	Offset        uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1032,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1045,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Query) GetId() uint64 {
@@ -992,23 +1069,43 @@ func (x *Query) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Query) GetIsPaged() bool {
+	if x != nil {
+		return x.IsPaged
+	}
+	return false
+}
+
+func (x *Query) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Error string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The version of the table that was listed, or of the desired table.
-	Version       uint64   `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Flows         []string `protobuf:"bytes,4,rep,name=flows,proto3" json:"flows,omitempty"`
-	Writes        *Writes  `protobuf:"bytes,5,opt,name=writes,proto3" json:"writes,omitempty"`
-	FlowCount     uint64   `protobuf:"varint,6,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
-	HoldReason    string   `protobuf:"bytes,7,opt,name=hold_reason,json=holdReason,proto3" json:"hold_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version    uint64   `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Flows      []string `protobuf:"bytes,4,rep,name=flows,proto3" json:"flows,omitempty"`
+	Writes     *Writes  `protobuf:"bytes,5,opt,name=writes,proto3" json:"writes,omitempty"`
+	FlowCount  uint64   `protobuf:"varint,6,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
+	HoldReason string   `protobuf:"bytes,7,opt,name=hold_reason,json=holdReason,proto3" json:"hold_reason,omitempty"`
+	// Version 2. The offset of the next page of flows. 0 after the last one.
+	NextOffset uint64 `protobuf:"varint,8,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	// Version 2. The error is an overload, so the query may succeed later.
+	IsOverloaded bool `protobuf:"varint,9,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// Set by the master. The error is that two agents use the hypervisor's identity.
+	DuplicateIdentity bool `protobuf:"varint,10,opt,name=duplicate_identity,json=duplicateIdentity,proto3" json:"duplicate_identity,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1117,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1130,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1085,18 +1182,41 @@ func (x *Reply) GetHoldReason() string {
 	return ""
 }
 
+func (x *Reply) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
+func (x *Reply) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
+}
+
+func (x *Reply) GetDuplicateIdentity() bool {
+	if x != nil {
+		return x.DuplicateIdentity
+	}
+	return false
+}
+
 var File_internal_protocol_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/protocol.proto\x12\x14holdfast.protocol.v1\"w\n" +
+	" internal/protocol/protocol.proto\x12\x14holdfast.protocol.v1\"\x96\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12A\n" +
-	"\vcontrollers\x18\x02 \x03(\v2\x1f.holdfast.protocol.v1.PlacementR\vcontrollers\"Q\n" +
+	"\vcontrollers\x18\x02 \x03(\v2\x1f.holdfast.protocol.v1.PlacementR\vcontrollers\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x03 \x01(\x06R\tprocessId\"Q\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\xa8\x02\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\xee\x02\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -1107,7 +1227,12 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x01(\v2\x1c.holdfast.protocol.v1.WritesR\x06writes\x12\x1d\n" +
 	"\n" +
 	"flow_count\x18\a \x01(\x04R\tflowCount\x12!\n" +
-	"\fswitch_error\x18\b \x01(\tR\vswitchError\"R\n" +
+	"\fswitch_error\x18\b \x01(\tR\vswitchError\x12D\n" +
+	"\fwrite_report\x18\t \x01(\v2!.holdfast.protocol.v1.WriteReportR\vwriteReport\"K\n" +
+	"\vWriteReport\x12\x1b\n" +
+	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
+	"\vwrite_count\x18\x02 \x01(\x04R\n" +
+	"writeCount\"R\n" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
@@ -1172,17 +1297,19 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\vdigest_high\x18\x04 \x01(\x06R\n" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
-	"digest_low\x18\x05 \x01(\x06R\tdigestLow\"\xb7\x01\n" +
+	"digest_low\x18\x05 \x01(\x06R\tdigestLow\"\xea\x01\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x04kind\x18\x02 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"R\n" +
+	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x19\n" +
+	"\bis_paged\x18\x04 \x01(\bR\aisPaged\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\"R\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_LIST_FLOWS\x10\x01\x12\x0f\n" +
 	"\vKIND_VERIFY\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_ADOPT\x10\x03\"\xd3\x01\n" +
+	"KIND_ADOPT\x10\x03\"\xc8\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
@@ -1192,7 +1319,12 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\n" +
 	"flow_count\x18\x06 \x01(\x04R\tflowCount\x12\x1f\n" +
 	"\vhold_reason\x18\a \x01(\tR\n" +
-	"holdReasonB4Z2github.com/nalora-cloud/holdfast/internal/protocolb\x06proto3"
+	"holdReason\x12\x1f\n" +
+	"\vnext_offset\x18\b \x01(\x04R\n" +
+	"nextOffset\x12#\n" +
+	"\ris_overloaded\x18\t \x01(\bR\fisOverloaded\x12-\n" +
+	"\x12duplicate_identity\x18\n" +
+	" \x01(\bR\x11duplicateIdentityB4Z2github.com/nalora-cloud/holdfast/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_protocol_proto_rawDescOnce sync.Once
@@ -1207,34 +1339,36 @@ func file_internal_protocol_protocol_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_protocol_proto_goTypes = []any{
 	(Refusal_Reason)(0),   // 0: holdfast.protocol.v1.Refusal.Reason
 	(Query_Kind)(0),       // 1: holdfast.protocol.v1.Query.Kind
 	(*Welcome)(nil),       // 2: holdfast.protocol.v1.Welcome
 	(*Placement)(nil),     // 3: holdfast.protocol.v1.Placement
 	(*Probe)(nil),         // 4: holdfast.protocol.v1.Probe
-	(*Writes)(nil),        // 5: holdfast.protocol.v1.Writes
-	(*Status)(nil),        // 6: holdfast.protocol.v1.Status
-	(*Hello)(nil),         // 7: holdfast.protocol.v1.Hello
-	(*Refusal)(nil),       // 8: holdfast.protocol.v1.Refusal
-	(*SnapshotBegin)(nil), // 9: holdfast.protocol.v1.SnapshotBegin
-	(*SnapshotEnd)(nil),   // 10: holdfast.protocol.v1.SnapshotEnd
-	(*Delta)(nil),         // 11: holdfast.protocol.v1.Delta
-	(*Query)(nil),         // 12: holdfast.protocol.v1.Query
-	(*Reply)(nil),         // 13: holdfast.protocol.v1.Reply
+	(*WriteReport)(nil),   // 5: holdfast.protocol.v1.WriteReport
+	(*Writes)(nil),        // 6: holdfast.protocol.v1.Writes
+	(*Status)(nil),        // 7: holdfast.protocol.v1.Status
+	(*Hello)(nil),         // 8: holdfast.protocol.v1.Hello
+	(*Refusal)(nil),       // 9: holdfast.protocol.v1.Refusal
+	(*SnapshotBegin)(nil), // 10: holdfast.protocol.v1.SnapshotBegin
+	(*SnapshotEnd)(nil),   // 11: holdfast.protocol.v1.SnapshotEnd
+	(*Delta)(nil),         // 12: holdfast.protocol.v1.Delta
+	(*Query)(nil),         // 13: holdfast.protocol.v1.Query
+	(*Reply)(nil),         // 14: holdfast.protocol.v1.Reply
 }
 var file_internal_protocol_protocol_proto_depIdxs = []int32{
 	3, // 0: holdfast.protocol.v1.Welcome.controllers:type_name -> holdfast.protocol.v1.Placement
-	5, // 1: holdfast.protocol.v1.Probe.writes:type_name -> holdfast.protocol.v1.Writes
-	0, // 2: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
-	1, // 3: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	5, // 4: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 1: holdfast.protocol.v1.Probe.writes:type_name -> holdfast.protocol.v1.Writes
+	5, // 2: holdfast.protocol.v1.Probe.write_report:type_name -> holdfast.protocol.v1.WriteReport
+	0, // 3: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
+	1, // 4: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	6, // 5: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_protocol_proto_init() }
@@ -1248,7 +1382,7 @@ func file_internal_protocol_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_protocol_proto_rawDesc), len(file_internal_protocol_protocol_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

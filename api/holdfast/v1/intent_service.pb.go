@@ -567,7 +567,7 @@ type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty lists every kind.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	// Default 1,000; at most 10,000.
+	// Default 1,000; at most 10,000. A page also ends before it exceeds 3 MiB.
 	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The next_page_token of the previous page.
 	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -785,13 +785,16 @@ func (x *WaitForVersionRequest) GetAllHypervisors() bool {
 
 type WaitForVersionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whether every affected switch has the version. False means that the timeout expired.
+	// Whether every affected switch has the version. False means that the timeout
+	// expired, or that only duplicate_hypervisors remain.
 	Reached       bool   `protobuf:"varint,1,opt,name=reached,proto3" json:"reached,omitempty"`
 	AffectedCount uint32 `protobuf:"varint,2,opt,name=affected_count,json=affectedCount,proto3" json:"affected_count,omitempty"`
 	// The affected hypervisors that are not known to have the version, sorted.
 	LaggingHypervisors []string `protobuf:"bytes,3,rep,name=lagging_hypervisors,json=laggingHypervisors,proto3" json:"lagging_hypervisors,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those of lagging_hypervisors whose identity two agents use, so that one of the two switches gets no changes.
+	DuplicateHypervisors []string `protobuf:"bytes,4,rep,name=duplicate_hypervisors,json=duplicateHypervisors,proto3" json:"duplicate_hypervisors,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WaitForVersionResponse) Reset() {
@@ -841,6 +844,13 @@ func (x *WaitForVersionResponse) GetAffectedCount() uint32 {
 func (x *WaitForVersionResponse) GetLaggingHypervisors() []string {
 	if x != nil {
 		return x.LaggingHypervisors
+	}
+	return nil
+}
+
+func (x *WaitForVersionResponse) GetDuplicateHypervisors() []string {
+	if x != nil {
+		return x.DuplicateHypervisors
 	}
 	return nil
 }
@@ -902,11 +912,12 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12'\n" +
-	"\x0fall_hypervisors\x18\x03 \x01(\bR\x0eallHypervisors\"\x8a\x01\n" +
+	"\x0fall_hypervisors\x18\x03 \x01(\bR\x0eallHypervisors\"\xbf\x01\n" +
 	"\x16WaitForVersionResponse\x12\x18\n" +
 	"\areached\x18\x01 \x01(\bR\areached\x12%\n" +
 	"\x0eaffected_count\x18\x02 \x01(\rR\raffectedCount\x12/\n" +
-	"\x13lagging_hypervisors\x18\x03 \x03(\tR\x12laggingHypervisors2\xf7\x02\n" +
+	"\x13lagging_hypervisors\x18\x03 \x03(\tR\x12laggingHypervisors\x123\n" +
+	"\x15duplicate_hypervisors\x18\x04 \x03(\tR\x14duplicateHypervisors2\xf7\x02\n" +
 	"\rIntentService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12T\n" +
 	"\vApplyStream\x12\x1f.holdfast.v1.ApplyStreamRequest\x1a .holdfast.v1.ApplyStreamResponse(\x010\x01\x128\n" +

@@ -297,6 +297,11 @@ func (m *WaitForVersionResponse) CloneVT() *WaitForVersionResponse {
 		copy(tmpContainer, rhs)
 		r.LaggingHypervisors = tmpContainer
 	}
+	if rhs := m.DuplicateHypervisors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DuplicateHypervisors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -691,6 +696,15 @@ func (this *WaitForVersionResponse) EqualVT(that *WaitForVersionResponse) bool {
 	}
 	for i, vx := range this.LaggingHypervisors {
 		vy := that.LaggingHypervisors[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.DuplicateHypervisors) != len(that.DuplicateHypervisors) {
+		return false
+	}
+	for i, vx := range this.DuplicateHypervisors {
+		vy := that.DuplicateHypervisors[i]
 		if vx != vy {
 			return false
 		}
@@ -1417,6 +1431,15 @@ func (m *WaitForVersionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DuplicateHypervisors) > 0 {
+		for iNdEx := len(m.DuplicateHypervisors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DuplicateHypervisors[iNdEx])
+			copy(dAtA[i:], m.DuplicateHypervisors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DuplicateHypervisors[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.LaggingHypervisors) > 0 {
 		for iNdEx := len(m.LaggingHypervisors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LaggingHypervisors[iNdEx])
@@ -1721,6 +1744,12 @@ func (m *WaitForVersionResponse) SizeVT() (n int) {
 	}
 	if len(m.LaggingHypervisors) > 0 {
 		for _, s := range m.LaggingHypervisors {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DuplicateHypervisors) > 0 {
+		for _, s := range m.DuplicateHypervisors {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3461,6 +3490,38 @@ func (m *WaitForVersionResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LaggingHypervisors = append(m.LaggingHypervisors, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateHypervisors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DuplicateHypervisors = append(m.DuplicateHypervisors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1035,11 +1035,12 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\vhypervisors\x18\x01 \x03(\tR\vhypervisors\x12\x18\n" +
 	"\apreview\x18\x02 \x01(\bR\apreview\"J\n" +
 	"\rAdoptResponse\x129\n" +
-	"\bswitches\x18\x01 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\bswitches2\xed\x02\n" +
+	"\bswitches\x18\x01 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\bswitches2\xbd\x03\n" +
 	"\rSwitchService\x12M\n" +
 	"\n" +
 	"ListAgents\x12\x1e.holdfast.v1.ListAgentsRequest\x1a\x1f.holdfast.v1.ListAgentsResponse\x12J\n" +
-	"\tListFlows\x12\x1d.holdfast.v1.ListFlowsRequest\x1a\x1e.holdfast.v1.ListFlowsResponse\x12>\n" +
+	"\tListFlows\x12\x1d.holdfast.v1.ListFlowsRequest\x1a\x1e.holdfast.v1.ListFlowsResponse\x12N\n" +
+	"\vStreamFlows\x12\x1d.holdfast.v1.ListFlowsRequest\x1a\x1e.holdfast.v1.ListFlowsResponse0\x01\x12>\n" +
 	"\x05Trace\x12\x19.holdfast.v1.TraceRequest\x1a\x1a.holdfast.v1.TraceResponse\x12A\n" +
 	"\x06Verify\x12\x1a.holdfast.v1.VerifyRequest\x1a\x1b.holdfast.v1.VerifyResponse\x12>\n" +
 	"\x05Adopt\x12\x19.holdfast.v1.AdoptRequest\x1a\x1a.holdfast.v1.AdoptResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
@@ -1081,16 +1082,18 @@ var file_api_holdfast_v1_switch_service_proto_depIdxs = []int32{
 	11, // 4: holdfast.v1.AdoptResponse.switches:type_name -> holdfast.v1.SwitchDifference
 	0,  // 5: holdfast.v1.SwitchService.ListAgents:input_type -> holdfast.v1.ListAgentsRequest
 	3,  // 6: holdfast.v1.SwitchService.ListFlows:input_type -> holdfast.v1.ListFlowsRequest
-	5,  // 7: holdfast.v1.SwitchService.Trace:input_type -> holdfast.v1.TraceRequest
-	9,  // 8: holdfast.v1.SwitchService.Verify:input_type -> holdfast.v1.VerifyRequest
-	12, // 9: holdfast.v1.SwitchService.Adopt:input_type -> holdfast.v1.AdoptRequest
-	1,  // 10: holdfast.v1.SwitchService.ListAgents:output_type -> holdfast.v1.ListAgentsResponse
-	4,  // 11: holdfast.v1.SwitchService.ListFlows:output_type -> holdfast.v1.ListFlowsResponse
-	6,  // 12: holdfast.v1.SwitchService.Trace:output_type -> holdfast.v1.TraceResponse
-	10, // 13: holdfast.v1.SwitchService.Verify:output_type -> holdfast.v1.VerifyResponse
-	13, // 14: holdfast.v1.SwitchService.Adopt:output_type -> holdfast.v1.AdoptResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
+	3,  // 7: holdfast.v1.SwitchService.StreamFlows:input_type -> holdfast.v1.ListFlowsRequest
+	5,  // 8: holdfast.v1.SwitchService.Trace:input_type -> holdfast.v1.TraceRequest
+	9,  // 9: holdfast.v1.SwitchService.Verify:input_type -> holdfast.v1.VerifyRequest
+	12, // 10: holdfast.v1.SwitchService.Adopt:input_type -> holdfast.v1.AdoptRequest
+	1,  // 11: holdfast.v1.SwitchService.ListAgents:output_type -> holdfast.v1.ListAgentsResponse
+	4,  // 12: holdfast.v1.SwitchService.ListFlows:output_type -> holdfast.v1.ListFlowsResponse
+	4,  // 13: holdfast.v1.SwitchService.StreamFlows:output_type -> holdfast.v1.ListFlowsResponse
+	6,  // 14: holdfast.v1.SwitchService.Trace:output_type -> holdfast.v1.TraceResponse
+	10, // 15: holdfast.v1.SwitchService.Verify:output_type -> holdfast.v1.VerifyResponse
+	13, // 16: holdfast.v1.SwitchService.Adopt:output_type -> holdfast.v1.AdoptResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

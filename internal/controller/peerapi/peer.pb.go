@@ -211,8 +211,10 @@ func (x *WaitForSwitchesRequest) GetTimeoutMs() uint32 {
 }
 
 type WaitForSwitchesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reached       []string               `protobuf:"bytes,1,rep,name=reached,proto3" json:"reached,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reached []string               `protobuf:"bytes,1,rep,name=reached,proto3" json:"reached,omitempty"`
+	// The hypervisors whose identity two agents use. They are never in reached.
+	Duplicates    []string `protobuf:"bytes,2,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *WaitForSwitchesResponse) GetReached() []string {
 	return nil
 }
 
+func (x *WaitForSwitchesResponse) GetDuplicates() []string {
+	if x != nil {
+		return x.Duplicates
+	}
+	return nil
+}
+
 type QuerySwitchesRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Kind        protocol.Query_Kind    `protobuf:"varint,1,opt,name=kind,proto3,enum=holdfast.protocol.v1.Query_Kind" json:"kind,omitempty"`
@@ -261,7 +270,10 @@ type QuerySwitchesRequest struct {
 	// If set, a switch that does not reach this version soon is reported as failed.
 	MinVersion uint64 `protobuf:"varint,3,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
 	// The Query.nonce of each query.
-	Nonce         uint64 `protobuf:"varint,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"varint,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The Query.is_paged and Query.offset of each query.
+	IsPaged       bool   `protobuf:"varint,5,opt,name=is_paged,json=isPaged,proto3" json:"is_paged,omitempty"`
+	Offset        uint64 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +332,20 @@ func (x *QuerySwitchesRequest) GetMinVersion() uint64 {
 func (x *QuerySwitchesRequest) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *QuerySwitchesRequest) GetIsPaged() bool {
+	if x != nil {
+		return x.IsPaged
+	}
+	return false
+}
+
+func (x *QuerySwitchesRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
 	}
 	return 0
 }
@@ -386,15 +412,20 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"3\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"S\n" +
 	"\x17WaitForSwitchesResponse\x12\x18\n" +
-	"\areached\x18\x01 \x03(\tR\areached\"\xa5\x01\n" +
+	"\areached\x18\x01 \x03(\tR\areached\x12\x1e\n" +
+	"\n" +
+	"duplicates\x18\x02 \x03(\tR\n" +
+	"duplicates\"\xd8\x01\n" +
 	"\x14QuerySwitchesRequest\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1f\n" +
 	"\vmin_version\x18\x03 \x01(\x04R\n" +
 	"minVersion\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"N\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\x12\x19\n" +
+	"\bis_paged\x18\x05 \x01(\bR\aisPaged\x12\x16\n" +
+	"\x06offset\x18\x06 \x01(\x04R\x06offset\"N\n" +
 	"\x15QuerySwitchesResponse\x125\n" +
 	"\areplies\x18\x01 \x03(\v2\x1b.holdfast.protocol.v1.ReplyR\areplies2\xb4\x02\n" +
 	"\vPeerService\x12O\n" +

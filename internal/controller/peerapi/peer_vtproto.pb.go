@@ -112,6 +112,11 @@ func (m *WaitForSwitchesResponse) CloneVT() *WaitForSwitchesResponse {
 		copy(tmpContainer, rhs)
 		r.Reached = tmpContainer
 	}
+	if rhs := m.Duplicates; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Duplicates = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -131,6 +136,8 @@ func (m *QuerySwitchesRequest) CloneVT() *QuerySwitchesRequest {
 	r.Kind = m.Kind
 	r.MinVersion = m.MinVersion
 	r.Nonce = m.Nonce
+	r.IsPaged = m.IsPaged
+	r.Offset = m.Offset
 	if rhs := m.Hypervisors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -298,6 +305,15 @@ func (this *WaitForSwitchesResponse) EqualVT(that *WaitForSwitchesResponse) bool
 			return false
 		}
 	}
+	if len(this.Duplicates) != len(that.Duplicates) {
+		return false
+	}
+	for i, vx := range this.Duplicates {
+		vy := that.Duplicates[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -330,6 +346,12 @@ func (this *QuerySwitchesRequest) EqualVT(that *QuerySwitchesRequest) bool {
 		return false
 	}
 	if this.Nonce != that.Nonce {
+		return false
+	}
+	if this.IsPaged != that.IsPaged {
+		return false
+	}
+	if this.Offset != that.Offset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -613,6 +635,15 @@ func (m *WaitForSwitchesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Duplicates) > 0 {
+		for iNdEx := len(m.Duplicates) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Duplicates[iNdEx])
+			copy(dAtA[i:], m.Duplicates[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Duplicates[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.Reached) > 0 {
 		for iNdEx := len(m.Reached) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Reached[iNdEx])
@@ -654,6 +685,21 @@ func (m *QuerySwitchesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Offset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IsPaged {
+		i--
+		if m.IsPaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Nonce != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nonce))
@@ -831,6 +877,12 @@ func (m *WaitForSwitchesResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Duplicates) > 0 {
+		for _, s := range m.Duplicates {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -855,6 +907,12 @@ func (m *QuerySwitchesRequest) SizeVT() (n int) {
 	}
 	if m.Nonce != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nonce))
+	}
+	if m.IsPaged {
+		n += 2
+	}
+	if m.Offset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1386,6 +1444,38 @@ func (m *WaitForSwitchesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reached = append(m.Reached, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Duplicates", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Duplicates = append(m.Duplicates, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1522,6 +1612,45 @@ func (m *QuerySwitchesRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Nonce |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaged = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+			}
+			m.Offset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Offset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

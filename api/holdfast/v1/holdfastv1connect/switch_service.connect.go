@@ -38,6 +38,9 @@ const (
 	SwitchServiceListAgentsProcedure = "/holdfast.v1.SwitchService/ListAgents"
 	// SwitchServiceListFlowsProcedure is the fully-qualified name of the SwitchService's ListFlows RPC.
 	SwitchServiceListFlowsProcedure = "/holdfast.v1.SwitchService/ListFlows"
+	// SwitchServiceStreamFlowsProcedure is the fully-qualified name of the SwitchService's StreamFlows
+	// RPC.
+	SwitchServiceStreamFlowsProcedure = "/holdfast.v1.SwitchService/StreamFlows"
 	// SwitchServiceTraceProcedure is the fully-qualified name of the SwitchService's Trace RPC.
 	SwitchServiceTraceProcedure = "/holdfast.v1.SwitchService/Trace"
 	// SwitchServiceVerifyProcedure is the fully-qualified name of the SwitchService's Verify RPC.
@@ -50,8 +53,11 @@ const (
 type SwitchServiceClient interface {
 	// ListAgents describes every registered hypervisor and every connected agent.
 	ListAgents(context.Context, *connect.Request[v1.ListAgentsRequest]) (*connect.Response[v1.ListAgentsResponse], error)
-	// ListFlows returns one switch's flow table.
+	// ListFlows returns one switch's flow table in one message, which exceeds gRPC's default
+	// limit of 4 MiB at about 36,000 flows. Above 64 MiB it fails with resource_exhausted.
 	ListFlows(context.Context, *connect.Request[v1.ListFlowsRequest]) (*connect.Response[v1.ListFlowsResponse], error)
+	// StreamFlows returns a table of any size as consecutive parts of at most 1 MiB, all of one version.
+	StreamFlows(context.Context, *connect.Request[v1.ListFlowsRequest]) (*connect.ServerStreamForClient[v1.ListFlowsResponse], error)
 	// Trace follows the first packet of a connection through the flow tables
 	// that the current intent calls for.
 	Trace(context.Context, *connect.Request[v1.TraceRequest]) (*connect.Response[v1.TraceResponse], error)
@@ -84,6 +90,12 @@ func NewSwitchServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(switchServiceMethods.ByName("ListFlows")),
 			connect.WithClientOptions(opts...),
 		),
+		streamFlows: connect.NewClient[v1.ListFlowsRequest, v1.ListFlowsResponse](
+			httpClient,
+			baseURL+SwitchServiceStreamFlowsProcedure,
+			connect.WithSchema(switchServiceMethods.ByName("StreamFlows")),
+			connect.WithClientOptions(opts...),
+		),
 		trace: connect.NewClient[v1.TraceRequest, v1.TraceResponse](
 			httpClient,
 			baseURL+SwitchServiceTraceProcedure,
@@ -107,11 +119,12 @@ func NewSwitchServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // switchServiceClient implements SwitchServiceClient.
 type switchServiceClient struct {
-	listAgents *connect.Client[v1.ListAgentsRequest, v1.ListAgentsResponse]
-	listFlows  *connect.Client[v1.ListFlowsRequest, v1.ListFlowsResponse]
-	trace      *connect.Client[v1.TraceRequest, v1.TraceResponse]
-	verify     *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
-	adopt      *connect.Client[v1.AdoptRequest, v1.AdoptResponse]
+	listAgents  *connect.Client[v1.ListAgentsRequest, v1.ListAgentsResponse]
+	listFlows   *connect.Client[v1.ListFlowsRequest, v1.ListFlowsResponse]
+	streamFlows *connect.Client[v1.ListFlowsRequest, v1.ListFlowsResponse]
+	trace       *connect.Client[v1.TraceRequest, v1.TraceResponse]
+	verify      *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
+	adopt       *connect.Client[v1.AdoptRequest, v1.AdoptResponse]
 }
 
 // ListAgents calls holdfast.v1.SwitchService.ListAgents.
@@ -122,6 +135,11 @@ func (c *switchServiceClient) ListAgents(ctx context.Context, req *connect.Reque
 // ListFlows calls holdfast.v1.SwitchService.ListFlows.
 func (c *switchServiceClient) ListFlows(ctx context.Context, req *connect.Request[v1.ListFlowsRequest]) (*connect.Response[v1.ListFlowsResponse], error) {
 	return c.listFlows.CallUnary(ctx, req)
+}
+
+// StreamFlows calls holdfast.v1.SwitchService.StreamFlows.
+func (c *switchServiceClient) StreamFlows(ctx context.Context, req *connect.Request[v1.ListFlowsRequest]) (*connect.ServerStreamForClient[v1.ListFlowsResponse], error) {
+	return c.streamFlows.CallServerStream(ctx, req)
 }
 
 // Trace calls holdfast.v1.SwitchService.Trace.
@@ -143,8 +161,11 @@ func (c *switchServiceClient) Adopt(ctx context.Context, req *connect.Request[v1
 type SwitchServiceHandler interface {
 	// ListAgents describes every registered hypervisor and every connected agent.
 	ListAgents(context.Context, *connect.Request[v1.ListAgentsRequest]) (*connect.Response[v1.ListAgentsResponse], error)
-	// ListFlows returns one switch's flow table.
+	// ListFlows returns one switch's flow table in one message, which exceeds gRPC's default
+	// limit of 4 MiB at about 36,000 flows. Above 64 MiB it fails with resource_exhausted.
 	ListFlows(context.Context, *connect.Request[v1.ListFlowsRequest]) (*connect.Response[v1.ListFlowsResponse], error)
+	// StreamFlows returns a table of any size as consecutive parts of at most 1 MiB, all of one version.
+	StreamFlows(context.Context, *connect.Request[v1.ListFlowsRequest], *connect.ServerStream[v1.ListFlowsResponse]) error
 	// Trace follows the first packet of a connection through the flow tables
 	// that the current intent calls for.
 	Trace(context.Context, *connect.Request[v1.TraceRequest]) (*connect.Response[v1.TraceResponse], error)
@@ -173,6 +194,12 @@ func NewSwitchServiceHandler(svc SwitchServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(switchServiceMethods.ByName("ListFlows")),
 		connect.WithHandlerOptions(opts...),
 	)
+	switchServiceStreamFlowsHandler := connect.NewServerStreamHandler(
+		SwitchServiceStreamFlowsProcedure,
+		svc.StreamFlows,
+		connect.WithSchema(switchServiceMethods.ByName("StreamFlows")),
+		connect.WithHandlerOptions(opts...),
+	)
 	switchServiceTraceHandler := connect.NewUnaryHandler(
 		SwitchServiceTraceProcedure,
 		svc.Trace,
@@ -197,6 +224,8 @@ func NewSwitchServiceHandler(svc SwitchServiceHandler, opts ...connect.HandlerOp
 			switchServiceListAgentsHandler.ServeHTTP(w, r)
 		case SwitchServiceListFlowsProcedure:
 			switchServiceListFlowsHandler.ServeHTTP(w, r)
+		case SwitchServiceStreamFlowsProcedure:
+			switchServiceStreamFlowsHandler.ServeHTTP(w, r)
 		case SwitchServiceTraceProcedure:
 			switchServiceTraceHandler.ServeHTTP(w, r)
 		case SwitchServiceVerifyProcedure:
@@ -218,6 +247,10 @@ func (UnimplementedSwitchServiceHandler) ListAgents(context.Context, *connect.Re
 
 func (UnimplementedSwitchServiceHandler) ListFlows(context.Context, *connect.Request[v1.ListFlowsRequest]) (*connect.Response[v1.ListFlowsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.SwitchService.ListFlows is not implemented"))
+}
+
+func (UnimplementedSwitchServiceHandler) StreamFlows(context.Context, *connect.Request[v1.ListFlowsRequest], *connect.ServerStream[v1.ListFlowsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.SwitchService.StreamFlows is not implemented"))
 }
 
 func (UnimplementedSwitchServiceHandler) Trace(context.Context, *connect.Request[v1.TraceRequest]) (*connect.Response[v1.TraceResponse], error) {
