@@ -307,8 +307,12 @@ type SettingsChange struct {
 	// Raises the feature version. 0 leaves it unchanged. Propose it only when
 	// every member supports it: a member that does not must stop.
 	FeatureVersion uint32 `protobuf:"varint,6,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Feature version 2. Sets one quota, or removes it if it has no limit.
+	Quota *QuotaSetting `protobuf:"bytes,7,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Feature version 2. The log continues in a new cluster incarnation.
+	BeginIncarnation bool `protobuf:"varint,8,opt,name=begin_incarnation,json=beginIncarnation,proto3" json:"begin_incarnation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SettingsChange) Reset() {
@@ -383,6 +387,82 @@ func (x *SettingsChange) GetFeatureVersion() uint32 {
 	return 0
 }
 
+func (x *SettingsChange) GetQuota() *QuotaSetting {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *SettingsChange) GetBeginIncarnation() bool {
+	if x != nil {
+		return x.BeginIncarnation
+	}
+	return false
+}
+
+// A quota that differs from the one that it would inherit.
+type QuotaSetting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the cluster's default.
+	Tenant        string  `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Name          string  `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Limit         *uint64 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaSetting) Reset() {
+	*x = QuotaSetting{}
+	mi := &file_internal_intent_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaSetting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaSetting) ProtoMessage() {}
+
+func (x *QuotaSetting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_intent_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaSetting.ProtoReflect.Descriptor instead.
+func (*QuotaSetting) Descriptor() ([]byte, []int) {
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *QuotaSetting) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *QuotaSetting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *QuotaSetting) GetLimit() uint64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
 // Changes the fields that are set.
 type ControllerChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +475,7 @@ type ControllerChange struct {
 
 func (x *ControllerChange) Reset() {
 	*x = ControllerChange{}
-	mi := &file_internal_intent_command_proto_msgTypes[4]
+	mi := &file_internal_intent_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +487,7 @@ func (x *ControllerChange) String() string {
 func (*ControllerChange) ProtoMessage() {}
 
 func (x *ControllerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[4]
+	mi := &file_internal_intent_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +500,7 @@ func (x *ControllerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerChange.ProtoReflect.Descriptor instead.
 func (*ControllerChange) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ControllerChange) GetName() string {
@@ -452,13 +532,20 @@ type Settings struct {
 	// Sorted.
 	RevokedIdentities []string `protobuf:"bytes,2,rep,name=revoked_identities,json=revokedIdentities,proto3" json:"revoked_identities,omitempty"`
 	FeatureVersion    uint32   `protobuf:"varint,3,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Sorted by tenant and name.
+	Quotas []*QuotaSetting `protobuf:"bytes,4,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	// Set from begin_incarnation until the next transaction, whose log time
+	// selects incarnation_tag and the numbers that are allocated next.
+	IncarnationPending bool `protobuf:"varint,5,opt,name=incarnation_pending,json=incarnationPending,proto3" json:"incarnation_pending,omitempty"`
+	// The tag of the networks that this incarnation creates. 0 in the first incarnation.
+	IncarnationTag uint32 `protobuf:"varint,6,opt,name=incarnation_tag,json=incarnationTag,proto3" json:"incarnation_tag,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_intent_command_proto_msgTypes[5]
+	mi := &file_internal_intent_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +557,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[5]
+	mi := &file_internal_intent_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +570,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetControllers() []*ControllerSettings {
@@ -507,6 +594,27 @@ func (x *Settings) GetFeatureVersion() uint32 {
 	return 0
 }
 
+func (x *Settings) GetQuotas() []*QuotaSetting {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+func (x *Settings) GetIncarnationPending() bool {
+	if x != nil {
+		return x.IncarnationPending
+	}
+	return false
+}
+
+func (x *Settings) GetIncarnationTag() uint32 {
+	if x != nil {
+		return x.IncarnationTag
+	}
+	return 0
+}
+
 type ControllerSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -519,7 +627,7 @@ type ControllerSettings struct {
 
 func (x *ControllerSettings) Reset() {
 	*x = ControllerSettings{}
-	mi := &file_internal_intent_command_proto_msgTypes[6]
+	mi := &file_internal_intent_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +639,7 @@ func (x *ControllerSettings) String() string {
 func (*ControllerSettings) ProtoMessage() {}
 
 func (x *ControllerSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[6]
+	mi := &file_internal_intent_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +652,7 @@ func (x *ControllerSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSettings.ProtoReflect.Descriptor instead.
 func (*ControllerSettings) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControllerSettings) GetName() string {
@@ -582,7 +690,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_intent_command_proto_msgTypes[7]
+	mi := &file_internal_intent_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +702,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[7]
+	mi := &file_internal_intent_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +715,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -648,7 +756,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_internal_intent_command_proto_msgTypes[8]
+	mi := &file_internal_intent_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +768,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[8]
+	mi := &file_internal_intent_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +781,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Error) GetCode() Code {
@@ -743,7 +851,7 @@ type CheckpointHeader struct {
 
 func (x *CheckpointHeader) Reset() {
 	*x = CheckpointHeader{}
-	mi := &file_internal_intent_command_proto_msgTypes[9]
+	mi := &file_internal_intent_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +863,7 @@ func (x *CheckpointHeader) String() string {
 func (*CheckpointHeader) ProtoMessage() {}
 
 func (x *CheckpointHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[9]
+	mi := &file_internal_intent_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +876,7 @@ func (x *CheckpointHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointHeader.ProtoReflect.Descriptor instead.
 func (*CheckpointHeader) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointHeader) GetVersion() uint64 {
@@ -833,7 +941,7 @@ type EvictedRange struct {
 
 func (x *EvictedRange) Reset() {
 	*x = EvictedRange{}
-	mi := &file_internal_intent_command_proto_msgTypes[10]
+	mi := &file_internal_intent_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +953,7 @@ func (x *EvictedRange) String() string {
 func (*EvictedRange) ProtoMessage() {}
 
 func (x *EvictedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[10]
+	mi := &file_internal_intent_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +966,7 @@ func (x *EvictedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictedRange.ProtoReflect.Descriptor instead.
 func (*EvictedRange) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EvictedRange) GetFirst() int64 {
@@ -902,7 +1010,7 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"controller\x18\x02 \x01(\tR\n" +
 	"controller\x12%\n" +
 	"\x0eexpected_epoch\x18\x03 \x01(\x04R\rexpectedEpoch\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"\xb9\x02\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"\x9e\x03\n" +
 	"\x0eSettingsChange\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x127\n" +
@@ -910,18 +1018,28 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\vcontrollers\x18\x03 \x03(\v2$.holdfast.intent.v1.ControllerChangeR\vcontrollers\x12+\n" +
 	"\x11revoke_identities\x18\x04 \x03(\tR\x10revokeIdentities\x121\n" +
 	"\x14reinstate_identities\x18\x05 \x03(\tR\x13reinstateIdentities\x12'\n" +
-	"\x0ffeature_version\x18\x06 \x01(\rR\x0efeatureVersion\"y\n" +
+	"\x0ffeature_version\x18\x06 \x01(\rR\x0efeatureVersion\x126\n" +
+	"\x05quota\x18\a \x01(\v2 .holdfast.intent.v1.QuotaSettingR\x05quota\x12+\n" +
+	"\x11begin_incarnation\x18\b \x01(\bR\x10beginIncarnation\"_\n" +
+	"\fQuotaSetting\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
+	"\x05limit\x18\x03 \x01(\x04H\x00R\x05limit\x88\x01\x01B\b\n" +
+	"\x06_limit\"y\n" +
 	"\x10ControllerChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06weight\x18\x02 \x01(\rH\x00R\x06weight\x88\x01\x01\x12\x1d\n" +
 	"\adrained\x18\x03 \x01(\bH\x01R\adrained\x88\x01\x01B\t\n" +
 	"\a_weightB\n" +
 	"\n" +
-	"\b_drained\"\xac\x01\n" +
+	"\b_drained\"\xc0\x02\n" +
 	"\bSettings\x12H\n" +
 	"\vcontrollers\x18\x01 \x03(\v2&.holdfast.intent.v1.ControllerSettingsR\vcontrollers\x12-\n" +
 	"\x12revoked_identities\x18\x02 \x03(\tR\x11revokedIdentities\x12'\n" +
-	"\x0ffeature_version\x18\x03 \x01(\rR\x0efeatureVersion\"Z\n" +
+	"\x0ffeature_version\x18\x03 \x01(\rR\x0efeatureVersion\x128\n" +
+	"\x06quotas\x18\x04 \x03(\v2 .holdfast.intent.v1.QuotaSettingR\x06quotas\x12/\n" +
+	"\x13incarnation_pending\x18\x05 \x01(\bR\x12incarnationPending\x12'\n" +
+	"\x0fincarnation_tag\x18\x06 \x01(\rR\x0eincarnationTag\"Z\n" +
 	"\x12ControllerSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x18\n" +
@@ -972,40 +1090,43 @@ func file_internal_intent_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_intent_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_intent_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_intent_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_intent_command_proto_goTypes = []any{
 	(Code)(0),                     // 0: holdfast.intent.v1.Code
 	(*Command)(nil),               // 1: holdfast.intent.v1.Command
 	(*AcquireBatch)(nil),          // 2: holdfast.intent.v1.AcquireBatch
 	(*Acquire)(nil),               // 3: holdfast.intent.v1.Acquire
 	(*SettingsChange)(nil),        // 4: holdfast.intent.v1.SettingsChange
-	(*ControllerChange)(nil),      // 5: holdfast.intent.v1.ControllerChange
-	(*Settings)(nil),              // 6: holdfast.intent.v1.Settings
-	(*ControllerSettings)(nil),    // 7: holdfast.intent.v1.ControllerSettings
-	(*Result)(nil),                // 8: holdfast.intent.v1.Result
-	(*Error)(nil),                 // 9: holdfast.intent.v1.Error
-	(*CheckpointHeader)(nil),      // 10: holdfast.intent.v1.CheckpointHeader
-	(*EvictedRange)(nil),          // 11: holdfast.intent.v1.EvictedRange
-	(*v1.ApplyRequest)(nil),       // 12: holdfast.v1.ApplyRequest
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*QuotaSetting)(nil),          // 5: holdfast.intent.v1.QuotaSetting
+	(*ControllerChange)(nil),      // 6: holdfast.intent.v1.ControllerChange
+	(*Settings)(nil),              // 7: holdfast.intent.v1.Settings
+	(*ControllerSettings)(nil),    // 8: holdfast.intent.v1.ControllerSettings
+	(*Result)(nil),                // 9: holdfast.intent.v1.Result
+	(*Error)(nil),                 // 10: holdfast.intent.v1.Error
+	(*CheckpointHeader)(nil),      // 11: holdfast.intent.v1.CheckpointHeader
+	(*EvictedRange)(nil),          // 12: holdfast.intent.v1.EvictedRange
+	(*v1.ApplyRequest)(nil),       // 13: holdfast.v1.ApplyRequest
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 }
 var file_internal_intent_command_proto_depIdxs = []int32{
-	12, // 0: holdfast.intent.v1.Command.transaction:type_name -> holdfast.v1.ApplyRequest
+	13, // 0: holdfast.intent.v1.Command.transaction:type_name -> holdfast.v1.ApplyRequest
 	2,  // 1: holdfast.intent.v1.Command.acquire_batch:type_name -> holdfast.intent.v1.AcquireBatch
 	4,  // 2: holdfast.intent.v1.Command.settings_change:type_name -> holdfast.intent.v1.SettingsChange
 	3,  // 3: holdfast.intent.v1.AcquireBatch.acquires:type_name -> holdfast.intent.v1.Acquire
-	13, // 4: holdfast.intent.v1.SettingsChange.issued_at:type_name -> google.protobuf.Timestamp
-	5,  // 5: holdfast.intent.v1.SettingsChange.controllers:type_name -> holdfast.intent.v1.ControllerChange
-	7,  // 6: holdfast.intent.v1.Settings.controllers:type_name -> holdfast.intent.v1.ControllerSettings
-	9,  // 7: holdfast.intent.v1.Result.error:type_name -> holdfast.intent.v1.Error
-	0,  // 8: holdfast.intent.v1.Error.code:type_name -> holdfast.intent.v1.Code
-	6,  // 9: holdfast.intent.v1.CheckpointHeader.settings:type_name -> holdfast.intent.v1.Settings
-	11, // 10: holdfast.intent.v1.CheckpointHeader.evicted_ranges:type_name -> holdfast.intent.v1.EvictedRange
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 4: holdfast.intent.v1.SettingsChange.issued_at:type_name -> google.protobuf.Timestamp
+	6,  // 5: holdfast.intent.v1.SettingsChange.controllers:type_name -> holdfast.intent.v1.ControllerChange
+	5,  // 6: holdfast.intent.v1.SettingsChange.quota:type_name -> holdfast.intent.v1.QuotaSetting
+	8,  // 7: holdfast.intent.v1.Settings.controllers:type_name -> holdfast.intent.v1.ControllerSettings
+	5,  // 8: holdfast.intent.v1.Settings.quotas:type_name -> holdfast.intent.v1.QuotaSetting
+	10, // 9: holdfast.intent.v1.Result.error:type_name -> holdfast.intent.v1.Error
+	0,  // 10: holdfast.intent.v1.Error.code:type_name -> holdfast.intent.v1.Code
+	7,  // 11: holdfast.intent.v1.CheckpointHeader.settings:type_name -> holdfast.intent.v1.Settings
+	12, // 12: holdfast.intent.v1.CheckpointHeader.evicted_ranges:type_name -> holdfast.intent.v1.EvictedRange
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_intent_command_proto_init() }
@@ -1019,14 +1140,15 @@ func file_internal_intent_command_proto_init() {
 		(*Command_SettingsChange)(nil),
 	}
 	file_internal_intent_command_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_intent_command_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_intent_command_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_intent_command_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_intent_command_proto_rawDesc), len(file_internal_intent_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
