@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newAdoptCommand(),
+		newFeatureVersionCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -86,8 +86,10 @@ func printClusterStatus(output io.Writer, status *holdfastv1.GetStatusResponse) 
 	}
 	printAgentGroup("stale", agents.GetStale(), agents.GetStaleCount())
 	printAgentGroup("held", agents.GetHeld(), agents.GetHeldCount())
+	printAgentGroup("outdated", agents.GetOutdated(), agents.GetOutdatedCount())
 	printAgentGroup("unconnected", agents.GetUnconnected(), agents.GetUnconnectedCount())
 	printAgentGroup("duplicate", agents.GetDuplicates(), agents.GetDuplicateCount())
+	printFeatureVersions(output, status)
 	if revoked := status.GetRevokedIdentities(); len(revoked) > 0 {
 		printLine(output, "revoked identities: %s", summarizeNames(revoked, len(revoked)))
 	}
@@ -116,10 +118,10 @@ func (o *operator) printAgents() error {
 		return err
 	}
 	return o.printResult(response, func(output io.Writer) {
-		agents := newTable(output, "HYPERVISOR", "STATE", "MASTER", "EPOCH", "VERSION", "FLOWS", "REGISTERED", "ADDRESS", "PROBLEM")
+		agents := newTable(output, "HYPERVISOR", "STATE", "MASTER", "EPOCH", "VERSION", "FLOWS", "REGISTERED", "ADDRESS", "BUILD", "PROBLEM")
 		for _, agent := range response.GetAgents() {
 			agents.addRow(agent.GetHypervisor(), agent.GetState(), agent.GetMaster(), agent.GetEpoch(), agent.GetVersion(),
-				agent.GetFlowCount(), agent.GetRegistered(), agent.GetRemoteAddress(), cmp.Or(agent.GetHoldReason(), agent.GetSwitchError()))
+				agent.GetFlowCount(), agent.GetRegistered(), agent.GetRemoteAddress(), agent.GetBuildVersion(), cmp.Or(agent.GetHoldReason(), agent.GetSwitchError()))
 		}
 		agents.Flush()
 		if unreachable := response.GetUnreachableControllers(); len(unreachable) > 0 {

@@ -19,8 +19,6 @@ const (
 	handoverAllowance = time.Second
 	// maxNamedBlockers bounds the agents that a refusal names.
 	maxNamedBlockers = 20
-	// agentOutdated is the AgentStatus.state of an agent that lacks the active feature version.
-	agentOutdated = "outdated"
 )
 
 func (s clusterService) RaiseFeatureVersion(ctx context.Context, call *connect.Request[holdfastv1.RaiseFeatureVersionRequest]) (*connect.Response[holdfastv1.RaiseFeatureVersionResponse], error) {

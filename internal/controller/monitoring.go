@@ -78,6 +78,8 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("congestion_slowdown", "The factor by which deltas are spaced out because most agents answer late.", hub.Slowdown)
 	scrape.AddGauge("stale_agents", "Mastered agents whose switch may lack a change older than 5 s.", float64(agents.StaleCount))
 	scrape.AddGauge("held_agents", "Mastered agents that hold their table until they are adopted.", float64(agents.HeldCount))
+	scrape.AddGauge("outdated_agents", "Agents that this controller refuses because they lack the active feature version.", float64(agents.OutdatedCount))
+	scrape.AddGauge("feature_version", "The active feature version.", float64(c.machine.settings.Load().FeatureVersion))
 	scrape.AddGauge("duplicate_agents", "Mastered agents whose identity another agent also uses.", float64(agents.DuplicateCount))
 	scrape.AddCounter("sessions_started", "Epochs granted to agents by this controller.", hub.SessionsStarted)
 	scrape.AddCounter("hellos_refused", "Agents' requests for an epoch that were refused.", hub.HellosRefused)

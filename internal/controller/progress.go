@@ -24,6 +24,7 @@ const (
 	agentCurrent     = "current"
 	agentStale       = "stale"
 	agentHeld        = "held"
+	agentOutdated    = "outdated"
 	agentUnconnected = "unconnected"
 )
 
@@ -88,7 +89,7 @@ func (p *progressTracker) classifyAgent(now time.Time, info session.Info, stalen
 	return agentCurrent
 }
 
-// listLocalAgents describes the agents that this controller masters.
+// listLocalAgents describes the agents that this controller masters, or refuses as outdated.
 func (c *controller) listLocalAgents() []*holdfastv1.AgentStatus {
 	now, staleness, sessions := time.Now(), c.node.GetCurrency().Staleness, c.hub.ListSessions()
 	agents := make([]*holdfastv1.AgentStatus, len(sessions))
@@ -97,7 +98,8 @@ func (c *controller) listLocalAgents() []*holdfastv1.AgentStatus {
 			Hypervisor: info.Hypervisor, State: c.progress.classifyAgent(now, info, staleness), Master: c.config.Name,
 			Epoch: info.Epoch, Version: info.Version, HoldReason: info.HoldReason, SwitchError: info.SwitchError,
 			Duplicate: info.DuplicateIdentity, RemoteAddress: info.Address, FlowCount: info.FlowCount,
+			BuildVersion: info.Release.BuildVersion, SupportedFeatureVersion: info.Release.FeatureVersion,
 		}
 	}
-	return agents
+	return append(agents, c.listOutdatedAgents()...)
 }

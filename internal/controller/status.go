@@ -93,7 +93,9 @@ func (c *controller) getClusterStatus(ctx context.Context) *holdfastv1.GetStatus
 	reports := c.gatherReports(ctx, true)
 	snapshot := c.machine.getHypervisorSnapshot()
 	status := summarizeControllers(local, reports, snapshot.GetSettings())
-	status.Agents = summarizeAgents(mergeAgents(reports, snapshot))
+	agents := mergeAgents(reports, snapshot)
+	status.Agents = summarizeAgents(agents)
+	describeFeatureVersions(status, reports, agents)
 	status.Warnings = listWarnings(local, status)
 	return status
 }
@@ -193,12 +195,13 @@ func summarizeAgents(agents []*holdfastv1.AgentStatus) *holdfastv1.AgentSummary 
 		addIf(agent.State == agentStale, &summary.StaleCount, &summary.Stale)
 		addIf(agent.State == agentHeld, &summary.HeldCount, &summary.Held)
 		addIf(agent.State == agentUnconnected, &summary.UnconnectedCount, &summary.Unconnected)
+		addIf(agent.State == agentOutdated, &summary.OutdatedCount, &summary.Outdated)
 		addIf(agent.Duplicate, &summary.DuplicateCount, &summary.Duplicates)
 		if agent.Registered {
 			summary.RegisteredCount++
 		}
 	}
-	summary.ConnectedCount = uint32(len(agents)) - summary.UnconnectedCount
+	summary.ConnectedCount = uint32(len(agents)) - summary.UnconnectedCount - summary.OutdatedCount
 	return summary
 }
 
@@ -224,6 +227,7 @@ func listWarnings(local *holdfastv1.LocalStatus, status *holdfastv1.GetStatusRes
 	warnIf(agents.UnconnectedCount > 0, "Registered hypervisors without an agent session: %d.", agents.UnconnectedCount)
 	warnIf(agents.StaleCount > 0, "Switches that may lack changes older than %s: %d.", staleAfter, agents.StaleCount)
 	warnIf(agents.HeldCount > 0, "Agents that hold their tables until `holdfast adopt`: %d.", agents.HeldCount)
+	warnIf(agents.OutdatedCount > 0, "Agents that lack feature version %d and receive no changes until they are upgraded: %d.", status.FeatureVersion, agents.OutdatedCount)
 	warnIf(agents.DuplicateCount > 0, "Hypervisor identities in use by two agents: %d.", agents.DuplicateCount)
 	return warnings
 }

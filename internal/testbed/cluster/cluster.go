@@ -37,6 +37,8 @@ type Options struct {
 	NonVoterCount int
 	// BenchmarkFleetCount is the number of fleet addresses to put in the topology.
 	BenchmarkFleetCount int
+	// FeatureVersion is that of a new cluster. Default: the highest that Binary supports.
+	FeatureVersion uint32
 	// ControllerArguments is appended to every controller's command.
 	ControllerArguments []string
 	// ProxyPeers routes peer connections through proxies in this process, for network faults.
@@ -164,6 +166,9 @@ func (c *Cluster) createTopology(ctx context.Context, options Options) (err erro
 	for index, controller := range c.Topology.Controllers {
 		group.Go(func() error {
 			arguments := c.Topology.BuildInitArguments(index, c.getDataDirectory(controller.Name), c.getRuntimeDirectory(options, controller.Name))
+			if options.FeatureVersion != 0 {
+				arguments = append(arguments, fmt.Sprintf("--feature-version=%d", options.FeatureVersion))
+			}
 			output, err := exec.CommandContext(ctx, c.Binary, arguments...).CombinedOutput()
 			if err != nil {
 				return fmt.Errorf("initialize %s: %w: %s", controller.Name, err, output)
