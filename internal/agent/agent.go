@@ -96,6 +96,7 @@ type Agent struct {
 	config   Config
 	table    *table
 	selector *selector
+	witness  *witness
 
 	// These fields belong to the goroutine of Run.
 	expectedEpoch     uint64
@@ -120,8 +121,9 @@ func New(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
+	witness := &witness{target: config.Switch}
 	return &Agent{
-		config: config, table: table, selector: newSelector(config), jitter: newJitter(config.Hypervisor, 0),
+		config: config, table: table, witness: witness, selector: newSelector(config, witness), jitter: newJitter(config.Hypervisor, 0),
 		expectedEpoch: config.Switch.GetState().Fence.Epoch,
 	}, nil
 }

@@ -14,6 +14,7 @@ var (
 	errLate       = errors.New("the master's stream is late")
 	errStalled    = errors.New("the snapshot is making no progress")
 	errLeaving    = errors.New("the master is drained or stopping")
+	errDiverged   = errors.New("another controller has the switch's history, which the master lacks")
 	errReturning  = errors.New("a preferred controller has returned")
 	errSuperseded = errors.New("the session was superseded")
 )
@@ -58,6 +59,8 @@ type health struct {
 	snapshotTimeout time.Duration
 	snapshotSize    int
 	swept           bool
+	// diverged means that the master's log is a fork of the one that the switch followed.
+	diverged bool
 
 	lastHeard time.Time
 	// timedOut is set while reads time out. silence is then the time from
@@ -131,6 +134,9 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 	symptom := h.findSymptom(now)
 	if symptom == nil {
 		h.unhealthySince = time.Time{}
+		if h.diverged && alternative != nil && !alternative.status.Diverged {
+			return searchRoutine, errDiverged
+		}
 		if h.swept && alternative != nil && alternative.status.AcceptsReturn {
 			return searchRoutine, errReturning
 		}

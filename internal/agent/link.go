@@ -100,9 +100,10 @@ func (l *link) decodeStatus(payload []byte, status *protocol.Status) error {
 }
 
 // probe asks a standby for its status. If ctx ends first, the link stays usable.
-func (l *link) probe(ctx context.Context, requestsReturn bool) (*protocol.Status, error) {
+func (l *link) probe(ctx context.Context, probe *protocol.Probe) (*protocol.Status, error) {
 	l.nonce++
-	if err := l.send(protocol.AppendMessage(nil, &protocol.Probe{Nonce: l.nonce, RequestsReturn: requestsReturn})); err != nil {
+	probe.Nonce = l.nonce
+	if err := l.send(protocol.AppendMessage(nil, probe)); err != nil {
 		return nil, err
 	}
 	if err := l.tls.SetReadDeadline(time.Now().Add(linkTimeout)); err != nil {

@@ -81,7 +81,8 @@ func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) e
 	if r.file == nil || change == nil || change.IsSnapshot || r.appendedSize > maxAppendedSize {
 		err = r.rewrite(input)
 	} else {
-		frames := protocol.AppendDelta(encodeChange(change), change.BaseVersion, input.GetFence().Version, input.GetSummary())
+		fence := input.GetFence()
+		frames := protocol.AppendDelta(encodeChange(change), change.BaseVersion, fence.Version, fence.History, input.GetSummary())
 		r.appendedSize += len(frames)
 		_, err = r.file.Write(frames)
 	}
@@ -106,7 +107,7 @@ func (r *retainedInput) rewrite(input *reconcile.Input) error {
 	fence := input.GetFence()
 	begin := &protocol.SnapshotBegin{Cluster: fence.Cluster, Hypervisor: fence.Hypervisor, Epoch: fence.Epoch}
 	frames := appendAllBlocks(protocol.AppendMessage(nil, begin), input.Encode())
-	if _, err := file.Write(protocol.AppendSnapshotEnd(frames, begin, fence.Version, input.GetSummary())); err != nil {
+	if _, err := file.Write(protocol.AppendSnapshotEnd(frames, begin, fence.Version, fence.History, input.GetSummary())); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), r.getPath())

@@ -50,6 +50,7 @@ func (m searchMode) getStagger() time.Duration {
 // one besides the master. One goroutine at a time uses it, except for setPlacement.
 type selector struct {
 	config  Config
+	witness *witness
 	standby *link
 	// penalties gives the end of a penalty, by address.
 	penalties       map[string]time.Time
@@ -63,14 +64,14 @@ type selector struct {
 	ranked []Controller
 }
 
-func newSelector(config Config) *selector {
+func newSelector(config Config, witness *witness) *selector {
 	ranked := slices.Clone(config.Controllers)
 	for index := range ranked {
 		ranked[index].Weight = 1
 	}
 	protocol.RankControllers(config.Hypervisor, ranked)
 	return &selector{
-		config: config, penalties: map[string]time.Time{}, ranked: ranked,
+		config: config, witness: witness, penalties: map[string]time.Time{}, ranked: ranked,
 		dialLimiter: rate.NewLimiter(rate.Every(dialInterval), dialBurst), jitter: newJitter(config.Hypervisor, 1),
 	}
 }
@@ -252,8 +253,9 @@ func (s *selector) contact(ctx context.Context, contacted answer, master string)
 		contacted.err = errIsMaster
 	}
 	if contacted.err == nil {
-		requestsReturn := master != "" && s.isPreferred(contacted.link.controller.Name, master)
-		contacted.status, contacted.err = contacted.link.probe(ctx, requestsReturn)
+		probe := &protocol.Probe{RequestsReturn: master != "" && s.isPreferred(contacted.link.controller.Name, master)}
+		s.witness.fillProbe(probe)
+		contacted.status, contacted.err = contacted.link.probe(ctx, probe)
 	}
 	return contacted
 }

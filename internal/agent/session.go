@@ -70,6 +70,7 @@ func (s *session) sendHello() error {
 	encoding := a.config.Tuning.SnapshotEncoding
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
+	hello.SwitchVersion = a.table.getVersion()
 	if encoding != SnapshotFull && !a.needsFullSnapshot {
 		hello.Partitions, hello.Digests = a.table.getInventory()
 	}
@@ -92,6 +93,7 @@ func (s *session) appendProbe(frames []byte, now time.Time) []byte {
 		Nonce: s.link.nonce, Writes: convertWrites(state.Writes), FlowCount: state.FlowCount,
 		DuplicateIdentity: !s.agent.lastSuperseded.IsZero() && now.Sub(s.agent.lastSuperseded) < duplicateAlarmDuration,
 	}
+	s.agent.witness.fillProbe(probe)
 	probe.HoldReason, probe.SwitchError = s.agent.table.getAlarms()
 	if s.health.swept && probe.HoldReason == "" && probe.SwitchError == "" {
 		probe.Version = state.Fence.Version
@@ -158,6 +160,9 @@ func (s *session) handleStatus(payload []byte) error {
 		return err
 	}
 	s.health.recordStatus(&status, status.Nonce == s.link.nonce)
+	if len(status.Receipt) > 0 && s.health.swept && !s.agent.table.isHeld() {
+		s.agent.witness.setReceipt(status.Receipt)
+	}
 	if status.RequestsProbe {
 		s.nextProbe = time.Time{}
 	}
@@ -190,7 +195,7 @@ func (s *session) handleView(frame protocol.Frame) error {
 			return err
 		}
 		s.granted, a.expectedEpoch = true, begin.Epoch
-		a.table.prepareSnapshot(&begin)
+		s.health.diverged = a.table.prepareSnapshot(&begin)
 	}
 	if frame.Type == protocol.TypeDelta {
 		s.health.lastAdvance = s.health.lastHeard

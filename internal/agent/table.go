@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
@@ -31,8 +32,8 @@ type table struct {
 	target   vswitch.Switch
 	pipeline *pipeline.Pipeline
 	retained *retainedInput // nil without a runtime directory.
-	// rolledBack stays set until adoption: the cluster's index will pass the
-	// switch's version again, but with another history.
+	// rolledBack stays set until adoption: the cluster's index will pass the switch's
+	// version again, and before feature version 2 no history ID tells the logs apart.
 	rolledBack bool
 	// lastAdoption lets a query whose reply was lost be repeated through the next master.
 	lastAdoption adoption
@@ -81,6 +82,8 @@ func (t *table) getAlarms() (holdReason, switchError string) {
 	return holdReason, switchError
 }
 
+func (t *table) isHeld() bool { return t.holdReason.Load() != nil }
+
 // getFollower returns the input that receives the master's frames. The caller holds mutex.
 func (t *table) getFollower() *reconcile.Input {
 	if t.preview != nil {
@@ -102,29 +105,47 @@ func (t *table) detach() {
 	t.getFollower().Detach()
 }
 
+// getVersion returns the version that a snapshot's history must extend.
+func (t *table) getVersion() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getFence().Version
+}
+
+// getFence prefers the input, which survives a restart of the switch. The caller holds mutex.
+func (t *table) getFence() vswitch.Fence {
+	if fence := t.input.GetFence(); fence.IsPinned() {
+		return fence
+	}
+	return t.target.GetState().Fence
+}
+
 // prepareSnapshot decides whether the snapshot may change the table, or only a preview.
-func (t *table) prepareSnapshot(begin *protocol.SnapshotBegin) {
+func (t *table) prepareSnapshot(begin *protocol.SnapshotBegin) (isFork bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	reason := t.findHoldReason(begin)
 	if reason == "" {
 		t.preview = nil
 		t.holdReason.Store(nil)
-		return
+		return false
 	}
 	t.logger.Error("holding the table until an operator runs adopt", "reason", reason)
 	t.holdReason.Store(&reason)
 	if t.preview == nil || t.preview.GetFence().Cluster != begin.Cluster || t.preview.GetFence().Version >= begin.Epoch {
 		t.preview = &reconcile.Input{}
 	}
+	return isForkOf(t.getFence(), begin)
+}
+
+// isForkOf reports whether begin comes from a log of the same cluster that does not extend the one up to fence.
+func isForkOf(fence vswitch.Fence, begin *protocol.SnapshotBegin) bool {
+	return fence.Cluster == begin.Cluster && fence.History != 0 &&
+		(fence.History != loghistory.ID(begin.BaseHistory) || begin.Epoch <= fence.Version)
 }
 
 func (t *table) findHoldReason(begin *protocol.SnapshotBegin) string {
-	state := t.target.GetState()
-	fence := state.Fence
-	if t.input.GetFence().IsPinned() {
-		fence = t.input.GetFence()
-	}
+	state, fence := t.target.GetState(), t.getFence()
 	switch {
 	case !fence.IsPinned() && state.FlowCount > 0:
 		return fmt.Sprintf("the switch holds %d flows of another origin", state.FlowCount)
@@ -134,6 +155,9 @@ func (t *table) findHoldReason(begin *protocol.SnapshotBegin) string {
 		return fmt.Sprintf("the switch belongs to cluster %q, not %q", fence.Cluster, begin.Cluster)
 	case fence.Hypervisor != begin.Hypervisor:
 		return fmt.Sprintf("the switch belongs to hypervisor %q, not %q", fence.Hypervisor, begin.Hypervisor)
+	// This hold needs no adoption if a controller with the switch's history returns.
+	case isForkOf(fence, begin):
+		return fmt.Sprintf("the cluster's log has forked: it lacks the history %016x of the switch's version %d", fence.History, fence.Version)
 	case t.rolledBack || begin.Epoch <= fence.Version:
 		t.setRolledBack(true)
 		return fmt.Sprintf("the cluster went back behind the switch's version %d", fence.Version)

@@ -70,7 +70,7 @@ func Run(ctx context.Context, config Config) error {
 	c.committer = newCommitter(c.node.StartProposals)
 	c.hub = session.NewHub(session.Config{
 		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
-		GetClusterID: c.node.GetClusterID, GetCurrency: c.getCurrency, ProposeAcquire: c.proposeAcquire,
+		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.history.Load, GetCurrency: c.getCurrency, ProposeAcquire: c.proposeAcquire,
 	})
 	c.metrics = monitor.NewMetrics(c.collectMetrics)
 	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c})
@@ -108,6 +108,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { c.committer.run(running, c.node.Done()) })
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { runPeriodically(running, drainInterval, c.giveUpDrainedLeadership) })
+	tasks.Go(func() { runPeriodically(running, witnessInterval, c.reportWitnesses) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleCluster) })
 	c.logger.Info("controller started", "name", c.config.Name, "api_address", sockets.api.Addr().String())

@@ -76,6 +76,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		peerapiconnect.PeerServiceGetReportProcedure:       peer,
 		peerapiconnect.PeerServiceWaitForSwitchesProcedure: peer,
 		peerapiconnect.PeerServiceQuerySwitchesProcedure:   peer,
+		peerapiconnect.PeerServiceListWitnessesProcedure:   peer,
 	}
 }
 

@@ -1,6 +1,10 @@
 package intent
 
-import "github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+import (
+	"iter"
+
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+)
 
 // Mastership is the last granted Acquire of a hypervisor.
 type Mastership struct {
@@ -26,6 +30,17 @@ func (s *Snapshot) GetMastership(hypervisor string) Mastership {
 	stored, _ := s.tables[tableMasterships].Get([]byte(hypervisor))
 	d := decoder{remaining: stored}
 	return Mastership{Epoch: d.readVarint(), Nonce: d.readVarint(), Controller: string(d.readBytes())}
+}
+
+// ScanMasteredHypervisors iterates over the hypervisors that have had a master, registered or not.
+func (s *Snapshot) ScanMasteredHypervisors() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for hypervisor := range s.tables[tableMasterships].Ascend(nil) {
+			if !yield(string(hypervisor)) {
+				return
+			}
+		}
+	}
 }
 
 func (s *State) applyAcquires(batch *AcquireBatch) Outcome {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 )
 
 // Limits on the payload of one frame.
@@ -77,9 +78,9 @@ func AppendMessage(buffer []byte, message Message) []byte {
 }
 
 // AppendDelta appends the Delta that leads to a view with summary. It does not allocate a message.
-func AppendDelta(buffer []byte, baseVersion, version uint64, summary entry.Summary) []byte {
+func AppendDelta(buffer []byte, baseVersion, version uint64, history loghistory.ID, summary entry.Summary) []byte {
 	delta := Delta{
-		BaseVersion: baseVersion, Version: version,
+		BaseVersion: baseVersion, Version: version, History: uint64(history),
 		EntryCount: summary.Count, DigestHigh: summary.DigestHigh, DigestLow: summary.DigestLow,
 	}
 	buffer = appendFrame(buffer, TypeDelta, delta.SizeVT())
@@ -88,9 +89,9 @@ func AppendDelta(buffer []byte, baseVersion, version uint64, summary entry.Summa
 }
 
 // AppendSnapshotEnd appends the SnapshotEnd of a view with summary.
-func AppendSnapshotEnd(buffer []byte, begin *SnapshotBegin, version uint64, summary entry.Summary) []byte {
+func AppendSnapshotEnd(buffer []byte, begin *SnapshotBegin, version uint64, history loghistory.ID, summary entry.Summary) []byte {
 	return AppendMessage(buffer, &SnapshotEnd{
-		Cluster: begin.Cluster, Epoch: begin.Epoch, Version: version,
+		Cluster: begin.Cluster, Epoch: begin.Epoch, Version: version, History: uint64(history),
 		EntryCount: summary.Count, DigestHigh: summary.DigestHigh, DigestLow: summary.DigestLow,
 	})
 }

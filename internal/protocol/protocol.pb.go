@@ -291,7 +291,12 @@ type Probe struct {
 	// The last error of the switch, while its table differs from the agent's input.
 	SwitchError string `protobuf:"bytes,8,opt,name=switch_error,json=switchError,proto3" json:"switch_error,omitempty"`
 	// Version 2. If it is set, the controller counts it instead of the growth of writes.
-	WriteReport   *WriteReport `protobuf:"bytes,9,opt,name=write_report,json=writeReport,proto3" json:"write_report,omitempty"`
+	WriteReport *WriteReport `protobuf:"bytes,9,opt,name=write_report,json=writeReport,proto3" json:"write_report,omitempty"`
+	// Version 2. The switch's version, also while it is held, and the history ID of that version.
+	SwitchVersion uint64 `protobuf:"varint,10,opt,name=switch_version,json=switchVersion,proto3" json:"switch_version,omitempty"`
+	SwitchHistory uint64 `protobuf:"fixed64,11,opt,name=switch_history,json=switchHistory,proto3" json:"switch_history,omitempty"`
+	// Version 2. The last Status.receipt.
+	Receipt       []byte `protobuf:"bytes,12,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +390,27 @@ func (x *Probe) GetSwitchError() string {
 func (x *Probe) GetWriteReport() *WriteReport {
 	if x != nil {
 		return x.WriteReport
+	}
+	return nil
+}
+
+func (x *Probe) GetSwitchVersion() uint64 {
+	if x != nil {
+		return x.SwitchVersion
+	}
+	return 0
+}
+
+func (x *Probe) GetSwitchHistory() uint64 {
+	if x != nil {
+		return x.SwitchHistory
+	}
+	return 0
+}
+
+func (x *Probe) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -519,6 +545,10 @@ type Status struct {
 	AcceptsReturn bool `protobuf:"varint,5,opt,name=accepts_return,json=acceptsReturn,proto3" json:"accepts_return,omitempty"`
 	// Someone waits for the agent's version. The agent should send a Probe.
 	RequestsProbe bool `protobuf:"varint,6,opt,name=requests_probe,json=requestsProbe,proto3" json:"requests_probe,omitempty"`
+	// Version 2. The controller's log does not extend the history in the Probe.
+	Diverged bool `protobuf:"varint,7,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// Version 2. Proves that the master's version was committed. Absent if unchanged.
+	Receipt       []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +625,20 @@ func (x *Status) GetRequestsProbe() bool {
 	return false
 }
 
+func (x *Status) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
+func (x *Status) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 // Hello asks for a new epoch. The agent has left all earlier ones.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +657,9 @@ type Hello struct {
 	// Version 2. The highest feature version whose views the agent compiles. 0 means 1.
 	SupportedFeatureVersion uint32 `protobuf:"varint,9,opt,name=supported_feature_version,json=supportedFeatureVersion,proto3" json:"supported_feature_version,omitempty"`
 	// Version 2. The release of the agent's binary, for operators.
-	BuildVersion  string `protobuf:"bytes,10,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
+	BuildVersion string `protobuf:"bytes,10,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
+	// Version 2. The version of the agent's table.
+	SwitchVersion uint64 `protobuf:"varint,11,opt,name=switch_version,json=switchVersion,proto3" json:"switch_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +764,13 @@ func (x *Hello) GetBuildVersion() string {
 	return ""
 }
 
+func (x *Hello) GetSwitchVersion() uint64 {
+	if x != nil {
+		return x.SwitchVersion
+	}
+	return 0
+}
+
 // Refusal rejects a Hello or ends a session.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -780,10 +833,13 @@ func (x *Refusal) GetDetail() string {
 }
 
 type SnapshotBegin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Hypervisor    string                 `protobuf:"bytes,2,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cluster    string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Hypervisor string                 `protobuf:"bytes,2,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Version 2. The controller's history ID at Hello.switch_version. If it is not
+	// the switch's, the log has forked, and the agent holds its table.
+	BaseHistory   uint64 `protobuf:"fixed64,4,opt,name=base_history,json=baseHistory,proto3" json:"base_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,15 +895,24 @@ func (x *SnapshotBegin) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *SnapshotBegin) GetBaseHistory() uint64 {
+	if x != nil {
+		return x.BaseHistory
+	}
+	return 0
+}
+
 // SnapshotEnd proves the snapshot complete. It alone authorizes a sweep.
 type SnapshotEnd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	EntryCount    uint64                 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	DigestHigh    uint64                 `protobuf:"fixed64,5,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
-	DigestLow     uint64                 `protobuf:"fixed64,6,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cluster    string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version    uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	EntryCount uint64                 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	DigestHigh uint64                 `protobuf:"fixed64,5,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
+	DigestLow  uint64                 `protobuf:"fixed64,6,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	// Version 2. The history ID of version.
+	History       uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,15 +989,24 @@ func (x *SnapshotEnd) GetDigestLow() uint64 {
 	return 0
 }
 
+func (x *SnapshotEnd) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // Delta ends the blocks that lead from base_version to version, which are
 // whole transactions. The count and digest are those of the resulting view.
 type Delta struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BaseVersion   uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	EntryCount    uint64                 `protobuf:"varint,3,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	DigestHigh    uint64                 `protobuf:"fixed64,4,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
-	DigestLow     uint64                 `protobuf:"fixed64,5,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	EntryCount  uint64                 `protobuf:"varint,3,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	DigestHigh  uint64                 `protobuf:"fixed64,4,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
+	DigestLow   uint64                 `protobuf:"fixed64,5,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	// Version 2. The history ID of version.
+	History       uint64 `protobuf:"fixed64,6,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,6 +1072,13 @@ func (x *Delta) GetDigestHigh() uint64 {
 func (x *Delta) GetDigestLow() uint64 {
 	if x != nil {
 		return x.DigestLow
+	}
+	return 0
+}
+
+func (x *Delta) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -1216,7 +1297,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\tPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\xee\x02\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\xd6\x03\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -1228,7 +1309,11 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\n" +
 	"flow_count\x18\a \x01(\x04R\tflowCount\x12!\n" +
 	"\fswitch_error\x18\b \x01(\tR\vswitchError\x12D\n" +
-	"\fwrite_report\x18\t \x01(\v2!.holdfast.protocol.v1.WriteReportR\vwriteReport\"K\n" +
+	"\fwrite_report\x18\t \x01(\v2!.holdfast.protocol.v1.WriteReportR\vwriteReport\x12%\n" +
+	"\x0eswitch_version\x18\n" +
+	" \x01(\x04R\rswitchVersion\x12%\n" +
+	"\x0eswitch_history\x18\v \x01(\x06R\rswitchHistory\x12\x18\n" +
+	"\areceipt\x18\f \x01(\fR\areceipt\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1236,7 +1321,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xc8\x01\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xfe\x01\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -1244,7 +1329,9 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"current_ms\x18\x03 \x01(\rR\tcurrentMs\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12%\n" +
 	"\x0eaccepts_return\x18\x05 \x01(\bR\racceptsReturn\x12%\n" +
-	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\"\x90\x03\n" +
+	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\x12\x1a\n" +
+	"\bdiverged\x18\a \x01(\bR\bdiverged\x12\x18\n" +
+	"\areceipt\x18\b \x01(\fR\areceipt\"\xb7\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -1261,7 +1348,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x14max_protocol_version\x18\b \x01(\rR\x12maxProtocolVersion\x12:\n" +
 	"\x19supported_feature_version\x18\t \x01(\rR\x17supportedFeatureVersion\x12#\n" +
 	"\rbuild_version\x18\n" +
-	" \x01(\tR\fbuildVersion\"\x87\x02\n" +
+	" \x01(\tR\fbuildVersion\x12%\n" +
+	"\x0eswitch_version\x18\v \x01(\x04R\rswitchVersion\"\x87\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1272,13 +1360,14 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\x02\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x03\x12\x18\n" +
 	"\x14REASON_RESYNCHRONIZE\x10\x04\x12\x12\n" +
-	"\x0eREASON_INVALID\x10\x05\"_\n" +
+	"\x0eREASON_INVALID\x10\x05\"\x82\x01\n" +
 	"\rSnapshotBegin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x02 \x01(\tR\n" +
 	"hypervisor\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb8\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12!\n" +
+	"\fbase_history\x18\x04 \x01(\x06R\vbaseHistory\"\xd2\x01\n" +
 	"\vSnapshotEnd\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1288,7 +1377,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\vdigest_high\x18\x05 \x01(\x06R\n" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
-	"digest_low\x18\x06 \x01(\x06R\tdigestLow\"\xa5\x01\n" +
+	"digest_low\x18\x06 \x01(\x06R\tdigestLow\x12\x18\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\"\xbf\x01\n" +
 	"\x05Delta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1297,7 +1387,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\vdigest_high\x18\x04 \x01(\x06R\n" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
-	"digest_low\x18\x05 \x01(\x06R\tdigestLow\"\xea\x01\n" +
+	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12\x18\n" +
+	"\ahistory\x18\x06 \x01(\x06R\ahistory\"\xea\x01\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x04kind\x18\x02 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12\x14\n" +

@@ -79,6 +79,13 @@ func (m *Probe) CloneVT() *Probe {
 	r.FlowCount = m.FlowCount
 	r.SwitchError = m.SwitchError
 	r.WriteReport = m.WriteReport.CloneVT()
+	r.SwitchVersion = m.SwitchVersion
+	r.SwitchHistory = m.SwitchHistory
+	if rhs := m.Receipt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Receipt = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -138,6 +145,12 @@ func (m *Status) CloneVT() *Status {
 	r.Leaving = m.Leaving
 	r.AcceptsReturn = m.AcceptsReturn
 	r.RequestsProbe = m.RequestsProbe
+	r.Diverged = m.Diverged
+	if rhs := m.Receipt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Receipt = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -162,6 +175,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.MaxProtocolVersion = m.MaxProtocolVersion
 	r.SupportedFeatureVersion = m.SupportedFeatureVersion
 	r.BuildVersion = m.BuildVersion
+	r.SwitchVersion = m.SwitchVersion
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -210,6 +224,7 @@ func (m *SnapshotBegin) CloneVT() *SnapshotBegin {
 	r.Cluster = m.Cluster
 	r.Hypervisor = m.Hypervisor
 	r.Epoch = m.Epoch
+	r.BaseHistory = m.BaseHistory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -232,6 +247,7 @@ func (m *SnapshotEnd) CloneVT() *SnapshotEnd {
 	r.EntryCount = m.EntryCount
 	r.DigestHigh = m.DigestHigh
 	r.DigestLow = m.DigestLow
+	r.History = m.History
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -253,6 +269,7 @@ func (m *Delta) CloneVT() *Delta {
 	r.EntryCount = m.EntryCount
 	r.DigestHigh = m.DigestHigh
 	r.DigestLow = m.DigestLow
+	r.History = m.History
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -412,6 +429,15 @@ func (this *Probe) EqualVT(that *Probe) bool {
 	if !this.WriteReport.EqualVT(that.WriteReport) {
 		return false
 	}
+	if this.SwitchVersion != that.SwitchVersion {
+		return false
+	}
+	if this.SwitchHistory != that.SwitchHistory {
+		return false
+	}
+	if string(this.Receipt) != string(that.Receipt) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -493,6 +519,12 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.RequestsProbe != that.RequestsProbe {
 		return false
 	}
+	if this.Diverged != that.Diverged {
+		return false
+	}
+	if string(this.Receipt) != string(that.Receipt) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -551,6 +583,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.BuildVersion != that.BuildVersion {
 		return false
 	}
+	if this.SwitchVersion != that.SwitchVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -601,6 +636,9 @@ func (this *SnapshotBegin) EqualVT(that *SnapshotBegin) bool {
 	if this.Epoch != that.Epoch {
 		return false
 	}
+	if this.BaseHistory != that.BaseHistory {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -635,6 +673,9 @@ func (this *SnapshotEnd) EqualVT(that *SnapshotEnd) bool {
 	if this.DigestLow != that.DigestLow {
 		return false
 	}
+	if this.History != that.History {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -664,6 +705,9 @@ func (this *Delta) EqualVT(that *Delta) bool {
 		return false
 	}
 	if this.DigestLow != that.DigestLow {
+		return false
+	}
+	if this.History != that.History {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -898,6 +942,24 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Receipt) > 0 {
+		i -= len(m.Receipt)
+		copy(dAtA[i:], m.Receipt)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Receipt)))
+		i--
+		dAtA[i] = 0x62
+	}
+	if m.SwitchHistory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SwitchHistory))
+		i--
+		dAtA[i] = 0x59
+	}
+	if m.SwitchVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwitchVersion))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.WriteReport != nil {
 		size, err := m.WriteReport.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1092,6 +1154,23 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Receipt) > 0 {
+		i -= len(m.Receipt)
+		copy(dAtA[i:], m.Receipt)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Receipt)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.Diverged {
+		i--
+		if m.Diverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RequestsProbe {
 		i--
 		if m.RequestsProbe {
@@ -1169,6 +1248,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SwitchVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwitchVersion))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.BuildVersion) > 0 {
 		i -= len(m.BuildVersion)
@@ -1336,6 +1420,12 @@ func (m *SnapshotBegin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseHistory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BaseHistory))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -1387,6 +1477,12 @@ func (m *SnapshotEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.History != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.DigestLow != 0 {
 		i -= 8
@@ -1454,6 +1550,12 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.History != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.DigestLow != 0 {
 		i -= 8
@@ -1734,6 +1836,16 @@ func (m *Probe) SizeVT() (n int) {
 		l = m.WriteReport.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SwitchVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SwitchVersion))
+	}
+	if m.SwitchHistory != 0 {
+		n += 9
+	}
+	l = len(m.Receipt)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1797,6 +1909,13 @@ func (m *Status) SizeVT() (n int) {
 	if m.RequestsProbe {
 		n += 2
 	}
+	if m.Diverged {
+		n += 2
+	}
+	l = len(m.Receipt)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1843,6 +1962,9 @@ func (m *Hello) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SwitchVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SwitchVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1884,6 +2006,9 @@ func (m *SnapshotBegin) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
+	if m.BaseHistory != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1913,6 +2038,9 @@ func (m *SnapshotEnd) SizeVT() (n int) {
 	if m.DigestLow != 0 {
 		n += 9
 	}
+	if m.History != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1936,6 +2064,9 @@ func (m *Delta) SizeVT() (n int) {
 		n += 9
 	}
 	if m.DigestLow != 0 {
+		n += 9
+	}
+	if m.History != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2515,6 +2646,69 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchVersion", wireType)
+			}
+			m.SwitchVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SwitchVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchHistory", wireType)
+			}
+			m.SwitchHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SwitchHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Receipt = append(m.Receipt[:0], dAtA[iNdEx:postIndex]...)
+			if m.Receipt == nil {
+				m.Receipt = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2871,6 +3065,60 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestsProbe = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Diverged = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Receipt = append(m.Receipt[:0], dAtA[iNdEx:postIndex]...)
+			if m.Receipt == nil {
+				m.Receipt = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3230,6 +3478,25 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BuildVersion = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchVersion", wireType)
+			}
+			m.SwitchVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SwitchVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3485,6 +3752,16 @@ func (m *SnapshotBegin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseHistory", wireType)
+			}
+			m.BaseHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3645,6 +3922,16 @@ func (m *SnapshotEnd) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DigestLow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3772,6 +4059,16 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DigestLow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
@@ -117,6 +118,12 @@ func (in *Input) Detach() {
 	in.releaseStage()
 }
 
+func (in *Input) acquireStage() {
+	if in.stage == nil {
+		in.stage = stagePool.Get().(*stage)
+	}
+}
+
 func (in *Input) releaseStage() {
 	if in.stage != nil {
 		in.stage.release()
@@ -168,9 +175,7 @@ func (in *Input) beginSnapshot(payload []byte) error {
 // stageBlocks works on groups of blocks, to overlap their cache misses: those of
 // the partitions, then those of the entries. In a fleet, every table is cold.
 func (in *Input) stageBlocks(chunk entry.Chunk) (entryCount int, err error) {
-	if in.stage == nil {
-		in.stage = stagePool.Get().(*stage)
-	}
+	in.acquireStage()
 	for len(chunk) > 0 {
 		blocks := in.stage.blocks[:0]
 		for len(chunk) > 0 && len(blocks) < cap(blocks) {
@@ -228,9 +233,7 @@ func (in *Input) unmarkPartition(id entry.PartitionID) entryTable {
 }
 
 func (in *Input) stagePartition(id entry.PartitionID) *stagedPartition {
-	if in.stage == nil {
-		in.stage = stagePool.Get().(*stage)
-	}
+	in.acquireStage()
 	if index, found := in.stage.indexes.Get(key{uint64(id)}); found {
 		return &in.stage.partitions[index]
 	}
@@ -255,7 +258,7 @@ func (in *Input) endSnapshot(payload []byte, commit func(*Change)) error {
 			in.stagePartition(entry.PartitionID(id[0])).mark(0)
 		}
 	}
-	in.next.Version = end.Version
+	in.next.Version, in.next.History = end.Version, loghistory.ID(end.History)
 	return in.commitStage(in.next, entry.Summary{Count: end.EntryCount, DigestHigh: end.DigestHigh, DigestLow: end.DigestLow}, commit)
 }
 
@@ -268,15 +271,13 @@ func (in *Input) endDelta(payload []byte, commit func(*Change)) error {
 		return fmt.Errorf("%w: delta from version %d to %d, input version %d", ErrSequence, delta.BaseVersion, delta.Version, in.fence.Version)
 	}
 	fence := in.fence
-	fence.Version = delta.Version
+	fence.Version, fence.History = delta.Version, loghistory.ID(delta.History)
 	return in.commitStage(fence, entry.Summary{Count: delta.EntryCount, DigestHigh: delta.DigestHigh, DigestLow: delta.DigestLow}, commit)
 }
 
 // commitStage applies the staged changes if they lead to the expected summary.
 func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit func(*Change)) error {
-	if in.stage == nil {
-		in.stage = stagePool.Get().(*stage)
-	}
+	in.acquireStage()
 	defer in.releaseStage()
 	staged, change, summary := in.stage.partitions, &in.stage.change, in.summary
 	for index := range staged {

@@ -51,7 +51,7 @@ func appendBlocks(frames []byte, encoder *entry.Encoder) []byte {
 
 func encodeSnapshot(epoch, version uint64, encoder *entry.Encoder, summary entry.Summary) []byte {
 	begin := &protocol.SnapshotBegin{Cluster: testCluster, Hypervisor: "hv-0", Epoch: epoch}
-	return protocol.AppendSnapshotEnd(appendBlocks(protocol.AppendMessage(nil, begin), encoder), begin, version, summary)
+	return protocol.AppendSnapshotEnd(appendBlocks(protocol.AppendMessage(nil, begin), encoder), begin, version, 0, summary)
 }
 
 func receiveAll(input *Input, frames []byte, commit func(*Change)) error {
@@ -110,7 +110,7 @@ func TestEachCommitIsTheExactDifference(t *testing.T) {
 				input.Detach()
 				frames = encodeSnapshot(version, version, encoder, model.summarize())
 			} else {
-				frames = protocol.AppendDelta(appendBlocks(nil, encoder), version-1, version, model.summarize())
+				frames = protocol.AppendDelta(appendBlocks(nil, encoder), version-1, version, 0, model.summarize())
 			}
 			removed, added, recordCount := recordSet{}, recordSet{}, 0
 			err := receiveAll(input, frames, func(change *Change) {
@@ -156,10 +156,10 @@ func TestUnverifiedFramesChangeNothing(t *testing.T) {
 		"version before input":     {encodeSnapshot(6, 9, empty, none), true, ErrNotCurrent},
 		"epoch before input":       {encodeSnapshot(4, 11, empty, none), true, vswitch.ErrFenced},
 		"snapshot while streaming": {encodeSnapshot(11, 11, empty, none), false, ErrSequence},
-		"delta after detach":       {protocol.AppendDelta(nil, 10, 11, none), true, ErrSequence},
-		"delta with a gap":         {protocol.AppendDelta(nil, 11, 12, none), false, ErrSequence},
-		"delta backwards":          {protocol.AppendDelta(nil, 10, 9, none), false, ErrSequence},
-		"delta with other digest":  {protocol.AppendDelta(nil, 10, 11, none), false, ErrIncomplete},
+		"delta after detach":       {protocol.AppendDelta(nil, 10, 11, 0, none), true, ErrSequence},
+		"delta with a gap":         {protocol.AppendDelta(nil, 11, 12, 0, none), false, ErrSequence},
+		"delta backwards":          {protocol.AppendDelta(nil, 10, 9, 0, none), false, ErrSequence},
+		"delta with other digest":  {protocol.AppendDelta(nil, 10, 11, 0, none), false, ErrIncomplete},
 	} {
 		input, model := newStreamingInput(t)
 		if test.detached {
@@ -175,7 +175,7 @@ func TestUnverifiedFramesChangeNothing(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	_, model := newStreamingInput(f)
 	encoder := generateBlocks(rand.New(rand.NewPCG(2, 2)), model, false)
-	f.Add(protocol.AppendDelta(appendBlocks(nil, encoder), 10, 11, model.summarize()), false)
+	f.Add(protocol.AppendDelta(appendBlocks(nil, encoder), 10, 11, 0, model.summarize()), false)
 	f.Add(encodeSnapshot(11, 11, &entry.Encoder{}, entry.Summary{}), true)
 	f.Fuzz(func(t *testing.T, frames []byte, detached bool) {
 		input, _ := newStreamingInput(t)

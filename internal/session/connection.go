@@ -62,8 +62,10 @@ type connection struct {
 	release      Release // From the last Hello.
 	inventory    *view.Inventory
 	acquireNonce uint64
-	epoch        uint64
-	queries      map[uint64]chan<- *protocol.Reply
+	// switchVersion is from the last Hello, and receiptVersion is that of the last receipt sent.
+	switchVersion, receiptVersion uint64
+	epoch                         uint64
+	queries                       map[uint64]chan<- *protocol.Reply
 }
 
 func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
@@ -145,6 +147,7 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 		if err := probe.UnmarshalVT(frame.Payload); err != nil {
 			return err
 		}
+		c.hub.recordWitness(c.hypervisor, probe)
 		if !c.hasSentHello {
 			return c.answerProbe(probe)
 		}
@@ -174,7 +177,8 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	h := c.hub
 	status := h.getStatus()
 	status.Nonce, status.Leaving = probe.Nonce, h.isLeaving()
-	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && status.CurrentMs > 0 &&
+	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(h.getHistoryID(probe.SwitchVersion))
+	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.Diverged && status.CurrentMs > 0 &&
 		h.holdDown.getStableDuration(time.Now()) >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
 	_, err := c.tls.Write(protocol.AppendMessage(nil, status))
 	c.transport.waitUntilDrained()

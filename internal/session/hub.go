@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -39,6 +40,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	// GetClusterID returns the cluster incarnation. It is first called by Publish or Reset.
 	GetClusterID func() string
+	// GetHistory returns the history of at least the published versions. It must not block. Nil means no history.
+	GetHistory func() *loghistory.Table
 	// GetCurrency returns the time since the replica was last proved current,
 	// and for how long it has been current without a gap. It must not block.
 	GetCurrency func() (staleness, currentFor time.Duration)
@@ -70,6 +73,7 @@ type Hub struct {
 	senders       []*sender
 	transferGate  gate
 	holdDown      holdDown
+	witnesses     witnessTable
 	returnLimiter *rate.Limiter
 	leaveLimiter  *rate.Limiter
 	acquireSignal chan struct{}
@@ -84,6 +88,7 @@ type Hub struct {
 	mutex     sync.Mutex
 	store     *view.Store // nil before the first Publish or Reset.
 	clusterID string
+	receipt   []byte // The last one issued.
 	placement []protocol.Controller
 	revoked   map[string]bool
 	// featureVersion is the active one. outdated holds the agents that were refused for lacking it, by hypervisor.
@@ -104,7 +109,11 @@ func NewHub(config Config) *Hub {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Tuning.HoldDown = cmp.Or(config.Tuning.HoldDown, DefaultHoldDown)
 	config.Tuning.MessageRate = cmp.Or(config.Tuning.MessageRate, DefaultMessageRate)
+	if config.GetHistory == nil {
+		config.GetHistory = func() *loghistory.Table { return nil }
+	}
 	hub := &Hub{
+		witnesses:     witnessTable{byHypervisor: map[string]Witness{}},
 		config:        config,
 		tlsConfig:     config.Credentials.NewServerConfig(pki.RoleAgent),
 		transferGate:  make(gate, max(1, runtime.GOMAXPROCS(0)/2)),

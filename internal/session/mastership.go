@@ -56,7 +56,7 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	}
 	delete(h.outdated, c.hypervisor)
 	c.state, c.inventory, c.acquireNonce = stateAcquiring, inventory, rand.Uint64()|1
-	c.lastStatus = time.Now()
+	c.lastStatus, c.switchVersion = time.Now(), hello.SwitchVersion
 	h.acquiring[c.acquireNonce] = c
 	h.acquireQueue = append(h.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
 	wait.Signal(h.acquireSignal)

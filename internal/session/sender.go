@@ -139,7 +139,7 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	if h.isLeaving() && !c.leaving && h.leaveLimiter.AllowN(now, 1) {
 		c.leaving, statusDue = true, true
 	}
-	status.RequestsProbe = false
+	status.RequestsProbe, status.Receipt = false, nil
 	if c.state == stateStreaming && !c.transferring {
 		hasChanges = c.subscriber.HasChanges()
 		probeDue := c.needsProbe(h.store.GetVersion())
@@ -152,8 +152,8 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	}
 	// A heartbeat that is nearly due joins a delta, to save a message.
 	if statusDue || hasChanges && statusAge >= protocol.HeartbeatInterval/2 {
-		if c.state == stateStreaming && !c.transferring && c.startSample(now) {
-			status.RequestsProbe = true
+		if c.state == stateStreaming && !c.transferring {
+			status.RequestsProbe, status.Receipt = c.startSample(now) || status.RequestsProbe, c.getReceipt()
 		}
 		c.lastStatus, status.Nonce, status.Leaving = now, c.probe.Nonce, c.leaving
 		s.frames = protocol.AppendMessage(s.frames, status)
@@ -177,7 +177,7 @@ func (s *sender) appendDelta(c *connection) {
 		return
 	}
 	s.frames, _ = protocol.AppendBlocks(s.frames, changes.Chunks)
-	s.frames = protocol.AppendDelta(s.frames, baseVersion, changes.Version, changes.Summary)
+	s.frames = protocol.AppendDelta(s.frames, baseVersion, changes.Version, s.hub.getHistoryID(changes.Version), changes.Summary)
 	s.chunks = changes.Chunks
 }
 

@@ -25,7 +25,7 @@ func (h *Hub) sendSnapshot(c *connection) {
 	begin, snapshot := h.takeSnapshot(c)
 	if begin != nil {
 		h.transfer(c, protocol.AppendMessage(nil, begin), snapshot.Chunks,
-			protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, snapshot.Summary))
+			protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, h.getHistoryID(snapshot.Version), snapshot.Summary))
 	}
 }
 
@@ -46,7 +46,7 @@ func (h *Hub) takeSnapshot(c *connection) (*protocol.SnapshotBegin, view.Changes
 	snapshot := h.store.TakeChanges(c.subscriber, nil)
 	c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
 	h.statistics.SnapshotBytes += uint64(snapshot.Size)
-	return &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch}, snapshot
+	return &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(h.getHistoryID(c.switchVersion))}, snapshot
 }
 
 // subscribe gives c a subscriber if it has an open or granted Hello and no subscriber.
@@ -78,7 +78,7 @@ func (c *connection) releaseSubscriber() {
 func (h *Hub) sendLargeDelta(c *connection, baseVersion uint64, changes view.Changes) {
 	h.transferGate.enter()
 	defer h.transferGate.leave()
-	h.transfer(c, nil, changes.Chunks, protocol.AppendDelta(nil, baseVersion, changes.Version, changes.Summary))
+	h.transfer(c, nil, changes.Chunks, protocol.AppendDelta(nil, baseVersion, changes.Version, h.getHistoryID(changes.Version), changes.Summary))
 }
 
 // transfer sends chunks between the frames first and last, and then returns c

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 )
 
 // Switch is one hypervisor's flow table. Its methods are safe for concurrent
@@ -78,6 +79,8 @@ type Fence struct {
 	Hypervisor string
 	Epoch      uint64
 	Version    uint64
+	// History names the log up to Version. Admit cannot compare it: the agent does, with the controller's help.
+	History loghistory.ID `json:",omitzero"`
 }
 
 // ErrFenced reports a batch that the switch's fence rejected.

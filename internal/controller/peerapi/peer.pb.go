@@ -395,6 +395,155 @@ func (x *QuerySwitchesResponse) GetReplies() []*protocol.Reply {
 	return nil
 }
 
+type ListWitnessesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWitnessesRequest) Reset() {
+	*x = ListWitnessesRequest{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWitnessesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWitnessesRequest) ProtoMessage() {}
+
+func (x *ListWitnessesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWitnessesRequest.ProtoReflect.Descriptor instead.
+func (*ListWitnessesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{6}
+}
+
+type ListWitnessesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Witnesses     []*Witness             `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWitnessesResponse) Reset() {
+	*x = ListWitnessesResponse{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWitnessesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWitnessesResponse) ProtoMessage() {}
+
+func (x *ListWitnessesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWitnessesResponse.ProtoReflect.Descriptor instead.
+func (*ListWitnessesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListWitnessesResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ListWitnessesResponse) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+type Witness struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Hypervisor     string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
+	ReceiptVersion uint64                 `protobuf:"varint,2,opt,name=receipt_version,json=receiptVersion,proto3" json:"receipt_version,omitempty"`
+	// As the agent states it.
+	SwitchVersion uint64 `protobuf:"varint,3,opt,name=switch_version,json=switchVersion,proto3" json:"switch_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Witness) GetHypervisor() string {
+	if x != nil {
+		return x.Hypervisor
+	}
+	return ""
+}
+
+func (x *Witness) GetReceiptVersion() uint64 {
+	if x != nil {
+		return x.ReceiptVersion
+	}
+	return 0
+}
+
+func (x *Witness) GetSwitchVersion() uint64 {
+	if x != nil {
+		return x.SwitchVersion
+	}
+	return 0
+}
+
 var File_internal_controller_peerapi_peer_proto protoreflect.FileDescriptor
 
 const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
@@ -427,11 +576,23 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\bis_paged\x18\x05 \x01(\bR\aisPaged\x12\x16\n" +
 	"\x06offset\x18\x06 \x01(\x04R\x06offset\"N\n" +
 	"\x15QuerySwitchesResponse\x125\n" +
-	"\areplies\x18\x01 \x03(\v2\x1b.holdfast.protocol.v1.ReplyR\areplies2\xb4\x02\n" +
+	"\areplies\x18\x01 \x03(\v2\x1b.holdfast.protocol.v1.ReplyR\areplies\"\x16\n" +
+	"\x14ListWitnessesRequest\"r\n" +
+	"\x15ListWitnessesResponse\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
+	"\twitnesses\x18\x02 \x03(\v2\x1c.holdfast.peerapi.v1.WitnessR\twitnesses\"y\n" +
+	"\aWitness\x12\x1e\n" +
+	"\n" +
+	"hypervisor\x18\x01 \x01(\tR\n" +
+	"hypervisor\x12'\n" +
+	"\x0freceipt_version\x18\x02 \x01(\x04R\x0ereceiptVersion\x12%\n" +
+	"\x0eswitch_version\x18\x03 \x01(\x04R\rswitchVersion2\x9c\x03\n" +
 	"\vPeerService\x12O\n" +
 	"\tGetReport\x12%.holdfast.peerapi.v1.GetReportRequest\x1a\x1b.holdfast.peerapi.v1.Report\x12l\n" +
 	"\x0fWaitForSwitches\x12+.holdfast.peerapi.v1.WaitForSwitchesRequest\x1a,.holdfast.peerapi.v1.WaitForSwitchesResponse\x12f\n" +
-	"\rQuerySwitches\x12).holdfast.peerapi.v1.QuerySwitchesRequest\x1a*.holdfast.peerapi.v1.QuerySwitchesResponseB>Z<github.com/nalora-cloud/holdfast/internal/controller/peerapib\x06proto3"
+	"\rQuerySwitches\x12).holdfast.peerapi.v1.QuerySwitchesRequest\x1a*.holdfast.peerapi.v1.QuerySwitchesResponse\x12f\n" +
+	"\rListWitnesses\x12).holdfast.peerapi.v1.ListWitnessesRequest\x1a*.holdfast.peerapi.v1.ListWitnessesResponseB>Z<github.com/nalora-cloud/holdfast/internal/controller/peerapib\x06proto3"
 
 var (
 	file_internal_controller_peerapi_peer_proto_rawDescOnce sync.Once
@@ -445,7 +606,7 @@ func file_internal_controller_peerapi_peer_proto_rawDescGZIP() []byte {
 	return file_internal_controller_peerapi_peer_proto_rawDescData
 }
 
-var file_internal_controller_peerapi_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_controller_peerapi_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_controller_peerapi_peer_proto_goTypes = []any{
 	(*GetReportRequest)(nil),        // 0: holdfast.peerapi.v1.GetReportRequest
 	(*Report)(nil),                  // 1: holdfast.peerapi.v1.Report
@@ -453,27 +614,33 @@ var file_internal_controller_peerapi_peer_proto_goTypes = []any{
 	(*WaitForSwitchesResponse)(nil), // 3: holdfast.peerapi.v1.WaitForSwitchesResponse
 	(*QuerySwitchesRequest)(nil),    // 4: holdfast.peerapi.v1.QuerySwitchesRequest
 	(*QuerySwitchesResponse)(nil),   // 5: holdfast.peerapi.v1.QuerySwitchesResponse
-	(*v1.LocalStatus)(nil),          // 6: holdfast.v1.LocalStatus
-	(*v1.AgentStatus)(nil),          // 7: holdfast.v1.AgentStatus
-	(protocol.Query_Kind)(0),        // 8: holdfast.protocol.v1.Query.Kind
-	(*protocol.Reply)(nil),          // 9: holdfast.protocol.v1.Reply
+	(*ListWitnessesRequest)(nil),    // 6: holdfast.peerapi.v1.ListWitnessesRequest
+	(*ListWitnessesResponse)(nil),   // 7: holdfast.peerapi.v1.ListWitnessesResponse
+	(*Witness)(nil),                 // 8: holdfast.peerapi.v1.Witness
+	(*v1.LocalStatus)(nil),          // 9: holdfast.v1.LocalStatus
+	(*v1.AgentStatus)(nil),          // 10: holdfast.v1.AgentStatus
+	(protocol.Query_Kind)(0),        // 11: holdfast.protocol.v1.Query.Kind
+	(*protocol.Reply)(nil),          // 12: holdfast.protocol.v1.Reply
 }
 var file_internal_controller_peerapi_peer_proto_depIdxs = []int32{
-	6, // 0: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
-	7, // 1: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
-	8, // 2: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	9, // 3: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
-	0, // 4: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
-	2, // 5: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
-	4, // 6: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
-	1, // 7: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
-	3, // 8: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
-	5, // 9: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	9,  // 0: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
+	10, // 1: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
+	11, // 2: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	12, // 3: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
+	8,  // 4: holdfast.peerapi.v1.ListWitnessesResponse.witnesses:type_name -> holdfast.peerapi.v1.Witness
+	0,  // 5: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
+	2,  // 6: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
+	4,  // 7: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
+	6,  // 8: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
+	1,  // 9: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
+	3,  // 10: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
+	5,  // 11: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
+	7,  // 12: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_peerapi_peer_proto_init() }
@@ -487,7 +654,7 @@ func file_internal_controller_peerapi_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_peerapi_peer_proto_rawDesc), len(file_internal_controller_peerapi_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -58,7 +58,7 @@ func generateRounds(b *testing.B, generated *workload.Workload, changeCount int)
 		subscribers[index] = store.Subscribe(begin.Hypervisor, &view.Inventory{}, func() {})
 		snapshot := store.TakeChanges(subscribers[index], nil)
 		rounds[0][index] = encodeFrames(b, protocol.AppendMessage(nil, begin), snapshot.Chunks,
-			protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, snapshot.Summary))
+			protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, 0, snapshot.Summary))
 	}
 	for changes := range slices.Chunk(generated.Changes, changeCount) {
 		baseVersion := state.GetVersion()
@@ -70,7 +70,7 @@ func generateRounds(b *testing.B, generated *workload.Workload, changeCount int)
 		var deltas round
 		for index, subscriber := range subscribers {
 			delta := store.TakeChanges(subscriber, nil)
-			deltas[index] = encodeFrames(b, nil, delta.Chunks, protocol.AppendDelta(nil, baseVersion, delta.Version, delta.Summary))
+			deltas[index] = encodeFrames(b, nil, delta.Chunks, protocol.AppendDelta(nil, baseVersion, delta.Version, 0, delta.Summary))
 		}
 		rounds = append(rounds, deltas)
 	}

@@ -43,6 +43,9 @@ const (
 	// PeerServiceQuerySwitchesProcedure is the fully-qualified name of the PeerService's QuerySwitches
 	// RPC.
 	PeerServiceQuerySwitchesProcedure = "/holdfast.peerapi.v1.PeerService/QuerySwitches"
+	// PeerServiceListWitnessesProcedure is the fully-qualified name of the PeerService's ListWitnesses
+	// RPC.
+	PeerServiceListWitnessesProcedure = "/holdfast.peerapi.v1.PeerService/ListWitnesses"
 )
 
 // PeerServiceClient is a client for the holdfast.peerapi.v1.PeerService service.
@@ -53,6 +56,8 @@ type PeerServiceClient interface {
 	WaitForSwitches(context.Context, *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error)
 	// QuerySwitches relays one query to agents that the called controller masters.
 	QuerySwitches(context.Context, *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error)
+	// ListWitnesses returns the valid receipts that agents have recently presented to the called controller.
+	ListWitnesses(context.Context, *connect.Request[peerapi.ListWitnessesRequest]) (*connect.Response[peerapi.ListWitnessesResponse], error)
 }
 
 // NewPeerServiceClient constructs a client for the holdfast.peerapi.v1.PeerService service. By
@@ -84,6 +89,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("QuerySwitches")),
 			connect.WithClientOptions(opts...),
 		),
+		listWitnesses: connect.NewClient[peerapi.ListWitnessesRequest, peerapi.ListWitnessesResponse](
+			httpClient,
+			baseURL+PeerServiceListWitnessesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListWitnesses")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -92,6 +103,7 @@ type peerServiceClient struct {
 	getReport       *connect.Client[peerapi.GetReportRequest, peerapi.Report]
 	waitForSwitches *connect.Client[peerapi.WaitForSwitchesRequest, peerapi.WaitForSwitchesResponse]
 	querySwitches   *connect.Client[peerapi.QuerySwitchesRequest, peerapi.QuerySwitchesResponse]
+	listWitnesses   *connect.Client[peerapi.ListWitnessesRequest, peerapi.ListWitnessesResponse]
 }
 
 // GetReport calls holdfast.peerapi.v1.PeerService.GetReport.
@@ -109,6 +121,11 @@ func (c *peerServiceClient) QuerySwitches(ctx context.Context, req *connect.Requ
 	return c.querySwitches.CallUnary(ctx, req)
 }
 
+// ListWitnesses calls holdfast.peerapi.v1.PeerService.ListWitnesses.
+func (c *peerServiceClient) ListWitnesses(ctx context.Context, req *connect.Request[peerapi.ListWitnessesRequest]) (*connect.Response[peerapi.ListWitnessesResponse], error) {
+	return c.listWitnesses.CallUnary(ctx, req)
+}
+
 // PeerServiceHandler is an implementation of the holdfast.peerapi.v1.PeerService service.
 type PeerServiceHandler interface {
 	// GetReport describes the called controller.
@@ -117,6 +134,8 @@ type PeerServiceHandler interface {
 	WaitForSwitches(context.Context, *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error)
 	// QuerySwitches relays one query to agents that the called controller masters.
 	QuerySwitches(context.Context, *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error)
+	// ListWitnesses returns the valid receipts that agents have recently presented to the called controller.
+	ListWitnesses(context.Context, *connect.Request[peerapi.ListWitnessesRequest]) (*connect.Response[peerapi.ListWitnessesResponse], error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -144,6 +163,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("QuerySwitches")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListWitnessesHandler := connect.NewUnaryHandler(
+		PeerServiceListWitnessesProcedure,
+		svc.ListWitnesses,
+		connect.WithSchema(peerServiceMethods.ByName("ListWitnesses")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.peerapi.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceGetReportProcedure:
@@ -152,6 +177,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceWaitForSwitchesHandler.ServeHTTP(w, r)
 		case PeerServiceQuerySwitchesProcedure:
 			peerServiceQuerySwitchesHandler.ServeHTTP(w, r)
+		case PeerServiceListWitnessesProcedure:
+			peerServiceListWitnessesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -171,4 +198,8 @@ func (UnimplementedPeerServiceHandler) WaitForSwitches(context.Context, *connect
 
 func (UnimplementedPeerServiceHandler) QuerySwitches(context.Context, *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.peerapi.v1.PeerService.QuerySwitches is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListWitnesses(context.Context, *connect.Request[peerapi.ListWitnessesRequest]) (*connect.Response[peerapi.ListWitnessesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.peerapi.v1.PeerService.ListWitnesses is not implemented"))
 }
