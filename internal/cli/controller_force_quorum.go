@@ -1,42 +1,78 @@
 package cli
 
 import (
-	"fmt"
+	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
 func newForceQuorumCommand() *cobra.Command {
 	var dataDirectory string
 	var options consensus.ForceOptions
+	var files pki.Files
 	var confirmed bool
 	command := &cobra.Command{
 		Use:   "force-quorum",
 		Short: "Make a stopped controller the only voter of a new cluster incarnation",
 		Long: `Make a stopped controller the only voter of a new cluster incarnation.
 
-Use it only when a majority is lost for good. Acknowledged changes that this
-disk lacks are lost, so choose the controller with the highest version. Stop all
-others, add them again with empty data directories, and run "holdfast adopt":
-agents keep their tables until then.`,
+Use it only when a majority of the disks is lost for good; with a majority of
+intact disks, "holdfast resume" loses nothing. Acknowledged changes that this
+disk lacks are lost. The command therefore refuses, names the controller to use
+and changes nothing if another has a better log. It knows the logs that were
+reported to this controller before it stopped. With this controller's
+credentials it also asks the others that are running.
+
+Afterwards stop all others, start them with empty data directories, and run
+"holdfast adopt": agents keep their tables until then.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if !confirmed {
 				return newExitError(exitInvalid, "forcing a quorum can lose acknowledged changes: confirm with --accept-data-loss")
 			}
-			if err := consensus.ForceQuorum(dataDirectory, options); err != nil {
+			if files != (pki.Files{}) {
+				if options.Credentials, err = loadControllerCredentials(files); err != nil {
+					return exitError{exitInvalid, err}
+				}
+			}
+			silentNames, err := consensus.ForceQuorum(dataDirectory, options)
+			switch {
+			case errors.Is(err, consensus.ErrWorseLog):
+				return newExitError(exitCheckFailed, "%w, or pass --lost if its disk no longer exists", err)
+			case errors.Is(err, consensus.ErrHasQuorum):
+				return exitError{exitCheckFailed, err}
+			case err != nil:
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "The member in %s is now the only voter of cluster %s.\n", dataDirectory, options.ClusterID)
+			printLine(command.OutOrStdout(), "The member in %s is now the only voter of cluster %s.", dataDirectory, options.ClusterID)
+			if len(silentNames) > 0 {
+				printLine(command.ErrOrStderr(), "The current logs of %s were not compared: keep their data directories.", strings.Join(silentNames, ", "))
+			}
 			return nil
 		},
 	}
 	flags := command.Flags()
-	addDirectoryFlags(flags, &dataDirectory, &options.RuntimeDirectory)
+	// The command leaves its record in the data directory. --runtime-directory is accepted for existing scripts.
+	addDirectoryFlags(flags, &dataDirectory, new(string))
+	flags.Lookup("runtime-directory").Hidden = true
 	flags.StringVar(&options.ClusterID, "cluster-id", "", "`ID` of the new incarnation; it must differ from all earlier ones")
 	flags.BoolVar(&confirmed, "accept-data-loss", false, "confirm that changes that are not on this disk may be lost")
+	flags.StringSliceVar(&options.LostNames, "lost", nil, "`controllers` that reported a better log and whose disks have been lost since")
+	addCredentialFlags(flags, &files)
+	command.MarkFlagsRequiredTogether("ca-file", "certificate-file", "key-file")
 	requireFlags(command, "data-directory", "cluster-id")
 	return command
+}
+
+// loadControllerCredentials rejects any other role, to which every member would seem silent.
+func loadControllerCredentials(files pki.Files) (*pki.Credentials, error) {
+	credentials, err := pki.LoadCredentials(files)
+	if err == nil && credentials.GetIdentity().Role != pki.RoleController {
+		return nil, newExitError(exitInvalid, "--certificate-file has the identity %s, expected a controller's", credentials.GetIdentity())
+	}
+	return credentials, err
 }

@@ -17,7 +17,7 @@ type Config struct {
 	// Name is the member name, and must equal the name in Credentials.
 	Name          string
 	DataDirectory string
-	// RuntimeDirectory must be lost at reboot (tmpfs) and never be restored from a copy.
+	// RuntimeDirectory holds the record that proves DataDirectory current until the next reboot.
 	RuntimeDirectory string
 	// Listener accepts raw TCP connections from peers. The node closes it.
 	Listener    net.Listener

@@ -42,6 +42,9 @@ func openDataDirectory(path string, options logstore.Options, replaceCorrupt boo
 	}
 	directory := &dataDirectory{path: path, options: options, lock: lock}
 	err = directory.load()
+	if err == nil && replaceCorrupt && directory.disk.State.IsDiverged {
+		err = errors.Join(fmt.Errorf("%w: the log has diverged from the cluster's", schema.ErrCorrupt), directory.log.Close())
+	}
 	if errors.Is(err, schema.ErrCorrupt) && replaceCorrupt {
 		if err = directory.quarantine(err); err == nil {
 			err = directory.load()

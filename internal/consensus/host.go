@@ -94,7 +94,7 @@ func (n *Node) runDiscovery(seed string) {
 			n.config.Logger.Debug("seed did not answer", "seed", seed, "error", err)
 			continue
 		}
-		n.submit(func() { n.replica.ReportDiscovery(report.ClusterId, report.Membership) })
+		n.submit(func() { n.replica.ReportDiscovery(seed, report.ClusterId, report.Membership) })
 	}
 }
 

@@ -89,6 +89,7 @@ func Start(config Config) (*Node, error) {
 		Routes:      config.PeerRoutes,
 		Handler:     peerHandler{n},
 		Logger:      config.Logger,
+		GetReport:   n.buildReport,
 	})
 	n.transport.SetMembership(n.GetClusterID(), nil)
 	n.startedAt = time.Now()
@@ -98,6 +99,7 @@ func Start(config Config) (*Node, error) {
 		Random:              rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:              config.Logger,
 		DisableFastElection: config.DisableFastElection,
+		Seeds:               config.Seeds,
 	}, n.directory.disk, record)
 	n.directory.disk = replica.Disk{}
 	n.lastStatus.Store(new(n.replica.GetStatus()))
@@ -123,7 +125,7 @@ func (n *Node) openStorage() (*replica.Record, error) {
 	if owner := directory.disk.State.Name; owner != "" && owner != n.config.Name {
 		return nil, errors.Join(fmt.Errorf("data directory %s belongs to member %q, not %q", directory.path, owner, n.config.Name), directory.close())
 	}
-	recordFile, record, err := logstore.OpenRecordFile(n.config.RuntimeDirectory)
+	recordFile, record, err := n.openRecord(directory)
 	if err != nil {
 		return nil, errors.Join(err, directory.close())
 	}

@@ -242,5 +242,6 @@ func TestStartRejectsAWrongOrLockedDirectory(t *testing.T) {
 	_, err := Start(config)
 	require.ErrorContains(t, err, `belongs to member "controller-0"`)
 	first.start()
-	require.ErrorContains(t, ForceQuorum(first.config.DataDirectory, ForceOptions{ClusterID: "forced"}), "lock data directory")
+	_, forceErr := ForceQuorum(first.config.DataDirectory, ForceOptions{ClusterID: "forced"})
+	require.ErrorContains(t, forceErr, "lock data directory")
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,7 @@ type CreateOptions struct {
 	// Name is the member that will own the data directory.
 	Name string
 	// RuntimeDirectory, if set, receives the record that proves the new data
-	// directory. Without it the first start is treated like a start after a
-	// reboot, and waits for n - majority + 2 of the n voters.
+	// directory. Otherwise the data directory holds it until the first start.
 	RuntimeDirectory string
 	// Checkpoint, if set, is the initial state, as written by StateMachine.Checkpoint.
 	Checkpoint io.Reader
@@ -60,7 +60,7 @@ func Create(dataDirectoryPath string, options CreateOptions) error {
 	if self == nil {
 		return fmt.Errorf("name %q is not among the members", options.Name)
 	}
-	return rewriteDataDirectory(dataDirectoryPath, options.RuntimeDirectory, func(directory *dataDirectory) (*replica.Write, error) {
+	return rewriteDataDirectory(dataDirectoryPath, cmp.Or(options.RuntimeDirectory, dataDirectoryPath), func(directory *dataDirectory) (*replica.Write, error) {
 		if clusterID := directory.disk.State.ClusterId; clusterID != "" {
 			return nil, fmt.Errorf("data directory %s already belongs to cluster %q", dataDirectoryPath, clusterID)
 		}
@@ -74,27 +74,6 @@ func Create(dataDirectoryPath string, options CreateOptions) error {
 	})
 }
 
-// ForceOptions describes a forced quorum.
-type ForceOptions struct {
-	// ClusterID names the new incarnation and must differ from the old one.
-	ClusterID string
-	// RuntimeDirectory is optional.
-	RuntimeDirectory string
-}
-
-// ForceQuorum makes the stopped member that owns the data directory the only voter
-// of a new incarnation, and commits its whole log. Entries that it lacks are lost.
-// The other members stay registered: each rejoins, in its former role, once it
-// is started with an empty data directory.
-func ForceQuorum(dataDirectoryPath string, options ForceOptions) error {
-	if err := validateClusterID(options.ClusterID); err != nil {
-		return err
-	}
-	return rewriteDataDirectory(dataDirectoryPath, options.RuntimeDirectory, func(directory *dataDirectory) (*replica.Write, error) {
-		return replica.ForceQuorum(directory.disk, options.ClusterID, replica.NewID(rand.Uint64()))
-	})
-}
-
 func validateClusterID(clusterID string) error {
 	if clusterID == "" || !utf8.ValidString(clusterID) {
 		return fmt.Errorf("cluster ID %q must be valid UTF-8 and not empty", clusterID)
@@ -102,8 +81,9 @@ func validateClusterID(clusterID string) error {
 	return nil
 }
 
-// rewriteDataDirectory applies one write to the data directory of a stopped member.
-func rewriteDataDirectory(path, runtimeDirectory string, buildWrite func(*dataDirectory) (*replica.Write, error)) (err error) {
+// rewriteDataDirectory applies one write to the data directory of a stopped member,
+// and leaves the record that proves it in recordDirectory.
+func rewriteDataDirectory(path, recordDirectory string, buildWrite func(*dataDirectory) (*replica.Write, error)) (err error) {
 	directory, err := openDataDirectory(path, logstore.Options{
 		FileSystem: vfs.Default,
 		Logger:     slog.Default(),
@@ -117,12 +97,14 @@ func rewriteDataDirectory(path, runtimeDirectory string, buildWrite func(*dataDi
 	if err != nil {
 		return err
 	}
-	if err := directory.log.Write(write); err != nil || runtimeDirectory == "" {
-		return err
-	}
-	recordFile, _, err := logstore.OpenRecordFile(runtimeDirectory)
+	// The record goes first, because it means nothing without the write. A failure
+	// of either then leaves the data directory as it was.
+	recordFile, _, err := logstore.OpenRecordFile(recordDirectory)
 	if err != nil {
 		return err
 	}
-	return errors.Join(recordFile.Update(write.State), recordFile.Close())
+	if err := errors.Join(recordFile.Update(write.State), recordFile.Close()); err != nil {
+		return err
+	}
+	return directory.log.Write(write)
 }

@@ -112,10 +112,11 @@ func TestTwoWipedAndThreeRebootedInTurn(t *testing.T) {
 	c.checkConvergence()
 }
 
-func TestPowerLossNeedsFourOfFive(t *testing.T) {
+func TestPowerLossNeedsFourOfFiveAndTheAgents(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 5, nil)
 	c.propose(c.members[0], 10)
+	committedIndex := c.members[0].GetStatus().CommitIndex
 	for _, member := range c.members {
 		member.stop()
 		member.removeRuntimeDirectory()
@@ -126,6 +127,16 @@ func TestPowerLossNeedsFourOfFive(t *testing.T) {
 		return strings.Contains(c.members[0].GetStatus().Detail, "4 of 5 voters with an intact disk (3 answered; missing: controller-3, controller-4)")
 	})
 	c.members[3].start()
+	waitUntil(t, "the status names the absent voter", func() bool {
+		return strings.Contains(c.members[0].GetStatus().Detail, "waiting for controller-4, which may hold later writes")
+	})
+	requireRefusals(t, c.members[:4]...)
+	waitUntil(t, "the agents' receipts stand in for the absent voter", func() bool {
+		for _, member := range c.members[:4] {
+			member.ReportWitnesses(Witnesses{ExpectedCount: 3, PresentedCount: 2, HighestIndex: committedIndex, ClaimedIndex: committedIndex})
+		}
+		return c.members[0].GetCurrency().CurrentFor > 0
+	})
 	c.checkConvergence()
 	c.members[4].start()
 	c.checkConvergence()
@@ -163,8 +174,11 @@ func TestForceQuorumCreatesANewIncarnation(t *testing.T) {
 	survivor := c.members[1]
 	c.propose(survivor, 10)
 	stopMembers(c.members...)
-	require.ErrorContains(t, ForceQuorum(survivor.config.DataDirectory, ForceOptions{ClusterID: "test"}), "must differ")
-	require.NoError(t, ForceQuorum(survivor.config.DataDirectory, ForceOptions{ClusterID: "forced"}))
+	_, err := ForceQuorum(survivor.config.DataDirectory, ForceOptions{ClusterID: "test"})
+	require.ErrorContains(t, err, "must differ")
+	_, err = ForceQuorum(survivor.config.DataDirectory, ForceOptions{ClusterID: "forced", Command: []byte("first of the incarnation")})
+	require.NoError(t, err)
+	c.acknowledged = append(c.acknowledged, "first of the incarnation")
 	startMembers(survivor, c.members[0])
 	c.propose(survivor, 1)
 	requireRefusals(t, c.members[0])

@@ -3,11 +3,16 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
+
+// ErrWorseLog reports that another member's log may hold writes that this one lacks.
+var ErrWorseLog = errors.New("another member has a better log")
 
 // NewFoundingState returns the disk state of self in a new cluster whose
 // initial checkpoint has checkpointIndex and term 1.
@@ -19,6 +24,41 @@ func NewFoundingState(clusterID string, self *schema.Member, checkpointIndex, li
 		CompactedIndex: checkpointIndex, CompactedTerm: 1,
 		CheckpointIndex: checkpointIndex, CheckpointTerm: 1,
 	}
+}
+
+// selectBetterLogs returns the logs that end after end, reusing the slice.
+func selectBetterLogs(logs []*schema.LogEnd, end position) []*schema.LogEnd {
+	return slices.DeleteFunc(logs, func(log *schema.LogEnd) bool { return !end.isBefore(position{log.Term, log.Index}) })
+}
+
+// recordBetterLog persists the end of a peer's log that is ahead of this one while
+// no leader exists, so that ForceQuorum knows of it after both have stopped.
+func (r *Replica) recordBetterLog(report *schema.Report) {
+	log := &schema.LogEnd{Name: report.Name, Term: report.LastTerm, Index: report.LastIndex}
+	if r.state.ClusterId == "" || report.HasLeader || !r.log.getEnd().isBefore(getLogEnd(report)) || slices.ContainsFunc(r.state.BetterLogs, log.EqualVT) {
+		return
+	}
+	r.state.BetterLogs = append(slices.DeleteFunc(r.state.BetterLogs, func(known *schema.LogEnd) bool { return known.Name == log.Name }), log)
+	r.issueWrite(&Write{})
+}
+
+// CheckBestLog returns an error that names the best log, unless that is the one on
+// disk. It considers reports, and the logs recorded on disk of members that have
+// not reported, except those called lostNames.
+func CheckBestLog(disk Disk, reports []*schema.Report, lostNames []string) error {
+	reports = slices.Clone(reports)
+	for _, log := range disk.State.BetterLogs {
+		hasReported := slices.ContainsFunc(reports, func(report *schema.Report) bool { return report.Name == log.Name })
+		if !hasReported && !slices.Contains(lostNames, log.Name) {
+			reports = append(reports, &schema.Report{Name: log.Name, LastTerm: log.Term, LastIndex: log.Index})
+		}
+	}
+	best, end := findBestReport(reports), disk.Log.getEnd()
+	if !end.isBefore(getLogEnd(best)) {
+		return nil
+	}
+	return fmt.Errorf("%w: the log of %s ends at index %d of term %d, and that of %s at index %d of term %d; force the quorum on %s",
+		ErrWorseLog, best.Name, best.LastIndex, best.LastTerm, disk.State.Name, end.index, end.term, best.Name)
 }
 
 // ForceQuorum returns the write that makes disk the only voter, with the member
@@ -50,7 +90,16 @@ func ForceQuorum(disk Disk, clusterID string, id uint64) (*Write, error) {
 
 	state := disk.State.CloneVT()
 	state.ClusterId, state.MemberId, state.PreviousIds = clusterID, id, nil
+	state.IsDiverged, state.BetterLogs = false, nil
 	state.Condition, state.Lineage = schema.Condition_CONDITION_PROVEN, id
 	state.Term, state.Vote, state.CommitIndex = state.Term+1, raft.None, state.LastIndex
 	return &Write{State: state, Membership: membership}, nil
+}
+
+// AppendCommitted adds entry, as committed, to the write that ForceQuorum returned.
+func (w *Write) AppendCommitted(entry *raftpb.Entry) {
+	w.State.LastIndex++
+	w.State.CommitIndex = w.State.LastIndex
+	entry.Index, entry.Term = new(w.State.LastIndex), new(w.State.Term)
+	w.Entries = append(w.Entries, entry)
 }

@@ -52,6 +52,10 @@ type peer struct {
 	joinRequest *schema.JoinRequest
 	report      *schema.Report
 	reportAt    time.Duration
+	// confirmedNonce names the peer's process whose disk an operator has confirmed.
+	confirmedNonce uint64
+	// isStranger is set by a message that suggests another membership, until the next probe.
+	isStranger bool
 }
 
 type peerTable struct {

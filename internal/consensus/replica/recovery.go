@@ -16,8 +16,8 @@ import (
 // history is valid under any ID, and remembers its previous IDs until the swap
 // has committed.
 //
-// Otherwise it resumes an old ID after a recovery, in which enough disks answer to
-// outvote one that is old:
+// Otherwise it resumes an old ID after a recovery, once the evidence shows that the
+// best answering log holds every committed entry that survives (see evaluation.go):
 //
 //  1. It chooses a fence term above every term in which it can have voted.
 //  2. It waits for enough reports whose durable term has reached the fence. Their
@@ -32,20 +32,35 @@ const (
 	reportLifetime       = 500 * time.Millisecond
 	// electionWaitTimeout is how long a recovery defers to running voters that seem able to elect a leader.
 	electionWaitTimeout = time.Second
-	maxPreviousIDs      = 8
+	// discoveryPeriod is the time after a start in which members and agents that an old
+	// disk does not list can connect. It exceeds their redial and probe intervals.
+	discoveryPeriod = 1500 * time.Millisecond
+	maxPreviousIDs  = 8
 )
 
 type recoveryState struct {
 	witnessState
 	unprovenReason string
 	// recoveryDetail says what a recovery waits for.
-	recoveryDetail string
-	nextProbeAt    time.Duration
+	recoveryDetail                                    string
+	nextProbeAt, nextStrangerProbeAt, discoveryEndsAt time.Duration
+	answeredSeeds                                     []string
+	// isConfirmed is an operator's assertion that this process did not start on an old disk.
+	isConfirmed bool
 	// fenceTerm is chosen once per process: all forgotten votes precede its start.
 	fenceTerm uint64
 	voteFloor position
 	// isSwitchingID is set until a new member ID is durable.
 	isSwitchingID bool
+}
+
+func (r *Replica) isProven() bool {
+	return r.raft != nil && r.state.Condition == schema.Condition_CONDITION_PROVEN
+}
+
+// isSettled reports whether the disk is proven for every ID that it answers for.
+func (r *Replica) isSettled() bool {
+	return r.state.Condition == schema.Condition_CONDITION_PROVEN && len(r.state.PreviousIds) == 0
 }
 
 func (r *Replica) isLogBelowFloor() bool { return r.log.getEnd().isBefore(r.voteFloor) }
@@ -60,16 +75,23 @@ func (r *Replica) IsSearching() bool {
 	return r.leader == nil && (!isListed || r.now-max(r.leaderHeardAt, r.raftStartedAt) > leaderlessProbeDelay)
 }
 
-// ReportDiscovery reports the membership that a seed returned.
-func (r *Replica) ReportDiscovery(clusterID string, membership *schema.Membership) {
-	if r.state.ClusterId == "" || r.state.ClusterId == clusterID {
-		r.noteMembership(clusterID, membership)
+// ReportDiscovery reports the answer of seed, which is empty if its disk is.
+func (r *Replica) ReportDiscovery(seed, clusterID string, membership *schema.Membership) {
+	if r.isOtherCluster(clusterID) {
+		return
+	}
+	if clusterID == "" {
+		membership = nil // It came from another seed, and may belong to any cluster.
+	}
+	if r.admitMembership(clusterID, membership) && !slices.Contains(r.answeredSeeds, seed) {
+		r.answeredSeeds = append(r.answeredSeeds, seed)
 	}
 }
 
 func (r *Replica) tickRecovery() {
 	if !r.IsSearching() {
 		r.recoveryDetail = ""
+		r.probeStrangers()
 		return
 	}
 	if r.now >= r.nextProbeAt {
@@ -80,26 +102,35 @@ func (r *Replica) tickRecovery() {
 
 func (r *Replica) sendProbes() {
 	r.nextProbeAt = r.now + probeInterval
-	probe := &schema.Control{Body: &schema.Control_Probe{Probe: &schema.Probe{Nonce: r.nonce, FenceTerm: r.fenceTerm}}}
 	isVoter := r.newestMembership.FindMember(r.Name).GetVoter()
 	for _, p := range r.peers {
 		// A member that is not listed, or is about to be promoted, may be the leader by now.
 		member := r.newestMembership.FindMember(p.name)
-		if p != r.self && (member == nil || member.Voter || member.Promote || (isVoter && r.raft == nil)) {
-			r.sendControl(p, probe)
+		if p != r.self && (member == nil || member.Voter || member.Promote || isVoter) {
+			r.sendProbe(p)
 		}
 	}
 }
 
+func (r *Replica) sendProbe(to *peer) {
+	probe := &schema.Probe{Nonce: r.nonce, ConfirmedNonce: to.confirmedNonce}
+	if r.IsSearching() {
+		probe.FenceTerm = r.fenceTerm
+	}
+	r.sendControl(to, &schema.Control{Body: &schema.Control_Probe{Probe: probe}})
+}
+
 func (r *Replica) receiveProbe(from *peer, probe *schema.Probe) {
-	if r.state.ClusterId == "" {
-		return
+	if probe.ConfirmedNonce == r.nonce {
+		r.confirmDisk()
 	}
 	sendReport := func() {
-		r.sendControl(from, &schema.Control{Body: &schema.Control_Report{Report: r.buildReport(probe.Nonce)}})
+		report := r.BuildReport()
+		report.Nonce = probe.Nonce
+		r.sendControl(from, &schema.Control{Body: &schema.Control_Report{Report: report}})
 	}
 	// While a leader exists, the prober joins it instead of deposing it.
-	if r.leader == nil && probe.FenceTerm > r.term {
+	if r.state.ClusterId != "" && r.leader == nil && probe.FenceTerm > r.term {
 		r.raiseTerm(probe.FenceTerm)
 		r.runWhenDurable(sendReport)
 		return
@@ -107,47 +138,24 @@ func (r *Replica) receiveProbe(from *peer, probe *schema.Probe) {
 	sendReport()
 }
 
-// getCountedIDs returns the IDs for which a disk may answer in a recovery, newest first.
-func getCountedIDs(state *schema.DiskState) []uint64 {
-	if state.Condition == schema.Condition_CONDITION_LOST {
-		return nil
-	}
-	return append([]uint64{state.MemberId}, state.PreviousIds...)
-}
-
-func (r *Replica) buildReport(nonce uint64) *schema.Report {
-	end := r.log.getEnd()
-	report := &schema.Report{
-		Nonce:              nonce,
-		ClusterId:          r.state.ClusterId,
-		CountedIds:         getCountedIDs(r.state),
-		HasLeader:          r.leader != nil,
-		IsLeader:           r.role == raft.StateLeader && r.hasResponsiveMajority(),
-		Term:               r.durableState.Term,
-		LastTerm:           end.term,
-		LastIndex:          end.index,
-		Membership:         r.membership,
-		PendingMemberships: r.log.getMembershipsAfter(r.membership.GetIndex()),
-	}
-	if r.raft != nil {
-		report.RunningId = r.self.id
-	}
-	return report
-}
-
 func (r *Replica) receiveReport(from *peer, report *schema.Report) {
-	if report.Nonce != r.nonce || (r.state.ClusterId != "" && report.ClusterId != r.state.ClusterId) {
+	if report.Nonce != r.nonce || r.isOtherCluster(report.ClusterId) || !r.admitMembership(report.ClusterId, report.Membership) {
 		return
 	}
+	report.Name = from.name
 	from.report, from.reportAt = report, r.now
-	r.noteMembership(report.ClusterId, report.Membership)
-	if !r.IsSearching() {
+	if !r.IsSearching() || r.state.IsDiverged {
 		return
 	}
+	r.recordBetterLog(report)
 	r.advanceRecovery()
 	if report.IsLeader {
 		r.joinLeader(from, report)
 	}
+}
+
+func (r *Replica) isOtherCluster(clusterID string) bool {
+	return clusterID != "" && r.state.ClusterId != "" && clusterID != r.state.ClusterId
 }
 
 func (r *Replica) joinLeader(leader *peer, report *schema.Report) {
@@ -201,11 +209,14 @@ func (r *Replica) finishSwitch() {
 		return
 	}
 	r.isSwitchingID = false
-	r.startRaft()
+	if !r.state.IsDiverged {
+		r.startRaft()
+	}
 }
 
 // finishRecovery proves the disk once its log has reached the vote floor.
 func (r *Replica) finishRecovery() {
+	r.state.BetterLogs = selectBetterLogs(r.state.BetterLogs, r.log.getEnd())
 	if r.raft == nil || r.state.Condition != schema.Condition_CONDITION_UNVERIFIED || r.isLogBelowFloor() {
 		return
 	}
@@ -215,24 +226,14 @@ func (r *Replica) finishRecovery() {
 
 // advanceRecovery takes the next step of a recovery without a leader.
 func (r *Replica) advanceRecovery() {
-	isSettled := r.state.Condition == schema.Condition_CONDITION_PROVEN && len(r.state.PreviousIds) == 0
-	if isSettled || r.isSwitchingID {
+	if r.isSettled() || r.isSwitchingID || r.state.IsDiverged || r.durableState.Term < r.fenceTerm {
 		return
 	}
-	reports := []*schema.Report{r.buildReport(r.nonce)}
-	for _, p := range r.peers {
-		if p.report != nil && r.now-p.reportAt < reportLifetime && p.report.ClusterId == r.state.ClusterId {
-			reports = append(reports, p.report)
-		}
-	}
+	result := r.collectEvidence().evaluate()
 	if r.fenceTerm == 0 {
-		r.startFence(evaluateReports(reports))
+		r.startFence(result)
 		return
 	}
-	if reports[0].Term < r.fenceTerm {
-		return
-	}
-	result := evaluateReports(slices.DeleteFunc(reports, func(report *schema.Report) bool { return report.Term < r.fenceTerm }))
 	id := r.chooseRecoveryID(result)
 	switch {
 	case id == raft.None:

@@ -64,6 +64,8 @@ type Config struct {
 	Random              *rand.Rand
 	Logger              *slog.Logger
 	DisableFastElection bool
+	// Seeds are the configured peer addresses. The host reports their answers with ReportDiscovery.
+	Seeds []string
 }
 
 // Replica is one member's protocol state.
@@ -123,6 +125,7 @@ func New(config Config, disk Disk, record *Record) *Replica {
 	if r.state.CheckpointIndex > 0 {
 		r.restoreCheckpoint(r.state.CheckpointIndex)
 	}
+	r.discoveryEndsAt = discoveryPeriod
 	r.classifyDisk(record)
 	return r
 }
@@ -251,6 +254,9 @@ func (r *Replica) Receive(name string, message schema.Message) {
 		return
 	}
 	from.heardAt, from.isDisconnected = r.now, false
+	if message.Control.GetReport() == nil && (!from.isMember || (message.Raft != nil && message.Raft.GetTo() != r.self.id)) {
+		from.isStranger = true
+	}
 	if message.Raft != nil {
 		r.receiveRaft(from, message.Raft)
 		return
@@ -321,6 +327,10 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 	// A heartbeat's commit index never exceeds what this member acknowledged.
 	if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.log.lastIndex {
 		r.markDiskLost(fmt.Sprintf("it acknowledged index %d but its log ends at %d", message.GetCommit(), r.log.lastIndex))
+		return false
+	}
+	if message.GetType() == raftpb.MsgApp && r.conflictsWithCommittedEntry(position{message.GetLogTerm(), message.GetIndex()}) {
+		r.markDiverged(fmt.Sprintf("the leader has term %d at the committed index %d", message.GetLogTerm(), message.GetIndex()))
 		return false
 	}
 	return true

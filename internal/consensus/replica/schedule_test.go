@@ -20,7 +20,7 @@ import (
 
 var (
 	replaySeed    = flag.Uint64("seed", 0, "replay only this schedule, with logs")
-	scheduleCount = flag.Uint64("schedules", 0, "number of schedules; default 2,000, or 100 under the race detector")
+	scheduleCount = flag.Uint64("schedules", 0, "number of schedules; the default is 20 times lower under the race detector")
 )
 
 func TestMain(m *testing.M) {
@@ -193,6 +193,11 @@ func (s *schedule) run() error {
 		s.runFor(s.drawDuration([]time.Duration{5, 100, 500}[s.random.IntN(3)] * time.Millisecond))
 		s.noteRepairs()
 	}
+	return s.checkRecovery(stopLoad)
+}
+
+// checkRecovery ends all faults and waits until every node has made progress.
+func (s *schedule) checkRecovery(stopLoad func()) error {
 	s.heal()
 	s.lossRate = 0
 	for _, n := range s.nodes {
@@ -233,7 +238,8 @@ func (s *schedule) describeNodes() (text string) {
 func newSchedule(seed uint64, rule wrongRule) *schedule {
 	voterCount := []int{5, 5, 5, 3}[seed%4]
 	s := &schedule{simulation: newSimulation(seed, voterCount, int(seed/4%2)), voterCount: voterCount}
-	s.rule = rule
+	// With one old disk, recoveries must be safe whatever the agents have seen.
+	s.rule, s.hasBlindWitnesses = rule, true
 	s.oneWayDelay = []time.Duration{100, 1000, 5000}[s.random.IntN(3)] * time.Microsecond
 	s.syncDuration = []time.Duration{500, 2000, 20000}[s.random.IntN(3)] * time.Microsecond
 	s.lossRate = []float64{0, 0, 0.02, 0.2}[s.random.IntN(4)]
@@ -255,14 +261,14 @@ func catchPanic(run func() error) (err error) {
 }
 
 // findFailure runs the seeds 1 to count, and returns the first error found that isFailure accepts.
-func findFailure(count uint64, rule wrongRule, isFailure func(error) bool) error {
+func findFailure(count uint64, run func(seed uint64) error, isFailure func(error) bool) error {
 	var lastSeed atomic.Uint64
 	var failure atomic.Pointer[error]
 	var group sync.WaitGroup
 	for range min(8, runtime.GOMAXPROCS(0)) {
 		group.Go(func() {
 			for seed := lastSeed.Add(1); seed <= count && failure.Load() == nil; seed = lastSeed.Add(1) {
-				if err := catchPanic(newSchedule(seed, rule).run); err != nil && isFailure(err) {
+				if err := catchPanic(func() error { return run(seed) }); err != nil && isFailure(err) {
 					failure.CompareAndSwap(nil, new(fmt.Errorf("-seed %d: %w", seed, err)))
 				}
 			}
@@ -281,24 +287,35 @@ func isRaceDetectorEnabled() bool {
 }
 
 func TestRandomSchedules(t *testing.T) {
+	runSchedules(t, 2000, func(seed uint64) (*simulation, func() error) {
+		s := newSchedule(seed, correctRules)
+		return s.simulation, s.run
+	})
+}
+
+// runSchedules runs defaultCount schedules from create, or those that the flags select.
+func runSchedules(t *testing.T, defaultCount uint64, create func(seed uint64) (s *simulation, run func() error)) {
 	if *replaySeed != 0 {
-		s := newSchedule(*replaySeed, correctRules)
+		s, run := create(*replaySeed)
 		s.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Duration(slog.TimeKey, s.now)
 			}
 			return attribute
 		}}))
-		require.NoError(t, catchPanic(s.run))
+		require.NoError(t, catchPanic(run))
 		return
 	}
 	count := *scheduleCount
 	if count == 0 && isRaceDetectorEnabled() {
-		count = 100
+		count = defaultCount / 20
 	} else if count == 0 {
-		count = 2000
+		count = defaultCount
 	}
-	require.NoError(t, findFailure(count, correctRules, func(error) bool { return true }))
+	require.NoError(t, findFailure(count, func(seed uint64) error {
+		_, run := create(seed)
+		return run()
+	}, func(error) bool { return true }))
 }
 
 func TestScheduleIsDeterministic(t *testing.T) {

@@ -51,6 +51,7 @@ type simulatedNode struct {
 	name                          string
 	disk, savedDisk, foundingDisk simulatedDisk
 	record                        *Record
+	seeds                         []string
 	// isDamaged is set from the loss of data until the cluster no longer depends on it.
 	isDamaged  bool
 	startCount int
@@ -89,7 +90,12 @@ func (n *simulatedNode) start() {
 	n.replica = New(Config{
 		Name: n.name, Host: n, Logger: n.logger.With("node", n.name), DisableFastElection: n.disableFastElection,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)),
+		Seeds:  n.seeds,
 	}, disk, n.record)
+	if n.hasBlindWitnesses {
+		n.replica.discoveryEndsAt = 0
+		n.replica.witnessState = witnessState{Witnesses{ExpectedCount: 1, PresentedCount: 1}, never}
+	}
 	n.runStep(func() {})
 	n.connect()
 }

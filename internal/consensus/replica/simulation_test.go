@@ -27,6 +27,8 @@ type simulation struct {
 	lossRate                  float64
 	disableFastElection       bool
 	rule                      wrongRule
+	// hasBlindWitnesses lets every recovery proceed at once on receipts that miss every write.
+	hasBlindWitnesses bool
 
 	// history holds every entry that any state machine has applied.
 	history      map[uint64]appliedEntry

@@ -50,7 +50,7 @@ func (r *Replica) GetStatus() Status {
 	status := Status{
 		ID:                r.state.MemberId,
 		ClusterID:         r.state.ClusterId,
-		IsProven:          r.raft != nil && r.state.Condition == schema.Condition_CONDITION_PROVEN,
+		IsProven:          r.isProven(),
 		IsJoining:         r.newestMembership.FindMember(r.Name).GetId() != r.state.MemberId || r.membership.FindMember(r.Name).GetId() != r.state.MemberId,
 		Detail:            r.recoveryDetail,
 		Term:              r.term,
@@ -62,7 +62,9 @@ func (r *Replica) GetStatus() Status {
 		LeaderChangeCount: r.leaderChangeCount,
 		Membership:        r.newestMembership,
 	}
-	if r.isRemoved() {
+	if r.state.IsDiverged {
+		status.Detail = r.unprovenReason
+	} else if r.isRemoved() {
 		status.Detail = fmt.Sprintf("%q is not a member of cluster %q; add it with a member command", r.Name, r.newestClusterID)
 	} else if !status.IsProven && status.Detail != "" {
 		status.Detail = r.unprovenReason + "; " + status.Detail

@@ -31,6 +31,8 @@ func (r *Replica) classifyDisk(record *Record) {
 	switch {
 	case r.state.ClusterId == "":
 		r.unprovenReason = "the data directory is empty"
+	case r.state.IsDiverged:
+		r.unprovenReason = divergedReason
 	case r.state.Condition == schema.Condition_CONDITION_LOST:
 		r.unprovenReason = "the data directory was found to be old"
 	case record == nil || record.ClusterHash != expected.ClusterHash:
@@ -55,7 +57,7 @@ func (r *Replica) markDiskLost(evidence string) {
 	r.unprovenReason = "the data directory is old: " + evidence
 	r.Logger.Error("disk is unproven", "reason", r.unprovenReason)
 	r.stopRaft()
-	r.voteFloor = position{}
+	r.voteFloor, r.isConfirmed = position{}, false
 	r.state.Condition, r.state.Lineage, r.state.PreviousIds = schema.Condition_CONDITION_LOST, 0, nil
 	r.issueWrite(&Write{})
 }

@@ -22,6 +22,8 @@ const (
 	lostDisksCount   wrongRule = "lost_disks_count"
 	noVoteFloor      wrongRule = "no_vote_floor"
 	noFence          wrongRule = "no_fence"
+	// outvoteOneOldDisk resumes on n - majority + 2 answers, whoever is absent.
+	outvoteOneOldDisk wrongRule = "outvote_one_old_disk"
 )
 
 func (rule wrongRule) alterStart(n *simulatedNode) {
@@ -47,6 +49,7 @@ func (rule wrongRule) alterMessage(from, to *simulatedNode, message schema.Messa
 	if report == nil {
 		return schema.Message{Control: control}
 	}
+	report.KnownCommitIndex = 0
 	switch rule {
 	case majoritySuffices:
 		// One fixed voter is always counted, which lowers the quorum by one.
@@ -71,7 +74,7 @@ func TestSimulationCatchesWrongRules(t *testing.T) {
 	}
 	for _, rule := range []wrongRule{trustEveryDisk, emptyDiskKeepsID, majoritySuffices, lostDisksCount, noVoteFloor} {
 		t.Run(string(rule), func(t *testing.T) {
-			err := findFailure(20000, rule, func(err error) bool { return errors.As(err, &invariantViolation{}) })
+			err := findFailure(20000, func(seed uint64) error { return newSchedule(seed, rule).run() }, func(err error) bool { return errors.As(err, &invariantViolation{}) })
 			require.Error(t, err)
 			t.Log(err)
 		})
@@ -84,7 +87,7 @@ func TestSimulationCatchesWrongRules(t *testing.T) {
 func TestFenceStopsALateCommit(t *testing.T) {
 	runScenario := func(rule wrongRule) {
 		s, leader, followers := startSimulation(t, 1, nil)
-		s.rule = rule
+		s.rule, s.hasBlindWitnesses = rule, true
 		faulty, witness, rebooted, lagging := followers[0], followers[1], followers[2], followers[3]
 		oldDisk := faulty.disk
 		s.partition(leader, faulty, witness)

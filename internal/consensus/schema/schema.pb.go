@@ -374,8 +374,14 @@ type DiskState struct {
 	LastIndex       uint64 `protobuf:"varint,13,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	CheckpointIndex uint64 `protobuf:"varint,14,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
 	CheckpointTerm  uint64 `protobuf:"varint,15,opt,name=checkpoint_term,json=checkpointTerm,proto3" json:"checkpoint_term,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The log has committed entries that the cluster's history lacks. The condition is then LOST.
+	IsDiverged bool `protobuf:"varint,16,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// Logs that peers reported while no leader existed and that end after this one.
+	BetterLogs []*LogEnd `protobuf:"bytes,17,rep,name=better_logs,json=betterLogs,proto3" json:"better_logs,omitempty"`
+	// Configured peer addresses whose member was removed.
+	RetiredSeeds  []string `protobuf:"bytes,18,rep,name=retired_seeds,json=retiredSeeds,proto3" json:"retired_seeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskState) Reset() {
@@ -513,6 +519,88 @@ func (x *DiskState) GetCheckpointTerm() uint64 {
 	return 0
 }
 
+func (x *DiskState) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
+	}
+	return false
+}
+
+func (x *DiskState) GetBetterLogs() []*LogEnd {
+	if x != nil {
+		return x.BetterLogs
+	}
+	return nil
+}
+
+func (x *DiskState) GetRetiredSeeds() []string {
+	if x != nil {
+		return x.RetiredSeeds
+	}
+	return nil
+}
+
+// LogEnd is the last entry of a member's log.
+type LogEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogEnd) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LogEnd) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogEnd) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Control is every peer message that is not a Raft message.
 type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -535,7 +623,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[3]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +635,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[3]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +648,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{3}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Control) GetBody() isControl_Body {
@@ -741,7 +829,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[4]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +841,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[4]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +854,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{4}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetVersion() uint32 {
@@ -819,7 +907,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[5]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +919,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[5]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +932,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{5}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Change) GetAction() isChange_Action {
@@ -914,7 +1002,7 @@ type RelayedProposal struct {
 
 func (x *RelayedProposal) Reset() {
 	*x = RelayedProposal{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1014,7 @@ func (x *RelayedProposal) String() string {
 func (*RelayedProposal) ProtoMessage() {}
 
 func (x *RelayedProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1027,7 @@ func (x *RelayedProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedProposal.ProtoReflect.Descriptor instead.
 func (*RelayedProposal) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{6}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayedProposal) GetSequence() uint64 {
@@ -976,7 +1064,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1076,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1089,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{7}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Relay) GetTerm() uint64 {
@@ -1038,7 +1126,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1138,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1151,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{8}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetNonce() uint64 {
@@ -1108,7 +1196,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1208,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1221,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{9}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetNonce() uint64 {
@@ -1175,7 +1263,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1275,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1288,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResponse) GetNonce() uint64 {
@@ -1234,7 +1322,7 @@ type Resignation struct {
 
 func (x *Resignation) Reset() {
 	*x = Resignation{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1334,7 @@ func (x *Resignation) String() string {
 func (*Resignation) ProtoMessage() {}
 
 func (x *Resignation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1347,7 @@ func (x *Resignation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resignation.ProtoReflect.Descriptor instead.
 func (*Resignation) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resignation) GetTerm() uint64 {
@@ -1278,7 +1366,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1378,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1391,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferRequest) GetName() string {
@@ -1318,14 +1406,16 @@ type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// A receiver without a leader first persists at least this term.
-	FenceTerm     uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FenceTerm uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	// The receiver's process_nonce, if an operator has asserted that its disk was not restored.
+	ConfirmedNonce uint64 `protobuf:"varint,3,opt,name=confirmed_nonce,json=confirmedNonce,proto3" json:"confirmed_nonce,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1427,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1440,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1363,6 +1453,13 @@ func (x *Probe) GetNonce() uint64 {
 func (x *Probe) GetFenceTerm() uint64 {
 	if x != nil {
 		return x.FenceTerm
+	}
+	return 0
+}
+
+func (x *Probe) GetConfirmedNonce() uint64 {
+	if x != nil {
+		return x.ConfirmedNonce
 	}
 	return 0
 }
@@ -1384,13 +1481,23 @@ type Report struct {
 	Membership *Membership `protobuf:"bytes,10,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Membership entries in the log that are not applied yet.
 	PendingMemberships []*Membership `protobuf:"bytes,11,rep,name=pending_memberships,json=pendingMemberships,proto3" json:"pending_memberships,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The receiver overwrites it with the authenticated name.
+	Name string `protobuf:"bytes,12,opt,name=name,proto3" json:"name,omitempty"`
+	// Identifies the sender's process.
+	ProcessNonce uint64 `protobuf:"varint,13,opt,name=process_nonce,json=processNonce,proto3" json:"process_nonce,omitempty"`
+	// The disk may lack entries that running_id acknowledged.
+	IsUnverified bool `protobuf:"varint,14,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// An operator has asserted that the disk was not restored from a copy.
+	IsConfirmed bool `protobuf:"varint,15,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// The highest index that the sender's log or an agent's receipt proves committed.
+	KnownCommitIndex uint64 `protobuf:"varint,16,opt,name=known_commit_index,json=knownCommitIndex,proto3" json:"known_commit_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1509,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1522,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -1495,6 +1602,41 @@ func (x *Report) GetPendingMemberships() []*Membership {
 	return nil
 }
 
+func (x *Report) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Report) GetProcessNonce() uint64 {
+	if x != nil {
+		return x.ProcessNonce
+	}
+	return 0
+}
+
+func (x *Report) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
+func (x *Report) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *Report) GetKnownCommitIndex() uint64 {
+	if x != nil {
+		return x.KnownCommitIndex
+	}
+	return 0
+}
+
 // JoinRequest asks the leader to add id as a learner under the sender's name.
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1508,7 +1650,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1662,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1675,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinRequest) GetId() uint64 {
@@ -1578,7 +1720,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\amembers\x129\n" +
-	"\boutgoing\x18\x03 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\boutgoing\"\x82\x04\n" +
+	"\boutgoing\x18\x03 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\boutgoing\"\x88\x05\n" +
 	"\tDiskState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1597,7 +1739,16 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\r \x01(\x04R\tlastIndex\x12)\n" +
 	"\x10checkpoint_index\x18\x0e \x01(\x04R\x0fcheckpointIndex\x12'\n" +
-	"\x0fcheckpoint_term\x18\x0f \x01(\x04R\x0echeckpointTerm\"\xa3\x05\n" +
+	"\x0fcheckpoint_term\x18\x0f \x01(\x04R\x0echeckpointTerm\x12\x1f\n" +
+	"\vis_diverged\x18\x10 \x01(\bR\n" +
+	"isDiverged\x12>\n" +
+	"\vbetter_logs\x18\x11 \x03(\v2\x1d.holdfast.consensus.v1.LogEndR\n" +
+	"betterLogs\x12#\n" +
+	"\rretired_seeds\x18\x12 \x03(\tR\fretiredSeeds\"F\n" +
+	"\x06LogEnd\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa3\x05\n" +
 	"\aControl\x124\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1c.holdfast.consensus.v1.HelloH\x00R\x05hello\x124\n" +
 	"\x05relay\x18\x02 \x01(\v2\x1c.holdfast.consensus.v1.RelayH\x00R\x05relay\x12:\n" +
@@ -1649,11 +1800,12 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\vResignation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"%\n" +
 	"\x0fTransferRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"<\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"e\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xa0\x03\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12'\n" +
+	"\x0fconfirmed_nonce\x18\x03 \x01(\x04R\x0econfirmedNonce\"\xcf\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -1673,7 +1825,12 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"membership\x18\n" +
 	" \x01(\v2!.holdfast.consensus.v1.MembershipR\n" +
 	"membership\x12R\n" +
-	"\x13pending_memberships\x18\v \x03(\v2!.holdfast.consensus.v1.MembershipR\x12pendingMemberships\"n\n" +
+	"\x13pending_memberships\x18\v \x03(\v2!.holdfast.consensus.v1.MembershipR\x12pendingMemberships\x12\x12\n" +
+	"\x04name\x18\f \x01(\tR\x04name\x12#\n" +
+	"\rprocess_nonce\x18\r \x01(\x04R\fprocessNonce\x12#\n" +
+	"\ris_unverified\x18\x0e \x01(\bR\fisUnverified\x12!\n" +
+	"\fis_confirmed\x18\x0f \x01(\bR\visConfirmed\x12,\n" +
+	"\x12known_commit_index\x18\x10 \x01(\x04R\x10knownCommitIndex\"n\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\x04R\n" +
@@ -1705,7 +1862,7 @@ func file_internal_consensus_schema_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_schema_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(Condition)(0),          // 0: holdfast.consensus.v1.Condition
 	(Purpose)(0),            // 1: holdfast.consensus.v1.Purpose
@@ -1713,46 +1870,48 @@ var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(*Member)(nil),          // 3: holdfast.consensus.v1.Member
 	(*Membership)(nil),      // 4: holdfast.consensus.v1.Membership
 	(*DiskState)(nil),       // 5: holdfast.consensus.v1.DiskState
-	(*Control)(nil),         // 6: holdfast.consensus.v1.Control
-	(*Hello)(nil),           // 7: holdfast.consensus.v1.Hello
-	(*Change)(nil),          // 8: holdfast.consensus.v1.Change
-	(*RelayedProposal)(nil), // 9: holdfast.consensus.v1.RelayedProposal
-	(*Relay)(nil),           // 10: holdfast.consensus.v1.Relay
-	(*Refusal)(nil),         // 11: holdfast.consensus.v1.Refusal
-	(*ReadRequest)(nil),     // 12: holdfast.consensus.v1.ReadRequest
-	(*ReadResponse)(nil),    // 13: holdfast.consensus.v1.ReadResponse
-	(*Resignation)(nil),     // 14: holdfast.consensus.v1.Resignation
-	(*TransferRequest)(nil), // 15: holdfast.consensus.v1.TransferRequest
-	(*Probe)(nil),           // 16: holdfast.consensus.v1.Probe
-	(*Report)(nil),          // 17: holdfast.consensus.v1.Report
-	(*JoinRequest)(nil),     // 18: holdfast.consensus.v1.JoinRequest
+	(*LogEnd)(nil),          // 6: holdfast.consensus.v1.LogEnd
+	(*Control)(nil),         // 7: holdfast.consensus.v1.Control
+	(*Hello)(nil),           // 8: holdfast.consensus.v1.Hello
+	(*Change)(nil),          // 9: holdfast.consensus.v1.Change
+	(*RelayedProposal)(nil), // 10: holdfast.consensus.v1.RelayedProposal
+	(*Relay)(nil),           // 11: holdfast.consensus.v1.Relay
+	(*Refusal)(nil),         // 12: holdfast.consensus.v1.Refusal
+	(*ReadRequest)(nil),     // 13: holdfast.consensus.v1.ReadRequest
+	(*ReadResponse)(nil),    // 14: holdfast.consensus.v1.ReadResponse
+	(*Resignation)(nil),     // 15: holdfast.consensus.v1.Resignation
+	(*TransferRequest)(nil), // 16: holdfast.consensus.v1.TransferRequest
+	(*Probe)(nil),           // 17: holdfast.consensus.v1.Probe
+	(*Report)(nil),          // 18: holdfast.consensus.v1.Report
+	(*JoinRequest)(nil),     // 19: holdfast.consensus.v1.JoinRequest
 }
 var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	3,  // 0: holdfast.consensus.v1.Membership.members:type_name -> holdfast.consensus.v1.Member
 	3,  // 1: holdfast.consensus.v1.Membership.outgoing:type_name -> holdfast.consensus.v1.Member
 	0,  // 2: holdfast.consensus.v1.DiskState.condition:type_name -> holdfast.consensus.v1.Condition
-	7,  // 3: holdfast.consensus.v1.Control.hello:type_name -> holdfast.consensus.v1.Hello
-	10, // 4: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
-	11, // 5: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
-	12, // 6: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
-	13, // 7: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
-	14, // 8: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
-	15, // 9: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
-	16, // 10: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
-	17, // 11: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
-	18, // 12: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
-	1,  // 13: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
-	3,  // 14: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
-	8,  // 15: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
-	9,  // 16: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
-	2,  // 17: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
-	4,  // 18: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
-	4,  // 19: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 3: holdfast.consensus.v1.DiskState.better_logs:type_name -> holdfast.consensus.v1.LogEnd
+	8,  // 4: holdfast.consensus.v1.Control.hello:type_name -> holdfast.consensus.v1.Hello
+	11, // 5: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
+	12, // 6: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
+	13, // 7: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
+	14, // 8: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
+	15, // 9: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
+	16, // 10: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
+	17, // 11: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
+	18, // 12: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
+	19, // 13: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
+	1,  // 14: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
+	3,  // 15: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
+	9,  // 16: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
+	10, // 17: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
+	2,  // 18: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
+	4,  // 19: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
+	4,  // 20: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_schema_schema_proto_init() }
@@ -1760,7 +1919,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 	if File_internal_consensus_schema_schema_proto != nil {
 		return
 	}
-	file_internal_consensus_schema_schema_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_consensus_schema_schema_proto_msgTypes[4].OneofWrappers = []any{
 		(*Control_Hello)(nil),
 		(*Control_Relay)(nil),
 		(*Control_Refusal)(nil),
@@ -1772,7 +1931,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 		(*Control_Report)(nil),
 		(*Control_JoinRequest)(nil),
 	}
-	file_internal_consensus_schema_schema_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_consensus_schema_schema_proto_msgTypes[6].OneofWrappers = []any{
 		(*Change_Add)(nil),
 		(*Change_Promote)(nil),
 		(*Change_Remove)(nil),
@@ -1783,7 +1942,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_schema_schema_proto_rawDesc), len(file_internal_consensus_schema_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
 // transferIdleTimeout ends a checkpoint transfer that makes no progress.
@@ -86,9 +87,21 @@ func (t *Transport) serveCheckpoint(conn connection, reader *frameReader, name s
 	return err
 }
 
-// Discover asks the controller at address for its cluster ID and membership.
+// Discover asks the controller at address for its report, which has no cluster ID if its disk is empty.
 func (t *Transport) Discover(address string) (*schema.Report, error) {
-	conn, err := t.dial("", address)
+	return t.requestReport("", address)
+}
+
+// QueryMember asks a member of any cluster for its report, from a process that runs no transport.
+func QueryMember(credentials *pki.Credentials, member *schema.Member, timeout time.Duration) (*schema.Report, error) {
+	t := New(Config{Credentials: credentials})
+	defer t.cancel()
+	defer time.AfterFunc(timeout, t.cancel).Stop()
+	return t.requestReport(member.Name, member.PeerAddress)
+}
+
+func (t *Transport) requestReport(name, address string) (*schema.Report, error) {
+	conn, err := t.dial(name, address)
 	if err != nil {
 		return nil, err
 	}
@@ -101,16 +114,21 @@ func (t *Transport) Discover(address string) (*schema.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report := message.Control.GetReport()
-	if report.GetClusterId() == "" || report.Membership == nil {
-		return nil, fmt.Errorf("the controller at %s has not joined a cluster", address)
+	if message.Control.GetReport() == nil {
+		return nil, fmt.Errorf("%w: the controller at %s did not answer with a report", errMalformedFrame, address)
 	}
-	return report, nil
+	return message.Control.GetReport(), nil
 }
 
 func (t *Transport) serveDiscovery(conn connection) error {
+	report := &schema.Report{}
+	if t.GetReport != nil {
+		if report = t.GetReport(); report == nil {
+			return net.ErrClosed
+		}
+	}
 	t.mutex.Lock()
-	report := &schema.Report{ClusterId: t.clusterID, Membership: t.membership}
+	report.ClusterId, report.Membership = t.clusterID, t.membership
 	t.mutex.Unlock()
 	return writeFrames(progressConnection{conn, conn}, schema.Message{Control: &schema.Control{Body: &schema.Control_Report{Report: report}}})
 }

@@ -51,6 +51,8 @@ type Config struct {
 	Routes  map[string]string
 	Handler Handler
 	Logger  *slog.Logger
+	// GetReport, if set, describes the replica in the answer to a discovery. It may block.
+	GetReport func() *schema.Report
 }
 
 // Transport is one member's connections. It is safe for concurrent use.

@@ -1,0 +1,94 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+)
+
+const memberQueryTimeout = 3 * time.Second
+
+var (
+	// ErrWorseLog reports that ForceQuorum would lose writes that another member may hold.
+	ErrWorseLog = replica.ErrWorseLog
+	// ErrHasQuorum reports that ForceQuorum would split a cluster that works.
+	ErrHasQuorum = errors.New("the cluster has a quorum")
+)
+
+// ForceOptions describes a forced quorum.
+type ForceOptions struct {
+	// ClusterID names the new incarnation and must differ from the old one.
+	ClusterID string
+	// Credentials, if set, are a controller's. The running members are then asked for their logs.
+	Credentials *pki.Credentials
+	// LostNames are members whose recorded logs no longer exist.
+	LostNames []string
+	// Command, if set, is committed as the first entry of the new incarnation.
+	Command []byte
+}
+
+// ForceQuorum makes the stopped member that owns the data directory the only voter
+// of a new incarnation, and commits its whole log. The other members stay registered:
+// each rejoins, in its former role, once it is started with an empty data directory.
+//
+// It fails, and changes nothing, if a running member has a better log, or reported
+// one before this member stopped. It returns the members that did not answer now.
+func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []string, err error) {
+	if err := validateClusterID(options.ClusterID); err != nil {
+		return nil, err
+	}
+	err = rewriteDataDirectory(dataDirectoryPath, dataDirectoryPath, func(directory *dataDirectory) (*replica.Write, error) {
+		write, err := replica.ForceQuorum(directory.disk, options.ClusterID, replica.NewID(rand.Uint64()))
+		if err != nil {
+			return nil, err
+		}
+		if options.Command != nil {
+			write.AppendCommitted(schema.NewCommandEntry(schema.EntryHeader{UnixNano: time.Now().UnixNano()}, options.Command))
+		}
+		for _, name := range options.LostNames {
+			if write.Membership.FindMember(name) == nil {
+				return nil, fmt.Errorf("lost member %q does not exist", name)
+			}
+		}
+		var reports []*schema.Report
+		reports, silentNames = queryMembers(options.Credentials, directory.disk.State, write.Membership)
+		for _, report := range reports {
+			if report.IsLeader {
+				return nil, fmt.Errorf("%w: %s is its leader", ErrHasQuorum, report.Name)
+			}
+		}
+		return write, replica.CheckBestLog(directory.disk, reports, options.LostNames)
+	})
+	return silentNames, err
+}
+
+// queryMembers returns the reports of the other members that run in the incarnation of state, and the names of the rest.
+func queryMembers(credentials *pki.Credentials, state *schema.DiskState, membership *schema.Membership) (reports []*schema.Report, silentNames []string) {
+	members := slices.DeleteFunc(slices.Clone(membership.Members), func(member *schema.Member) bool { return member.Name == state.Name })
+	answers := make([]*schema.Report, len(members))
+	var group sync.WaitGroup
+	for i, member := range members {
+		if credentials != nil {
+			// A member that cannot be reached is reported as silent.
+			group.Go(func() { answers[i], _ = transport.QueryMember(credentials, member, memberQueryTimeout) })
+		}
+	}
+	group.Wait()
+	for i, answer := range answers {
+		// The previous release answers without a name and without the end of its log.
+		if answer.GetName() == members[i].Name && answer.ClusterId == state.ClusterId {
+			reports = append(reports, answer)
+		} else {
+			silentNames = append(silentNames, members[i].Name)
+		}
+	}
+	return reports, silentNames
+}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+const (
+	// strangerProbeInterval limits the probes to controllers that act on another membership.
+	strangerProbeInterval = 250 * time.Millisecond
+	divergedReason        = "its log has diverged from the cluster's; restart the controller to set its data directory aside and rejoin"
+)
+
+// probeStrangers asks for the membership of each controller that is not a member,
+// or that addresses another ID. A replica with a leader would not otherwise
+// learn that its own membership has been superseded.
+func (r *Replica) probeStrangers() {
+	if r.now < r.nextStrangerProbeAt {
+		return
+	}
+	r.nextStrangerProbeAt = r.now + strangerProbeInterval
+	for _, p := range r.peers {
+		if p.isStranger {
+			p.isStranger = false
+			r.sendProbe(p)
+		}
+	}
+}
+
+// admitMembership handles a committed membership that a peer reported. It
+// returns false if the peer has another history, whose reports are not evidence.
+func (r *Replica) admitMembership(clusterID string, reported *schema.Membership) bool {
+	if r.membership == nil || reported.GetIndex() <= r.membership.Index {
+		r.noteMembership(clusterID, reported)
+		return true
+	}
+	// Indexes of two histories are not comparable. A fork takes an old disk for
+	// each of its voters, so the side with fewer voters is taken for the fork.
+	isContradiction := r.contradictsLog(reported)
+	if len(reported.GetVoters()) < len(r.membership.GetVoters()) && (isContradiction || r.leader != nil) {
+		return false
+	}
+	r.noteMembership(clusterID, reported)
+	if isContradiction {
+		r.markDiverged(fmt.Sprintf("a peer has committed a membership at index %d that this log lacks", reported.Index))
+	} else if r.raft != nil && listsID(r.membership, r.self.id) && !listsID(reported, r.self.id) {
+		r.withdraw(fmt.Sprintf("the membership at index %d no longer has member ID %x", reported.Index, r.self.id))
+	}
+	return true
+}
+
+// contradictsLog reports whether a membership that is newer than the applied one
+// cannot belong to this replica's history.
+func (r *Replica) contradictsLog(newer *schema.Membership) bool {
+	if newer.Index <= r.committedIndex {
+		return true
+	}
+	// Without this voter there is no majority, so the next membership entry would be in its log.
+	isRequired := r.isProven() && !hasMajority(r.voterSets, func(id uint64) bool { return id != r.self.id })
+	return isRequired && len(r.log.getMembershipsAfter(r.membership.Index)) == 0
+}
+
+func listsID(membership *schema.Membership, id uint64) bool {
+	return slices.ContainsFunc(slices.Concat(membership.Members, membership.Outgoing), func(member *schema.Member) bool { return member.HasID(id) })
+}
+
+// withdraw stops voting and leading until the replica has rejoined under a new ID.
+func (r *Replica) withdraw(reason string) {
+	r.Logger.Warn("disk is unproven", "reason", reason)
+	r.stopRaft()
+	r.unprovenReason, r.isConfirmed, r.voteFloor = reason, false, position{}
+	r.state.Condition = schema.Condition_CONDITION_UNVERIFIED
+	r.issueWrite(&Write{})
+}
+
+// markDiverged withdraws a replica that has committed entries of another history.
+// It must not rejoin with that log, because Raft never replaces a committed entry.
+func (r *Replica) markDiverged(evidence string) {
+	if r.state.IsDiverged {
+		return
+	}
+	r.state.IsDiverged = true
+	r.markDiskLost(evidence)
+	r.unprovenReason = evidence + ": " + divergedReason
+}
+
+// conflictsWithCommittedEntry reports whether the leader's log has another term at a committed index.
+func (r *Replica) conflictsWithCommittedEntry(entry position) bool {
+	return entry.index > 0 && entry.index >= r.log.compactedIndex && entry.index <= min(r.committedIndex, r.log.lastIndex) &&
+		r.log.getTerm(entry.index) != entry.term
+}

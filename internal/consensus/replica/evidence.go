@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// getCountedIDs returns the IDs for which a disk may answer in a recovery, newest first.
+func getCountedIDs(state *schema.DiskState) []uint64 {
+	if state.Condition == schema.Condition_CONDITION_LOST {
+		return nil
+	}
+	return append([]uint64{state.MemberId}, state.PreviousIds...)
+}
+
+// BuildReport describes the replica's durable state.
+func (r *Replica) BuildReport() *schema.Report {
+	report := &schema.Report{Name: r.Name, ProcessNonce: r.nonce, ClusterId: r.state.ClusterId}
+	if r.state.IsDiverged {
+		return report
+	}
+	end := r.log.getEnd()
+	report.Term, report.LastTerm, report.LastIndex = r.durableState.Term, end.term, end.index
+	report.KnownCommitIndex = max(r.committedIndex, r.witnesses.HighestIndex)
+	report.CountedIds, report.IsUnverified, report.IsConfirmed = getCountedIDs(r.state), !r.isProven(), r.isConfirmed
+	report.HasLeader, report.IsLeader = r.leader != nil, r.leader == r.self && r.hasResponsiveMajority()
+	report.Membership, report.PendingMemberships = r.membership, r.log.getMembershipsAfter(r.membership.GetIndex())
+	if r.raft != nil {
+		report.RunningId = r.self.id
+	}
+	return report
+}
+
+func (r *Replica) hasFreshReport(p *peer) bool {
+	return p.report != nil && r.now-p.reportAt < reportLifetime && (p.report.ClusterId == r.state.ClusterId || p.report.ClusterId == "")
+}
+
+// collectEvidence omits each disk that may still help a leader from before the fence.
+func (r *Replica) collectEvidence() evidence {
+	result := evidence{
+		reports: []*schema.Report{r.BuildReport()}, membership: r.newestMembership,
+		isDiscoveryOver: r.now >= r.discoveryEndsAt, witnesses: r.getCurrentWitnesses(),
+	}
+	for _, p := range r.peers {
+		if r.hasFreshReport(p) && (p.report.Term >= r.fenceTerm || len(p.report.CountedIds) == 0) {
+			result.reports = append(result.reports, p.report)
+		}
+	}
+	for _, seed := range r.Seeds {
+		if !slices.Contains(r.answeredSeeds, seed) && !slices.Contains(r.state.RetiredSeeds, seed) && !hasPeerAddress(r.newestMembership, seed) {
+			result.silentSeeds = append(result.silentSeeds, seed)
+		}
+	}
+	return result
+}
+
+func hasPeerAddress(membership *schema.Membership, address string) bool {
+	return slices.ContainsFunc(membership.GetMembers(), func(member *schema.Member) bool { return member.PeerAddress == address })
+}
+
+// retireSeeds records the seeds whose member next removes, so that no recovery waits for them.
+func (r *Replica) retireSeeds(next *schema.Membership) {
+	var retiredSeeds []string
+	for _, seed := range r.Seeds {
+		if !hasPeerAddress(next, seed) && (hasPeerAddress(r.membership, seed) || slices.Contains(r.state.RetiredSeeds, seed)) {
+			retiredSeeds = append(retiredSeeds, seed)
+		}
+	}
+	r.state.RetiredSeeds = retiredSeeds
+}
+
+// ConfirmDisks records an operator's assertion that the disks of this replica, and of
+// each peer that has recently reported, are not old copies. The assertion is bound to
+// those processes, so it does not cover a disk that is restored later.
+func (r *Replica) ConfirmDisks() {
+	if !r.IsSearching() {
+		return
+	}
+	r.confirmDisk()
+	for _, p := range r.peers {
+		if r.hasFreshReport(p) {
+			p.confirmedNonce = p.report.ProcessNonce
+		}
+	}
+	r.sendProbes()
+}
+
+func (r *Replica) confirmDisk() {
+	if !r.isConfirmed && !r.isSettled() {
+		r.Logger.Warn("an operator has asserted that the disk was not restored from a copy")
+		r.isConfirmed = true
+	}
+}
