@@ -21,6 +21,9 @@ import (
 // startTimeout allows for a machine that many test packages share.
 const startTimeout = 2 * time.Minute
 
+// binaryVariable names a binary of holdfast that the tests use instead of building one.
+const binaryVariable = "HOLDFAST_TEST_BINARY"
+
 var binaryDirectory string
 
 // Main runs the tests and then removes the binary that GetBinary built.
@@ -35,6 +38,9 @@ func Main(m *testing.M) {
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return filepath.Abs(path)
+	}
 	path := filepath.Join(binaryDirectory, "holdfast")
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/nalora-cloud/holdfast/cmd/holdfast").CombinedOutput()
 	if err != nil {
@@ -66,6 +72,9 @@ func GetBinary(t testing.TB) string {
 	}
 	return path
 }
+
+// GetBinaryVariable returns the NAME=VALUE that makes another test process use this one's binary.
+func GetBinaryVariable(t testing.TB) string { return binaryVariable + "=" + GetBinary(t) }
 
 // Start starts a cluster that ends with the test. It fills in options.Binary
 // and options.Directory if they are empty. The test fails if a controller

@@ -19,7 +19,7 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// site is three controllers and two hypervisors, whose namespaces a veth pair connects.
+// site is a cluster and two hypervisors, whose namespaces a veth pair connects.
 type site struct {
 	*Deployment
 	ctx          context.Context
@@ -38,17 +38,13 @@ func newSiteWithoutAgents(t *testing.T) *site {
 	var operations []*holdfastv1.Operation
 	for index, namespace := range namespaces {
 		s.hosts[index] = ovstest.NewHost(t, namespace)
-		// The userspace datapath routes tunnel packets only through an address on one of its bridges.
-		s.hosts[index].MustRun(t, "ovs-vsctl add-br br-phy -- set Bridge br-phy datapath_type=netdev -- add-port br-phy underlay")
+		s.hosts[index].AttachUnderlay(t, "underlay", getTunnelIP(index)+"/24")
 		// applyIntent waits for rounds of revalidation, which are 500 ms apart by default.
 		s.hosts[index].MustRun(t, "ovs-vsctl set Open_vSwitch . other_config:max-revalidator=100")
-		namespace.MustRun(t, "ip link set underlay arp off up")
-		namespace.MustRun(t, "ip address add %s/24 dev br-phy", getTunnelIP(index))
-		namespace.MustRun(t, "ip link set br-phy up")
 		operations = append(operations, intenttest.Put(&holdfastv1.Hypervisor{Id: fmt.Sprint("hv-", index), TunnelIp: getTunnelIP(index)}))
 	}
 	var err error
-	s.Deployment, err = New(clustertest.Start(t, cluster.Options{VoterCount: 3}))
+	s.Deployment, err = New(clustertest.Start(t, cluster.Options{VoterCount: GetVoterCount()}))
 	require.NoError(t, err)
 	t.Cleanup(s.Client.Close)
 	s.applyIntent(t, operations...)

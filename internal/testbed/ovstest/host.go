@@ -66,8 +66,8 @@ func NewHost(t testing.TB, namespace *Namespace) *Host {
 	return host
 }
 
-// StartHost starts a Host without bridges. It uses the netdev datapath in
-// namespace, or the dummy datapath, which needs no privileges, if namespace is nil.
+// StartHost starts a Host without bridges. It forwards real packets in
+// namespace, or uses the dummy datapath, which needs no privileges, if namespace is nil.
 func StartHost(namespace *Namespace) (*Host, error) {
 	// Not testing.TB.TempDir: the path of a Unix socket is limited to 108 bytes.
 	directory, err := os.MkdirTemp("", "holdfast-ovs-")
@@ -96,14 +96,6 @@ func (h *Host) start() error {
 	return h.StartSwitch()
 }
 
-// GetDatapathType returns the datapath_type for the host's bridges.
-func (h *Host) GetDatapathType() string {
-	if h.Namespace == nil {
-		return "dummy"
-	}
-	return "netdev"
-}
-
 // StartDatabase starts ovsdb-server and waits until it listens.
 func (h *Host) StartDatabase() (err error) {
 	if h.database, err = h.startDaemon("ovsdb-server", "--remote=punix:db.sock"); err != nil {
@@ -114,10 +106,10 @@ func (h *Host) StartDatabase() (err error) {
 
 // StartSwitch starts ovs-vswitchd and waits until it listens.
 func (h *Host) StartSwitch() (err error) {
-	arguments := []string{"--disable-system"}
-	if h.Namespace == nil {
-		arguments = append(arguments, "--enable-dummy=system", "--disable-system-route")
-	}
+	arguments := map[string][]string{
+		DummyDatapath:     {"--disable-system", "--enable-dummy=system", "--disable-system-route"},
+		UserspaceDatapath: {"--disable-system"},
+	}[h.GetDatapathType()]
 	if h.vswitchd, err = h.startDaemon("ovs-vswitchd", arguments...); err != nil {
 		return err
 	}

@@ -1,0 +1,47 @@
+package ovstest
+
+import (
+	"testing"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
+)
+
+// The values of a bridge's datapath_type.
+const (
+	DummyDatapath     = "dummy"
+	UserspaceDatapath = "netdev"
+	KernelDatapath    = "system"
+)
+
+// GetDatapathType returns the datapath_type for the host's bridges. A host with
+// a namespace uses the kernel datapath exactly if it runs in a guest of qemutest.
+func (h *Host) GetDatapathType() string {
+	switch {
+	case h.Namespace == nil:
+		return DummyDatapath
+	case qemutest.IsGuest():
+		return KernelDatapath
+	default:
+		return UserspaceDatapath
+	}
+}
+
+// RunOnBothDatapaths runs test as the subtests "userspace" and "kernel". See
+// qemutest.Run for the second, and for environment.
+func RunOnBothDatapaths(t *testing.T, test func(t *testing.T), environment ...string) {
+	t.Run("userspace", test)
+	t.Run("kernel", func(t *testing.T) { qemutest.Run(t, test, environment...) })
+}
+
+// AttachUnderlay makes device the host's path to other hypervisors, with the address prefix, such as 172.31.0.1/24.
+func (h *Host) AttachUnderlay(t testing.TB, device, prefix string) {
+	t.Helper()
+	if h.GetDatapathType() == UserspaceDatapath {
+		// The userspace datapath routes tunnel packets only through an address on one of its bridges.
+		h.MustRun(t, "ovs-vsctl add-br br-phy -- set Bridge br-phy datapath_type=netdev -- add-port br-phy %s", device)
+		h.Namespace.MustRun(t, "ip link set %s arp off up", device)
+		device = "br-phy"
+	}
+	h.Namespace.MustRun(t, "ip address add %s dev %s", prefix, device)
+	h.Namespace.MustRun(t, "ip link set %s up", device)
+}

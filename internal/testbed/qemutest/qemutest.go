@@ -1,0 +1,119 @@
+// Package qemutest reruns a test in a QEMU guest with Debian's kernel, for
+// kernel features that the host may lack, such as the Open vSwitch datapath.
+//
+// The guest has no network device. It sees the host's file system read-only,
+// and has a tmpfs on /run, which holds $TMPDIR. Its CPU is emulated and 10 to
+// 30 times slower than the host's, so it tests function, not timing.
+package qemutest
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const guestVariable = "HOLDFAST_TEST_GUEST"
+
+// The default clock source, an emulated HPET, makes every clock read a system call.
+// Without address randomization, QEMU reuses the code that it translated for a program.
+const kernelParameters = "console=ttyS0 quiet panic=-1 tsc=reliable clocksource=tsc no_timer_check norandmaps mitigations=off cryptomgr.notests"
+
+// IsGuest reports whether this process runs in a guest that Run has started.
+func IsGuest() bool { return os.Getenv(guestVariable) != "" }
+
+// Run calls test in a new guest, and fails t if it fails there. The guest
+// executes the test binary again, with the same flags, so the code before this
+// call runs twice. environment holds additional NAME=VALUE variables.
+//
+// A boot takes several seconds: make related tests subtests of one call.
+func Run(t *testing.T, test func(t *testing.T), environment ...string) {
+	t.Helper()
+	if IsGuest() {
+		test(t)
+		return
+	}
+	kernel := requireKernel(t)
+	outputDirectory, initrd := t.TempDir(), filepath.Join(t.TempDir(), "initrd")
+	require.NoError(t, kernel.writeInitrd(initrd, buildJob(t, environment)))
+	// QEMU's option parser reads a doubled comma as a comma.
+	outputOption := strings.ReplaceAll(outputDirectory, ",", ",,")
+	command := exec.CommandContext(t.Context(), "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-smp", "2", "-m", "2048",
+		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
+		"-kernel", kernel.image, "-initrd", initrd, "-append", kernelParameters,
+		"-virtfs", "local,path=/,mount_tag=root,security_model=none,readonly=on,multidevs=remap",
+		"-virtfs", "local,path="+outputOption+",mount_tag=output,security_model=none")
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	console, err := command.CombinedOutput()
+	require.NoError(t, err, "QEMU printed:\n%s", console)
+
+	log, err := os.ReadFile(filepath.Join(outputDirectory, "log"))
+	require.NoError(t, err, "the guest did not start the test; its console:\n%s", console)
+	t.Logf("output of the guest:\n%s", log)
+	status, err := os.ReadFile(filepath.Join(outputDirectory, "status"))
+	require.NoError(t, err, "the guest did not finish the test; its console:\n%s", console)
+	require.Equal(t, "0\n", string(status), "exit status in the guest; its console:\n%s", console)
+	require.True(t, strings.Contains(string(log), "--- PASS: "+t.Name()+" ("), "the guest skipped %s", t.Name())
+}
+
+// requireKernel skips the test if the host cannot start a guest. With CI=true it fails instead.
+func requireKernel(t *testing.T) kernel {
+	t.Helper()
+	kernel, err := findKernel()
+	for _, program := range []string{"qemu-system-x86_64", "busybox", "modprobe", "cpio"} {
+		if _, lookupErr := exec.LookPath(program); lookupErr != nil {
+			err = fmt.Errorf("%s is not on PATH; install qemu-system-x86, busybox-static, kmod and cpio", program)
+		}
+	}
+	if runtime.GOARCH != "amd64" {
+		err = fmt.Errorf("GOARCH is %s, and the guest is amd64", runtime.GOARCH)
+	}
+	if err != nil && os.Getenv("CI") == "true" {
+		t.Fatalf("this test must run when CI=true, but %v", err)
+	}
+	if err != nil {
+		t.Skip(err)
+	}
+	return kernel
+}
+
+// buildJob returns the shell command that runs t in the guest.
+func buildJob(t *testing.T, environment []string) string {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	workingDirectory, err := os.Getwd()
+	require.NoError(t, err)
+	words := append([]string{"env", guestVariable + "=true", "CI=true", "TMPDIR=/run/tmp", "PATH=" + os.Getenv("PATH")}, environment...)
+	words = append(words, executable, "-test.v", "-test.run="+buildRunPattern(t.Name(), flag.Lookup("test.run").Value.String()))
+	if deadline, hasDeadline := t.Deadline(); hasDeadline {
+		// The guest times out first, so that its stack traces are reported.
+		words = append(words, fmt.Sprint("-test.timeout=", time.Until(deadline)*8/10))
+	}
+	flag.Visit(func(option *flag.Flag) {
+		if !strings.HasPrefix(option.Name, "test.") || option.Name == "test.short" || option.Name == "test.skip" {
+			words = append(words, fmt.Sprintf("-%s=%s", option.Name, option.Value))
+		}
+	})
+	for index, word := range words {
+		words[index] = quoteWord(word)
+	}
+	return fmt.Sprintf("cd %s && exec %s", quoteWord(workingDirectory), strings.Join(words, " "))
+}
+
+// buildRunPattern selects the test testName, and those of its subtests that hostPattern selects.
+func buildRunPattern(testName, hostPattern string) string {
+	levels, hostLevels := strings.Split(testName, "/"), strings.Split(hostPattern, "/")
+	for index, level := range levels {
+		levels[index] = "^" + regexp.QuoteMeta(level) + "$"
+	}
+	return strings.Join(append(levels, hostLevels[min(len(levels), len(hostLevels)):]...), "/")
+}
