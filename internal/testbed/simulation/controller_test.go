@@ -3,10 +3,12 @@ package simulation
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/session"
@@ -20,6 +22,7 @@ type replicatedLog struct {
 	quorum gate
 
 	mutex     sync.Mutex
+	term      uint64
 	state     *intent.State
 	entries   []logEntry // The entry at index i is entries[i-1].
 	appended  chan struct{}
@@ -39,11 +42,34 @@ func (l *replicatedLog) append(command *intent.Command) intent.Outcome {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.entries = append(l.entries, logEntry{command, time.Now()})
-	outcome := l.state.Apply(uint64(len(l.entries)), time.Now(), command)
+	named := loghistory.Entry{Index: uint64(len(l.entries))}
+	if command == nil {
+		l.term++ // An empty entry starts a leadership.
+	} else {
+		named.Stamp = [...]uint64{1, named.Index, uint64(time.Now().UnixNano())}
+	}
+	named.Term = l.term
+	outcome := l.state.Apply(named.Index, time.Now(), command)
+	l.state.AdvanceHistory(named)
 	l.snapshots = append(l.snapshots, l.state.Snapshot())
 	close(l.appended)
 	l.appended = make(chan struct{})
 	return outcome
+}
+
+// fork returns the log that disks copied at index produce once they have elected a leader.
+func (l *replicatedLog) fork(index uint64) *replicatedLog {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	forked := newReplicatedLog(l.clusterID)
+	forked.entries, forked.snapshots = slices.Clone(l.entries[:index]), slices.Clone(l.snapshots[:index])
+	forked.state, forked.term = l.snapshots[index-1].Fork(), l.term
+	forked.append(nil)
+	return forked
+}
+
+func (l *replicatedLog) getHistory() *loghistory.Table {
+	return l.getSnapshot(l.getLastIndex()).GetHistory()
 }
 
 func (l *replicatedLog) getLastIndex() uint64 {
@@ -115,7 +141,7 @@ func (c *controller) start(log *replicatedLog) {
 	ctx, stop := context.WithCancel(c.world.ctx)
 	hub := session.NewHub(session.Config{
 		Name: c.name, Credentials: c.credentials, Logger: c.world.logger.With("controller", c.name),
-		GetClusterID: func() string { return log.clusterID }, GetCurrency: c.getCurrency,
+		GetClusterID: func() string { return log.clusterID }, GetHistory: log.getHistory, GetCurrency: c.getCurrency,
 		ProposeAcquire: func(ctx context.Context, requests []session.Acquire) error { return c.propose(ctx, log, requests) },
 		Tuning:         session.Tuning{HoldDown: holdDown},
 	})
