@@ -18,7 +18,7 @@ The recovery rules (`disk-recovery.md`) are the first defense. They cannot see a
 
 ## The empty entry
 
-My first version had one segment per term, from its first command. It is wrong: a term begins with an empty entry, which then belongs to the previous segment. If the original log has a command at index 10 and a fork has its new leader's empty entry there, both have the same ID at 10. So the empty entry starts a segment too, whose ID hashes the previous ID and its own index. `TestEqualIDsMeanEqualCommands` checks the property on 2,000 random forks.
+My first design had one segment per term, from its first command. It is wrong: a term begins with an empty entry, which then belongs to the previous segment. If the original log has a command at index 10 and a fork has its new leader's empty entry there, both have the same ID at 10. So the empty entry starts a segment too, whose ID hashes the previous ID and its own index. `TestEqualIDsMeanEqualCommands` checks the property on 2,000 random forks.
 
 ## Who decides
 
