@@ -185,6 +185,7 @@ func (m *stateMachine) publishGroups(groups []*entryGroup) {
 			if len(changes) > 0 {
 				group.publications[position].Update = &group.updates[position]
 				view.DeriveUpdate(changes, &group.updates[position])
+				m.withdrawals.Append(group.updates[position].Withdrawals)
 			}
 			m.publications = append(m.publications, group.publications[position])
 		}

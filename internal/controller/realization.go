@@ -40,7 +40,11 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	if request.Version == 0 || request.Version > snapshot.GetVersion() {
 		return nil, newError(connect.CodeInvalidArgument, "version is %d, expected 1 to the current version %d", request.Version, snapshot.GetVersion())
 	}
-	lagging := s.findAffectedHypervisors(snapshot, request)
+	holders, err := s.findHolders(ctx, snapshot, request.Resources)
+	if err != nil {
+		return nil, err
+	}
+	lagging := s.findAffectedHypervisors(snapshot, request, holders)
 	affectedCount := len(lagging)
 	for len(lagging) > 0 {
 		s.runWaitRound(ctx, request.Version, lagging, max(min(time.Until(deadline), waitRoundTimeout), 0))
@@ -57,14 +61,14 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 }
 
 // findAffectedHypervisors returns every registered hypervisor for a version
-// that is older than the hub's history.
-func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, request *holdfastv1.WaitForVersionRequest) map[string]bool {
+// that is older than the hub's history. The result includes the registered holders.
+func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, request *holdfastv1.WaitForVersionRequest, holders map[string]bool) map[string]bool {
 	hypervisors, known := s.hub.GetAffectedHypervisors(request.Version)
 	if !known || request.AllHypervisors {
 		hypervisors = listHypervisors(snapshot)
 	}
 	affected := make(map[string]bool, len(hypervisors))
-	for _, hypervisor := range hypervisors {
+	for _, hypervisor := range slices.AppendSeq(hypervisors, maps.Keys(holders)) {
 		// A deleted hypervisor is not waited for: its host may be gone for good.
 		if snapshot.FindResource(intent.KindHypervisor, hypervisor) != nil {
 			affected[hypervisor] = true

@@ -22,6 +22,8 @@ type stateMachine struct {
 	history atomic.Pointer[loghistory.Table]
 	// transactionCount counts the successful transactions that this process has applied.
 	transactionCount atomic.Uint64
+	// withdrawals tells a wait which switches held a resource before it moved or was deleted.
+	withdrawals view.WithdrawalLog
 
 	// A reader holds mutex only for State.Snapshot or a single lookup.
 	mutex    sync.Mutex

@@ -14,6 +14,7 @@ import (
 func DeriveUpdate(changes []intent.Change, update *Update) {
 	removed := derivation{update.Removed[:0], update.RemovedDependencies[:0], update.RemovedRoots[:0]}
 	added := derivation{update.Added[:0], update.AddedDependencies[:0], update.AddedRoots[:0]}
+	withdrawals := update.Withdrawals[:0]
 	for index, change := range changes {
 		if index == sampleSize {
 			removed.extrapolateCapacity(len(changes))
@@ -25,12 +26,14 @@ func DeriveUpdate(changes []intent.Change, update *Update) {
 		cancelEqualEnds(&removed.records, len(removedBefore.records), &added.records, len(addedBefore.records))
 		cancelEqualEnds(&removed.dependencies, len(removedBefore.dependencies), &added.dependencies, len(addedBefore.dependencies))
 		cancelEqualEnds(&removed.roots, len(removedBefore.roots), &added.roots, len(addedBefore.roots))
+		withdrawals = appendWithdrawals(withdrawals, change, removed.records[len(removedBefore.records):], removed.dependencies[len(removedBefore.dependencies):])
 	}
 	sortRecords(removed.records)
 	sortRecords(added.records)
 	*update = Update{
 		Removed: removed.records, RemovedDependencies: removed.dependencies, RemovedRoots: removed.roots,
 		Added: added.records, AddedDependencies: added.dependencies, AddedRoots: added.roots,
+		Withdrawals: withdrawals,
 	}
 }
 

@@ -2,6 +2,7 @@ package view
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -192,25 +193,6 @@ func (s *Store) GetAffectedHypervisors(version uint64) (hypervisors []string, kn
 			pending = append(pending, change.partition)
 		}
 	}
-	visited := map[entry.PartitionID]bool{}
-	for len(pending) > 0 {
-		id := pending[len(pending)-1]
-		pending = pending[:len(pending)-1]
-		if visited[id] {
-			continue
-		}
-		visited[id] = true
-		if hypervisor, found := s.hypervisors[id]; found {
-			affected[hypervisor] = true
-		}
-		pending = append(pending, formerParents[id]...)
-		if index := s.partitions.findIndex(id); index != 0 {
-			for _, parent := range s.links.GetSlots(s.partitions.get(index).parents) {
-				if parent.Key != 0 {
-					pending = append(pending, s.partitions.get(parent.Key).getID())
-				}
-			}
-		}
-	}
+	s.AdvanceSearch(&HolderSearch{Pending: pending, Holders: affected, formerParents: formerParents}, math.MaxInt)
 	return slices.Sorted(maps.Keys(affected)), true
 }

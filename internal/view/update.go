@@ -15,6 +15,8 @@ type Update struct {
 	Removed, Added                         []entry.Record
 	RemovedDependencies, AddedDependencies []Dependency
 	RemovedRoots, AddedRoots               []Root
+	// Withdrawals is for a WithdrawalLog. The Store ignores it.
+	Withdrawals []Withdrawal
 }
 
 // Dependency says that a view with Parent also contains Child. The graph is
@@ -40,5 +42,6 @@ func (u *Update) Reset() {
 		resetScratch(u.Removed), resetScratch(u.Added),
 		resetScratch(u.RemovedDependencies), resetScratch(u.AddedDependencies),
 		resetScratch(u.RemovedRoots), resetScratch(u.AddedRoots),
+		resetScratch(u.Withdrawals),
 	}
 }

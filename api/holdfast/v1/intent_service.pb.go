@@ -728,8 +728,11 @@ type WaitForVersionRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Wait for every registered hypervisor, not only for those that this one version affects.
 	AllHypervisors bool `protobuf:"varint,3,opt,name=all_hypervisors,json=allHypervisors,proto3" json:"all_hypervisors,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Also wait for the hypervisors that need these resources or held an earlier
+	// form of them, even if this version alters nothing there. At most 20,000.
+	Resources     []*ResourceReference `protobuf:"bytes,4,rep,name=resources,proto3" json:"resources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitForVersionRequest) Reset() {
@@ -781,6 +784,13 @@ func (x *WaitForVersionRequest) GetAllHypervisors() bool {
 		return x.AllHypervisors
 	}
 	return false
+}
+
+func (x *WaitForVersionRequest) GetResources() []*ResourceReference {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
 }
 
 type WaitForVersionResponse struct {
@@ -907,12 +917,13 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\fListResponse\x123\n" +
 	"\tresources\x18\x01 \x03(\v2\x15.holdfast.v1.ResourceR\tresources\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"y\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb7\x01\n" +
 	"\x15WaitForVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12'\n" +
-	"\x0fall_hypervisors\x18\x03 \x01(\bR\x0eallHypervisors\"\xbf\x01\n" +
+	"\x0fall_hypervisors\x18\x03 \x01(\bR\x0eallHypervisors\x12<\n" +
+	"\tresources\x18\x04 \x03(\v2\x1e.holdfast.v1.ResourceReferenceR\tresources\"\xbf\x01\n" +
 	"\x16WaitForVersionResponse\x12\x18\n" +
 	"\areached\x18\x01 \x01(\bR\areached\x12%\n" +
 	"\x0eaffected_count\x18\x02 \x01(\rR\raffectedCount\x12/\n" +
@@ -955,6 +966,7 @@ var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
 	(*WaitForVersionResponse)(nil), // 13: holdfast.v1.WaitForVersionResponse
 	(*ApplyRequest)(nil),           // 14: holdfast.v1.ApplyRequest
 	(*Resource)(nil),               // 15: holdfast.v1.Resource
+	(*ResourceReference)(nil),      // 16: holdfast.v1.ResourceReference
 }
 var file_api_holdfast_v1_intent_service_proto_depIdxs = []int32{
 	7,  // 0: holdfast.v1.ApplyResponse.changes:type_name -> holdfast.v1.ResourceChange
@@ -965,21 +977,22 @@ var file_api_holdfast_v1_intent_service_proto_depIdxs = []int32{
 	6,  // 5: holdfast.v1.ApplyError.refused:type_name -> holdfast.v1.Refused
 	15, // 6: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
 	15, // 7: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
-	14, // 8: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
-	1,  // 9: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
-	8,  // 10: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
-	10, // 11: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
-	12, // 12: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
-	0,  // 13: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 14: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
-	9,  // 15: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
-	11, // 16: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
-	13, // 17: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 8: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
+	14, // 9: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
+	1,  // 10: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
+	8,  // 11: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
+	10, // 12: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
+	12, // 13: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
+	0,  // 14: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 15: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
+	9,  // 16: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
+	11, // 17: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
+	13, // 18: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_intent_service_proto_init() }
