@@ -1,16 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
-	"go.yaml.in/yaml/v3"
-
+	"github.com/nalora-cloud/holdfast/internal/configfile"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -30,10 +26,8 @@ func ReadFileConfig(path string) (FileConfig, error) {
 		return FileConfig{}, fmt.Errorf("read client configuration: %w", err)
 	}
 	var config FileConfig
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&config); err != nil && !errors.Is(err, io.EOF) {
-		return FileConfig{}, fmt.Errorf("%s: %w", path, err)
+	if err := configfile.Decode(path, content, &config); err != nil {
+		return FileConfig{}, err
 	}
 	for _, file := range []*string{&config.CAFile, &config.CertificateFile, &config.KeyFile} {
 		if *file != "" && !filepath.IsAbs(*file) {

@@ -12,7 +12,10 @@ func newApplyCommand() *cobra.Command {
 		Short: "Apply intent files as one atomic transaction",
 		Long: `Apply intent files as one atomic transaction. Resources may be in any order.
 A document is a resource, a put or delete operation, an API request, or a list
-of those. For more operations than one transaction admits, use import.`,
+of those. For more operations than one transaction admits, use import.
+
+A resource with a version, as get prints it, is replaced only if it still has
+that version.`,
 		Example: "  holdfast apply -f intent.yaml --wait\n  holdfast apply -f tenants/ --dry-run",
 		Args:    cobra.NoArgs,
 	}
@@ -27,6 +30,9 @@ of those. For more operations than one transaction admits, use import.`,
 		// The API lets the last put win, which would make the order of files matter.
 		if err := findDuplicate(content.Items, areDifferentPuts); err != nil {
 			return exitError{exitInvalid, err}
+		}
+		if !options.isForced {
+			content.RequireFileVersions()
 		}
 		return o.runTransaction(content, options)
 	})

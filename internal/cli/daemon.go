@@ -5,12 +5,10 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"strings"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
@@ -47,41 +45,6 @@ func addCredentialFlags(flags *pflag.FlagSet, files *pki.Files) {
 	flags.StringVar(&files.CAFile, "ca-file", "", "PEM `file` with the trusted CA certificates")
 	flags.StringVar(&files.CertificateFile, "certificate-file", "", "PEM `file` with this identity's certificate")
 	flags.StringVar(&files.KeyFile, "key-file", "", "PEM `file` with this identity's private key")
-}
-
-// applyConfigFile sets each flag that the file names and the command line does
-// not. A key may use underscores for hyphens, and a list repeats the flag.
-func applyConfigFile(flags *pflag.FlagSet, path string) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("read --config: %w", err)
-	}
-	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(content, &settings); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	for key, node := range settings {
-		flag := flags.Lookup(strings.ReplaceAll(key, "_", "-"))
-		if flag == nil || flag.Name == "config" {
-			return fmt.Errorf("%s:%d: unknown setting %q: expected a flag name from --help", path, node.Line, key)
-		}
-		if flag.Changed || node.Tag == "!!null" {
-			continue
-		}
-		values := []*yaml.Node{&node}
-		if node.Kind == yaml.SequenceNode {
-			values = node.Content
-		}
-		for _, value := range values {
-			if value.Kind != yaml.ScalarNode {
-				return fmt.Errorf("%s:%d: setting %q: expected a scalar or a list of scalars", path, value.Line, key)
-			}
-			if err := flags.Set(flag.Name, value.Value); err != nil {
-				return fmt.Errorf("%s:%d: %w", path, value.Line, err)
-			}
-		}
-	}
-	return nil
 }
 
 func installLogger(output io.Writer, levelName, format string) error {

@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"math"
+
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
@@ -11,7 +15,7 @@ func newDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:               "delete (KIND ID... | -f FILE)",
 		Short:             "Delete resources in one atomic transaction",
-		Long:              "Delete resources in one atomic transaction. With KIND ID, an unknown ID\ndeletes nothing and gives exit code 3. With -f, missing resources are ignored.",
+		Long:              "Delete resources in one atomic transaction. With KIND ID, an unknown ID\ndeletes nothing and gives exit code 3. With -f, missing resources are ignored,\nand one that has changed since get wrote the file is a conflict.",
 		Example:           "  holdfast delete port web-1 web-2 --wait\n  holdfast delete -f intent.yaml",
 		ValidArgsFunction: completeKind,
 	}
@@ -26,8 +30,16 @@ func newDeleteCommand() *cobra.Command {
 			if content, err = o.readIntentFiles(*paths); err != nil {
 				return err
 			}
-			for index, item := range content.Items {
-				content.Items[index].Operation = newDeleteOperation(intentfile.GetTargetName(item.Operation))
+			if !options.isForced {
+				content.RequireFileVersions()
+			}
+			for _, item := range content.Items {
+				isPut := item.Operation.GetPut() != nil
+				item.Operation.Action = newDeleteOperation(intentfile.GetTargetName(item.Operation)).Action
+				// In a put, 0 is the precondition of the creation.
+				if isPut && item.Operation.GetExpectedVersion() == 0 {
+					item.Operation.ExpectedVersion = nil
+				}
 			}
 			for _, request := range content.Requests {
 				request.RequestId, request.IssuedAt = "", nil // They identify the transaction that created the resources.
@@ -38,19 +50,51 @@ func newDeleteCommand() *cobra.Command {
 				return err
 			}
 			for _, id := range arguments[1:] {
-				// With --request-id, an earlier attempt may have deleted the resource.
-				if !*ignoreNotFound && options.requestID == "" {
-					if _, err := callAPI(o, o.client.Intent().Get, &holdfastv1.GetRequest{Kind: kind, Id: id}); err != nil {
-						return err
-					}
-				}
 				content.Items = append(content.Items, intentfile.Item{Operation: newDeleteOperation(intentfile.Name{Kind: kind, ID: id})})
+			}
+			if !*ignoreNotFound {
+				if err := o.checkExistence(content.Items, options); err != nil {
+					return err
+				}
 			}
 		default:
 			return newExitError(exitInvalid, "expected either KIND ID... or -f FILE")
 		}
 		return o.runTransaction(content, options)
 	})
+}
+
+// checkExistence fails if the target of an item is missing, unless an earlier
+// attempt with the same --request-id may have deleted it.
+func (o *operator) checkExistence(items []intentfile.Item, options transactionOptions) error {
+	for _, item := range items {
+		target := item.Operation.GetDelete()
+		_, err := callAPI(o, o.client.Intent().Get, &holdfastv1.GetRequest{Kind: target.Kind, Id: target.Id})
+		if err == nil {
+			continue
+		}
+		if options.requestID == "" || options.isDryRun {
+			return err
+		}
+		if connect.CodeOf(err) != connect.CodeNotFound {
+			return explainUnsettledRequest(err, options.requestID)
+		}
+		// No resource has this version, so the probe changes nothing. It fails with
+		// invalid_argument only if the request ID has an outcome for other operations.
+		probe := client.NewApplyRequest()
+		probe.RequestId = options.requestID
+		_, probeError := o.applyItems(probe, []intentfile.Item{{Operation: &holdfastv1.Operation{
+			Action: item.Operation.Action, ExpectedVersion: new(uint64(math.MaxUint64)),
+		}}})
+		switch connect.CodeOf(probeError) {
+		case connect.CodeInvalidArgument:
+			return nil
+		case connect.CodeFailedPrecondition:
+			return err
+		}
+		return explainUnsettledRequest(probeError, options.requestID)
+	}
+	return nil
 }
 
 func newDeleteOperation(name intentfile.Name) *holdfastv1.Operation {

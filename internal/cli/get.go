@@ -33,6 +33,9 @@ a single ID and an array otherwise.`,
 	flags.StringVar(&filter.PageToken, "page-token", "", "continue a listing that --limit ended")
 	limit := flags.Uint32("limit", 0, "list at most this many resources, and print the next --page-token to standard error (default: all)")
 	return defineOperatorCommand(command, operatorOptions{extraFormats: []string{formatYAML}}, func(o *operator, arguments []string) error {
+		if flags.Changed("limit") && *limit == 0 {
+			return newExitError(exitInvalid, "--limit is 0: give it a positive value, or omit it to list all")
+		}
 		kinds, ids := intentfile.Kinds, arguments[1:]
 		if arguments[0] != "all" {
 			kind, err := parseKind(arguments[0])

@@ -2,14 +2,17 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -21,8 +24,12 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
-// importConcurrency is the number of transactions in flight.
-const importConcurrency = 4
+const (
+	// importConcurrency is the number of transactions in flight.
+	importConcurrency = 4
+	// maximumBatchBytes limits a transaction of more than one operation.
+	maximumBatchBytes = 1 << 20
+)
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -31,12 +38,13 @@ func newImportCommand() *cobra.Command {
 		Long: `Load intent of any size. import checks the syntax and the values of every
 resource first, then sends transactions in dependency order. It is not atomic:
 a missing reference or an address conflict stops it and leaves the earlier
-transactions applied. Repeating an import is safe.`,
+transactions applied. Repeating an import is safe. It ignores the version that
+get writes into a file.`,
 		Example: "  holdfast get all -o yaml > intent.yaml\n  holdfast import -f intent.yaml",
 		Args:    cobra.NoArgs,
 	}
 	paths := addFileFlag(command.Flags())
-	batchSize := command.Flags().Int("batch-size", 1000, "operations per transaction")
+	batchSize := command.Flags().Int("batch-size", 1000, "most operations per transaction")
 	var wait waitOptions
 	wait.addFlags(command.Flags(), time.Minute)
 	return defineOperatorCommand(command, operatorOptions{disableHedging: true}, func(o *operator, _ []string) error {
@@ -60,7 +68,7 @@ transactions applied. Repeating an import is safe.`,
 		if err != nil {
 			return fmt.Errorf("%w\nimport stopped with %d of %d operations applied", err, result.OperationCount, len(content.Items))
 		}
-		return o.finishWrite(result, wait, true)
+		return o.finishWrite(result, wait, &holdfastv1.WaitForVersionRequest{AllHypervisors: true})
 	})
 }
 
@@ -123,31 +131,62 @@ func checkValues(items []intentfile.Item) error {
 // finish, so that the returned operation count is exact.
 func (o *operator) importStages(stages [stageCount][]intentfile.Item, batchSize int, progress *progressbar.ProgressBar) (result writeResult, err error) {
 	var mutex sync.Mutex
+	recordBatch := func(version uint64, operationCount int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		result.Version = max(result.Version, version)
+		result.OperationCount += operationCount
+		_ = progress.Add(operationCount) // Progress output is best effort.
+	}
 	for _, items := range stages {
 		transactions, ctx := errgroup.WithContext(o.command.Context())
 		transactions.SetLimit(importConcurrency)
-		for batch := range slices.Chunk(items, batchSize) {
-			transactions.Go(func() error {
-				if ctx.Err() != nil {
-					return ctx.Err()
-				}
-				response, err := o.applyItems(client.NewApplyRequest(), batch)
-				if err != nil {
-					return err
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				result.Version = max(result.Version, response.GetVersion())
-				result.OperationCount += len(batch)
-				_ = progress.Add(len(batch)) // Progress output is best effort.
-				return nil
-			})
+		for batch := range splitBatches(items, batchSize) {
+			transactions.Go(func() error { return o.importBatch(ctx, batch, recordBatch) })
 		}
 		if err := transactions.Wait(); err != nil {
 			return result, err
 		}
 	}
 	return result, nil
+}
+
+// splitBatches limits each batch to batchSize items and to maximumBatchBytes.
+func splitBatches(items []intentfile.Item, batchSize int) iter.Seq[[]intentfile.Item] {
+	return func(yield func([]intentfile.Item) bool) {
+		start, byteCount := 0, 0
+		for index, item := range items {
+			size := item.Operation.SizeVT()
+			if index > start && (index-start == batchSize || byteCount+size > maximumBatchBytes) {
+				if !yield(items[start:index]) {
+					return
+				}
+				start, byteCount = index, 0
+			}
+			byteCount += size
+		}
+		if start < len(items) {
+			yield(items[start:])
+		}
+	}
+}
+
+// importBatch halves a batch that exceeds a limit: only the controllers know
+// how much work an operation causes.
+func (o *operator) importBatch(ctx context.Context, batch []intentfile.Item, recordBatch func(version uint64, operationCount int)) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	response, err := o.applyItems(client.NewApplyRequest(), batch)
+	switch {
+	case err == nil:
+		recordBatch(response.GetVersion(), len(batch))
+	case connect.CodeOf(err) == connect.CodeResourceExhausted && len(batch) > 1:
+		if err = o.importBatch(ctx, batch[:len(batch)/2], recordBatch); err == nil {
+			err = o.importBatch(ctx, batch[len(batch)/2:], recordBatch)
+		}
+	}
+	return err
 }
 
 func isTerminal(stream any) bool {

@@ -74,6 +74,10 @@ func defineOperatorCommand(command *cobra.Command, options operatorOptions, run 
 
 // newAPIClient merges the configuration file with the flags, which take precedence.
 func newAPIClient(configFile string, endpoints []string, files pki.Files, disableHedging bool) (*client.Client, error) {
+	// Falling back to a default file could send the command to another cluster.
+	if value, isSet := os.LookupEnv(configVariable); isSet && isBlank(value) && configFile == "" && len(endpoints) == 0 {
+		return nil, errors.New("$" + configVariable + " is empty: give it a value or unset it")
+	}
 	var config client.FileConfig
 	if configFile = cmp.Or(configFile, os.Getenv(configVariable), findDefaultConfig()); configFile != "" {
 		var err error

@@ -21,6 +21,8 @@ func newRootCommand() *cobra.Command {
 		Version:       buildinfo.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: rejectEmptyValues,
 	}
 	addCommandGroup(root, "Intent:",
 		newApplyCommand(),

@@ -22,7 +22,7 @@ func appendFields(buffer []byte, message protoreflect.Message, firstIndent, inde
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		if !message.Has(field) {
+		if !message.Has(field) && !isRequiredZero(message, field) {
 			continue
 		}
 		buffer = append(append(append(buffer, firstIndent...), field.Name()...), ':')
@@ -52,6 +52,12 @@ func appendFields(buffer []byte, message protoreflect.Message, firstIndent, inde
 		buffer = append(append(buffer, firstIndent...), "{}\n"...)
 	}
 	return buffer
+}
+
+// isRequiredZero reports whether field is the start of a port range, which Decode requires even if it is 0.
+func isRequiredZero(message protoreflect.Message, field protoreflect.FieldDescriptor) bool {
+	rule, isRule := message.Interface().(*holdfastv1.SecurityRule)
+	return isRule && rule.PortMax != 0 && field.Name() == "port_min"
 }
 
 var reservedWords = []string{"null", "true", "false", "yes", "no", "on", "off", "y", "n"}

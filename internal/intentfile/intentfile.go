@@ -9,10 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -33,6 +30,8 @@ func (l Location) String() string { return fmt.Sprintf("%s:%d", l.File, l.Line) 
 type Item struct {
 	Operation *holdfastv1.Operation
 	Location  Location
+	// HasFileVersion says that Operation.ExpectedVersion is from RequireFileVersions.
+	HasFileVersion bool
 }
 
 // Content is what one or more files hold.
@@ -46,6 +45,17 @@ type Content struct {
 func (c *Content) append(other Content) {
 	c.Items = append(c.Items, other.Items...)
 	c.Requests = append(c.Requests, other.Requests...)
+}
+
+// RequireFileVersions makes the version of each resource a precondition of its
+// operation, unless that has an expected_version.
+func (c *Content) RequireFileVersions() {
+	for index := range c.Items {
+		item := &c.Items[index]
+		if version := item.Operation.GetPut().GetVersion(); version != 0 && item.Operation.ExpectedVersion == nil {
+			item.Operation.ExpectedVersion, item.HasFileVersion = &version, true
+		}
+	}
 }
 
 var resourceKinds = new(holdfastv1.Resource).ProtoReflect().Descriptor().Oneofs().ByName("kind")
@@ -78,18 +88,18 @@ func GetResourceName(resource *holdfastv1.Resource) Name {
 	return Name{kind, body.Interface().(interface{ GetId() string }).GetId()}
 }
 
-// GetTargetName returns the name of the resource that operation writes.
+// GetTargetName returns the name of the resource that operation writes,
+// with the kind in lower case.
 func GetTargetName(operation *holdfastv1.Operation) Name {
 	if reference := operation.GetDelete(); reference != nil {
-		return Name{reference.GetKind(), reference.GetId()}
+		return Name{strings.ToLower(reference.GetKind()), reference.GetId()}
 	}
 	return GetResourceName(operation.GetPut())
 }
 
-var fileExtensions = []string{".yaml", ".yml", ".json", ".jsonl", ".ndjson"}
-
 // Read decodes each of paths. "-" is stdin. A directory stands for the files
-// below it that have an intent file extension and are not hidden.
+// below it that have an intent file extension and are not hidden, symbolic
+// links included.
 func Read(paths []string, stdin io.Reader) (Content, error) {
 	var all Content
 	for _, path := range paths {
@@ -119,23 +129,4 @@ func Read(paths []string, stdin io.Reader) (Content, error) {
 		return Content{}, errors.New("no resources or operations in " + strings.Join(paths, ", "))
 	}
 	return all, nil
-}
-
-func listFiles(path string) (files []string, err error) {
-	if info, err := os.Stat(path); path == "-" || err != nil || !info.IsDir() {
-		return []string{path}, nil // Reading the file reports the error.
-	}
-	err = fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
-		isHidden := err == nil && name != "." && strings.HasPrefix(entry.Name(), ".")
-		switch {
-		case err != nil:
-			return fmt.Errorf("%s: %w", path, err)
-		case isHidden && entry.IsDir():
-			return fs.SkipDir
-		case !isHidden && !entry.IsDir() && slices.Contains(fileExtensions, strings.ToLower(filepath.Ext(name))):
-			files = append(files, filepath.Join(path, name))
-		}
-		return nil
-	})
-	return files, err
 }

@@ -80,7 +80,7 @@ var invalidFiles = map[string]string{
 	"operations: [{}]":                                          "no resource",
 	"netwrk: {}":                                                `unknown field "netwrk"`,
 	"text":                                                      `expected a resource, an operation or a request, found "text"`,
-	"port: &a {<<: *a}":                                         "aliases expand to too many nodes",
+	"port: &a {<<: *a}":                                         "aliases expand to more than 16 levels",
 	"port: {id: [}":                                             "f.json: yaml:",
 }
 

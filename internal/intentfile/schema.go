@@ -1,6 +1,7 @@
 package intentfile
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -13,14 +14,22 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/presence"
 )
 
 const (
 	nullTag  = "!!null"
 	mergeTag = "!!merge"
-	// YAML aliases can expand exponentially or refer to themselves. These bound the expansion.
-	maximumNodesPerByte = 16
-	maximumMergeDepth   = 16
+	// YAML aliases can expand exponentially or refer to themselves, so the decoded
+	// size of a file is limited to baseSizeBudget plus maximumExpansion times its size.
+	baseSizeBudget    = 4 << 20
+	maximumExpansion  = 128
+	maximumMergeDepth = 16
+	// The estimated decoded sizes, besides the text of strings.
+	messageSize = 64
+	fieldSize   = 16
+	// maximumScalarLength is above the length of every valid value.
+	maximumScalarLength = 4096
 )
 
 // nodeDecoder converts nodes to API messages by their protobuf descriptors. It
@@ -29,12 +38,23 @@ const (
 type nodeDecoder struct {
 	file       string
 	lineOffset int
-	nodeBudget int
-	content    Content
+	sizeBudget int
+	// isExport is set within a resource that has a version, as the output of `holdfast get` does.
+	isExport bool
+	content  Content
 }
 
 func newNodeDecoder(file string, lineOffset, byteCount int) *nodeDecoder {
-	return &nodeDecoder{file: file, lineOffset: lineOffset, nodeBudget: 100_000 + maximumNodesPerByte*byteCount}
+	return &nodeDecoder{file: file, lineOffset: lineOffset, sizeBudget: baseSizeBudget + maximumExpansion*byteCount}
+}
+
+// spendBudget accounts for byteCount decoded bytes of node.
+func (d *nodeDecoder) spendBudget(node *yaml.Node, byteCount int) *schemaError {
+	d.sizeBudget -= byteCount
+	if d.sizeBudget < 0 {
+		return d.newError(node, "aliases expand to more than %d times the size of the file", maximumExpansion)
+	}
+	return nil
 }
 
 // schemaError names the file, line, resource and field of an invalid node.
@@ -115,18 +135,18 @@ func (d *nodeDecoder) decodeItem(node *yaml.Node) error {
 	operationNodes := []*yaml.Node{node}
 	if list := findValue(node, "operations"); list != nil {
 		request := new(holdfastv1.ApplyRequest)
-		err = d.decodeMessage(node, request.ProtoReflect(), 0)
+		err = d.decodeMessage(node, request.ProtoReflect())
 		operations, operationNodes, request.Operations = request.Operations, list.Content, nil
 		if request.SizeVT() > 0 {
 			d.content.Requests = append(d.content.Requests, request)
 		}
 	} else if findValue(node, "put") != nil || findValue(node, "delete") != nil {
 		operations = []*holdfastv1.Operation{{}}
-		err = d.decodeMessage(node, operations[0].ProtoReflect(), 0)
+		err = d.decodeMessage(node, operations[0].ProtoReflect())
 	} else {
 		resource := new(holdfastv1.Resource)
 		operations = []*holdfastv1.Operation{{Action: &holdfastv1.Operation_Put{Put: resource}}}
-		err = d.decodeMessage(node, resource.ProtoReflect(), 0)
+		err = d.decodeMessage(node, resource.ProtoReflect())
 	}
 	if err != nil {
 		return err
@@ -135,7 +155,7 @@ func (d *nodeDecoder) decodeItem(node *yaml.Node) error {
 		if operation.GetDelete() == nil && operation.GetPut().GetKind() == nil {
 			return d.newError(operationNodes[index], "no resource: expected one of %s, or delete", strings.Join(Kinds, ", "))
 		}
-		d.content.Items = append(d.content.Items, Item{operation, d.getLocation(operationNodes[index])})
+		d.content.Items = append(d.content.Items, Item{Operation: operation, Location: d.getLocation(operationNodes[index])})
 	}
 	return nil
 }
@@ -150,14 +170,33 @@ func findValue(mapping *yaml.Node, key string) *yaml.Node {
 	return nil
 }
 
-// decodeMessage sets the fields of message. Merged mappings ("<<") are decoded
-// first and in reverse, because earlier ones and explicit keys take precedence.
-func (d *nodeDecoder) decodeMessage(node *yaml.Node, message protoreflect.Message, mergeDepth int) *schemaError {
+// decodeMessage sets the fields of message, and rejects blank ones that would widen it.
+func (d *nodeDecoder) decodeMessage(node *yaml.Node, message protoreflect.Message) *schemaError {
+	if _, isResource := message.Interface().(*holdfastv1.Resource); isResource {
+		version := findValue(node, "version")
+		d.isExport = version != nil && version.Value != "0"
+	}
+	var written presence.Fields
+	if err := d.decodeMapping(node, message, &written, 0); err != nil {
+		return err
+	}
+	if err := presence.CheckMessage(message, &written, d.isExport); err != nil {
+		return d.newError(cmp.Or(findValue(node, err.Field), node), "%s", err.Reason).prependField("." + err.Field)
+	}
+	return nil
+}
+
+// decodeMapping records in written how each field is written. Merged mappings ("<<") are
+// decoded first and in reverse, because earlier ones and explicit keys take precedence.
+func (d *nodeDecoder) decodeMapping(node *yaml.Node, message protoreflect.Message, written *presence.Fields, mergeDepth int) *schemaError {
 	if node.Kind != yaml.MappingNode {
 		return d.newTypeError(node, "a mapping")
 	}
-	if d.nodeBudget -= 1 + len(node.Content); d.nodeBudget < 0 || mergeDepth > maximumMergeDepth {
-		return d.newError(node, "aliases expand to too many nodes")
+	if mergeDepth > maximumMergeDepth {
+		return d.newError(node, "aliases expand to more than %d levels of merged mappings", maximumMergeDepth)
+	}
+	if err := d.spendBudget(node, messageSize+fieldSize*len(node.Content)/2); err != nil {
+		return err
 	}
 	for index := 0; index < len(node.Content); index += 2 {
 		if node.Content[index].Tag != mergeTag {
@@ -168,7 +207,7 @@ func (d *nodeDecoder) decodeMessage(node *yaml.Node, message protoreflect.Messag
 			sources = sources[0].Content
 		}
 		for _, source := range slices.Backward(sources) {
-			if err := d.decodeMessage(resolveAlias(source), message, mergeDepth+1); err != nil {
+			if err := d.decodeMapping(resolveAlias(source), message, written, mergeDepth+1); err != nil {
 				return err
 			}
 		}
@@ -187,6 +226,7 @@ func (d *nodeDecoder) decodeMessage(node *yaml.Node, message protoreflect.Messag
 			return d.newError(key, "field %q appears twice; separate resources with \"---\" or make them a list", key.Value)
 		}
 		seenFields |= 1 << field.Index()
+		written[field.Index()] = getPresence(value)
 		if oneof := field.ContainingOneof(); oneof != nil {
 			if other := message.WhichOneof(oneof); other != nil && other != field {
 				return d.newError(key, "%q and %q are in one mapping; separate them with \"---\" or make them a list", other.Name(), key.Value)
@@ -197,12 +237,22 @@ func (d *nodeDecoder) decodeMessage(node *yaml.Node, message protoreflect.Messag
 				return err.prependField("." + key.Value)
 			}
 			if err.resource = string(field.Name()); findValue(value, "id") != nil {
-				err.resource = Name{err.resource, findValue(value, "id").Value}.String()
+				err.resource = Name{err.resource, fmt.Sprintf("%.255s", findValue(value, "id").Value)}.String()
 			}
 			return err
 		}
 	}
 	return nil
+}
+
+func getPresence(node *yaml.Node) presence.State {
+	switch {
+	case node.Tag == nullTag:
+		return presence.Null
+	case node.Kind == yaml.ScalarNode && node.Value == "":
+		return presence.Empty
+	}
+	return presence.Set
 }
 
 // findField accepts a field's protobuf name or its lowerCamelCase JSON name, as the API does.
@@ -243,7 +293,9 @@ func (d *nodeDecoder) decodeList(node *yaml.Node, field protoreflect.FieldDescri
 	if node.Kind != yaml.SequenceNode {
 		return d.newTypeError(node, "a list")
 	}
-	d.nodeBudget -= len(node.Content)
+	if err := d.spendBudget(node, fieldSize*len(node.Content)); err != nil {
+		return err
+	}
 	for index, element := range node.Content {
 		value, err := d.decodeValue(resolveAlias(element), field, list.NewElement())
 		if err != nil {
@@ -256,6 +308,12 @@ func (d *nodeDecoder) decodeList(node *yaml.Node, field protoreflect.FieldDescri
 
 // decodeValue converts a singular value. For a message field it fills in empty.
 func (d *nodeDecoder) decodeValue(node *yaml.Node, field protoreflect.FieldDescriptor, empty protoreflect.Value) (protoreflect.Value, *schemaError) {
+	if len(node.Value) > maximumScalarLength {
+		return empty, d.newError(node, "the value has %d bytes, expected at most %d", len(node.Value), maximumScalarLength)
+	}
+	if err := d.spendBudget(node, len(node.Value)); err != nil {
+		return empty, err
+	}
 	isScalar := node.Kind == yaml.ScalarNode && node.Tag != nullTag
 	var expected string
 	switch field.Kind() {
@@ -280,7 +338,7 @@ func (d *nodeDecoder) decodeValue(node *yaml.Node, field protoreflect.FieldDescr
 		expected = "true or false"
 	default:
 		if _, isTimestamp := empty.Message().Interface().(*timestamppb.Timestamp); !isTimestamp {
-			return empty, d.decodeMessage(node, empty.Message(), 0)
+			return empty, d.decodeMessage(node, empty.Message())
 		}
 		if instant, err := time.Parse(time.RFC3339, node.Value); err == nil {
 			return protoreflect.ValueOfMessage(timestamppb.New(instant).ProtoReflect()), nil

@@ -1,0 +1,106 @@
+package presence
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// CheckJSON runs CheckMessage on message and on each message in it. data is
+// the JSON from which message was decoded.
+func CheckJSON(data []byte, message protoreflect.Message) error {
+	return checkObject(jsontext.NewDecoder(bytes.NewBuffer(data)), message)
+}
+
+func checkObject(tokens *jsontext.Decoder, message protoreflect.Message) error {
+	if tokens.PeekKind() != '{' {
+		return tokens.SkipValue() // A timestamp is a string.
+	}
+	if _, err := tokens.ReadToken(); err != nil {
+		return err
+	}
+	var fields Fields
+	descriptors := message.Descriptor().Fields()
+	for {
+		name, err := tokens.ReadToken()
+		if err != nil {
+			return err
+		}
+		if name.Kind() == '}' {
+			break
+		}
+		field := descriptors.ByTextName(name.String())
+		if field == nil {
+			field = descriptors.ByJSONName(name.String())
+		}
+		if fields[field.Index()], err = checkValue(tokens, message, field); err != nil {
+			return err
+		}
+	}
+	if err := CheckMessage(message, &fields, true); err != nil {
+		return err
+	}
+	return nil
+}
+
+func checkValue(tokens *jsontext.Decoder, message protoreflect.Message, field protoreflect.FieldDescriptor) (State, error) {
+	switch kind := tokens.PeekKind(); {
+	case kind == 'n':
+		return Null, tokens.SkipValue()
+	case field.Message() == nil || field.IsMap():
+		value, err := tokens.ReadValue()
+		if string(value) == `""` {
+			return Empty, err
+		}
+		return Set, err
+	case !field.IsList():
+		if err := checkObject(tokens, message.Get(field).Message()); err != nil {
+			return Set, fmt.Errorf("%s: %w", field.Name(), err)
+		}
+		return Set, nil
+	}
+	if _, err := tokens.ReadToken(); err != nil {
+		return Set, err
+	}
+	list := message.Get(field).List()
+	for index := range list.Len() {
+		if err := checkObject(tokens, list.Get(index).Message()); err != nil {
+			return Set, fmt.Errorf("%s[%d]: %w", field.Name(), index, err)
+		}
+	}
+	_, err := tokens.ReadToken()
+	return Set, err
+}
+
+// CompletePortRanges adds "port_min":0 to each rule in data that has only a
+// port_max, so that CheckJSON accepts a rule as it was returned. data is
+// protojson output, in which port_min precedes port_max.
+func CompletePortRanges(data []byte) ([]byte, error) {
+	const portMin, portMax = `"port_min"`, `"port_max"`
+	if !bytes.Contains(data, []byte(portMax)) {
+		return data, nil
+	}
+	var completed []byte
+	copiedCount, previousName := 0, ""
+	for tokens := jsontext.NewDecoder(bytes.NewBuffer(data)); ; {
+		token, err := tokens.ReadToken()
+		if errors.Is(err, io.EOF) {
+			return append(completed, data[copiedCount:]...), nil
+		} else if err != nil {
+			return nil, err
+		}
+		if kind, length := tokens.StackIndex(tokens.StackDepth()); kind != '{' || length%2 == 0 {
+			continue
+		}
+		name := token.String()
+		if name == "port_max" && previousName != "port_min" && tokens.StackPointer().Parent().LastToken() == "security_rule" {
+			start := int(tokens.InputOffset()) - len(portMax)
+			completed, copiedCount = append(append(completed, data[copiedCount:start]...), portMin+":0,"...), start
+		}
+		previousName = name
+	}
+}

@@ -1,0 +1,109 @@
+// Package presence rejects requests in which a blank or missing field would
+// widen an operation, as an unset template variable does. Protobuf cannot tell
+// such a field from its zero value, so the checks take the fields as they were
+// written in an intent file or in a JSON request.
+package presence
+
+import (
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// State says how a field was written.
+type State uint8
+
+// The states. Empty is the empty string.
+const (
+	Absent State = iota
+	Null
+	Empty
+	Set
+)
+
+func (s State) isBlank() bool { return s == Null || s == Empty }
+
+// Fields has the state of each field of one message, by field index.
+type Fields [64]State
+
+// Error names a field whose absence or blank value is not accepted.
+type Error struct{ Field, Reason string }
+
+func (e *Error) Error() string { return fmt.Sprintf("field %s: %s", e.Field, e.Reason) }
+
+type writtenMessage struct {
+	descriptors protoreflect.FieldDescriptors
+	fields      *Fields
+}
+
+func (w writtenMessage) getState(name string) State {
+	return w.fields[w.descriptors.ByName(protoreflect.Name(name)).Index()]
+}
+
+// rejectBlank returns an error for the first of names that is blank.
+func (w writtenMessage) rejectBlank(purposeOfOmission string, names ...string) *Error {
+	for _, name := range names {
+		if w.getState(name).isBlank() {
+			return &Error{name, "is blank: give it a value, or omit it to " + purposeOfOmission}
+		}
+	}
+	return nil
+}
+
+// rejectBlankSelection accepts blank fields among names if another of them has
+// a value, or if allowsZeroValues is set and all are the empty string.
+func (w writtenMessage) rejectBlankSelection(allowsZeroValues bool, purposeOfOmission string, names ...string) *Error {
+	for _, name := range names {
+		if w.getState(name) == Set {
+			return nil
+		}
+		allowsZeroValues = allowsZeroValues && w.getState(name) == Empty
+	}
+	if allowsZeroValues {
+		return nil
+	}
+	return w.rejectBlank(purposeOfOmission, names...)
+}
+
+// CheckMessage checks the fields of message, but not of the messages in it.
+// allowsZeroValues accepts the output of an encoder that writes every field.
+func CheckMessage(message protoreflect.Message, fields *Fields, allowsZeroValues bool) *Error {
+	written := writtenMessage{message.Descriptor().Fields(), fields}
+	switch typed := message.Interface().(type) {
+	case *holdfastv1.SecurityRule:
+		return checkRule(typed, written, allowsZeroValues)
+	case *holdfastv1.Resource:
+		return written.rejectBlank("replace any version", "version")
+	case *holdfastv1.Operation:
+		return written.rejectBlank("accept any version", "expected_version")
+	case *holdfastv1.ApplyRequest:
+		return written.rejectBlank("apply the transaction", "dry_run")
+	case *holdfastv1.AdoptRequest:
+		if err := written.rejectBlank("adopt the switches", "preview"); err != nil {
+			return err
+		}
+		return written.rejectBlank("select every held agent", "hypervisors")
+	case *holdfastv1.ListRequest:
+		return written.rejectBlankSelection(allowsZeroValues, "list without this filter", "tenant", "network", "hypervisor", "security_group")
+	}
+	return nil
+}
+
+func checkRule(rule *holdfastv1.SecurityRule, written writtenMessage, allowsZeroValues bool) *Error {
+	// ICMP has no ports, so blank ones admit nothing more.
+	if !strings.EqualFold(rule.Protocol, "icmp") {
+		if err := written.rejectBlank("admit all ports", "port_min", "port_max"); err != nil {
+			return err
+		}
+	}
+	if rule.PortMax != 0 && written.getState("port_min") == Absent {
+		return &Error{"port_min", fmt.Sprintf("is required with port_max: %[1]d admits one port, and 0 admits ports 0 to %[1]d", rule.PortMax)}
+	}
+	if err := written.rejectBlank("admit any protocol", "protocol"); err != nil {
+		return err
+	}
+	return written.rejectBlankSelection(allowsZeroValues, "admit any address", "remote_cidr", "remote_group")
+}
