@@ -148,6 +148,61 @@ func (Query_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11, 0}
 }
 
+type Problem_Scope int32
+
+const (
+	Problem_SCOPE_UNSPECIFIED Problem_Scope = 0
+	Problem_SCOPE_SWITCH      Problem_Scope = 1
+	Problem_SCOPE_TUNNEL      Problem_Scope = 2
+	Problem_SCOPE_PORT        Problem_Scope = 3
+	Problem_SCOPE_SETUP       Problem_Scope = 4
+)
+
+// Enum value maps for Problem_Scope.
+var (
+	Problem_Scope_name = map[int32]string{
+		0: "SCOPE_UNSPECIFIED",
+		1: "SCOPE_SWITCH",
+		2: "SCOPE_TUNNEL",
+		3: "SCOPE_PORT",
+		4: "SCOPE_SETUP",
+	}
+	Problem_Scope_value = map[string]int32{
+		"SCOPE_UNSPECIFIED": 0,
+		"SCOPE_SWITCH":      1,
+		"SCOPE_TUNNEL":      2,
+		"SCOPE_PORT":        3,
+		"SCOPE_SETUP":       4,
+	}
+)
+
+func (x Problem_Scope) Enum() *Problem_Scope {
+	p := new(Problem_Scope)
+	*p = x
+	return p
+}
+
+func (x Problem_Scope) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Problem_Scope) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_protocol_proto_enumTypes[2].Descriptor()
+}
+
+func (Problem_Scope) Type() protoreflect.EnumType {
+	return &file_internal_protocol_protocol_proto_enumTypes[2]
+}
+
+func (x Problem_Scope) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Problem_Scope.Descriptor instead.
+func (Problem_Scope) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{14, 0}
+}
+
 // Welcome opens a connection, and is repeated when the placement changes.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -296,7 +351,9 @@ type Probe struct {
 	SwitchVersion uint64 `protobuf:"varint,10,opt,name=switch_version,json=switchVersion,proto3" json:"switch_version,omitempty"`
 	SwitchHistory uint64 `protobuf:"fixed64,11,opt,name=switch_history,json=switchHistory,proto3" json:"switch_history,omitempty"`
 	// Version 2. The last Status.receipt.
-	Receipt       []byte `protobuf:"bytes,12,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,12,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Absent if there is nothing to report.
+	Health        *Health `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +468,13 @@ func (x *Probe) GetSwitchHistory() uint64 {
 func (x *Probe) GetReceipt() []byte {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Probe) GetHealth() *Health {
+	if x != nil {
+		return x.Health
 	}
 	return nil
 }
@@ -1180,6 +1244,12 @@ type Reply struct {
 	IsOverloaded bool `protobuf:"varint,9,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// Set by the master. The error is that two agents use the hypervisor's identity.
 	DuplicateIdentity bool `protobuf:"varint,10,opt,name=duplicate_identity,json=duplicateIdentity,proto3" json:"duplicate_identity,omitempty"`
+	// The following answer KIND_VERIFY.
+	Health *Health `protobuf:"bytes,11,opt,name=health,proto3" json:"health,omitempty"`
+	// What an adoption would change besides flows.
+	SetupChanges []string `protobuf:"bytes,12,rep,name=setup_changes,json=setupChanges,proto3" json:"setup_changes,omitempty"`
+	// The attached interfaces that belong to no port of the view.
+	UnknownInterfaces []string `protobuf:"bytes,13,rep,name=unknown_interfaces,json=unknownInterfaces,proto3" json:"unknown_interfaces,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1284,6 +1354,143 @@ func (x *Reply) GetDuplicateIdentity() bool {
 	return false
 }
 
+func (x *Reply) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+func (x *Reply) GetSetupChanges() []string {
+	if x != nil {
+		return x.SetupChanges
+	}
+	return nil
+}
+
+func (x *Reply) GetUnknownInterfaces() []string {
+	if x != nil {
+		return x.UnknownInterfaces
+	}
+	return nil
+}
+
+// Health is what the agent knows about its switch besides the flow table.
+type Health struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most severe problems, first.
+	Problems []*Problem `protobuf:"bytes,1,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The local ports that have no usable interface: bit N of this big-endian integer stands for slot N.
+	UnusableSlots []byte `protobuf:"bytes,2,opt,name=unusable_slots,json=unusableSlots,proto3" json:"unusable_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Health) Reset() {
+	*x = Health{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Health) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Health) ProtoMessage() {}
+
+func (x *Health) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Health.ProtoReflect.Descriptor instead.
+func (*Health) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Health) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *Health) GetUnusableSlots() []byte {
+	if x != nil {
+		return x.UnusableSlots
+	}
+	return nil
+}
+
+// Problem is a defect that the agent cannot repair.
+type Problem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         Problem_Scope          `protobuf:"varint,1,opt,name=scope,proto3,enum=holdfast.protocol.v1.Problem_Scope" json:"scope,omitempty"`
+	Port          string                 `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
+	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Problem) GetScope() Problem_Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return Problem_SCOPE_UNSPECIFIED
+}
+
+func (x *Problem) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *Problem) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 var File_internal_protocol_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_protocol_proto_rawDesc = "" +
@@ -1297,7 +1504,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\tPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\xd6\x03\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\x8c\x04\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -1313,7 +1520,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x0eswitch_version\x18\n" +
 	" \x01(\x04R\rswitchVersion\x12%\n" +
 	"\x0eswitch_history\x18\v \x01(\x06R\rswitchHistory\x12\x18\n" +
-	"\areceipt\x18\f \x01(\fR\areceipt\"K\n" +
+	"\areceipt\x18\f \x01(\fR\areceipt\x124\n" +
+	"\x06health\x18\r \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1400,7 +1608,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x0fKIND_LIST_FLOWS\x10\x01\x12\x0f\n" +
 	"\vKIND_VERIFY\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_ADOPT\x10\x03\"\xc8\x02\n" +
+	"KIND_ADOPT\x10\x03\"\xd2\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
@@ -1415,7 +1623,24 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"nextOffset\x12#\n" +
 	"\ris_overloaded\x18\t \x01(\bR\fisOverloaded\x12-\n" +
 	"\x12duplicate_identity\x18\n" +
-	" \x01(\bR\x11duplicateIdentityB4Z2github.com/nalora-cloud/holdfast/internal/protocolb\x06proto3"
+	" \x01(\bR\x11duplicateIdentity\x124\n" +
+	"\x06health\x18\v \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\x12#\n" +
+	"\rsetup_changes\x18\f \x03(\tR\fsetupChanges\x12-\n" +
+	"\x12unknown_interfaces\x18\r \x03(\tR\x11unknownInterfaces\"j\n" +
+	"\x06Health\x129\n" +
+	"\bproblems\x18\x01 \x03(\v2\x1d.holdfast.protocol.v1.ProblemR\bproblems\x12%\n" +
+	"\x0eunusable_slots\x18\x02 \x01(\fR\runusableSlots\"\xd7\x01\n" +
+	"\aProblem\x129\n" +
+	"\x05scope\x18\x01 \x01(\x0e2#.holdfast.protocol.v1.Problem.ScopeR\x05scope\x12\x12\n" +
+	"\x04port\x18\x02 \x01(\tR\x04port\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"c\n" +
+	"\x05Scope\x12\x15\n" +
+	"\x11SCOPE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fSCOPE_SWITCH\x10\x01\x12\x10\n" +
+	"\fSCOPE_TUNNEL\x10\x02\x12\x0e\n" +
+	"\n" +
+	"SCOPE_PORT\x10\x03\x12\x0f\n" +
+	"\vSCOPE_SETUP\x10\x04B4Z2github.com/nalora-cloud/holdfast/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_protocol_proto_rawDescOnce sync.Once
@@ -1429,37 +1654,44 @@ func file_internal_protocol_protocol_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_protocol_proto_rawDescData
 }
 
-var file_internal_protocol_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_protocol_proto_goTypes = []any{
 	(Refusal_Reason)(0),   // 0: holdfast.protocol.v1.Refusal.Reason
 	(Query_Kind)(0),       // 1: holdfast.protocol.v1.Query.Kind
-	(*Welcome)(nil),       // 2: holdfast.protocol.v1.Welcome
-	(*Placement)(nil),     // 3: holdfast.protocol.v1.Placement
-	(*Probe)(nil),         // 4: holdfast.protocol.v1.Probe
-	(*WriteReport)(nil),   // 5: holdfast.protocol.v1.WriteReport
-	(*Writes)(nil),        // 6: holdfast.protocol.v1.Writes
-	(*Status)(nil),        // 7: holdfast.protocol.v1.Status
-	(*Hello)(nil),         // 8: holdfast.protocol.v1.Hello
-	(*Refusal)(nil),       // 9: holdfast.protocol.v1.Refusal
-	(*SnapshotBegin)(nil), // 10: holdfast.protocol.v1.SnapshotBegin
-	(*SnapshotEnd)(nil),   // 11: holdfast.protocol.v1.SnapshotEnd
-	(*Delta)(nil),         // 12: holdfast.protocol.v1.Delta
-	(*Query)(nil),         // 13: holdfast.protocol.v1.Query
-	(*Reply)(nil),         // 14: holdfast.protocol.v1.Reply
+	(Problem_Scope)(0),    // 2: holdfast.protocol.v1.Problem.Scope
+	(*Welcome)(nil),       // 3: holdfast.protocol.v1.Welcome
+	(*Placement)(nil),     // 4: holdfast.protocol.v1.Placement
+	(*Probe)(nil),         // 5: holdfast.protocol.v1.Probe
+	(*WriteReport)(nil),   // 6: holdfast.protocol.v1.WriteReport
+	(*Writes)(nil),        // 7: holdfast.protocol.v1.Writes
+	(*Status)(nil),        // 8: holdfast.protocol.v1.Status
+	(*Hello)(nil),         // 9: holdfast.protocol.v1.Hello
+	(*Refusal)(nil),       // 10: holdfast.protocol.v1.Refusal
+	(*SnapshotBegin)(nil), // 11: holdfast.protocol.v1.SnapshotBegin
+	(*SnapshotEnd)(nil),   // 12: holdfast.protocol.v1.SnapshotEnd
+	(*Delta)(nil),         // 13: holdfast.protocol.v1.Delta
+	(*Query)(nil),         // 14: holdfast.protocol.v1.Query
+	(*Reply)(nil),         // 15: holdfast.protocol.v1.Reply
+	(*Health)(nil),        // 16: holdfast.protocol.v1.Health
+	(*Problem)(nil),       // 17: holdfast.protocol.v1.Problem
 }
 var file_internal_protocol_protocol_proto_depIdxs = []int32{
-	3, // 0: holdfast.protocol.v1.Welcome.controllers:type_name -> holdfast.protocol.v1.Placement
-	6, // 1: holdfast.protocol.v1.Probe.writes:type_name -> holdfast.protocol.v1.Writes
-	5, // 2: holdfast.protocol.v1.Probe.write_report:type_name -> holdfast.protocol.v1.WriteReport
-	0, // 3: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
-	1, // 4: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	6, // 5: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4,  // 0: holdfast.protocol.v1.Welcome.controllers:type_name -> holdfast.protocol.v1.Placement
+	7,  // 1: holdfast.protocol.v1.Probe.writes:type_name -> holdfast.protocol.v1.Writes
+	6,  // 2: holdfast.protocol.v1.Probe.write_report:type_name -> holdfast.protocol.v1.WriteReport
+	16, // 3: holdfast.protocol.v1.Probe.health:type_name -> holdfast.protocol.v1.Health
+	0,  // 4: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
+	1,  // 5: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	7,  // 6: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
+	16, // 7: holdfast.protocol.v1.Reply.health:type_name -> holdfast.protocol.v1.Health
+	17, // 8: holdfast.protocol.v1.Health.problems:type_name -> holdfast.protocol.v1.Problem
+	2,  // 9: holdfast.protocol.v1.Problem.scope:type_name -> holdfast.protocol.v1.Problem.Scope
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_protocol_proto_init() }
@@ -1472,8 +1704,8 @@ func file_internal_protocol_protocol_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_protocol_proto_rawDesc), len(file_internal_protocol_protocol_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   13,
+			NumEnums:      3,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

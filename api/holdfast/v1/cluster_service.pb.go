@@ -642,6 +642,9 @@ type AgentSummary struct {
 	Duplicates    []string `protobuf:"bytes,10,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	OutdatedCount uint32   `protobuf:"varint,11,opt,name=outdated_count,json=outdatedCount,proto3" json:"outdated_count,omitempty"`
 	Outdated      []string `protobuf:"bytes,12,rep,name=outdated,proto3" json:"outdated,omitempty"`
+	DegradedCount uint32   `protobuf:"varint,13,opt,name=degraded_count,json=degradedCount,proto3" json:"degraded_count,omitempty"`
+	// Hypervisors whose agent reports a problem.
+	Degraded      []string `protobuf:"bytes,14,rep,name=degraded,proto3" json:"degraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +759,20 @@ func (x *AgentSummary) GetOutdatedCount() uint32 {
 func (x *AgentSummary) GetOutdated() []string {
 	if x != nil {
 		return x.Outdated
+	}
+	return nil
+}
+
+func (x *AgentSummary) GetDegradedCount() uint32 {
+	if x != nil {
+		return x.DegradedCount
+	}
+	return 0
+}
+
+func (x *AgentSummary) GetDegraded() []string {
+	if x != nil {
+		return x.Degraded
 	}
 	return nil
 }
@@ -1569,7 +1586,7 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\x03lag\x18\x06 \x01(\x04R\x03lag\x12 \n" +
 	"\fsafe_to_stop\x18\a \x01(\bR\n" +
 	"safeToStop\x12#\n" +
-	"\runsafe_reason\x18\b \x01(\tR\funsafeReason\"\xa7\x03\n" +
+	"\runsafe_reason\x18\b \x01(\tR\funsafeReason\"\xea\x03\n" +
 	"\fAgentSummary\x12)\n" +
 	"\x10registered_count\x18\x01 \x01(\rR\x0fregisteredCount\x12'\n" +
 	"\x0fconnected_count\x18\x02 \x01(\rR\x0econnectedCount\x12\x1f\n" +
@@ -1587,7 +1604,9 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	" \x03(\tR\n" +
 	"duplicates\x12%\n" +
 	"\x0eoutdated_count\x18\v \x01(\rR\routdatedCount\x12\x1a\n" +
-	"\boutdated\x18\f \x03(\tR\boutdated\"B\n" +
+	"\boutdated\x18\f \x03(\tR\boutdated\x12%\n" +
+	"\x0edegraded_count\x18\r \x01(\rR\rdegradedCount\x12\x1a\n" +
+	"\bdegraded\x18\x0e \x03(\tR\bdegraded\"B\n" +
 	"\fDrainRequest\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +

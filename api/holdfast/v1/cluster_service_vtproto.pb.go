@@ -200,6 +200,7 @@ func (m *AgentSummary) CloneVT() *AgentSummary {
 	r.UnconnectedCount = m.UnconnectedCount
 	r.DuplicateCount = m.DuplicateCount
 	r.OutdatedCount = m.OutdatedCount
+	r.DegradedCount = m.DegradedCount
 	if rhs := m.Stale; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -224,6 +225,11 @@ func (m *AgentSummary) CloneVT() *AgentSummary {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Outdated = tmpContainer
+	}
+	if rhs := m.Degraded; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Degraded = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -859,6 +865,18 @@ func (this *AgentSummary) EqualVT(that *AgentSummary) bool {
 	}
 	for i, vx := range this.Outdated {
 		vy := that.Outdated[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.DegradedCount != that.DegradedCount {
+		return false
+	}
+	if len(this.Degraded) != len(that.Degraded) {
+		return false
+	}
+	for i, vx := range this.Degraded {
+		vy := that.Degraded[i]
 		if vx != vy {
 			return false
 		}
@@ -1776,6 +1794,20 @@ func (m *AgentSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Degraded) > 0 {
+		for iNdEx := len(m.Degraded) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Degraded[iNdEx])
+			copy(dAtA[i:], m.Degraded[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Degraded[iNdEx])))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
+	if m.DegradedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DegradedCount))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.Outdated) > 0 {
 		for iNdEx := len(m.Outdated) - 1; iNdEx >= 0; iNdEx-- {
@@ -2809,6 +2841,15 @@ func (m *AgentSummary) SizeVT() (n int) {
 	}
 	if len(m.Outdated) > 0 {
 		for _, s := range m.Outdated {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.DegradedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DegradedCount))
+	}
+	if len(m.Degraded) > 0 {
+		for _, s := range m.Degraded {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4860,6 +4901,57 @@ func (m *AgentSummary) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Outdated = append(m.Outdated, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradedCount", wireType)
+			}
+			m.DegradedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DegradedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Degraded", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Degraded = append(m.Degraded, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -135,8 +135,10 @@ type AgentStatus struct {
 	BuildVersion string `protobuf:"bytes,12,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
 	// The highest feature version that the agent supports. 0 if it is unconnected, or its master is of the first release.
 	SupportedFeatureVersion uint32 `protobuf:"varint,13,opt,name=supported_feature_version,json=supportedFeatureVersion,proto3" json:"supported_feature_version,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The most severe problems, first. With any, an agent that is otherwise current has the state degraded.
+	Problems      []*SwitchProblem `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -258,6 +260,13 @@ func (x *AgentStatus) GetSupportedFeatureVersion() uint32 {
 		return x.SupportedFeatureVersion
 	}
 	return 0
+}
+
+func (x *AgentStatus) GetProblems() []*SwitchProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
 }
 
 type ListFlowsRequest struct {
@@ -466,7 +475,7 @@ func (x *TraceRequest) GetSourceMac() string {
 
 type TraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of delivered and dropped.
+	// One of delivered, dropped and unknown (a switch on the path does not hold the traced flows).
 	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// One sentence that explains the verdict.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -474,7 +483,9 @@ type TraceResponse struct {
 	DeliveredPort string      `protobuf:"bytes,3,opt,name=delivered_port,json=deliveredPort,proto3" json:"delivered_port,omitempty"`
 	Hops          []*TraceHop `protobuf:"bytes,4,rep,name=hops,proto3" json:"hops,omitempty"`
 	// The intent version that was traced.
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// The switches on the path whose state is unknown, and problems that do not stop this packet.
+	Warnings      []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +553,13 @@ func (x *TraceResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *TraceResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 // TraceHop is the packet's path through one switch.
@@ -783,8 +801,12 @@ type SwitchDifference struct {
 	Adds       uint64                 `protobuf:"varint,2,opt,name=adds,proto3" json:"adds,omitempty"`
 	Modifies   uint64                 `protobuf:"varint,3,opt,name=modifies,proto3" json:"modifies,omitempty"`
 	Deletes    uint64                 `protobuf:"varint,4,opt,name=deletes,proto3" json:"deletes,omitempty"`
-	// Set if the agent could not be asked; the counts are then meaningless.
-	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// Set if the agent could not be asked, or its adoption is refused; the counts are then meaningless.
+	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// The most severe problems, first. With any, Verify fails even if the table matches.
+	Problems []*SwitchProblem `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Adopt only: the changes besides flows, such as the deletion of conflicting ports.
+	SetupChanges  []string `protobuf:"bytes,7,rep,name=setup_changes,json=setupChanges,proto3" json:"setup_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,12 +876,28 @@ func (x *SwitchDifference) GetError() string {
 	return ""
 }
 
+func (x *SwitchDifference) GetProblems() []*SwitchProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *SwitchDifference) GetSetupChanges() []string {
+	if x != nil {
+		return x.SetupChanges
+	}
+	return nil
+}
+
 type AdoptRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Default: every agent that holds its table.
 	Hypervisors []string `protobuf:"bytes,1,rep,name=hypervisors,proto3" json:"hypervisors,omitempty"`
 	// Count the writes and perform none.
-	Preview       bool `protobuf:"varint,2,opt,name=preview,proto3" json:"preview,omitempty"`
+	Preview bool `protobuf:"varint,2,opt,name=preview,proto3" json:"preview,omitempty"`
+	// Also adopt switches with attached interfaces that have no port, and so lose their traffic.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +942,13 @@ func (x *AdoptRequest) GetHypervisors() []string {
 func (x *AdoptRequest) GetPreview() bool {
 	if x != nil {
 		return x.Preview
+	}
+	return false
+}
+
+func (x *AdoptRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
 	}
 	return false
 }
@@ -953,6 +998,78 @@ func (x *AdoptResponse) GetSwitches() []*SwitchDifference {
 	return nil
 }
 
+// SwitchProblem is a defect of a switch or its host that the agent cannot repair.
+type SwitchProblem struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Hypervisor string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
+	// The traffic affected: switch (all), tunnel (that with other hypervisors),
+	// port (that of one port) or setup (none yet, but a safeguard is missing).
+	Scope string `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	// The id of the port concerned, if any.
+	Port          string `protobuf:"bytes,3,opt,name=port,proto3" json:"port,omitempty"`
+	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchProblem) Reset() {
+	*x = SwitchProblem{}
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchProblem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchProblem) ProtoMessage() {}
+
+func (x *SwitchProblem) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchProblem.ProtoReflect.Descriptor instead.
+func (*SwitchProblem) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SwitchProblem) GetHypervisor() string {
+	if x != nil {
+		return x.Hypervisor
+	}
+	return ""
+}
+
+func (x *SwitchProblem) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *SwitchProblem) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *SwitchProblem) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 var File_api_holdfast_v1_switch_service_proto protoreflect.FileDescriptor
 
 const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
@@ -961,7 +1078,7 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\x11ListAgentsRequest\"\x7f\n" +
 	"\x12ListAgentsResponse\x120\n" +
 	"\x06agents\x18\x01 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x127\n" +
-	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\xb4\x03\n" +
+	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\xec\x03\n" +
 	"\vAgentStatus\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -982,7 +1099,8 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	" \x01(\x04R\tflowCount\x12!\n" +
 	"\fswitch_error\x18\v \x01(\tR\vswitchError\x12#\n" +
 	"\rbuild_version\x18\f \x01(\tR\fbuildVersion\x12:\n" +
-	"\x19supported_feature_version\x18\r \x01(\rR\x17supportedFeatureVersion\"L\n" +
+	"\x19supported_feature_version\x18\r \x01(\rR\x17supportedFeatureVersion\x126\n" +
+	"\bproblems\x18\x0e \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems\"L\n" +
 	"\x10ListFlowsRequest\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1000,13 +1118,14 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\x12source_port_number\x18\x05 \x01(\rR\x10sourcePortNumber\x12\x1b\n" +
 	"\tsource_ip\x18\x06 \x01(\tR\bsourceIp\x12\x1d\n" +
 	"\n" +
-	"source_mac\x18\a \x01(\tR\tsourceMac\"\xad\x01\n" +
+	"source_mac\x18\a \x01(\tR\tsourceMac\"\xc9\x01\n" +
 	"\rTraceResponse\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12%\n" +
 	"\x0edelivered_port\x18\x03 \x01(\tR\rdeliveredPort\x12)\n" +
 	"\x04hops\x18\x04 \x03(\v2\x15.holdfast.v1.TraceHopR\x04hops\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"X\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1a\n" +
+	"\bwarnings\x18\x06 \x03(\tR\bwarnings\"X\n" +
 	"\bTraceHop\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1022,7 +1141,7 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\vhypervisors\x18\x01 \x03(\tR\vhypervisors\"x\n" +
 	"\x0eVerifyResponse\x12%\n" +
 	"\x0ematching_count\x18\x01 \x01(\rR\rmatchingCount\x12?\n" +
-	"\vdifferences\x18\x02 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\vdifferences\"\x92\x01\n" +
+	"\vdifferences\x18\x02 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\vdifferences\"\xef\x01\n" +
 	"\x10SwitchDifference\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1030,12 +1149,22 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\x04adds\x18\x02 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x03 \x01(\x04R\bmodifies\x12\x18\n" +
 	"\adeletes\x18\x04 \x01(\x04R\adeletes\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"J\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x126\n" +
+	"\bproblems\x18\x06 \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems\x12#\n" +
+	"\rsetup_changes\x18\a \x03(\tR\fsetupChanges\"`\n" +
 	"\fAdoptRequest\x12 \n" +
 	"\vhypervisors\x18\x01 \x03(\tR\vhypervisors\x12\x18\n" +
-	"\apreview\x18\x02 \x01(\bR\apreview\"J\n" +
+	"\apreview\x18\x02 \x01(\bR\apreview\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"J\n" +
 	"\rAdoptResponse\x129\n" +
-	"\bswitches\x18\x01 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\bswitches2\xbd\x03\n" +
+	"\bswitches\x18\x01 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\bswitches\"s\n" +
+	"\rSwitchProblem\x12\x1e\n" +
+	"\n" +
+	"hypervisor\x18\x01 \x01(\tR\n" +
+	"hypervisor\x12\x14\n" +
+	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x12\n" +
+	"\x04port\x18\x03 \x01(\tR\x04port\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage2\xbd\x03\n" +
 	"\rSwitchService\x12M\n" +
 	"\n" +
 	"ListAgents\x12\x1e.holdfast.v1.ListAgentsRequest\x1a\x1f.holdfast.v1.ListAgentsResponse\x12J\n" +
@@ -1057,7 +1186,7 @@ func file_api_holdfast_v1_switch_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_switch_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_switch_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_holdfast_v1_switch_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_holdfast_v1_switch_service_proto_goTypes = []any{
 	(*ListAgentsRequest)(nil),  // 0: holdfast.v1.ListAgentsRequest
 	(*ListAgentsResponse)(nil), // 1: holdfast.v1.ListAgentsResponse
@@ -1073,30 +1202,33 @@ var file_api_holdfast_v1_switch_service_proto_goTypes = []any{
 	(*SwitchDifference)(nil),   // 11: holdfast.v1.SwitchDifference
 	(*AdoptRequest)(nil),       // 12: holdfast.v1.AdoptRequest
 	(*AdoptResponse)(nil),      // 13: holdfast.v1.AdoptResponse
+	(*SwitchProblem)(nil),      // 14: holdfast.v1.SwitchProblem
 }
 var file_api_holdfast_v1_switch_service_proto_depIdxs = []int32{
 	2,  // 0: holdfast.v1.ListAgentsResponse.agents:type_name -> holdfast.v1.AgentStatus
-	7,  // 1: holdfast.v1.TraceResponse.hops:type_name -> holdfast.v1.TraceHop
-	8,  // 2: holdfast.v1.TraceHop.steps:type_name -> holdfast.v1.TraceStep
-	11, // 3: holdfast.v1.VerifyResponse.differences:type_name -> holdfast.v1.SwitchDifference
-	11, // 4: holdfast.v1.AdoptResponse.switches:type_name -> holdfast.v1.SwitchDifference
-	0,  // 5: holdfast.v1.SwitchService.ListAgents:input_type -> holdfast.v1.ListAgentsRequest
-	3,  // 6: holdfast.v1.SwitchService.ListFlows:input_type -> holdfast.v1.ListFlowsRequest
-	3,  // 7: holdfast.v1.SwitchService.StreamFlows:input_type -> holdfast.v1.ListFlowsRequest
-	5,  // 8: holdfast.v1.SwitchService.Trace:input_type -> holdfast.v1.TraceRequest
-	9,  // 9: holdfast.v1.SwitchService.Verify:input_type -> holdfast.v1.VerifyRequest
-	12, // 10: holdfast.v1.SwitchService.Adopt:input_type -> holdfast.v1.AdoptRequest
-	1,  // 11: holdfast.v1.SwitchService.ListAgents:output_type -> holdfast.v1.ListAgentsResponse
-	4,  // 12: holdfast.v1.SwitchService.ListFlows:output_type -> holdfast.v1.ListFlowsResponse
-	4,  // 13: holdfast.v1.SwitchService.StreamFlows:output_type -> holdfast.v1.ListFlowsResponse
-	6,  // 14: holdfast.v1.SwitchService.Trace:output_type -> holdfast.v1.TraceResponse
-	10, // 15: holdfast.v1.SwitchService.Verify:output_type -> holdfast.v1.VerifyResponse
-	13, // 16: holdfast.v1.SwitchService.Adopt:output_type -> holdfast.v1.AdoptResponse
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	14, // 1: holdfast.v1.AgentStatus.problems:type_name -> holdfast.v1.SwitchProblem
+	7,  // 2: holdfast.v1.TraceResponse.hops:type_name -> holdfast.v1.TraceHop
+	8,  // 3: holdfast.v1.TraceHop.steps:type_name -> holdfast.v1.TraceStep
+	11, // 4: holdfast.v1.VerifyResponse.differences:type_name -> holdfast.v1.SwitchDifference
+	14, // 5: holdfast.v1.SwitchDifference.problems:type_name -> holdfast.v1.SwitchProblem
+	11, // 6: holdfast.v1.AdoptResponse.switches:type_name -> holdfast.v1.SwitchDifference
+	0,  // 7: holdfast.v1.SwitchService.ListAgents:input_type -> holdfast.v1.ListAgentsRequest
+	3,  // 8: holdfast.v1.SwitchService.ListFlows:input_type -> holdfast.v1.ListFlowsRequest
+	3,  // 9: holdfast.v1.SwitchService.StreamFlows:input_type -> holdfast.v1.ListFlowsRequest
+	5,  // 10: holdfast.v1.SwitchService.Trace:input_type -> holdfast.v1.TraceRequest
+	9,  // 11: holdfast.v1.SwitchService.Verify:input_type -> holdfast.v1.VerifyRequest
+	12, // 12: holdfast.v1.SwitchService.Adopt:input_type -> holdfast.v1.AdoptRequest
+	1,  // 13: holdfast.v1.SwitchService.ListAgents:output_type -> holdfast.v1.ListAgentsResponse
+	4,  // 14: holdfast.v1.SwitchService.ListFlows:output_type -> holdfast.v1.ListFlowsResponse
+	4,  // 15: holdfast.v1.SwitchService.StreamFlows:output_type -> holdfast.v1.ListFlowsResponse
+	6,  // 16: holdfast.v1.SwitchService.Trace:output_type -> holdfast.v1.TraceResponse
+	10, // 17: holdfast.v1.SwitchService.Verify:output_type -> holdfast.v1.VerifyResponse
+	13, // 18: holdfast.v1.SwitchService.Adopt:output_type -> holdfast.v1.AdoptResponse
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_switch_service_proto_init() }
@@ -1110,7 +1242,7 @@ func file_api_holdfast_v1_switch_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_switch_service_proto_rawDesc), len(file_api_holdfast_v1_switch_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -214,7 +214,9 @@ type WaitForSwitchesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reached []string               `protobuf:"bytes,1,rep,name=reached,proto3" json:"reached,omitempty"`
 	// The hypervisors whose identity two agents use. They are never in reached.
-	Duplicates    []string `protobuf:"bytes,2,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
+	Duplicates []string `protobuf:"bytes,2,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
+	// The requested switches that report a hold, an error or their health.
+	Conditions    []*SwitchCondition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *WaitForSwitchesResponse) GetReached() []string {
 func (x *WaitForSwitchesResponse) GetDuplicates() []string {
 	if x != nil {
 		return x.Duplicates
+	}
+	return nil
+}
+
+func (x *WaitForSwitchesResponse) GetConditions() []*SwitchCondition {
+	if x != nil {
+		return x.Conditions
 	}
 	return nil
 }
@@ -544,6 +553,75 @@ func (x *Witness) GetSwitchVersion() uint64 {
 	return 0
 }
 
+// SwitchCondition is a part of an agent's last Probe.
+type SwitchCondition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hypervisor    string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
+	HoldReason    string                 `protobuf:"bytes,2,opt,name=hold_reason,json=holdReason,proto3" json:"hold_reason,omitempty"`
+	SwitchError   string                 `protobuf:"bytes,3,opt,name=switch_error,json=switchError,proto3" json:"switch_error,omitempty"`
+	Health        *protocol.Health       `protobuf:"bytes,4,opt,name=health,proto3" json:"health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchCondition) Reset() {
+	*x = SwitchCondition{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchCondition) ProtoMessage() {}
+
+func (x *SwitchCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchCondition.ProtoReflect.Descriptor instead.
+func (*SwitchCondition) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SwitchCondition) GetHypervisor() string {
+	if x != nil {
+		return x.Hypervisor
+	}
+	return ""
+}
+
+func (x *SwitchCondition) GetHoldReason() string {
+	if x != nil {
+		return x.HoldReason
+	}
+	return ""
+}
+
+func (x *SwitchCondition) GetSwitchError() string {
+	if x != nil {
+		return x.SwitchError
+	}
+	return ""
+}
+
+func (x *SwitchCondition) GetHealth() *protocol.Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 var File_internal_controller_peerapi_peer_proto protoreflect.FileDescriptor
 
 const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
@@ -561,12 +639,15 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"S\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x99\x01\n" +
 	"\x17WaitForSwitchesResponse\x12\x18\n" +
 	"\areached\x18\x01 \x03(\tR\areached\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x02 \x03(\tR\n" +
-	"duplicates\"\xd8\x01\n" +
+	"duplicates\x12D\n" +
+	"\n" +
+	"conditions\x18\x03 \x03(\v2$.holdfast.peerapi.v1.SwitchConditionR\n" +
+	"conditions\"\xd8\x01\n" +
 	"\x14QuerySwitchesRequest\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1f\n" +
@@ -587,7 +668,15 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
 	"hypervisor\x12'\n" +
 	"\x0freceipt_version\x18\x02 \x01(\x04R\x0ereceiptVersion\x12%\n" +
-	"\x0eswitch_version\x18\x03 \x01(\x04R\rswitchVersion2\x9c\x03\n" +
+	"\x0eswitch_version\x18\x03 \x01(\x04R\rswitchVersion\"\xab\x01\n" +
+	"\x0fSwitchCondition\x12\x1e\n" +
+	"\n" +
+	"hypervisor\x18\x01 \x01(\tR\n" +
+	"hypervisor\x12\x1f\n" +
+	"\vhold_reason\x18\x02 \x01(\tR\n" +
+	"holdReason\x12!\n" +
+	"\fswitch_error\x18\x03 \x01(\tR\vswitchError\x124\n" +
+	"\x06health\x18\x04 \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health2\x9c\x03\n" +
 	"\vPeerService\x12O\n" +
 	"\tGetReport\x12%.holdfast.peerapi.v1.GetReportRequest\x1a\x1b.holdfast.peerapi.v1.Report\x12l\n" +
 	"\x0fWaitForSwitches\x12+.holdfast.peerapi.v1.WaitForSwitchesRequest\x1a,.holdfast.peerapi.v1.WaitForSwitchesResponse\x12f\n" +
@@ -606,7 +695,7 @@ func file_internal_controller_peerapi_peer_proto_rawDescGZIP() []byte {
 	return file_internal_controller_peerapi_peer_proto_rawDescData
 }
 
-var file_internal_controller_peerapi_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_controller_peerapi_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_controller_peerapi_peer_proto_goTypes = []any{
 	(*GetReportRequest)(nil),        // 0: holdfast.peerapi.v1.GetReportRequest
 	(*Report)(nil),                  // 1: holdfast.peerapi.v1.Report
@@ -617,30 +706,34 @@ var file_internal_controller_peerapi_peer_proto_goTypes = []any{
 	(*ListWitnessesRequest)(nil),    // 6: holdfast.peerapi.v1.ListWitnessesRequest
 	(*ListWitnessesResponse)(nil),   // 7: holdfast.peerapi.v1.ListWitnessesResponse
 	(*Witness)(nil),                 // 8: holdfast.peerapi.v1.Witness
-	(*v1.LocalStatus)(nil),          // 9: holdfast.v1.LocalStatus
-	(*v1.AgentStatus)(nil),          // 10: holdfast.v1.AgentStatus
-	(protocol.Query_Kind)(0),        // 11: holdfast.protocol.v1.Query.Kind
-	(*protocol.Reply)(nil),          // 12: holdfast.protocol.v1.Reply
+	(*SwitchCondition)(nil),         // 9: holdfast.peerapi.v1.SwitchCondition
+	(*v1.LocalStatus)(nil),          // 10: holdfast.v1.LocalStatus
+	(*v1.AgentStatus)(nil),          // 11: holdfast.v1.AgentStatus
+	(protocol.Query_Kind)(0),        // 12: holdfast.protocol.v1.Query.Kind
+	(*protocol.Reply)(nil),          // 13: holdfast.protocol.v1.Reply
+	(*protocol.Health)(nil),         // 14: holdfast.protocol.v1.Health
 }
 var file_internal_controller_peerapi_peer_proto_depIdxs = []int32{
-	9,  // 0: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
-	10, // 1: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
-	11, // 2: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	12, // 3: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
-	8,  // 4: holdfast.peerapi.v1.ListWitnessesResponse.witnesses:type_name -> holdfast.peerapi.v1.Witness
-	0,  // 5: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
-	2,  // 6: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
-	4,  // 7: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
-	6,  // 8: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
-	1,  // 9: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
-	3,  // 10: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
-	5,  // 11: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
-	7,  // 12: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	10, // 0: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
+	11, // 1: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
+	9,  // 2: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
+	12, // 3: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	13, // 4: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
+	8,  // 5: holdfast.peerapi.v1.ListWitnessesResponse.witnesses:type_name -> holdfast.peerapi.v1.Witness
+	14, // 6: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
+	0,  // 7: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
+	2,  // 8: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
+	4,  // 9: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
+	6,  // 10: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
+	1,  // 11: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
+	3,  // 12: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
+	5,  // 13: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
+	7,  // 14: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_peerapi_peer_proto_init() }
@@ -654,7 +747,7 @@ func file_internal_controller_peerapi_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_peerapi_peer_proto_rawDesc), len(file_internal_controller_peerapi_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
