@@ -55,6 +55,8 @@ type Config struct {
 	Switch      vswitch.Switch
 	// RuntimeDirectory, unless empty, keeps the input across agent restarts.
 	RuntimeDirectory string
+	// StateDirectory, unless empty, keeps the learned controllers across restarts and reboots.
+	StateDirectory string
 	// Dial, unless nil, replaces the TCP dialer.
 	Dial   func(ctx context.Context, controller Controller) (net.Conn, error)
 	Tuning Tuning
@@ -168,6 +170,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	// The retained input is restored before any Hello can supersede its epoch.
 	a.table.repair()
 	group.Go(func() { a.table.repairContinuously(ctx) })
+	group.Go(func() { a.selector.learned.saveContinuously(ctx) })
 
 	for failureCount := 0; wait.SleepUntilSignal(ctx, a.getRetryDelay(failureCount), nil); failureCount++ {
 		isLastResort := failureCount >= immediateAttemptCount

@@ -51,6 +51,7 @@ func (m searchMode) getStagger() time.Duration {
 type selector struct {
 	config  Config
 	witness *witness
+	learned *learnedControllers
 	standby *link
 	// penalties gives the end of a penalty, by address.
 	penalties       map[string]time.Time
@@ -65,19 +66,18 @@ type selector struct {
 }
 
 func newSelector(config Config, witness *witness) *selector {
-	ranked := slices.Clone(config.Controllers)
-	for index := range ranked {
-		ranked[index].Weight = 1
-	}
+	learned := loadLearnedControllers(config)
+	ranked := learned.listInitialControllers()
 	protocol.RankControllers(config.Hypervisor, ranked)
 	return &selector{
-		config: config, witness: witness, penalties: map[string]time.Time{}, ranked: ranked,
+		config: config, witness: witness, learned: learned, penalties: map[string]time.Time{}, ranked: ranked,
 		dialLimiter: rate.NewLimiter(rate.Every(dialInterval), dialBurst), jitter: newJitter(config.Hypervisor, 1),
 	}
 }
 
 // setPlacement ranks the announced controllers. Seeds with other addresses remain as last choices.
 func (s *selector) setPlacement(welcome *protocol.Welcome) {
+	s.learned.recordPlacement(welcome.Controllers)
 	var ranked []Controller
 	for _, placed := range welcome.Controllers {
 		ranked = append(ranked, Controller{Name: placed.Name, Address: placed.Address, Weight: placed.Weight})

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -92,6 +94,7 @@ func newAgentCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Hypervisor, "hypervisor", "", "`ID` of this hypervisor (default: the name in the certificate)")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", "", "`directory` that survives restarts but not reboots, such as /run/holdfast-agent")
+	flags.StringVar(&config.StateDirectory, "state-directory", "", "`directory` that keeps the learned controllers across reboots (default: $STATE_DIRECTORY, which systemd sets, or --runtime-directory)")
 	addCredentialFlags(flags, &files)
 	options, switchOptions := addAgentFlags(flags), addSwitchFlags(flags)
 	addDaemonFlags(command)
@@ -102,6 +105,7 @@ func newAgentCommand() *cobra.Command {
 		if config.Credentials, err = pki.LoadCredentials(files); err != nil {
 			return err
 		}
+		config.StateDirectory = cmp.Or(config.StateDirectory, os.Getenv("STATE_DIRECTORY"), config.RuntimeDirectory)
 		if config.Hypervisor == "" {
 			config.Hypervisor = config.Credentials.GetIdentity().Name
 		}

@@ -1,7 +1,8 @@
 # Each key is a flag of `holdfast agent --help`. The hypervisor ID is the name
 # in the certificate, so this file can be the same on every host.
 
-# Agent addresses of some controllers. The agent learns the others.
+# Agent addresses of some controllers. The agent learns the others, and
+# keeps them in /var/lib/holdfast-agent until this list changes.
 controllers:
   - controller-0.example.net:7402
   - controller-1.example.net:7402
