@@ -13,8 +13,8 @@ import (
 	"net/netip"
 )
 
-// Entry is one key and value of a partition. The top four bits of Key are its
-// Kind, so a valid Key is never zero. The types in kinds.go give the layouts.
+// Entry is one key and value of a partition. The top four or eight bits of Key
+// are its Kind, so a valid Key is never zero. The types in kinds.go give the layouts.
 type Entry struct {
 	Key   uint64
 	Value uint64
@@ -27,10 +27,18 @@ type Record struct {
 }
 
 // Kind returns the type of the entry.
-func (e Entry) Kind() Kind { return Kind(e.Key >> kindShift) }
+func (e Entry) Kind() Kind {
+	if e.Key>>extendedKindShift >= uint64(firstExtendedKind) {
+		return Kind(e.Key >> extendedKindShift)
+	}
+	return Kind(e.Key >> kindShift)
+}
 
 // IsValid reports whether the entry is of a known kind.
-func (e Entry) IsValid() bool { return e.Kind() != 0 && e.Kind() < kindLimit }
+func (e Entry) IsValid() bool {
+	kind := e.Kind()
+	return kind != 0 && kind < kindLimit || kind >= firstExtendedKind && kind < extendedKindLimit
+}
 
 // PartitionKind is the type of a partition.
 type PartitionKind uint8
@@ -39,7 +47,7 @@ type PartitionKind uint8
 const (
 	// PartitionNetwork holds a network's MACLocation and Neighbor entries.
 	PartitionNetwork PartitionKind = iota + 1
-	// PartitionRouter holds a router's RouterInterface and Route entries.
+	// PartitionRouter holds a router's RouterInterface, Route and Domain* entries.
 	PartitionRouter
 	// PartitionRules holds a security group's Rule entries.
 	PartitionRules
@@ -47,11 +55,13 @@ const (
 	PartitionSources
 	// PartitionDestinations holds the same entries for egress rules.
 	PartitionDestinations
-	// PartitionLocalPorts holds a hypervisor's Port* entries.
+	// PartitionLocalPorts holds a hypervisor's Host and Port* entries.
 	PartitionLocalPorts
 	// PartitionAttachment holds no entries. It stands for a local port in a
 	// network, and depends on that network and on the network's router.
 	PartitionAttachment
+	// PartitionTunnelPeers holds the cluster's TunnelPeers entries.
+	PartitionTunnelPeers
 )
 
 // PartitionID identifies a partition: a resource number above four bits of

@@ -28,6 +28,18 @@ const (
 	kindLimit
 )
 
+// The extended kinds take eight bits of a key, whose first four are all ones.
+const (
+	KindHost Kind = firstExtendedKind + iota
+	KindTunnelPeers
+	KindPortZone
+	KindDomainNetwork
+	KindDomainPrefix
+
+	extendedKindLimit
+	firstExtendedKind Kind = 0xf0
+)
+
 // Ranges of the numbers that the state machine allocates. All start at 1.
 const (
 	MaxNetwork       = 1<<24 - 1 // A Geneve VNI.
@@ -37,13 +49,19 @@ const (
 )
 
 const (
-	kindShift = 60
-	slotShift = 44
-	macMask   = 1<<48 - 1
+	kindShift         = 60
+	extendedKindShift = 56
+	ownerShift        = 48
+	slotShift         = 44
+	macMask           = 1<<48 - 1
 )
 
 func newEntry(kind Kind, key, value uint64) Entry {
 	return Entry{uint64(kind)<<kindShift | key, value}
+}
+
+func newExtendedEntry(kind Kind, key, value uint64) Entry {
+	return Entry{uint64(kind)<<extendedKindShift | key, value}
 }
 
 func encodeBool(value bool) uint64 {
@@ -75,13 +93,19 @@ func (e Entry) MACLocation() MACLocation { return MACLocation{MAC(e.Key & macMas
 type Neighbor struct {
 	IP  IP
 	MAC MAC
+	// Owner is 0 for a router interface, and at feature version 1.
+	Owner Owner
 }
 
 // Encode returns the entry.
-func (n Neighbor) Encode() Entry { return newEntry(KindNeighbor, uint64(n.IP), uint64(n.MAC)) }
+func (n Neighbor) Encode() Entry {
+	return newEntry(KindNeighbor, uint64(n.IP), uint64(n.Owner)<<ownerShift|uint64(n.MAC))
+}
 
 // Neighbor decodes an entry of KindNeighbor.
-func (e Entry) Neighbor() Neighbor { return Neighbor{IP(e.Key), MAC(e.Value)} }
+func (e Entry) Neighbor() Neighbor {
+	return Neighbor{IP(e.Key), MAC(e.Value & macMask), Owner(e.Value >> ownerShift)}
+}
 
 // RouterInterface attaches a network to the partition's router.
 type RouterInterface struct {

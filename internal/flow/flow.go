@@ -22,7 +22,7 @@ func (k Key) Compare(other Key) int {
 }
 
 // Flow is the compact, pointer-free form of a flow. Value holds the operands of
-// its actions, and its top 8 bits are zero.
+// its actions, and is never all ones.
 type Flow struct {
 	Key   Key
 	Value uint64

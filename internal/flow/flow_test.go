@@ -15,7 +15,7 @@ func TestRulesKeepTheirInvariants(t *testing.T) {
 	for _, current := range vswitchtest.NewSampleTable() {
 		rule := current.Expand()
 		require.NotZero(t, current.Key)
-		require.Zero(t, current.Value>>56, "%s", rule)
+		require.NotZero(t, ^current.Value, "%s", rule)
 		require.NotEmpty(t, rule.Table.Name(), "%s", rule)
 		require.True(t, slices.IsSortedFunc(rule.Matches, func(a, b flow.Match) int { return cmp.Compare(a.Field, b.Field) }), "%s", rule)
 		for _, match := range rule.Matches {
@@ -23,7 +23,7 @@ func TestRulesKeepTheirInvariants(t *testing.T) {
 		}
 		for index, action := range rule.Actions {
 			switch action := action.(type) {
-			case flow.Resubmit, flow.Track, flow.Conjunction:
+			case flow.Track, flow.CommitMark, flow.Conjunction:
 				require.Len(t, rule.Actions, index+1, "%s", rule)
 			case flow.Move:
 				require.Equal(t, action.Source.Width(), action.Destination.Width(), "%s", rule)

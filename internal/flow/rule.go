@@ -18,6 +18,8 @@ type Field uint8
 const (
 	FieldConjunctionID Field = iota
 	FieldConntrackState
+	FieldConntrackZone
+	FieldConntrackMark
 	FieldConntrackSourceIP
 	FieldConntrackDestinationIP
 	FieldConntrackProtocol
@@ -31,7 +33,12 @@ const (
 	FieldRegister5
 	FieldRegister6
 	FieldRegister7
+	FieldRegister8
+	FieldRegister9
+	FieldRegister10
+	FieldRegister11
 	FieldTunnelID
+	FieldTunnelSource
 	FieldTunnelDestination
 	FieldMetadata
 	FieldInPort
@@ -46,6 +53,7 @@ const (
 	FieldARPSenderMAC
 	FieldARPTargetMAC
 	FieldTTL
+	FieldFragment // NXM_NX_IP_FRAG, matched only on 0: not a fragment.
 
 	// FieldCount is the number of fields.
 	FieldCount
@@ -92,8 +100,8 @@ type Match struct {
 // IsExact reports whether Mask covers the whole field.
 func (m Match) IsExact() bool { return m.Mask == m.Field.FullMask() }
 
-// Action is one of SetField, Move, DecrementTTL, Resubmit, Output, Track,
-// Commit and Conjunction.
+// Action is one of SetField, Move, MoveBits, Push, Pop, DecrementTTL, Resubmit,
+// Output, Track, Commit, CommitMark and Conjunction.
 type Action interface {
 	appendText(text []byte) []byte
 }
@@ -107,11 +115,23 @@ type SetField struct {
 // Move copies Source to Destination, which has the same width (NXAST_REG_MOVE).
 type Move struct{ Source, Destination Field }
 
+// MoveBits copies the low BitCount bits of Source to the bits of Destination from Offset on.
+type MoveBits struct {
+	Source, Destination Field
+	Offset, BitCount    uint8
+}
+
+// Push saves Field on the packet's stack (NXAST_STACK_PUSH).
+type Push struct{ Field Field }
+
+// Pop restores Field from the packet's stack (NXAST_STACK_POP).
+type Pop struct{ Field Field }
+
 // DecrementTTL decrements the IP TTL.
 type DecrementTTL struct{}
 
 // Resubmit continues in Table (NXAST_RESUBMIT_TABLE, with in_port unchanged).
-// It is always the last action.
+// Any later actions run when the lookups from there have ended.
 type Resubmit struct{ Table Table }
 
 // Output sends the packet to an OpenFlow port.
@@ -136,6 +156,15 @@ type Track struct {
 // Commit stores the packet's connection in the conntrack zone given by the low
 // 16 bits of Zone (NXAST_CT with NX_CT_F_COMMIT and no recirculation).
 type Commit struct{ Zone Field }
+
+// CommitMark is Commit, but it also copies Mark to the connection's ct_mark, sets the
+// conntrack fields and continues in Table. With Force it first deletes a connection
+// of which the packet is a reply. It is always the last action.
+type CommitMark struct {
+	Zone, Mark Field
+	Table      Table
+	Force      bool
+}
 
 // Conjunction makes the flow part of a clause of conjunction ID. Clause counts
 // from 1, as in the text form; NXAST_CONJUNCTION counts from 0. It is always

@@ -30,6 +30,13 @@ const (
 	shapeRule
 	shapeMember
 	shapeConjunction
+	shapeIsolation
+	shapeTunnelDestination
+	shapeTunnelOutput
+	shapeTunnelPeers
+	shapePortZone
+	shapeDomainNetwork
+	shapeDomainPrefix
 )
 
 const shapeShift = 56
@@ -94,9 +101,9 @@ func NewRemoteMAC(network uint32, location entry.MACLocation) Flow {
 	return newFlow(shapeRemoteMAC, uint64(network), uint64(location.MAC), uint64(location.TunnelIP))
 }
 
-// NewNeighbor resolves an IP of network, for the ARP responder and for routing.
+// NewNeighbor resolves an IP of network, for the ARP responder, for routing and for the lookup of owners.
 func NewNeighbor(network uint32, neighbor entry.Neighbor) Flow {
-	return newFlow(shapeNeighbor, uint64(network), uint64(neighbor.IP), uint64(neighbor.MAC))
+	return newFlow(shapeNeighbor, uint64(network), uint64(neighbor.IP), neighbor.Encode().Value)
 }
 
 // NewRouterInput passes packets for an interface's MAC to router.
@@ -206,9 +213,7 @@ func (f Flow) Expand() Rule {
 			[]Match{matchExact(RegisterNetwork, scope), matchExact(FieldEthDestination, operands)},
 			[]Action{SetField{FieldTunnelID, scope}, SetField{FieldTunnelDestination, value}, Output{PortTunnel}}}
 	case shapeNeighbor:
-		return Rule{TableNeighbors, priorityNormal,
-			[]Match{matchExact(RegisterNeighborIP, operands), matchExact(RegisterNetwork, scope)},
-			[]Action{SetField{FieldEthDestination, value}, Resubmit{TableResolved}}}
+		return expandNeighbor(scope, entry.Entry{Key: operands, Value: value}.Neighbor())
 	case shapeRouterInput:
 		return Rule{TableRouterInput, priorityNormal,
 			[]Match{matchExact(RegisterNetwork, scope), matchExact(FieldEthDestination, operands)},
@@ -236,8 +241,22 @@ func (f Flow) Expand() Rule {
 			[]Match{matchExact(FieldConjunctionID, group)},
 			[]Action{Resubmit{TableCommit}}}
 	default:
-		panic(fmt.Sprintf("flow key %#x has the unknown shape %d", f.Key, kind))
+		rule, found := expandIsolation(kind, scope, operands, value)
+		if !found {
+			panic(fmt.Sprintf("flow key %#x has the unknown shape %d", f.Key, kind))
+		}
+		return rule
 	}
+}
+
+func expandNeighbor(network uint64, neighbor entry.Neighbor) Rule {
+	actions := append(make([]Action, 0, 3), SetField{FieldEthDestination, uint64(neighbor.MAC)})
+	if neighbor.Owner != 0 {
+		actions = append(actions, SetField{RegisterOwner, uint64(neighbor.Owner)})
+	}
+	return Rule{TableNeighbors, priorityNormal,
+		[]Match{matchExact(RegisterNeighborIP, uint64(neighbor.IP)), matchExact(RegisterNetwork, network)},
+		append(actions, Resubmit{TableResolved})}
 }
 
 func expandRoute(router uint64, route entry.Route) Rule {

@@ -1,5 +1,7 @@
 package flow
 
+import "slices"
+
 var (
 	matchIPv4      = matchExact(FieldEthType, EthTypeIPv4)
 	matchARP       = matchExact(FieldEthType, EthTypeARP)
@@ -86,7 +88,25 @@ var staticRules = []Rule{
 	{Table: TableOutput},
 }
 
-// AppendStatic appends the flows that every table contains.
+// replacedStatic has the static flows that those of AppendHost replace: the ones
+// that admit IPv4 from the tunnel, pass it to conntrack and commit it.
+var replacedStatic = slices.DeleteFunc(AppendStatic(nil), func(f Flow) bool {
+	rule := staticRules[f.Key[1]]
+	isReplacedTable := rule.Table == TableClassify || rule.Table == TableConntrack || rule.Table == TableCommit
+	return !isReplacedTable || len(rule.Matches) == 0 || rule.Matches[0] == matchARP
+})
+
+// AppendReplacedStatic appends those flows of AppendStatic that a table has only if its view has no entry.Host.
+func AppendReplacedStatic(flows []Flow) []Flow { return append(flows, replacedStatic...) }
+
+// AppendCommonStatic appends the other flows of AppendStatic, which every table contains.
+func AppendCommonStatic(flows []Flow) []Flow {
+	start := len(flows)
+	flows = AppendStatic(flows)
+	return flows[:start+len(slices.DeleteFunc(flows[start:], func(f Flow) bool { return slices.Contains(replacedStatic, f) }))]
+}
+
+// AppendStatic appends the table of an empty view.
 func AppendStatic(flows []Flow) []Flow {
 	for index := range staticRules {
 		flows = append(flows, newFlow(shapeStatic, 0, uint64(index), 0))
@@ -104,4 +124,10 @@ func appendPrefix(matches []Match, field Field, value uint64, length uint8) []Ma
 		return matches
 	}
 	return append(matches, Match{field, value, field.FullMask() &^ (field.FullMask() >> length)})
+}
+
+// IsStatic reports whether the flow has no operands from any entry.
+func (f Flow) IsStatic() bool {
+	kind := shape(f.Key[0] >> shapeShift)
+	return kind == shapeStatic || kind == shapeIsolation
 }

@@ -3,43 +3,59 @@ package flow
 // Table is an OpenFlow table number.
 type Table uint8
 
-// The tables. All numbers but 0 have two digits, so that sorted text is in table order.
+// The tables. All numbers but 0 and 1 have two digits, so that sorted text is in table order.
 const (
-	TableClassify     Table = 0
-	TablePortSecurity Table = 10
-	TablePortContext  Table = 15
-	TableConntrack    Table = 20
-	TableGroups       Table = 30
-	TableDirection    Table = 31
-	TableEgressRules  Table = 32
-	TableIngressRules Table = 33
-	TableCommit       Table = 35
-	TableRouterInput  Table = 40
-	TableRoutes       Table = 45
-	TableNeighbors    Table = 50
-	TableResolved     Table = 55
-	TableLocalSwitch  Table = 60
-	TableRemoteSwitch Table = 65
-	TableOutput       Table = 70
+	TableClassify      Table = 0
+	TableTunnelSource  Table = 1
+	TablePortSecurity  Table = 10
+	TablePortContext   Table = 15
+	TableConntrack     Table = 20
+	TableZone          Table = 21
+	TableOwners        Table = 22
+	TableDomainRouter  Table = 23
+	TableDomainNetwork Table = 24
+	TableOwnerCheck    Table = 25
+	TableReplace       Table = 26
+	TableGroups        Table = 30
+	TableDirection     Table = 31
+	TableEgressRules   Table = 32
+	TableIngressRules  Table = 33
+	TableCommit        Table = 35
+	TableAdmitted      Table = 36
+	TableRouterInput   Table = 40
+	TableRoutes        Table = 45
+	TableNeighbors     Table = 50
+	TableResolved      Table = 55
+	TableLocalSwitch   Table = 60
+	TableRemoteSwitch  Table = 65
+	TableOutput        Table = 70
 )
 
 var tableDescriptions = map[Table]struct{ name, dropReason string }{
-	TableClassify:     {"classify", "the input port is not bound to a port, or the tunnel packet is not IPv4"},
-	TablePortSecurity: {"port security", "the packet is not untagged IPv4 or an ARP request for another address, from the port's MAC and one of its IPs"},
-	TablePortContext:  {"port context", "the port has no network"},
-	TableConntrack:    {"conntrack", "the packet is neither IPv4 nor ARP"},
-	TableGroups:       {"security groups", "no rule of the port's security groups admits the connection"},
-	TableDirection:    {"connection direction", "conntrack found the packet invalid"},
-	TableEgressRules:  {"egress rules", "no egress rule matches"},
-	TableIngressRules: {"ingress rules", "no ingress rule matches"},
-	TableCommit:       {"commit", "the connection was not committed"},
-	TableRouterInput:  {"router input", "the destination MAC is not the router's"},
-	TableRoutes:       {"routes", "no route matches, the TTL expired, or the destination is multicast or broadcast"},
-	TableNeighbors:    {"neighbors", "no port or router interface of the network has the IP"},
-	TableResolved:     {"ARP reply and router output", "the destination network has no router interface"},
-	TableLocalSwitch:  {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
-	TableRemoteSwitch: {"remote switching", "no bound port of the network has the destination MAC"},
-	TableOutput:       {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
+	TableClassify:      {"classify", "the input port is not bound to a port, or the tunnel packet is not IPv4 or not for this hypervisor's tunnel IP"},
+	TableTunnelSource:  {"tunnel source", "no registered hypervisor has the tunnel packet's source IP"},
+	TablePortSecurity:  {"port security", "the packet is not untagged IPv4 or an ARP request for another address, from the port's MAC and one of its IPs"},
+	TablePortContext:   {"port context", "the port has no network"},
+	TableConntrack:     {"conntrack", "the packet is neither IPv4 nor ARP"},
+	TableZone:          {"conntrack zone", "conntrack returned the packet from another port's zone"},
+	TableOwners:        {"address owners", "conntrack found the packet invalid"},
+	TableDomainRouter:  {"owner lookup: router", "the lookup failed"},
+	TableDomainNetwork: {"owner lookup: network", "the lookup failed"},
+	TableOwnerCheck:    {"owner check", "the owners were not compared"},
+	TableReplace:       {"connection of former owners", "the packet belongs to a connection of a former owner of one of its addresses"},
+	TableGroups:        {"security groups", "no rule of the port's security groups admits the connection"},
+	TableDirection:     {"connection direction", "conntrack found the packet invalid"},
+	TableEgressRules:   {"egress rules", "no egress rule matches"},
+	TableIngressRules:  {"ingress rules", "no ingress rule matches"},
+	TableCommit:        {"commit", "the connection was not committed"},
+	TableAdmitted:      {"admitted", "the port is neither sending nor receiving"},
+	TableRouterInput:   {"router input", "the destination MAC is not the router's"},
+	TableRoutes:        {"routes", "no route matches, the TTL expired, or the destination is multicast or broadcast"},
+	TableNeighbors:     {"neighbors", "no port or router interface of the network has the IP"},
+	TableResolved:      {"ARP reply and router output", "the destination network has no router interface"},
+	TableLocalSwitch:   {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
+	TableRemoteSwitch:  {"remote switching", "no bound port of the network has the destination MAC"},
+	TableOutput:        {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
 }
 
 // Name returns the table's purpose in a few words.
@@ -68,6 +84,14 @@ const (
 	RegisterNeighborIP = FieldRegister6
 	// RegisterRouted is 1 once the packet has left a router.
 	RegisterRouted = FieldRegister7
+	// RegisterOwner is the entry.Owner of RegisterNeighborIP.
+	RegisterOwner = FieldRegister8
+	// RegisterMark is the ct_mark that the connection must have: the current owners of its source and destination.
+	RegisterMark = FieldRegister9
+	// RegisterPhase is the conntrack action that the packet has passed last for the current port.
+	RegisterPhase = FieldRegister10
+	// RegisterIsOwnerLookup is 1 while TableNeighbors serves TableOwners.
+	RegisterIsOwnerLookup = FieldRegister11
 )
 
 const (

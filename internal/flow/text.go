@@ -26,6 +26,8 @@ var fieldSyntaxes = [FieldCount]struct {
 }{
 	FieldConjunctionID:            {"conj_id", "conj_id", "NXM_NX_CONJ_ID", 32, decimal},
 	FieldConntrackState:           {"ct_state", "ct_state", "NXM_NX_CT_STATE", 32, hexadecimal},
+	FieldConntrackZone:            {"ct_zone", "ct_zone", "NXM_NX_CT_ZONE", 16, decimal},
+	FieldConntrackMark:            {"ct_mark", "ct_mark", "NXM_NX_CT_MARK", 32, hexadecimal},
 	FieldConntrackSourceIP:        {"ct_nw_src", "ct_nw_src", "NXM_NX_CT_NW_SRC", 32, dottedIP},
 	FieldConntrackDestinationIP:   {"ct_nw_dst", "ct_nw_dst", "NXM_NX_CT_NW_DST", 32, dottedIP},
 	FieldConntrackProtocol:        {"ct_nw_proto", "ct_nw_proto", "NXM_NX_CT_NW_PROTO", 8, decimal},
@@ -39,7 +41,12 @@ var fieldSyntaxes = [FieldCount]struct {
 	FieldRegister5:                {"reg5", "reg5", "NXM_NX_REG5", 32, hexadecimal},
 	FieldRegister6:                {"reg6", "reg6", "NXM_NX_REG6", 32, hexadecimal},
 	FieldRegister7:                {"reg7", "reg7", "NXM_NX_REG7", 32, hexadecimal},
+	FieldRegister8:                {"reg8", "reg8", "NXM_NX_REG8", 32, hexadecimal},
+	FieldRegister9:                {"reg9", "reg9", "NXM_NX_REG9", 32, hexadecimal},
+	FieldRegister10:               {"reg10", "reg10", "NXM_NX_REG10", 32, hexadecimal},
+	FieldRegister11:               {"reg11", "reg11", "NXM_NX_REG11", 32, hexadecimal},
 	FieldTunnelID:                 {"tun_id", "tun_id", "NXM_NX_TUN_ID", 64, hexadecimal},
+	FieldTunnelSource:             {"tun_src", "tun_src", "NXM_NX_TUN_IPV4_SRC", 32, dottedIP},
 	FieldTunnelDestination:        {"tun_dst", "tun_dst", "NXM_NX_TUN_IPV4_DST", 32, dottedIP},
 	FieldMetadata:                 {"metadata", "metadata", "OXM_OF_METADATA", 64, hexadecimal},
 	FieldInPort:                   {"in_port", "in_port", "OXM_OF_IN_PORT", 32, decimal},
@@ -54,6 +61,7 @@ var fieldSyntaxes = [FieldCount]struct {
 	FieldARPSenderMAC:             {"arp_sha", "arp_sha", "NXM_NX_ARP_SHA", 48, colonMAC},
 	FieldARPTargetMAC:             {"arp_tha", "arp_tha", "NXM_NX_ARP_THA", 48, colonMAC},
 	FieldTTL:                      {"nw_ttl", "nw_ttl", "NXM_NX_IP_TTL", 8, decimal},
+	FieldFragment:                 {"nw_frag", "ip_frag", "NXM_NX_IP_FRAG", 8, decimal},
 }
 
 // String returns the rule as `ovs-ofctl -O OpenFlow14 --no-stats dump-flows`
@@ -96,6 +104,8 @@ func (m Match) appendText(text []byte) []byte {
 		return append(text, "ip"...)
 	case m.Field == FieldEthType && m.Value == EthTypeARP:
 		return append(text, "arp"...)
+	case m.Field == FieldFragment && m.Value == 0:
+		return append(text, "nw_frag=no"...)
 	}
 	syntax := &fieldSyntaxes[m.Field]
 	text = append(append(text, syntax.matchName...), '=')
@@ -106,6 +116,8 @@ func (m Match) appendText(text []byte) []byte {
 		return syntax.notation.appendValue(text, m.Value)
 	case syntax.notation == dottedIP:
 		return decimal.appendValue(append(dottedIP.appendValue(text, m.Value), '/'), uint64(bits.OnesCount64(m.Mask)))
+	case syntax.width == 32:
+		return hexadecimal.appendValue(append(hexadecimal.appendValue(text, m.Value), '/'), m.Mask)
 	}
 	return fmt.Appendf(text, "%#x/%#x", m.Value, m.Mask)
 }
@@ -132,6 +144,19 @@ func (a Move) appendText(text []byte) []byte {
 	return fmt.Appendf(text, "move:%s[]->%s[]", fieldSyntaxes[a.Source].moveName, fieldSyntaxes[a.Destination].moveName)
 }
 
+func (a MoveBits) appendText(text []byte) []byte {
+	return fmt.Appendf(text, "move:%s[0..%d]->%s[%d..%d]",
+		fieldSyntaxes[a.Source].moveName, a.BitCount-1, fieldSyntaxes[a.Destination].moveName, a.Offset, a.Offset+a.BitCount-1)
+}
+
+func (a Push) appendText(text []byte) []byte {
+	return fmt.Appendf(text, "push:%s[]", fieldSyntaxes[a.Field].moveName)
+}
+
+func (a Pop) appendText(text []byte) []byte {
+	return fmt.Appendf(text, "pop:%s[]", fieldSyntaxes[a.Field].moveName)
+}
+
 func (DecrementTTL) appendText(text []byte) []byte { return append(text, "dec_ttl"...) }
 
 func (a Resubmit) appendText(text []byte) []byte { return fmt.Appendf(text, "resubmit(,%d)", a.Table) }
@@ -149,6 +174,15 @@ func (a Track) appendText(text []byte) []byte {
 
 func (a Commit) appendText(text []byte) []byte {
 	return fmt.Appendf(text, "ct(commit,zone=%s[0..15])", fieldSyntaxes[a.Zone].moveName)
+}
+
+func (a CommitMark) appendText(text []byte) []byte {
+	text = append(text, "ct(commit,"...)
+	if a.Force {
+		text = append(text, "force,"...)
+	}
+	text = fmt.Appendf(text, "table=%d,zone=%s[0..15],exec(", a.Table, fieldSyntaxes[a.Zone].moveName)
+	return append(Move{a.Mark, FieldConntrackMark}.appendText(text), "))"...)
 }
 
 func (a Conjunction) appendText(text []byte) []byte {

@@ -33,8 +33,10 @@ var indexPool = sync.Pool{New: func() any { return new(indexTable) }}
 func (p *Pipeline) Diff(removed, added []entry.Record, batch *vswitch.Batch) {
 	firstPut := len(batch.Puts)
 	batch.Puts = slices.Grow(batch.Puts, len(added))
+	addsHost, removesHost := false, false
 	for _, record := range added {
 		batch.Puts = p.AppendFlows(batch.Puts, record)
+		addsHost = addsHost || isHost(record)
 	}
 	puts := batch.Puts[firstPut:]
 	var indexes *indexTable
@@ -51,6 +53,7 @@ func (p *Pipeline) Diff(removed, added []entry.Record, batch *vswitch.Batch) {
 	anyUnchanged := false
 	var buffer [maxFlowsPerRecord]flow.Flow
 	for _, record := range removed {
+		removesHost = removesHost || isHost(record)
 		for _, previous := range p.AppendFlows(buffer[:0], record) {
 			switch index, found := findKey(puts, previous.Key, indexes); {
 			case !found:
@@ -63,6 +66,14 @@ func (p *Pipeline) Diff(removed, added []entry.Record, batch *vswitch.Batch) {
 	if anyUnchanged {
 		puts = slices.DeleteFunc(puts, func(put flow.Flow) bool { return put.Value == unchangedValue })
 		batch.Puts = batch.Puts[:firstPut+len(puts)]
+	}
+	switch {
+	case addsHost && !removesHost:
+		for _, replaced := range flow.AppendReplacedStatic(nil) {
+			batch.Deletes = append(batch.Deletes, replaced.Key)
+		}
+	case removesHost && !addsHost:
+		batch.Puts = flow.AppendReplacedStatic(batch.Puts)
 	}
 }
 

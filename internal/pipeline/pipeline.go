@@ -3,7 +3,8 @@
 //
 // An entry's flows depend only on the entry, its partition and the bindings,
 // and no two entries of one view share a flow key. The pipeline therefore keeps
-// no state per flow.
+// no state per flow. It knows no feature version either: the views of each
+// version have other entries. An entry.Host replaces a few static flows.
 package pipeline
 
 import (
@@ -36,14 +37,21 @@ var compileBuffers = sync.Pool{New: func() any { return new([]flow.Flow) }}
 func (p *Pipeline) Compile(records iter.Seq[entry.Record]) []flow.Flow {
 	buffer := compileBuffers.Get().(*[]flow.Flow)
 	defer compileBuffers.Put(buffer)
-	*buffer = flow.AppendStatic((*buffer)[:0])
+	*buffer = flow.AppendCommonStatic((*buffer)[:0])
+	hasHost := false
 	for record := range records {
 		*buffer = p.AppendFlows(*buffer, record)
+		hasHost = hasHost || isHost(record)
+	}
+	if !hasHost {
+		*buffer = flow.AppendReplacedStatic(*buffer)
 	}
 	return slices.Clone(*buffer)
 }
 
-// maxFlowsPerRecord bounds the number of flows that AppendFlows appends.
+func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }
+
+// maxFlowsPerRecord bounds the number of flows that AppendFlows appends, except for an entry.Host.
 const maxFlowsPerRecord = 3
 
 // AppendFlows appends the flows of one record. It is the only mapping from
@@ -78,6 +86,16 @@ func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Fl
 		return append(flows, flow.NewSourceIP(source), flow.NewSourceARP(source), flow.NewOwnARP(source))
 	case entry.KindPortGroup:
 		return append(flows, flow.NewPortGroup(record.PortGroup()))
+	case entry.KindHost:
+		return flow.AppendHost(flows, record.Host())
+	case entry.KindTunnelPeers:
+		return append(flows, flow.NewTunnelPeers(record.TunnelPeers()))
+	case entry.KindPortZone:
+		return append(flows, flow.NewPortZone(record.PortZone()))
+	case entry.KindDomainNetwork:
+		return append(flows, flow.NewDomainNetwork(number, record.DomainNetwork()))
+	case entry.KindDomainPrefix:
+		return append(flows, flow.NewDomainPrefix(number, record.DomainPrefix()))
 	}
 	return flows
 }

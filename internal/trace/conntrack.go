@@ -7,10 +7,14 @@ type connectionKey struct {
 	original Tuple
 }
 
-// conntrack maps each committed connection to whether it has seen a reply. It
-// models neither timeouts nor TCP flags: any packet of an unknown TCP
-// connection opens it.
-type conntrack map[connectionKey]bool
+type connection struct {
+	hasReply bool
+	mark     uint64
+}
+
+// conntrack has the committed connections. It models neither timeouts nor TCP
+// flags: any packet of an unknown TCP connection opens it.
+type conntrack map[connectionKey]connection
 
 // findConnection returns the connection that a packet with tuple belongs to.
 func (c conntrack) findConnection(zone uint16, tuple Tuple, icmp ICMPKind) (key connectionKey, reply, found bool) {
@@ -46,8 +50,8 @@ func (c conntrack) trackPacket(zone uint16, packet Packet) (state uint64, origin
 		return state | flow.StateInvalid, Tuple{}
 	case isError:
 		state |= flow.StateRelated
-	case reply || c[key]:
-		c[key] = true
+	case reply || c[key].hasReply:
+		c[key] = connection{true, c[key].mark}
 		state |= flow.StateEstablished
 	default:
 		state |= flow.StateNew
@@ -55,8 +59,14 @@ func (c conntrack) trackPacket(zone uint16, packet Packet) (state uint64, origin
 	return state, key.original
 }
 
-func (c conntrack) commitPacket(zone uint16, packet Packet) {
-	if key, _, found := c.findConnection(zone, packet.Tuple, packet.ICMP); !found {
-		c[key] = false
+// commitPacket gives the connection of a valid packet mark. With force, a reply starts a new connection.
+func (c conntrack) commitPacket(zone uint16, packet Packet, mark uint64, force bool) {
+	state, original := c.trackPacket(zone, packet)
+	if force && state&flow.StateReply != 0 {
+		delete(c, connectionKey{zone, original})
+		state, original = c.trackPacket(zone, packet)
+	}
+	if key := (connectionKey{zone, original}); state&flow.StateInvalid == 0 {
+		c[key] = connection{c[key].hasReply, mark}
 	}
 }

@@ -29,7 +29,9 @@ func NewExplainer(compiler *pipeline.Pipeline, records iter.Seq[entry.Record], g
 	for record := range records {
 		flows = compiler.AppendFlows(flows[:0], record)
 		for _, current := range flows {
-			explainer.origins[current.Key] = record
+			if !current.IsStatic() {
+				explainer.origins[current.Key] = record
+			}
 		}
 	}
 	return explainer
@@ -102,6 +104,17 @@ func (e *Explainer) describeRecord(record entry.Record) string {
 		return fmt.Sprintf("%s: has %s and %s", port(source.Slot), source.MAC, source.IP)
 	case entry.KindPortGroup:
 		return fmt.Sprintf("%s: in %s", port(record.PortGroup().Slot), group(record.PortGroup().Group))
+	case entry.KindHost:
+		return fmt.Sprintf("the hypervisor has tunnel IP %s", record.Host().TunnelIP)
+	case entry.KindTunnelPeers:
+		return fmt.Sprintf("registered hypervisors have the tunnel IPs %s", record.TunnelPeers().Prefix)
+	case entry.KindPortZone:
+		return fmt.Sprintf("%s: has conntrack zone %d", port(record.PortZone().Slot), record.PortZone().Slot)
+	case entry.KindDomainNetwork:
+		return fmt.Sprintf("%s: attached to %s", e.formatResource("router", number), network(record.DomainNetwork().Network))
+	case entry.KindDomainPrefix:
+		prefix := record.DomainPrefix()
+		return fmt.Sprintf("%s: %s is in %s", e.formatResource("router", number), prefix.Prefix, network(prefix.Network))
 	}
 	return fmt.Sprintf("entry of the unknown kind %d", record.Kind())
 }

@@ -42,15 +42,22 @@ type Step struct {
 // Result is a packet's passage through one switch.
 type Result struct {
 	Verdict Verdict
-	Steps   []Step
+	// Steps omits the lookups of a resubmit action that other actions follow.
+	Steps []Step
 	// Packet has the headers as they were after the last step.
 	Packet Packet
 	// Table is the last table that the packet reached.
 	Table flow.Table
 	// Port is an OpenFlow port number. Without bindings, it is the port's slot.
-	Port     uint32
-	TunnelIP entry.IP
-	VNI      uint32
+	Port uint32
+	Tunnel
+}
+
+// Tunnel is the outer header of a Geneve packet.
+type Tunnel struct {
+	// SourceIP is 0 if the flows leave it to the host's routes. TunnelIP is the destination.
+	SourceIP, TunnelIP entry.IP
+	VNI                uint32
 }
 
 func (r Result) String() string {
@@ -80,68 +87,21 @@ func (s *Switch) SetFlows(flows []flow.Flow) { s.classifier = newClassifier(flow
 func (s *Switch) ClearConnections() { clear(s.connections) }
 
 // Receive processes a packet from a local OpenFlow port.
-func (s *Switch) Receive(port uint32, packet Packet) Result { return s.processPacket(port, 0, packet) }
-
-// ReceiveFromTunnel processes a packet that arrived with vni.
-func (s *Switch) ReceiveFromTunnel(vni uint32, packet Packet) Result {
-	return s.processPacket(flow.PortTunnel, vni, packet)
+func (s *Switch) Receive(port uint32, packet Packet) Result {
+	return s.processPacket(port, Tunnel{}, packet)
 }
 
-// maxSteps is Open vSwitch's limit of resubmit actions for one packet.
-const maxSteps = 4096
-
-func (s *Switch) processPacket(port, vni uint32, packet Packet) Result {
-	fields := packet.parseFields()
-	fields[flow.FieldInPort], fields[flow.FieldTunnelID] = uint64(port), uint64(vni)
-	result := Result{Packet: packet}
-	for resubmitted := true; resubmitted && len(result.Steps) < maxSteps; {
-		match, clauses, found := s.classifier.findMatch(result.Table, &fields)
-		if !found {
-			break
-		}
-		result.Steps = append(result.Steps, Step{result.Table, match.flow, clauses})
-		resubmitted = s.executeActions(match.rule.Actions, &fields, &result)
-		result.Packet = packet.applyFields(&fields)
-	}
-	return result
+// ReceiveFromTunnel processes a packet that arrived through tunnel.
+func (s *Switch) ReceiveFromTunnel(tunnel Tunnel, packet Packet) Result {
+	return s.processPacket(flow.PortTunnel, tunnel, packet)
 }
 
-// executeActions reports whether the packet continues in result.Table.
-func (s *Switch) executeActions(actions []flow.Action, fields *fieldValues, result *Result) (resubmitted bool) {
-	for _, action := range actions {
-		switch action := action.(type) {
-		case flow.SetField:
-			fields[action.Field] = action.Value
-		case flow.Move:
-			fields[action.Destination] = fields[action.Source]
-		case flow.DecrementTTL:
-			if fields[flow.FieldTTL] <= 1 {
-				return false
-			}
-			fields[flow.FieldTTL]--
-		case flow.Output:
-			recordOutput(action.Port, fields, result)
-		case flow.Commit:
-			s.connections.commitPacket(uint16(fields[action.Zone]), result.Packet)
-			fields.setConntrack(0, Tuple{})
-		case flow.Track:
-			fields.setConntrack(s.connections.trackPacket(uint16(fields[action.Zone]), result.Packet))
-			result.Table = action.Table
-			return true
-		case flow.Resubmit:
-			result.Table = action.Table
-			return true
-		}
-	}
-	return false
-}
-
-func (f *fieldValues) setConntrack(state uint64, original Tuple) {
-	f[flow.FieldConntrackState] = state
-	f[flow.FieldConntrackSourceIP] = uint64(original.SourceIP)
-	f[flow.FieldConntrackDestinationIP] = uint64(original.DestinationIP)
-	f[flow.FieldConntrackProtocol] = uint64(original.Protocol)
-	f[flow.FieldConntrackDestinationPort] = uint64(original.DestinationPort)
+func (s *Switch) processPacket(port uint32, tunnel Tunnel, packet Packet) Result {
+	e := execution{Switch: s, fields: packet.parseFields(), result: Result{Packet: packet}}
+	e.fields[flow.FieldInPort], e.fields[flow.FieldTunnelID] = uint64(port), uint64(tunnel.VNI)
+	e.fields[flow.FieldTunnelSource], e.fields[flow.FieldTunnelDestination] = uint64(tunnel.SourceIP), uint64(tunnel.TunnelIP)
+	e.executeTables(flow.TableClassify, false)
+	return e.result
 }
 
 func recordOutput(port uint32, fields *fieldValues, result *Result) {
@@ -155,7 +115,7 @@ func recordOutput(port uint32, fields *fieldValues, result *Result) {
 	switch {
 	case port == flow.PortTunnel:
 		result.Verdict = Tunneled
-		result.TunnelIP, result.VNI = entry.IP(fields[flow.FieldTunnelDestination]), uint32(fields[flow.FieldTunnelID])
+		result.Tunnel = Tunnel{entry.IP(fields[flow.FieldTunnelSource]), entry.IP(fields[flow.FieldTunnelDestination]), uint32(fields[flow.FieldTunnelID])}
 	case fields[flow.FieldARPOperation] == flow.ARPReply:
 		result.Verdict = Answered
 	}
@@ -180,5 +140,5 @@ func FollowPacket(source *Switch, port uint32, packet Packet, findSwitch func(tu
 	if err != nil {
 		return Path{first}, fmt.Errorf("find the switch with tunnel IP %s: %w", first.TunnelIP, err)
 	}
-	return Path{first, destination.ReceiveFromTunnel(first.VNI, first.Packet)}, nil
+	return Path{first, destination.ReceiveFromTunnel(first.Tunnel, first.Packet)}, nil
 }

@@ -13,6 +13,7 @@ import (
 func NewSampleTable() []flow.Flow {
 	return slices.Concat(
 		flow.AppendStatic(nil),
+		flow.AppendHost(nil, entry.Host{TunnelIP: 0xac1f0001}),
 		newShapeSamples(1, 5, 7, 0x0a000102, 0x020000000102),
 		newShapeSamples(entry.MaxSlot, entry.MaxNetwork, 1<<32-1, 0xdfffffff, 0xfeffffffffff),
 	)
@@ -36,6 +37,14 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flow.NewLocalMAC(entry.PortMAC{Slot: slot, Network: network, MAC: mac}),
 		flow.NewRemoteMAC(network, entry.MACLocation{MAC: mac, TunnelIP: ip}),
 		flow.NewNeighbor(network, entry.Neighbor{IP: ip, MAC: mac}),
+		flow.NewNeighbor(network, entry.Neighbor{IP: ip - 1, MAC: mac, Owner: entry.Owner(slot)}),
+		flow.NewTunnelPeers(entry.TunnelPeers{Prefix: subnet}),
+		flow.NewTunnelPeers(entry.TunnelPeers{Prefix: host}),
+		flow.NewPortZone(entry.PortZone{Slot: slot}),
+		flow.NewDomainNetwork(number, entry.DomainNetwork{Network: network}),
+		flow.NewDomainPrefix(number, entry.DomainPrefix{Prefix: subnet, Network: network}),
+		flow.NewDomainPrefix(number, entry.DomainPrefix{Prefix: host, Network: network}),
+		flow.NewDomainPrefix(number, entry.DomainPrefix{Network: network}),
 		flow.NewRouterInput(number, attachment),
 		flow.NewRouterOutput(attachment),
 		flow.NewRoute(number, entry.Route{Destination: subnet, Connected: true, Network: network}),

@@ -62,7 +62,7 @@ func decodeField(encoded []byte) flow.Match {
 }
 
 func decodeAction(encoded []byte) flow.Action {
-	var action [24]byte // The longest known action.
+	var action [48]byte // The longest known action.
 	copy(action[:], encoded)
 	switch wire.Uint16(action[:]) {
 	case actionOutput:
@@ -75,7 +75,15 @@ func decodeAction(encoded []byte) flow.Action {
 	}
 	switch wire.Uint16(action[8:]) {
 	case niciraMove:
-		return flow.Move{Source: decodeHeader(action[16:]), Destination: decodeHeader(action[20:])}
+		source, destination := decodeHeader(action[16:]), decodeHeader(action[20:])
+		if int(action[11]) < min(source.Width(), destination.Width()) {
+			return flow.MoveBits{Source: source, Destination: destination, Offset: action[15], BitCount: action[11]}
+		}
+		return flow.Move{Source: source, Destination: destination}
+	case niciraPush:
+		return flow.Push{Field: decodeHeader(action[12:])}
+	case niciraPop:
+		return flow.Pop{Field: decodeHeader(action[12:])}
 	case niciraResubmitTable:
 		return flow.Resubmit{Table: flow.Table(action[12])}
 	case niciraConjunction:
@@ -83,6 +91,10 @@ func decodeAction(encoded []byte) flow.Action {
 	case niciraConntrack:
 		if action[18] == noRecirculation {
 			return flow.Commit{Zone: decodeHeader(action[12:])}
+		}
+		if action[11]&conntrackCommit != 0 {
+			return flow.CommitMark{Zone: decodeHeader(action[12:]), Mark: decodeHeader(action[40:]),
+				Table: flow.Table(action[18]), Force: action[11]&conntrackForce != 0}
 		}
 		return flow.Track{Zone: decodeHeader(action[12:]), Table: flow.Table(action[18])}
 	}

@@ -26,6 +26,8 @@ const (
 var fieldCodes = [flow.FieldCount]struct{ standard, nxm fieldCode }{
 	flow.FieldConjunctionID:            {standard: classNicira + 37},
 	flow.FieldConntrackState:           {standard: classNicira + 105},
+	flow.FieldConntrackZone:            {standard: classNicira + 106},
+	flow.FieldConntrackMark:            {standard: classNicira + 107},
 	flow.FieldConntrackProtocol:        {standard: classNicira + 119},
 	flow.FieldConntrackSourceIP:        {standard: classNicira + 120},
 	flow.FieldConntrackDestinationIP:   {standard: classNicira + 121},
@@ -39,7 +41,12 @@ var fieldCodes = [flow.FieldCount]struct{ standard, nxm fieldCode }{
 	flow.FieldRegister5:                {standard: classNicira + 5},
 	flow.FieldRegister6:                {standard: classNicira + 6},
 	flow.FieldRegister7:                {standard: classNicira + 7},
+	flow.FieldRegister8:                {standard: classNicira + 8},
+	flow.FieldRegister9:                {standard: classNicira + 9},
+	flow.FieldRegister10:               {standard: classNicira + 10},
+	flow.FieldRegister11:               {standard: classNicira + 11},
 	flow.FieldTunnelID:                 {classBasic + 38, classNicira + 16},
+	flow.FieldTunnelSource:             {standard: classNicira + 31},
 	flow.FieldTunnelDestination:        {standard: classNicira + 32},
 	flow.FieldMetadata:                 {standard: classBasic + 2},
 	flow.FieldInPort:                   {standard: classBasic + 0},
@@ -54,6 +61,7 @@ var fieldCodes = [flow.FieldCount]struct{ standard, nxm fieldCode }{
 	flow.FieldARPSenderMAC:             {classBasic + 24, classNicira + 17},
 	flow.FieldARPTargetMAC:             {classBasic + 25, classNicira + 18},
 	flow.FieldTTL:                      {standard: classNicira + 29},
+	flow.FieldFragment:                 {standard: classNicira + 26},
 }
 
 const (
@@ -67,10 +75,13 @@ const (
 	experimenterNicira  = 0x2320
 	niciraMove          = 6
 	niciraResubmitTable = 14
+	niciraPush          = 27
+	niciraPop           = 28
 	niciraConjunction   = 34
 	niciraConntrack     = 35
 
 	conntrackCommit = 1
+	conntrackForce  = 2
 	noRecirculation = 0xff
 	legacyInPort    = 0xfff8
 )
@@ -119,11 +130,7 @@ func EncodeRule(rule flow.Rule) Flow {
 	if len(rule.Actions) > 0 {
 		buffer = wire.AppendUint64(buffer, instructionApplyActions<<48)
 		for _, action := range rule.Actions {
-			start := len(buffer)
-			buffer = appendAction(buffer, action)
-			length := getPaddedLength(len(buffer) - start)
-			buffer = append(buffer, make([]byte, start+length-len(buffer))...)
-			wire.PutUint16(buffer[start+2:], uint16(length))
+			buffer = appendPaddedAction(buffer, action)
 		}
 		wire.PutUint16(buffer[matchLength+2:], uint16(len(buffer)-matchLength))
 	}
@@ -154,6 +161,15 @@ func appendNXMHeader(buffer []byte, field flow.Field) []byte {
 	return wire.AppendUint32(buffer, uint32(code)<<9|uint32(field.Width()/8))
 }
 
+func appendPaddedAction(buffer []byte, action flow.Action) []byte {
+	start := len(buffer)
+	buffer = appendAction(buffer, action)
+	length := getPaddedLength(len(buffer) - start)
+	buffer = append(buffer, make([]byte, start+length-len(buffer))...)
+	wire.PutUint16(buffer[start+2:], uint16(length))
+	return buffer
+}
+
 // appendAction leaves the length field and the padding to the caller.
 func appendAction(buffer []byte, action flow.Action) []byte {
 	switch action := action.(type) {
@@ -165,9 +181,15 @@ func appendAction(buffer []byte, action flow.Action) []byte {
 		return appendField(wire.AppendUint32(buffer, actionSetField<<16), flow.Match{Field: action.Field, Value: action.Value, Mask: action.Field.FullMask()})
 	case flow.Move:
 		bitCount := min(action.Source.Width(), action.Destination.Width())
-		buffer = wire.AppendUint16(appendNiciraHeader(buffer, niciraMove), uint16(bitCount))
-		buffer = wire.AppendUint32(buffer, 0) // Source and destination offsets.
+		return appendAction(buffer, flow.MoveBits{Source: action.Source, Destination: action.Destination, BitCount: uint8(bitCount)})
+	case flow.MoveBits:
+		buffer = wire.AppendUint16(appendNiciraHeader(buffer, niciraMove), uint16(action.BitCount))
+		buffer = wire.AppendUint32(buffer, uint32(action.Offset)) // The source offset, 0, and the destination offset.
 		return appendNXMHeader(appendNXMHeader(buffer, action.Source), action.Destination)
+	case flow.Push:
+		return appendStackAction(buffer, niciraPush, action.Field)
+	case flow.Pop:
+		return appendStackAction(buffer, niciraPop, action.Field)
 	case flow.Resubmit:
 		return append(wire.AppendUint16(appendNiciraHeader(buffer, niciraResubmitTable), legacyInPort), uint8(action.Table))
 	case flow.Conjunction:
@@ -176,12 +198,24 @@ func appendAction(buffer []byte, action flow.Action) []byte {
 		return appendConntrack(buffer, 0, action.Zone, uint8(action.Table))
 	case flow.Commit:
 		return appendConntrack(buffer, conntrackCommit, action.Zone, noRecirculation)
+	case flow.CommitMark:
+		flags := uint16(conntrackCommit)
+		if action.Force {
+			flags |= conntrackForce
+		}
+		buffer = append(appendConntrack(buffer, flags, action.Zone, uint8(action.Table)), 0, 0, 0, 0, 0) // Padding, and no ALG.
+		return appendPaddedAction(buffer, flow.Move{Source: action.Mark, Destination: flow.FieldConntrackMark})
 	}
 	panic(fmt.Sprintf("action type %T has no OpenFlow encoding", action))
 }
 
 func appendNiciraHeader(buffer []byte, subtype uint16) []byte {
 	return wire.AppendUint16(wire.AppendUint32(wire.AppendUint32(buffer, actionExperimenter<<16), experimenterNicira), subtype)
+}
+
+func appendStackAction(buffer []byte, subtype uint16, field flow.Field) []byte {
+	buffer = wire.AppendUint16(appendNiciraHeader(buffer, subtype), 0) // The offset.
+	return wire.AppendUint16(appendNXMHeader(buffer, field), uint16(field.Width()))
 }
 
 func appendConntrack(buffer []byte, flags uint16, zone flow.Field, table uint8) []byte {

@@ -1,0 +1,82 @@
+package entry
+
+import "github.com/zeebo/xxh3"
+
+// This file has the entries that views contain from feature version 2 on. A
+// view's entries alone determine its flows, so an agent needs no feature version.
+
+// TunnelPeersPartition is the only partition of PartitionTunnelPeers.
+const TunnelPeersPartition = PartitionID(1<<4 | PartitionTunnelPeers)
+
+// Owner identifies the port that has an IP, in conntrack entries. 0 means no port.
+type Owner uint16
+
+// MaxOwner leaves the highest value for entries that belong to no owner any more.
+const MaxOwner = 1<<16 - 2
+
+// ComputeOwner returns a hash, from 1 to MaxOwner, of what a port cannot change
+// without losing its connections. Every release must compute the same value.
+func ComputeOwner(portID string, network, tenant uint32) Owner {
+	return Owner(1 + xxh3.HashStringSeed(portID, uint64(network)<<32|uint64(tenant))%MaxOwner)
+}
+
+// Host describes the view's own hypervisor. Its flows replace the static flows
+// that only feature version 1 has.
+type Host struct {
+	TunnelIP IP
+}
+
+// Encode returns the entry.
+func (h Host) Encode() Entry { return newExtendedEntry(KindHost, 0, uint64(h.TunnelIP)) }
+
+// Host decodes an entry of KindHost.
+func (e Entry) Host() Host { return Host{IP(e.Value)} }
+
+// TunnelPeers is a maximal prefix in which every address is the tunnel IP of a registered hypervisor.
+type TunnelPeers struct {
+	Prefix Prefix
+}
+
+// Encode returns the entry.
+func (p TunnelPeers) Encode() Entry { return newExtendedEntry(KindTunnelPeers, p.Prefix.encode(), 0) }
+
+// TunnelPeers decodes an entry of KindTunnelPeers.
+func (e Entry) TunnelPeers() TunnelPeers { return TunnelPeers{decodePrefix(e.Key)} }
+
+// PortZone says that the conntrack zone with the number Slot is in use.
+type PortZone struct {
+	Slot uint16
+}
+
+// Encode returns the entry.
+func (p PortZone) Encode() Entry { return newExtendedEntry(KindPortZone, uint64(p.Slot), 0) }
+
+// PortZone decodes an entry of KindPortZone.
+func (e Entry) PortZone() PortZone { return PortZone{uint16(e.Key)} }
+
+// DomainNetwork says that Network is in the routing domain of the partition's router.
+type DomainNetwork struct {
+	Network uint32
+}
+
+// Encode returns the entry.
+func (n DomainNetwork) Encode() Entry {
+	return newExtendedEntry(KindDomainNetwork, uint64(n.Network), 0)
+}
+
+// DomainNetwork decodes an entry of KindDomainNetwork.
+func (e Entry) DomainNetwork() DomainNetwork { return DomainNetwork{uint32(e.Key)} }
+
+// DomainPrefix says which Network has the owners of Prefix in the routing domain of the partition's router.
+type DomainPrefix struct {
+	Prefix  Prefix
+	Network uint32
+}
+
+// Encode returns the entry.
+func (p DomainPrefix) Encode() Entry {
+	return newExtendedEntry(KindDomainPrefix, p.Prefix.encode(), uint64(p.Network))
+}
+
+// DomainPrefix decodes an entry of KindDomainPrefix.
+func (e Entry) DomainPrefix() DomainPrefix { return DomainPrefix{decodePrefix(e.Key), uint32(e.Value)} }

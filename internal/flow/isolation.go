@@ -1,0 +1,156 @@
+package flow
+
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
+// This file has the flows that tables contain from feature version 2 on.
+
+// Values of RegisterPhase: the conntrack action that the packet has passed last.
+const (
+	phaseTracked = iota
+	phaseReplaced
+	phaseCommitted
+)
+
+const (
+	ownerWidth = 16
+	// markOwnerless is the ct_mark of an entry whose owners are gone, and that no
+	// admitted packet has taken over yet. It equals no pair of owners.
+	markOwnerless = 1<<32 - 1
+)
+
+var (
+	matchTunnel    = matchExact(FieldInPort, PortTunnel)
+	matchUnmarked  = matchExact(FieldConntrackMark, 0)
+	matchCommitted = matchExact(RegisterPhase, phaseCommitted)
+	// The userspace datapath appends queued fragments, of any zone, to the packets of
+	// any conntrack action. Every such action therefore continues in TableZone.
+	commitActions = []Action{SetField{RegisterPhase, phaseCommitted}, CommitMark{RegisterSlot, RegisterMark, TableZone, false}}
+)
+
+// isolationRules are the flows that depend on the presence of an entry.Host, but not on its value.
+var isolationRules = append([]Rule{
+	{Table: TableTunnelSource},
+
+	{TableConntrack, priorityOverride, []Match{matchIPv4},
+		[]Action{SetField{RegisterPhase, phaseTracked}, Track{RegisterSlot, TableZone}}},
+
+	{Table: TableZone},
+
+	// Only a fragment can arrive here without having passed the tables before the commit.
+	{TableOwners, priorityOverride, []Match{matchIPv4, matchCommitted, matchExact(FieldFragment, 0)}, []Action{Resubmit{TableAdmitted}}},
+	{TableOwners, priorityNormal, []Match{matchValid, matchIPv4}, []Action{
+		Push{RegisterNetwork}, Push{FieldEthDestination}, SetField{RegisterIsOwnerLookup, 1},
+		Move{FieldConntrackSourceIP, RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
+		MoveBits{RegisterOwner, RegisterMark, ownerWidth, ownerWidth},
+		Move{FieldConntrackDestinationIP, RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
+		MoveBits{RegisterOwner, RegisterMark, 0, ownerWidth},
+		SetField{RegisterIsOwnerLookup, 0}, Pop{FieldEthDestination}, Pop{RegisterNetwork},
+		SetField{RegisterGroupIndex, 0}, Resubmit{TableOwnerCheck},
+	}},
+	{Table: TableOwners},
+
+	{TableDomainRouter, priorityDefault, nil, []Action{Resubmit{TableNeighbors}}},
+	{TableDomainNetwork, priorityDefault, nil, []Action{Resubmit{TableNeighbors}}},
+	{TableResolved, priorityOverride, []Match{matchExact(RegisterIsOwnerLookup, 1)}, nil},
+
+	// A new connection has no mark, nor has one from feature version 1.
+	{TableOwnerCheck, priorityOverride, []Match{matchUnmarked}, []Action{Resubmit{TableGroups}}},
+	{TableOwnerCheck, priorityDefault, nil, []Action{Resubmit{TableGroups}}},
+
+	// The forced commit turns the entry into the packet's direction, so that the rules
+	// see a new connection. If they deny it, the entry stays ownerless and blocks nothing.
+	{TableReplace, priorityNormal, []Match{matchIPv4, matchExact(RegisterPhase, phaseTracked)},
+		[]Action{SetField{RegisterMark, markOwnerless}, SetField{RegisterPhase, phaseReplaced}, CommitMark{RegisterSlot, RegisterMark, TableZone, true}}},
+	{TableReplace, priorityNormal, []Match{matchOriginal, matchExact(RegisterPhase, phaseReplaced)}, []Action{Resubmit{TableGroups}}},
+	{Table: TableReplace},
+
+	{TableCommit, priorityOverride, []Match{matchCommitted}, []Action{Resubmit{TableAdmitted}}},
+	{TableCommit, priorityNormal, []Match{matchUnmarked, matchIPv4}, commitActions},
+	{TableCommit, priorityNormal, []Match{matchExact(FieldConntrackMark, markOwnerless), matchIPv4}, commitActions},
+	{TableCommit, priorityDefault + 1, nil, []Action{Resubmit{TableAdmitted}}},
+
+	{TableAdmitted, priorityNormal, []Match{matchReceiving}, []Action{Resubmit{TableOutput}}},
+	{Table: TableAdmitted},
+}, newMarkComparison()...)
+
+// newMarkComparison returns a flow for each way in which a bit of ct_mark can
+// differ from RegisterMark. OpenFlow cannot match one field against another.
+func newMarkComparison() (rules []Rule) {
+	for index := range FieldConntrackMark.Width() {
+		bit := uint64(1) << index
+		for _, value := range []uint64{0, bit} {
+			rules = append(rules, Rule{TableOwnerCheck, priorityNormal,
+				[]Match{{FieldConntrackMark, value, bit}, {RegisterMark, value ^ bit, bit}}, []Action{Resubmit{TableReplace}}})
+		}
+	}
+	return rules
+}
+
+// AppendHost appends the flows of host. A table that has them must not have those of AppendReplacedStatic.
+func AppendHost(flows []Flow, host entry.Host) []Flow {
+	for index := range isolationRules {
+		flows = append(flows, newFlow(shapeIsolation, 0, uint64(index), 0))
+	}
+	return append(flows, newFlow(shapeTunnelDestination, 0, uint64(host.TunnelIP), 0), newFlow(shapeTunnelOutput, 0, 0, uint64(host.TunnelIP)))
+}
+
+// NewTunnelPeers admits tunnel packets from registered hypervisors.
+func NewTunnelPeers(peers entry.TunnelPeers) Flow {
+	return newFlow(shapeTunnelPeers, 0, peers.Encode().Key, 0)
+}
+
+// NewPortZone admits packets that conntrack has looked up in the zone of the current port.
+func NewPortZone(zone entry.PortZone) Flow { return newFlow(shapePortZone, uint64(zone.Slot), 0, 0) }
+
+// NewDomainNetwork extends the lookup of owners from a network to the other networks of router.
+func NewDomainNetwork(router uint32, network entry.DomainNetwork) Flow {
+	return newFlow(shapeDomainNetwork, uint64(network.Network), 0, uint64(router))
+}
+
+// NewDomainPrefix selects the network of router that has the owners of a prefix.
+func NewDomainPrefix(router uint32, prefix entry.DomainPrefix) Flow {
+	encoded := prefix.Encode()
+	return newFlow(shapeDomainPrefix, uint64(router), encoded.Key, encoded.Value)
+}
+
+// expandIsolation is Expand for the shapes of this file.
+func expandIsolation(kind shape, scope, operands, value uint64) (rule Rule, found bool) {
+	switch kind {
+	case shapeIsolation:
+		return isolationRules[operands], true
+	case shapeTunnelDestination:
+		return Rule{TableClassify, priorityNormal,
+			[]Match{matchIPv4, matchExact(FieldTunnelDestination, operands), matchTunnel},
+			[]Action{Resubmit{TableTunnelSource}}}, true
+	case shapeTunnelOutput:
+		// The host's routes may prefer another source address, which the receiver would drop.
+		return Rule{TableAdmitted, priorityNormal,
+			[]Match{matchSending},
+			[]Action{SetField{FieldTunnelSource, value}, Resubmit{TableRouterInput}}}, true
+	case shapeTunnelPeers:
+		prefix := entry.Entry{Key: operands}.TunnelPeers().Prefix
+		return Rule{TableTunnelSource, priorityNormal,
+			appendPrefix(nil, FieldTunnelSource, uint64(prefix.IP), prefix.Length),
+			[]Action{Move{FieldTunnelID, RegisterNetwork}, Resubmit{TableLocalSwitch}}}, true
+	case shapePortZone:
+		return Rule{TableZone, priorityNormal,
+			[]Match{matchExact(FieldConntrackZone, scope), matchExact(RegisterSlot, scope)},
+			[]Action{Resubmit{TableOwners}}}, true
+	case shapeDomainNetwork:
+		return Rule{TableDomainRouter, priorityNormal,
+			[]Match{matchExact(RegisterNetwork, scope)},
+			[]Action{SetField{RegisterRouter, value}, Resubmit{TableDomainNetwork}}}, true
+	case shapeDomainPrefix:
+		prefix := entry.Entry{Key: operands}.DomainPrefix().Prefix
+		return Rule{TableDomainNetwork, priorityNormal + uint16(prefix.Length),
+			appendPrefix([]Match{matchExact(RegisterRouter, scope)}, RegisterNeighborIP, uint64(prefix.IP), prefix.Length),
+			[]Action{SetField{RegisterNetwork, value}, Resubmit{TableNeighbors}}}, true
+	}
+	return Rule{}, false
+}
+
+// GetZone returns the conntrack zone that the flow with k assigns to a network
+// and a tenant. The flow's Value changes exactly when these do.
+func (k Key) GetZone() (zone uint16, found bool) {
+	return uint16(k[0]), shape(k[0]>>shapeShift) == shapePortContext
+}
