@@ -21,7 +21,7 @@ func checkRoundTrip[T interface {
 func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	const mac, ip, number = 1<<48 - 1, 1<<32 - 1, 1<<32 - 1
 	checkRoundTrip(t, KindMACLocation, Entry.MACLocation, MACLocation{}, MACLocation{mac, ip})
-	checkRoundTrip(t, KindNeighbor, Entry.Neighbor, Neighbor{}, Neighbor{ip, mac})
+	checkRoundTrip(t, KindNeighbor, Entry.Neighbor, Neighbor{}, Neighbor{ip, mac, MaxOwner})
 	checkRoundTrip(t, KindRouterInterface, Entry.RouterInterface, RouterInterface{MaxNetwork, mac})
 	checkRoundTrip(t, KindRoute, Entry.Route, Route{}, Route{Prefix{ip, 32}, true, MaxNetwork, ip})
 	checkRoundTrip(t, KindRule, Entry.Rule, Rule{},
@@ -35,13 +35,18 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindPortMAC, Entry.PortMAC, PortMAC{MaxSlot, MaxNetwork, mac})
 	checkRoundTrip(t, KindPortIP, Entry.PortIP, PortIP{MaxSlot, ip, mac})
 	checkRoundTrip(t, KindPortGroup, Entry.PortGroup, PortGroup{MaxSlot, MaxGroupsPerPort - 1, number})
+	checkRoundTrip(t, KindHost, Entry.Host, Host{}, Host{ip})
+	checkRoundTrip(t, KindTunnelPeers, Entry.TunnelPeers, TunnelPeers{}, TunnelPeers{Prefix{ip, 32}})
+	checkRoundTrip(t, KindPortZone, Entry.PortZone, PortZone{MaxSlot})
+	checkRoundTrip(t, KindDomainNetwork, Entry.DomainNetwork, DomainNetwork{MaxNetwork})
+	checkRoundTrip(t, KindDomainPrefix, Entry.DomainPrefix, DomainPrefix{}, DomainPrefix{Prefix{ip, 32}, MaxNetwork})
 }
 
 func TestLargePartitionIsSplitIntoBoundedChunks(t *testing.T) {
 	partition := NewPartitionID(PartitionNetwork, MaxNetwork)
 	var expected, decoded []Entry
 	for index := range 10 * maxBlockCount {
-		expected = append(expected, Neighbor{IP(index), MAC(index)}.Encode())
+		expected = append(expected, Neighbor{IP: IP(index), MAC: MAC(index)}.Encode())
 	}
 	var encoder Encoder
 	encoder.Replace(partition, expected)
@@ -67,7 +72,7 @@ func TestLargePartitionIsSplitIntoBoundedChunks(t *testing.T) {
 
 func TestTruncatedBlockIsRejected(t *testing.T) {
 	var encoder Encoder
-	encoder.Put(NewPartitionID(PartitionNetwork, 1000), []Entry{Neighbor{1, 2}.Encode()})
+	encoder.Put(NewPartitionID(PartitionNetwork, 1000), []Entry{Neighbor{IP: 1, MAC: 2}.Encode()})
 	chunk := encoder.Finish()[0]
 	for length := range chunk {
 		if _, _, err := DecodeBlock(chunk[:length]); !errors.Is(err, ErrMalformed) {
@@ -77,7 +82,7 @@ func TestTruncatedBlockIsRejected(t *testing.T) {
 }
 
 func TestDigestDependsOnClusterAndPartition(t *testing.T) {
-	record := Record{NewPartitionID(PartitionNetwork, 1), Neighbor{1, 2}.Encode()}
+	record := Record{NewPartitionID(PartitionNetwork, 1), Neighbor{IP: 1, MAC: 2}.Encode()}
 	moved := Record{NewPartitionID(PartitionNetwork, 2), record.Entry}
 	if summary := NewSeed("a").Summarize(record); summary == NewSeed("b").Summarize(record) || summary == NewSeed("a").Summarize(moved) {
 		t.Errorf("summary %+v is not specific to its cluster and partition", summary)

@@ -16,8 +16,9 @@ const MaxOwner = 1<<16 - 2
 
 // ComputeOwner returns a hash, from 1 to MaxOwner, of what a port cannot change
 // without losing its connections. Every release must compute the same value.
-func ComputeOwner(portID string, network, tenant uint32) Owner {
-	return Owner(1 + xxh3.HashStringSeed(portID, uint64(network)<<32|uint64(tenant))%MaxOwner)
+func ComputeOwner(portID string, portNumber, network, tenant uint32) Owner {
+	hash := xxh3.HashStringSeed(portID, uint64(network)<<32|uint64(tenant))
+	return Owner(1 + (hash%MaxOwner+uint64(portNumber))%MaxOwner)
 }
 
 // Host describes the view's own hypervisor. Its flows replace the static flows

@@ -58,7 +58,8 @@ type Metadata struct {
 	ID string
 	// Version is the index of the last transaction that put the resource.
 	Version uint64
-	// Number is constant while the resource exists. Ports and rules have none.
+	// Number is constant while the resource exists. Rules have none. That of a port
+	// tells it from earlier ports with its ID, and is 0 if FeatureVersion1 created it.
 	Number uint32
 	// Tenant is the number of the tenant. Hypervisors have none.
 	Tenant uint32

@@ -46,7 +46,9 @@ func (s *State) applySettingsChange(change *SettingsChange) (outcome Outcome) {
 		if err := settings.applyChange(change); err != nil {
 			return err
 		}
+		previousVersion := s.current.GetFeatureVersion()
 		s.current.settings, outcome.SettingsChanged = settings, true
+		outcome.Changes = s.current.listRaiseChanges(previousVersion)
 		return nil
 	})
 	return outcome

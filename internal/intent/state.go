@@ -33,6 +33,9 @@ type State struct {
 // creation and New for a deletion.
 type Change struct {
 	Old, New Resource
+	// The feature versions before and after. A raise has a Change for each resource
+	// whose entries depend on them, with equal Old and New.
+	OldFeatureVersion, NewFeatureVersion uint32
 }
 
 // Outcome is the effect of one log entry.
@@ -177,7 +180,7 @@ func (s *State) applyTransaction(prepared *Prepared) (outcome Outcome) {
 			t.rollBack()
 			return err
 		}
-		outcome.Changes = t.changes
+		outcome.Changes = s.current.setFeatureVersion(t.changes)
 		return nil
 	})
 	return outcome
@@ -203,5 +206,5 @@ func (s *Snapshot) DryRun(request *holdfastv1.ApplyRequest) ([]Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.changes, nil
+	return s.setFeatureVersion(t.changes), nil
 }

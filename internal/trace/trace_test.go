@@ -84,10 +84,10 @@ func TestExplainNamesEntriesOfEachStep(t *testing.T) {
 func TestClearConnectionsEndsReplies(t *testing.T) {
 	device := newSwitch()
 	device.Receive(1, request)
-	require.Equal(t, "delivered on OpenFlow port 1", device.ReceiveFromTunnel(1, request.NewReply()).String())
+	require.Equal(t, "delivered on OpenFlow port 1", device.ReceiveFromTunnel(trace.Tunnel{VNI: 1}, request.NewReply()).String())
 	device.ClearConnections()
 	require.Equal(t, "dropped in table 30 (security groups): no rule of the port's security groups admits the connection",
-		device.ReceiveFromTunnel(1, request.NewReply()).String())
+		device.ReceiveFromTunnel(trace.Tunnel{VNI: 1}, request.NewReply()).String())
 }
 
 func TestEmptyTableDrops(t *testing.T) {

@@ -234,7 +234,7 @@ func TestRandomPacketsMatchOfprotoTrace(t *testing.T) {
 				continue
 			}
 			packet := generatePacket(random, other, local)
-			result := model.ReceiveFromTunnel(other.network, packet)
+			result := model.ReceiveFromTunnel(trace.Tunnel{VNI: other.network}, packet)
 			f.requireSameResult(result, datapathPorts, fmt.Sprintf("in_port=%d,tun_id=%d,%s", flow.PortTunnel, other.network, formatPacket(packet, packet.Tuple)), "trk,est")
 			verdictCounts[result.Verdict]++
 			if result.Verdict != trace.Delivered || packet.SourceIP == packet.DestinationIP {
