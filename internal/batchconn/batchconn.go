@@ -60,6 +60,9 @@ func (c *conn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// NetConn returns the wrapped connection.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 // countWrite returns the number of writes in the current or the previous window, whichever is higher.
 func (c *conn) countWrite() int {
 	if age := time.Since(c.windowStart); age >= rateWindow {

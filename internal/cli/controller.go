@@ -40,7 +40,7 @@ calls in progress and exits.`,
 			}
 			config.Name = cmp.Or(config.Name, config.Credentials.GetIdentity().Name)
 			config.Logger, config.AuditLogger, config.OnStarted = slog.Default(), slog.Default(), notifyReady
-			config.GetDroppedLogCount = logWriter.GetDroppedCount
+			config.GetDroppedLogCount, config.FlushAuditLog = logWriter.GetDroppedCount, logWriter.Flush
 			if auditFile != "" {
 				file, err := os.OpenFile(auditFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 				if err != nil {
@@ -49,7 +49,7 @@ calls in progress and exits.`,
 				defer file.Close()
 				auditWriter := logbuffer.NewWriter(file)
 				defer auditWriter.Close()
-				config.AuditLogger = slog.New(slog.NewJSONHandler(auditWriter, nil))
+				config.AuditLogger, config.FlushAuditLog = slog.New(slog.NewJSONHandler(auditWriter, nil)), auditWriter.Flush
 				config.GetDroppedLogCount = func() uint64 { return logWriter.GetDroppedCount() + auditWriter.GetDroppedCount() }
 			}
 			if err := fastexit.Enable(); err != nil {

@@ -31,6 +31,7 @@ func (s intentService) ApplyStream(ctx context.Context, stream *applyStream) err
 	var sender sync.WaitGroup
 	sender.Go(func() { s.sendResults(stream, queue) })
 	err := s.receiveCalls(ctx, stream, queue)
+	apiserver.FinishDecoding(ctx)
 	queue.close()
 	sender.Wait()
 	return err
@@ -40,12 +41,16 @@ func (s intentService) ApplyStream(ctx context.Context, stream *applyStream) err
 func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, queue *resultQueue) error {
 	caller := apiserver.GetCaller(ctx)
 	for {
+		apiserver.FinishDecoding(ctx)
+		queue.waitForRoom()
 		message, err := stream.Receive()
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil && s.closed.Load():
 			return newError(connect.CodeUnavailable, "the controller is shutting down")
+		case apiserver.FindRefusal(err) != nil:
+			return newError(connect.CodeUnavailable, "the controller is overloaded: %v", err)
 		case err != nil:
 			return err
 		case ctx.Err() != nil: // The message was buffered before the client left.
@@ -64,7 +69,7 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 				commits = append(commits, transaction)
 			}
 		}
-		s.committer.startCommits(commits...)
+		s.startTransactions(commits...)
 	}
 }
 
@@ -99,6 +104,7 @@ func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, 
 
 func (s intentService) sendResults(stream *applyStream, queue *resultQueue) {
 	for results := queue.takeResults(); results != nil; results = queue.takeResults() {
+		s.config.FlushAuditLog()
 		for chunk := range slices.Chunk(results, maxCallsPerMessage) {
 			// If the client is gone, Receive fails too, and the remaining results are discarded.
 			_ = stream.Send(&holdfastv1.ApplyStreamResponse{Results: chunk, LeaderAddress: s.getLeaderHint()})
@@ -123,13 +129,19 @@ func newResultQueue() *resultQueue {
 	return queue
 }
 
-// reserveResults announces count calls of addResult. It blocks while too many results are unsent.
-func (q *resultQueue) reserveResults(count int) {
+// waitForRoom blocks while too many results are unsent.
+func (q *resultQueue) waitForRoom() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.results) > maxCallsPerMessage {
 		q.wasTaken.Wait()
 	}
+}
+
+// reserveResults announces count calls of addResult.
+func (q *resultQueue) reserveResults(count int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	q.reservedCount += count
 }
 

@@ -13,9 +13,16 @@ import (
 // maxAuditedOperations bounds the size of an audit record.
 const maxAuditedOperations = 16
 
-// auditCall logs the outcome of a state-changing call with its caller, and may do so after ctx
-// has ended. It calls the handler directly, because slog.Logger would also capture the call site.
+// auditCall logs the outcome of a state-changing call with its caller. The record has
+// left the process when auditCall returns, so a crash cannot lose that of an answered call.
 func (c *controller) auditCall(ctx context.Context, method string, err error, details ...slog.Attr) {
+	c.queueAuditRecord(ctx, method, err, details...)
+	c.config.FlushAuditLog()
+}
+
+// queueAuditRecord does not block, so Config.FlushAuditLog must precede the call's answer. ctx may
+// have ended. It calls the handler directly, because slog.Logger would also capture the call site.
+func (c *controller) queueAuditRecord(ctx context.Context, method string, err error, details ...slog.Attr) {
 	caller := apiserver.GetCaller(ctx)
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
 	record.AddAttrs(slog.String("method", method), slog.String("caller", caller.Text),

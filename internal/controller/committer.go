@@ -203,13 +203,13 @@ type commitWaiter chan commitOutcome
 
 func (w commitWaiter) finish(version uint64, err error) { w <- commitOutcome{version, err} }
 
-// waitForCommit starts started, whose finish must call that of waiter, and returns its outcome.
-func (c *committer) waitForCommit(started *commit, waiter commitWaiter) (uint64, error) {
+// waitForCommit passes started, whose finish must call that of w, to start and returns its outcome.
+func (w commitWaiter) waitForCommit(started *commit, start func(...*commit)) (uint64, error) {
 	if started.ctx.Err() == nil {
-		c.startCommits(started)
+		start(started)
 	}
 	select {
-	case outcome := <-waiter:
+	case outcome := <-w:
 		return outcome.version, outcome.err
 	case <-started.ctx.Done():
 		return 0, started.newUnknownOutcome(started.ctx.Err())
@@ -223,5 +223,5 @@ func (c *committer) commitCommand(ctx context.Context, command *intent.Command, 
 		return 0, connect.NewError(connect.CodeInternal, err)
 	}
 	waiter := make(commitWaiter, 1)
-	return c.waitForCommit(&commit{ctx: ctx, command: encoded, requestID: requestID, finish: waiter.finish}, waiter)
+	return waiter.waitForCommit(&commit{ctx: ctx, command: encoded, requestID: requestID, finish: waiter.finish}, c.startCommits)
 }

@@ -3,10 +3,10 @@ package controller
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
+	"slices"
 
+	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
@@ -41,6 +41,8 @@ type Config struct {
 
 	// Logger and AuditLogger must not block: see package logbuffer.
 	Logger, AuditLogger *slog.Logger
+	// FlushAuditLog returns once the records of AuditLogger have left the process, or its sink has stalled.
+	FlushAuditLog func()
 	// GetDroppedLogCount returns the number of records that those loggers have dropped.
 	GetDroppedLogCount func() uint64
 	// OnStarted is called once the listeners are open and the disk is loaded.
@@ -62,31 +64,41 @@ func (c *Config) validate() error {
 
 // listeners are a controller's sockets. metrics may be nil.
 type listeners struct {
-	api, peer, agent, metrics net.Listener
+	api, peer, agent, metrics *connlimit.Listener
 }
 
 func openListeners(config *Config) (opened listeners, err error) {
-	listen := func(purpose, address string) (listener net.Listener) {
+	limits, err := getConnectionLimits()
+	listen := func(purpose, address string, limits connlimit.Limits) (listener *connlimit.Listener) {
 		if err == nil {
-			if listener, err = net.Listen("tcp", address); err != nil {
+			if listener, err = connlimit.Listen(address, limits); err != nil {
 				err = fmt.Errorf("open the %s listener: %w", purpose, err)
 			}
 		}
 		return listener
 	}
-	opened.api = listen("API", config.APIAddress)
-	opened.peer = listen("peer", config.PeerAddress)
-	opened.agent = listen("agent", config.AgentAddress)
+	opened.api = listen("API", config.APIAddress, limits.api)
+	opened.peer = listen("peer", config.PeerAddress, limits.peer)
+	opened.agent = listen("agent", config.AgentAddress, limits.agent)
 	if config.MetricsAddress != "" {
-		opened.metrics = listen("metrics", config.MetricsAddress)
+		opened.metrics = listen("metrics", config.MetricsAddress, limits.metrics)
 	}
 	return opened, err
 }
 
+func (l listeners) listOpen() []*connlimit.Listener {
+	return slices.DeleteFunc([]*connlimit.Listener{l.api, l.peer, l.agent, l.metrics}, func(listener *connlimit.Listener) bool { return listener == nil })
+}
+
+func (l listeners) countDropped() (count uint64) {
+	for _, listener := range l.listOpen() {
+		count += listener.GetDroppedCount()
+	}
+	return count
+}
+
 func (l listeners) closeAll() {
-	for _, listener := range []io.Closer{l.api, l.peer, l.agent, l.metrics} {
-		if listener != nil {
-			_ = listener.Close() // Its server may have closed it already.
-		}
+	for _, listener := range l.listOpen() {
+		_ = listener.Close() // Its server may have closed it already.
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
@@ -32,10 +33,13 @@ type controller struct {
 	api       *apiserver.Server
 	peers     *peerClients
 
-	writePool, readPool, streamPool apiserver.Pool
-	metrics                         *monitor.Metrics
-	history                         monitor.History
-	progress                        progressTracker
+	limits       *callLimits
+	sockets      listeners
+	sharedStatus sharedComputation[*holdfastv1.GetStatusResponse]
+	sharedAgents sharedComputation[*holdfastv1.ListAgentsResponse]
+	metrics      *monitor.Metrics
+	history      monitor.History
+	progress     progressTracker
 
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}
@@ -57,6 +61,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	c := &controller{config: config, logger: config.Logger, startedAt: time.Now(), machine: newStateMachine()}
+	c.limits, c.sockets = newCallLimits(config.MaxConcurrentWrites), sockets
 	c.settingsChanged = make(chan struct{}, 1)
 	c.node, err = consensus.Start(consensus.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
@@ -101,7 +106,10 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	startListener("API", func() error { return c.api.Serve(sockets.api) })
 	startListener("agent", func() error { return c.hub.Serve(running, sockets.agent) })
 	if sockets.metrics != nil {
-		server := &http.Server{Handler: c.newMonitorHandler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
+		server := &http.Server{
+			Handler: c.newMonitorHandler(), MaxHeaderBytes: 16 << 10,
+			ReadHeaderTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
+		}
 		context.AfterFunc(running, func() { _ = server.Close() }) // The process is exiting.
 		startListener("metrics", func() error { return server.Serve(sockets.metrics) })
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -29,7 +30,10 @@ func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfast
 	if err != nil {
 		return nil, err
 	}
-	version, err := s.committer.waitForCommit(transaction, waiter)
+	call.Msg.Operations = nil // Only the encoded command has to stay in memory.
+	apiserver.FinishDecoding(ctx)
+	version, err := waiter.waitForCommit(transaction, s.startTransactions)
+	s.config.FlushAuditLog()
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +60,7 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	}
 	requestID, operations := request.RequestId, describeOperations(request.Operations)
 	return &commit{ctx: ctx, command: command, requestID: requestID, finish: func(version uint64, err error) {
-		s.auditCall(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
+		s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
 		if err == nil {
 			s.metrics.ObserveApply(time.Since(started))
 		}
@@ -121,6 +125,9 @@ func (s intentService) runDry(ctx context.Context, request *holdfastv1.ApplyRequ
 		response.Changes = append(response.Changes,
 			&holdfastv1.ResourceChange{Kind: resource.GetKind().String(), Id: resource.GetMetadata().ID, Action: action})
 	}
+	if err := apiserver.ReserveUnaryResponse(ctx, response); err != nil {
+		return nil, err
+	}
 	return connect.NewResponse(response), nil
 }
 
@@ -129,14 +136,21 @@ func (s intentService) Get(ctx context.Context, call *connect.Request[holdfastv1
 	if err != nil {
 		return nil, convertError(err)
 	}
-	if err := s.waitForRead(ctx); err != nil {
-		return nil, err
-	}
 	var response holdfastv1.GetResponse
-	s.machine.inspect(func(replica *intent.Snapshot) {
+	read := func(replica *intent.Snapshot) {
 		response.Resource, _ = replica.Get(kind, call.Msg.Id)
 		response.Version = replica.GetVersion()
-	})
+	}
+	// A router can take milliseconds to export, which is too long to block Apply.
+	if kind == intent.KindRouter {
+		snapshot, err := s.readSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		read(snapshot)
+	} else if err := s.inspectReplica(ctx, read); err != nil {
+		return nil, err
+	}
 	if response.Resource == nil {
 		return nil, newError(connect.CodeNotFound, "%s %q does not exist", kind, call.Msg.Id)
 	}

@@ -33,7 +33,7 @@ func (c *controller) commitSettings(ctx context.Context, change *intent.Settings
 
 // changeController commits change, unless it would leave the agents without any master.
 func (s clusterService) changeController(ctx context.Context, change *intent.ControllerChange) (uint64, error) {
-	snapshot, err := s.readSnapshot(ctx)
+	snapshot, err := s.readHypervisorSnapshot(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -147,10 +147,16 @@ func (s clusterService) Backup(ctx context.Context, _ *connect.Request[holdfastv
 		s.auditCall(ctx, "Backup", err, slog.Uint64("version", version))
 		s.metrics.CountCall(api.ClusterServiceBackupProcedure, apiserver.GetOutcome(err))
 	}()
-	snapshot, err := s.readSnapshot(ctx)
+	if err := s.waitForRead(ctx); err != nil {
+		return err
+	}
+	leave, err := s.limits.backupGate.Enter(ctx, 1)
 	if err != nil {
 		return err
 	}
+	defer leave()
+	snapshot, release := s.machine.shareSnapshot()
+	defer release()
 	version = snapshot.GetVersion()
 	state := snapshot.Fork()
 	state.ResetIncarnation()

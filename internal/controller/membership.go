@@ -44,7 +44,7 @@ func (s clusterService) prepareMember(ctx context.Context, requested *holdfastv1
 	if err := ValidateMember(member); err != nil {
 		return member, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	snapshot, err := s.readSnapshot(ctx)
+	snapshot, err := s.readHypervisorSnapshot(ctx)
 	if err != nil {
 		return member, err
 	}

@@ -65,7 +65,8 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("staleness_seconds", "Time since the replica was last known to be current.",
 		min(c.node.GetCurrency().Staleness, time.Since(c.startedAt)).Seconds())
 	scrape.AddCounter("transactions", "Successful transactions that this replica has applied, log replay included.", c.machine.transactionCount.Load())
-	scrape.AddGauge("concurrent_writes", "Apply calls in progress.", float64(c.writePool.GetCallCount()))
+	scrape.AddGauge("concurrent_writes", "Apply calls in progress.", float64(c.limits.writePool.GetCallCount()))
+	scrape.AddCounter("connections_dropped", "Connections that a listener at its limit has closed.", c.sockets.countDropped())
 	scrape.AddCounter("log_records_dropped", "Log and audit records dropped because their sink was slow or failed.", c.config.GetDroppedLogCount())
 	scrape.AddGauge("certificate_expiry_timestamp_seconds", "When this controller's certificate expires.", float64(c.config.Credentials.GetExpiry().Unix()))
 	var hypervisorCount int

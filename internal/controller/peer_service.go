@@ -56,7 +56,7 @@ func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[pe
 		queries.Go(func() error {
 			queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 			defer cancel()
-			reply, err := s.hub.Query(queryContext, hypervisor, &protocol.Query{Kind: call.Msg.Kind, Nonce: call.Msg.Nonce})
+			reply, err := s.hub.Query(queryContext, hypervisor, &protocol.Query{Kind: call.Msg.Kind, Nonce: call.Msg.Nonce, IsPaged: call.Msg.IsPaged, Offset: call.Msg.Offset})
 			if err != nil {
 				reply = &protocol.Reply{Error: fmt.Sprintf("master %s: %v", s.config.Name, err)}
 			} else if reply.Error == "" && reply.HoldReason == "" && reply.Version < call.Msg.MinVersion {

@@ -60,20 +60,13 @@ func convertError(err error) error {
 
 // waitForRead returns when the local replica contains every write acknowledged before the call.
 func (c *controller) waitForRead(ctx context.Context) error {
+	apiserver.FinishDecoding(ctx)
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
 	if _, err := c.node.WaitForRead(ctx); err != nil {
 		return convertError(err)
 	}
 	return nil
-}
-
-// readSnapshot returns the intent after waitForRead.
-func (c *controller) readSnapshot(ctx context.Context) (*intent.Snapshot, error) {
-	if err := c.waitForRead(ctx); err != nil {
-		return nil, err
-	}
-	return c.machine.getSnapshot(), nil
 }
 
 // proposeAcquire is session.Config.ProposeAcquire. The hub learns the outcomes from Publish.

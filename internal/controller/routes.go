@@ -13,19 +13,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
-const (
-	maxConcurrentReads = 4096
-	maxApplyStreams    = 1024
-	// Decoded requests take several times their encoded size.
-	maxWriteBytes = 4 * apiserver.MaxRequestBytes
-	maxReadBytes  = 2 * apiserver.MaxRequestBytes
-)
-
 func (c *controller) newAPIServer() *apiserver.Server {
-	c.writePool.MaxCalls, c.writePool.MaxBytes = c.config.MaxConcurrentWrites, maxWriteBytes
-	c.readPool.MaxCalls, c.readPool.MaxBytes = maxConcurrentReads, maxReadBytes
-	c.streamPool.MaxCalls, c.streamPool.MaxBytes = maxApplyStreams, maxWriteBytes
-	options := connect.WithHandlerOptions(apiserver.HandlerOptions, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.countCalls)))
+	options := connect.WithHandlerOptions(connect.WithInterceptors(connect.UnaryInterceptorFunc(c.countCalls)), apiserver.HandlerOptions)
 	mux := http.NewServeMux()
 	mux.Handle(api.NewIntentServiceHandler(intentService{c}, options))
 	mux.Handle(api.NewClusterServiceHandler(clusterService{c}, options))
@@ -40,22 +29,29 @@ func (c *controller) newAPIServer() *apiserver.Server {
 // newPolicies is the table of roles in docs/api.md. No policy admits an agent.
 func (c *controller) newPolicies() map[string]apiserver.Policy {
 	readers := []pki.Role{pki.RoleAdmin, pki.RoleOperator, pki.RoleReader}
-	status := apiserver.Policy{Roles: append([]pki.Role{pki.RoleController}, readers...), Diagnostic: true}
-	read := apiserver.Policy{Roles: readers, Pool: &c.readPool}
-	write := apiserver.Policy{Roles: []pki.Role{pki.RoleAdmin, pki.RoleOperator}, Pool: &c.writePool}
-	stream := apiserver.Policy{Roles: write.Roles, Pool: &c.streamPool, Streaming: true}
-	// Maintenance and status are in no pool, so that they work on an overloaded controller.
-	maintenance := apiserver.Policy{Roles: []pki.Role{pki.RoleAdmin}}
-	peer := apiserver.Policy{Roles: []pki.Role{pki.RoleController}, Diagnostic: true}
+	monitors, writers := append([]pki.Role{pki.RoleController}, readers...), []pki.Role{pki.RoleAdmin, pki.RoleOperator}
+	admins, controllers, limits := []pki.Role{pki.RoleAdmin}, []pki.Role{pki.RoleController}, c.limits
+	status := apiserver.Policy{Roles: monitors, Pool: &limits.statusPool, Diagnostic: true}
+	localStatus := apiserver.Policy{Roles: monitors, Pool: &limits.localStatusPool, Diagnostic: true}
+	read := apiserver.Policy{Roles: readers, Pool: &limits.readPool}
+	verify := apiserver.Policy{Roles: readers, Pool: &limits.readPool, MaxRequestBytes: maxNameListBytes}
+	wait := apiserver.Policy{Roles: readers, Pool: &limits.waitPool, MaxRequestBytes: maxNameListBytes}
+	write := apiserver.Policy{Roles: writers, Pool: &limits.writePool, MaxRequestBytes: apiserver.MaxRequestBytes, HoldsDecodeGate: true, HasEffect: true}
+	stream := apiserver.Policy{Roles: writers, Pool: &limits.streamPool, MaxRequestBytes: apiserver.MaxStreamMessageBytes, Streaming: true}
+	maintenance := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, HasEffect: true}
+	adopt := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, MaxRequestBytes: maxNameListBytes, HasEffect: true}
+	peer := apiserver.Policy{Roles: controllers, Pool: &limits.reportPool, Diagnostic: true}
+	peerWait := apiserver.Policy{Roles: controllers, Pool: &limits.peerWaitPool, MaxRequestBytes: maxNameListBytes, Diagnostic: true}
+	peerQuery := apiserver.Policy{Roles: controllers, Pool: &limits.peerQueryPool, MaxRequestBytes: maxNameListBytes, Diagnostic: true}
 	return map[string]apiserver.Policy{
 		api.IntentServiceApplyProcedure:          write,
 		api.IntentServiceApplyStreamProcedure:    stream,
 		api.IntentServiceGetProcedure:            read,
 		api.IntentServiceListProcedure:           read,
-		api.IntentServiceWaitForVersionProcedure: read,
+		api.IntentServiceWaitForVersionProcedure: wait,
 
 		api.ClusterServiceGetStatusProcedure:      status,
-		api.ClusterServiceGetLocalStatusProcedure: status,
+		api.ClusterServiceGetLocalStatusProcedure: localStatus,
 		api.ClusterServiceDrainProcedure:          maintenance,
 		api.ClusterServiceSetWeightProcedure:      maintenance,
 		api.ClusterServiceAddMemberProcedure:      maintenance,
@@ -67,15 +63,16 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 
 		api.ClusterServiceRaiseFeatureVersionProcedure: maintenance,
 
-		api.SwitchServiceListAgentsProcedure: read,
-		api.SwitchServiceListFlowsProcedure:  read,
-		api.SwitchServiceTraceProcedure:      read,
-		api.SwitchServiceVerifyProcedure:     read,
-		api.SwitchServiceAdoptProcedure:      maintenance,
+		api.SwitchServiceListAgentsProcedure:  read,
+		api.SwitchServiceListFlowsProcedure:   read,
+		api.SwitchServiceStreamFlowsProcedure: read,
+		api.SwitchServiceTraceProcedure:       read,
+		api.SwitchServiceVerifyProcedure:      verify,
+		api.SwitchServiceAdoptProcedure:       adopt,
 
 		peerapiconnect.PeerServiceGetReportProcedure:       peer,
-		peerapiconnect.PeerServiceWaitForSwitchesProcedure: peer,
-		peerapiconnect.PeerServiceQuerySwitchesProcedure:   peer,
+		peerapiconnect.PeerServiceWaitForSwitchesProcedure: peerWait,
+		peerapiconnect.PeerServiceQuerySwitchesProcedure:   peerQuery,
 		peerapiconnect.PeerServiceListWitnessesProcedure:   peer,
 	}
 }

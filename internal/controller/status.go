@@ -27,8 +27,8 @@ func (s clusterService) GetLocalStatus(context.Context, *connect.Request[holdfas
 	return connect.NewResponse(s.getLocalStatus()), nil
 }
 
-func (s clusterService) GetStatus(ctx context.Context, _ *connect.Request[holdfastv1.GetStatusRequest]) (*connect.Response[holdfastv1.GetStatusResponse], error) {
-	return connect.NewResponse(s.getClusterStatus(ctx)), nil
+func (s clusterService) GetStatus(_ context.Context, _ *connect.Request[holdfastv1.GetStatusRequest]) (*connect.Response[holdfastv1.GetStatusResponse], error) {
+	return connect.NewResponse(s.sharedStatus.getResult(s.getClusterStatus)), nil
 }
 
 func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -38,23 +40,31 @@ func (r switchReply) exportDifference() *holdfastv1.SwitchDifference {
 // querySwitches asks each of hypervisors through its master, and returns one
 // reply for each, sorted by hypervisor. Every kind of query is idempotent.
 func (c *controller) querySwitches(ctx context.Context, kind protocol.Query_Kind, minVersion uint64, hypervisors []string) []switchReply {
-	hypervisors = slices.Compact(slices.Sorted(slices.Values(hypervisors)))
-	nonce := rand.Uint64() | 1
+	return c.runQuery(ctx, &peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: hypervisors, MinVersion: minVersion, Nonce: newQueryNonce()})
+}
+
+func newQueryNonce() uint64 { return rand.Uint64() | 1 }
+
+// runQuery is querySwitches for any request. Each master gets a copy with its own hypervisors.
+func (c *controller) runQuery(ctx context.Context, query *peerapi.QuerySwitchesRequest) []switchReply {
+	hypervisors := slices.Compact(slices.Sorted(slices.Values(query.Hypervisors)))
 	var mutex sync.Mutex
 	latest := make(map[string]*protocol.Reply, len(hypervisors))
 	// runRound returns the hypervisors that have a master and failed.
 	runRound := func(pending []string) (failed []string) {
 		c.callMasters(pending, func(master peerClient, group []string) {
-			received, err := queryMaster(ctx, master, &peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: group, MinVersion: minVersion, Nonce: nonce})
+			request := proto.CloneOf(query)
+			request.Hypervisors = group
+			received, err := queryMaster(ctx, master, request)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for position, hypervisor := range group {
 				if err != nil {
-					latest[hypervisor] = &protocol.Reply{Error: err.Error()}
+					latest[hypervisor] = &protocol.Reply{Error: err.Error(), IsOverloaded: apiserver.GetOutcome(err) == apiserver.ReasonOverloaded}
 				} else {
 					latest[hypervisor] = received[position]
 				}
-				if master != nil && latest[hypervisor].Error != "" {
+				if master != nil && latest[hypervisor].Error != "" && !latest[hypervisor].DuplicateIdentity {
 					failed = append(failed, hypervisor)
 				}
 			}

@@ -4,23 +4,28 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/packettrace"
-	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
-	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 // switchService implements holdfast.v1.SwitchService.
 type switchService struct{ *controller }
 
 func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfastv1.ListAgentsRequest]) (*connect.Response[holdfastv1.ListAgentsResponse], error) {
+	response := s.sharedAgents.getResult(s.listAgents)
+	// The gate covers the encoding.
+	if err := s.limits.scanGate.EnterUntilResponse(ctx); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s switchService) listAgents(ctx context.Context) *holdfastv1.ListAgentsResponse {
 	reports := s.gatherReports(ctx, true)
 	response := &holdfastv1.ListAgentsResponse{Agents: mergeAgents(reports, s.machine.getHypervisorSnapshot())}
 	for _, result := range reports {
@@ -28,28 +33,11 @@ func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfa
 			response.UnreachableControllers = append(response.UnreachableControllers, result.member.Name)
 		}
 	}
-	return connect.NewResponse(response), nil
-}
-
-func (s switchService) ListFlows(ctx context.Context, call *connect.Request[holdfastv1.ListFlowsRequest]) (*connect.Response[holdfastv1.ListFlowsResponse], error) {
-	hypervisor := call.Msg.Hypervisor
-	snapshot, err := s.readSnapshotWithHypervisors(ctx, hypervisor)
-	if err != nil {
-		return nil, err
-	}
-	if call.Msg.Desired {
-		flows := pipeline.New().Compile(slices.Values(view.Compute(snapshot, hypervisor)))
-		return connect.NewResponse(&holdfastv1.ListFlowsResponse{Flows: flow.FormatTable(flows), Version: snapshot.GetVersion()}), nil
-	}
-	reply := s.querySwitches(ctx, protocol.Query_KIND_LIST_FLOWS, 0, []string{hypervisor})[0]
-	if reply.Error != "" {
-		return nil, newError(connect.CodeFailedPrecondition, "cannot read the table of hypervisor %q: %s", hypervisor, reply.Error)
-	}
-	return connect.NewResponse(&holdfastv1.ListFlowsResponse{Flows: reply.Flows, Version: reply.Version}), nil
+	return response
 }
 
 func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfastv1.TraceRequest]) (*connect.Response[holdfastv1.TraceResponse], error) {
-	snapshot, err := s.readSnapshot(ctx)
+	snapshot, err := s.readSnapshotThrough(ctx, s.limits.compileGate)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +49,9 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 }
 
 func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfastv1.VerifyRequest]) (*connect.Response[holdfastv1.VerifyResponse], error) {
+	if err := s.limits.verifyGate.EnterUntilResponse(ctx); err != nil {
+		return nil, err
+	}
 	snapshot, err := s.readSnapshotWithHypervisors(ctx, call.Msg.Hypervisors...)
 	if err != nil {
 		return nil, err
@@ -132,9 +123,9 @@ func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snap
 	return held
 }
 
-// readSnapshotWithHypervisors is readSnapshot, but fails unless each of hypervisors is registered or has had an agent.
+// readSnapshotWithHypervisors is readHypervisorSnapshot, but fails unless each of hypervisors is registered or has had an agent.
 func (s switchService) readSnapshotWithHypervisors(ctx context.Context, hypervisors ...string) (*intent.Snapshot, error) {
-	snapshot, err := s.readSnapshot(ctx)
+	snapshot, err := s.readHypervisorSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	DefaultPageSize = 1000
 	MaxPageSize     = 10000
+	// MaxPageBytes keeps a page below gRPC's default limit of 4 MiB. A page has at least one resource.
+	MaxPageBytes = 3 << 20
 )
 
 // Filter selects the resources that match all of its nonzero fields.
@@ -45,6 +47,7 @@ func (s *Snapshot) List(filter Filter, pageToken string, pageSize int) (page []*
 			return nil, "", newError(Code_INVALID_ARGUMENT, "page_token", pageToken, "is not a token from an earlier page")
 		}
 	}
+	pageBytes := 0
 	selection, satisfiable := s.resolveFilter(filter)
 	for kind := firstKind; satisfiable && kind < kindLimit; kind, firstID = kind+1, "" {
 		if filter.Kind != 0 && filter.Kind != kind {
@@ -58,10 +61,11 @@ func (s *Snapshot) List(filter Filter, pageToken string, pageSize int) (page []*
 			if !selection.matches(resource) {
 				continue
 			}
-			if len(page) == pageSize {
+			exported := s.Export(resource)
+			if pageBytes += exported.SizeVT(); len(page) == pageSize || len(page) > 0 && pageBytes > MaxPageBytes {
 				return page, kind.String() + "/" + id, nil
 			}
-			page = append(page, s.Export(resource))
+			page = append(page, exported)
 		}
 	}
 	return page, "", nil

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -50,6 +51,7 @@ func (t *Transport) serveConnection(tlsConnection *tls.Conn) {
 		err = t.admitConnection(conn.NetConn(), identity.Name)
 	}
 	if err == nil {
+		connlimit.Protect(conn.NetConn(), identity.Name)
 		defer t.releaseConnection(conn.NetConn())
 		err = t.servePeer(conn, identity.Name)
 	}

@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// MaxRequestBytes is the size limit of one request message, in either encoding.
+	// MaxRequestBytes is the highest Policy.MaxRequestBytes.
 	MaxRequestBytes = 16 << 20
-	// MaxStreamMessageBytes is lower, because no Pool counts a stream's message while it is read.
+	// MaxStreamMessageBytes is the size limit of one message in a stream of requests.
 	MaxStreamMessageBytes = 1 << 20
+	// defaultMaxRequestBytes suffices for a request without lists.
+	defaultMaxRequestBytes = 64 << 10
 )
 
 // HandlerOptions configures every handler of a Server. Compression is off: on
@@ -23,15 +25,11 @@ var HandlerOptions = connect.WithHandlerOptions(
 	connect.WithCodec(jsonCodec{"json"}),
 	connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 	connect.WithCompression("gzip", nil, nil),
-	connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
-		if spec.StreamType&connect.StreamTypeClient != 0 {
-			return []connect.HandlerOption{connect.WithReadMaxBytes(MaxStreamMessageBytes)}
-		}
-		return []connect.HandlerOption{connect.WithReadMaxBytes(MaxRequestBytes)}
-	}),
+	connect.WithInterceptors(connect.UnaryInterceptorFunc(boundUnaryCall)),
 )
 
 type generatedMessage interface {
+	SizeVT() int
 	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error
 }

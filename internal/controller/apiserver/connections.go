@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -24,7 +25,7 @@ type connectionKey struct{}
 // connection caches the caller, so that a request parses no certificate.
 type connection struct {
 	getCaller func() (*Caller, error) // Valid once the handshake has completed.
-	// identity and expiryTimer are set by the first request, under connectionTable.mutex.
+	// identity and expiryTimer are set by the first call of getCaller, under connectionTable.mutex.
 	identity    string
 	expiryTimer *time.Timer
 }
@@ -68,17 +69,26 @@ func (t *connectionTable) authenticateCaller(secured *tls.Conn) (*Caller, error)
 	return caller, nil
 }
 
-// removeClosed is an http.Server.ConnState.
-func (t *connectionTable) removeClosed(raw net.Conn, state http.ConnState) {
-	if state != http.StateClosed {
-		return
-	}
+// recordState is an http.Server.ConnState. A connection is protected from eviction while it has a call.
+func (t *connectionTable) recordState(raw net.Conn, state http.ConnState) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if known := t.open[raw.(*tls.Conn)]; known != nil && known.expiryTimer != nil {
-		known.expiryTimer.Stop()
+	known := t.open[raw.(*tls.Conn)]
+	if state == http.StateClosed {
+		if known != nil && known.expiryTimer != nil {
+			known.expiryTimer.Stop()
+		}
+		delete(t.open, raw.(*tls.Conn))
 	}
-	delete(t.open, raw.(*tls.Conn))
+	t.mutex.Unlock()
+	switch {
+	case known == nil:
+	case state == http.StateIdle:
+		connlimit.Unprotect(raw)
+	case state == http.StateActive: // The handshake has completed.
+		if caller, err := known.getCaller(); err == nil {
+			connlimit.Protect(raw, caller.Text)
+		}
+	}
 }
 
 // closeCallers closes the connections of identities, which ends their calls in progress.

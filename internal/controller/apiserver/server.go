@@ -1,8 +1,10 @@
 // Package apiserver serves Connect handlers over mutual TLS. It authenticates,
-// authorizes and admits each call before its request is read.
+// authorizes and admits each call before its request is read, and bounds the
+// memory and the CPU time of requests and responses. See journal/bounded-reads.md.
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,10 +13,13 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/nalora-cloud/holdfast/internal/batchconn"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -23,14 +28,29 @@ import (
 // Policy says who may call a procedure, and when.
 type Policy struct {
 	Roles []pki.Role
-	// Pool, if set, bounds the calls in progress.
+	// Pool bounds the calls in progress.
 	Pool *Pool
+	// MaxRequestBytes limits one request message, in either encoding. The default is 64 KiB.
+	MaxRequestBytes int
+	// HoldsDecodeGate is set if the handler calls FinishDecoding, after it has validated the request.
+	HoldsDecodeGate bool
+	// HasEffect procedures change state. Their responses are never replaced by a refusal, which would deny the change.
+	HasEffect bool
 	// Diagnostic procedures are served even while Config.CheckAvailable fails.
 	Diagnostic bool
 	// Streaming procedures read requests until the client or Shutdown ends the
 	// stream. Their handlers pass each request to Server.Admit.
 	Streaming bool
 }
+
+// route is a served procedure.
+type route struct {
+	Policy
+	input protoreflect.MessageDescriptor
+}
+
+// maxPendingRejections bounds the rejections that wait for clients that do not read. Further streams are reset.
+const maxPendingRejections = 4096
 
 // Config configures a Server.
 type Config struct {
@@ -48,10 +68,16 @@ type Config struct {
 // Server is the API listener of a controller.
 type Server struct {
 	config      Config
+	routes      map[string]route
 	server      *http.Server
 	errorWriter *connect.ErrorWriter
 	connections connectionTable
 	revoked     atomic.Pointer[map[string]bool]
+
+	responsePool          Pool
+	decodeGates           [len(decodeGateBytes)]*Gate
+	pendingRejectionCount atomic.Int64
+
 	// streamContext ends at Shutdown.
 	streamContext context.Context
 	endStreams    context.CancelFunc
@@ -60,6 +86,16 @@ type Server struct {
 // New returns a server that is not yet listening.
 func New(config Config) *Server {
 	s := &Server{config: config, errorWriter: connect.NewErrorWriter(HandlerOptions)}
+	s.routes, s.responsePool.MaxBytes = map[string]route{}, maxResponseBytes
+	for procedure, policy := range config.Policies {
+		policy.MaxRequestBytes = cmp.Or(policy.MaxRequestBytes, defaultMaxRequestBytes)
+		// A procedure is the generated name of a registered method.
+		method, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(procedure[1:], "/", ".")))
+		s.routes[procedure] = route{policy, method.(protoreflect.MethodDescriptor).Input()}
+	}
+	for index := range s.decodeGates {
+		s.decodeGates[index] = NewGate("large requests", 1)
+	}
 	s.connections.open = map[*tls.Conn]*connection{}
 	s.streamContext, s.endStreams = context.WithCancel(context.Background())
 	s.revoked.Store(&map[string]bool{})
@@ -67,20 +103,21 @@ func New(config Config) *Server {
 		Handler:           http.HandlerFunc(s.serveCall),
 		TLSConfig:         config.Credentials.NewServerConfig(),
 		ConnContext:       s.connections.addConnection,
-		ConnState:         s.connections.removeClosed,
+		ConnState:         s.connections.recordState,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelInfo),
 		ReadHeaderTimeout: 10 * time.Second,
-		// A stalled upload must not keep its share of a Pool.
-		ReadTimeout:    time.Minute,
-		IdleTimeout:    time.Hour,
-		MaxHeaderBytes: 64 << 10,
+		ReadTimeout:       time.Minute,
+		IdleTimeout:       time.Hour,
+		MaxHeaderBytes:    16 << 10,
 		HTTP2: &http.HTTP2Config{
 			// Above the pools' limits, so that excess calls are refused instead of queued in the client.
 			MaxConcurrentStreams:          32768,
 			MaxReceiveBufferPerConnection: 4<<20 - 1,
-			MaxReceiveBufferPerStream:     2 << 20,
-			SendPingTimeout:               30 * time.Second,
-			WriteByteTimeout:              time.Minute,
+			// No Pool counts these two buffers.
+			MaxReceiveBufferPerStream: 256 << 10,
+			MaxReadFrameSize:          16 << 10,
+			SendPingTimeout:           30 * time.Second,
+			WriteByteTimeout:          15 * time.Second,
 		},
 	}
 	return s
@@ -122,41 +159,59 @@ func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) 
 		return
 	}
 	procedure := request.URL.Path
-	policy, known := s.config.Policies[procedure]
+	route, known := s.routes[procedure]
 	if !known {
 		s.writeError(response, request, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("unknown procedure %q", procedure)))
 		return
 	}
-	share, err := s.Admit(caller, procedure, min(max(request.ContentLength, 0), MaxRequestBytes))
+	share, err := s.Admit(caller, procedure, countHeaderBytes(request))
 	if err != nil {
 		s.writeError(response, request, err)
 		return
 	}
-	defer share.Release()
-	if policy.Streaming {
-		_ = http.NewResponseController(response).SetReadDeadline(time.Time{}) // It fails only if the client is gone.
-		// The handler's next read fails, and it returns once it has answered what it has read.
-		defer context.AfterFunc(s.streamContext, func() { _ = request.Body.Close() })()
-	} else if policy.Pool != nil && request.ContentLength < 0 {
-		request.Body = meteredBody{request.Body, &share}
+	c := &call{
+		server: s, caller: caller, procedure: procedure, route: route, controller: http.NewResponseController(response),
+		requestShare: share, responseShare: &Reservation{pool: &s.responsePool, caller: caller.Text},
 	}
-	s.config.Handler.ServeHTTP(response, request)
+	defer c.finish()
+	request = request.WithContext(context.WithValue(request.Context(), callKey{}, c))
+	body, writer := newRequestBody(request.Context(), c, request), &responseWriter{ResponseWriter: response, call: c}
+	defer func() { body.messageShare.Release() }()
+	request.Body = body
+	if route.Streaming {
+		_ = c.controller.SetReadDeadline(time.Time{}) // It fails only if the client is gone.
+		// The handler's next read fails, and it returns once it has answered what it has read.
+		defer context.AfterFunc(s.streamContext, func() { _ = body.Close() })()
+	}
+	s.config.Handler.ServeHTTP(writer, request)
+	// After this function, nothing would count a call that waits for its client. HTTP/1 has one call per connection.
+	if writer.needsFlush && request.ProtoMajor > 1 {
+		writer.Flush()
+	}
+}
+
+func countHeaderBytes(request *http.Request) (count int64) {
+	const overheadBytes = 32
+	for name, values := range request.Header {
+		for _, value := range values {
+			count += int64(len(name) + len(value) + overheadBytes)
+		}
+	}
+	return count + int64(len(request.RequestURI))
 }
 
 // Admit authorizes one call of procedure, and reserves its share of the
 // procedure's Pool. The share must be released unless there is an error.
-func (s *Server) Admit(caller *Caller, procedure string, byteCount int64) (Reservation, error) {
-	var share Reservation
-	policy := s.config.Policies[procedure]
+func (s *Server) Admit(caller *Caller, procedure string, byteCount int64) (*Reservation, error) {
+	policy := s.routes[procedure].Policy
+	share := &Reservation{pool: policy.Pool, caller: caller.Text}
 	err := s.checkPolicy(caller, procedure, policy)
-	if err == nil && policy.Pool != nil {
-		share.pool = policy.Pool
-		err = share.acquire(byteCount)
+	if err == nil {
+		err = share.reserve(usage{callCount: 1, byteCount: byteCount})
 	}
 	if err != nil {
-		share.Release()
 		s.config.OnRejected(caller, procedure, err)
-		return Reservation{}, err
+		return nil, err
 	}
 	return share, nil
 }
@@ -175,5 +230,24 @@ func (s *Server) checkPolicy(caller *Caller, procedure string, policy Policy) er
 }
 
 func (s *Server) writeError(response http.ResponseWriter, request *http.Request, err error) {
-	_ = s.errorWriter.Write(response, request, err) // It fails only if the client is gone.
+	defer s.pendingRejectionCount.Add(-1)
+	if s.pendingRejectionCount.Add(1) > maxPendingRejections {
+		panic(http.ErrAbortHandler)
+	}
+	detector := &bodyDetector{ResponseWriter: response}
+	_ = s.errorWriter.Write(detector, request, err) // It fails only if the client is gone.
+	if detector.hasBody && request.ProtoMajor > 1 {
+		response.(http.Flusher).Flush()
+	}
+}
+
+// bodyDetector tells a response with a body from one of gRPC that has only trailers, which a flush would split.
+type bodyDetector struct {
+	http.ResponseWriter
+	hasBody bool
+}
+
+func (d *bodyDetector) Write(data []byte) (int, error) {
+	d.hasBody = true
+	return d.ResponseWriter.Write(data)
 }

@@ -1,21 +1,26 @@
 // Package logbuffer decouples log statements from the speed of their sink. A
-// full pipe or a stalled disk then costs log records, and never blocks a
-// request or the Raft loop.
+// full pipe or a stalled disk then costs log records, and never blocks the
+// Raft loop.
 package logbuffer
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
 	// capacityBytes holds about two seconds of audit records at 20,000 writes/s.
 	capacityBytes = 8 << 20
-	// flushInterval is the least time between two writes to the sink.
+	// flushInterval is the least time between two writes to the sink, unless Flush is called.
 	flushInterval = 20 * time.Millisecond
+	// stallTimeout is the duration of one write to the sink after which Flush no longer waits for it.
+	stallTimeout = 250 * time.Millisecond
 	// closeTimeout bounds the wait for a blocked sink in Close.
 	closeTimeout = 2 * time.Second
 )
@@ -29,10 +34,17 @@ type Writer struct {
 	mutex    sync.Mutex
 	buffer   []byte
 	flushing chan struct{} // Nil while idle; closed when the flush goroutine exits.
+	// bufferWritten is closed when the sink has received buffer. It is nil unless Flush waits for that.
+	bufferWritten chan struct{}
+	// writeStart is zero unless a write to the sink is in progress.
+	writeStart  time.Time
+	flushSignal chan struct{}
 }
 
 // NewWriter returns a Writer that copies to sink in the background.
-func NewWriter(sink io.Writer) *Writer { return &Writer{sink: sink} }
+func NewWriter(sink io.Writer) *Writer {
+	return &Writer{sink: sink, flushSignal: make(chan struct{}, 1)}
+}
 
 // Write queues line, or drops it if the buffer is full. It always succeeds.
 func (w *Writer) Write(line []byte) (int, error) {
@@ -50,23 +62,58 @@ func (w *Writer) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// Flush waits until the sink has received the lines queued so far, which then
+// survive the end of the process. Concurrent calls share one write. A stalled
+// sink delays callers once, by at most twice stallTimeout.
+func (w *Writer) Flush() {
+	w.mutex.Lock()
+	isWriting := !w.writeStart.IsZero()
+	if len(w.buffer) == 0 && !isWriting || isWriting && time.Since(w.writeStart) > stallTimeout {
+		w.mutex.Unlock()
+		return
+	}
+	if w.bufferWritten == nil {
+		w.bufferWritten = make(chan struct{})
+	}
+	written := w.bufferWritten
+	w.mutex.Unlock()
+	wait.Signal(w.flushSignal)
+	select {
+	case <-written:
+	case <-time.After(2 * stallTimeout):
+	}
+}
+
 func (w *Writer) flushUntilEmpty() {
 	var lines []byte
 	for {
 		w.mutex.Lock()
-		if len(w.buffer) == 0 {
+		written := w.bufferWritten
+		if len(w.buffer) == 0 && written == nil {
 			close(w.flushing)
 			w.flushing = nil
 			w.mutex.Unlock()
 			return
 		}
-		lines, w.buffer = w.buffer, lines[:0]
+		lines, w.buffer, w.bufferWritten, w.writeStart = w.buffer, lines[:0], nil, time.Now()
 		w.mutex.Unlock()
-		if written, err := w.sink.Write(lines); err != nil {
-			w.droppedCount.Add(uint64(bytes.Count(lines[written:], []byte{'\n'})))
+		w.writeLines(lines)
+		if written != nil {
+			close(written)
 		}
-		time.Sleep(flushInterval)
+		wait.SleepUntilSignal(context.Background(), flushInterval, w.flushSignal)
 	}
+}
+
+func (w *Writer) writeLines(lines []byte) {
+	if len(lines) > 0 {
+		if count, err := w.sink.Write(lines); err != nil {
+			w.droppedCount.Add(uint64(bytes.Count(lines[count:], []byte{'\n'})))
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.writeStart = time.Time{}
 }
 
 // GetDroppedCount returns the number of lines that the sink did not receive.

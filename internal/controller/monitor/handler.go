@@ -38,12 +38,13 @@ func NewHandler(config Config) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(pageFiles))
 	mux.Handle("GET /status.json", &statusHandler{config: config})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics.registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", limitRequests(promhttp.HandlerFor(config.Metrics.registry, promhttp.HandlerOpts{}), 8, 100))
 	mux.Handle("GET /healthz", newCheckHandler(config.CheckHealth))
 	mux.Handle("GET /readyz", newCheckHandler(config.CheckReady))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	// A profile can stop the world, or force a collection.
+	mux.Handle("GET /debug/pprof/", limitRequests(http.HandlerFunc(pprof.Index), 2, 2))
+	mux.Handle("GET /debug/pprof/profile", limitRequests(http.HandlerFunc(pprof.Profile), 2, 2))
+	mux.Handle("GET /debug/pprof/trace", limitRequests(http.HandlerFunc(pprof.Trace), 2, 2))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		response.Header().Set("X-Content-Type-Options", "nosniff")

@@ -1,0 +1,137 @@
+// Package connlimit bounds the open connections of a listener, and so its file
+// descriptors. A full listener closes its oldest unprotected connection for a new
+// one, so connections that are idle or unauthenticated lock nobody out.
+package connlimit
+
+import (
+	"container/list"
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// Limits are the bounds of one Listener. Each is at least 1.
+type Limits struct {
+	MaxConnections int
+	// MaxUnprotected bounds the memory that clients without a certificate can occupy.
+	MaxUnprotected int
+	// MaxProtectedPerIdentity keeps one identity from filling the listener.
+	MaxProtectedPerIdentity int
+}
+
+// Listener is a TCP listener with Limits.
+type Listener struct {
+	*net.TCPListener
+	limits       Limits
+	droppedCount atomic.Uint64
+
+	mutex     sync.Mutex
+	openCount int
+	// unprotected holds each *conn that may be evicted, oldest first.
+	unprotected     list.List
+	protectedCounts map[string]int
+}
+
+// Listen opens a listener on a TCP address.
+func Listen(address string, limits Limits) (*Listener, error) {
+	inner, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &Listener{TCPListener: inner.(*net.TCPListener), limits: limits, protectedCounts: map[string]int{}}, nil
+}
+
+// GetDroppedCount returns the number of connections that were closed because of the limits.
+func (l *Listener) GetDroppedCount() uint64 { return l.droppedCount.Load() }
+
+// Accept returns an unprotected connection. While all connections of a full
+// listener are protected, it closes the new ones.
+func (l *Listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		accepted := &conn{TCPConn: socket, listener: l}
+		dropped := l.addConnection(accepted)
+		if dropped != nil {
+			l.droppedCount.Add(1)
+			_ = dropped.Close() // Its server may have closed it meanwhile.
+		}
+		if dropped != accepted {
+			return accepted, nil
+		}
+	}
+}
+
+// addConnection returns the connection that must be closed to stay within the limits, or nil.
+func (l *Listener) addConnection(added *conn) (dropped *conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	added.element = l.unprotected.PushBack(added)
+	if l.openCount++; l.openCount > l.limits.MaxConnections || l.unprotected.Len() > l.limits.MaxUnprotected {
+		return l.unprotected.Front().Value.(*conn)
+	}
+	return nil
+}
+
+// conn keeps the methods of its socket, such as SyscallConn.
+type conn struct {
+	*net.TCPConn
+	listener *Listener
+
+	// Listener.mutex guards the following fields. element is nil if the connection is protected or closed.
+	element  *list.Element
+	identity string
+	isClosed bool
+}
+
+func (c *conn) Close() error {
+	err := c.TCPConn.Close()
+	l := c.listener
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !c.isClosed {
+		c.unprotect()
+		l.unprotected.Remove(c.element)
+		c.element, c.isClosed = nil, true
+		l.openCount--
+	}
+	return err
+}
+
+// unprotect requires Listener.mutex.
+func (c *conn) unprotect() {
+	if l := c.listener; c.element == nil && !c.isClosed {
+		if l.protectedCounts[c.identity]--; l.protectedCounts[c.identity] == 0 {
+			delete(l.protectedCounts, c.identity)
+		}
+		c.element = l.unprotected.PushBack(c)
+	}
+}
+
+// Protect exempts connection from eviction, unless identity has its limit of protected connections.
+// connection may wrap the accepted one through NetConn methods. One of another listener is ignored.
+func Protect(connection net.Conn, identity string) {
+	updateConnection(connection, func(c *conn) {
+		if l := c.listener; c.element != nil && l.protectedCounts[identity] < l.limits.MaxProtectedPerIdentity {
+			l.unprotected.Remove(c.element)
+			c.element, c.identity = nil, identity
+			l.protectedCounts[identity]++
+		}
+	})
+}
+
+// Unprotect undoes Protect, and makes connection the last to be evicted.
+func Unprotect(connection net.Conn) { updateConnection(connection, (*conn).unprotect) }
+
+func updateConnection(connection net.Conn, update func(*conn)) {
+	switch typed := connection.(type) {
+	case *conn:
+		typed.listener.mutex.Lock()
+		defer typed.listener.mutex.Unlock()
+		update(typed)
+	case interface{ NetConn() net.Conn }:
+		updateConnection(typed.NetConn(), update)
+	}
+}

@@ -1,0 +1,170 @@
+package apiserver
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A transfer is stalled once it is stallTimeout behind minTransferRate, in bytes per second.
+	stallTimeout    = 250 * time.Millisecond
+	minTransferRate = 8 << 20
+	// smallReservationBytes is the size up to which a reservation may use a Pool's headroom of bytes.
+	smallReservationBytes = 64 << 10
+	// A Pool's headroom is 1/headroomDivisor of its limits. A caller with less
+	// than 1/lightCallerDivisor of the limits may use it.
+	headroomDivisor    = 4
+	lightCallerDivisor = 16
+)
+
+type usage struct{ callCount, byteCount int64 }
+
+func (u usage) add(other usage) usage {
+	return usage{u.callCount + other.callCount, u.byteCount + other.byteCount}
+}
+
+// Pool bounds calls in progress and their bytes. A call above either limit is
+// refused without waiting. Two rules keep one client from denying the others:
+// a full pool aborts stalled transfers, and it has headroom for small calls and
+// for callers that hold little of it.
+type Pool struct {
+	MaxCalls, MaxBytes int64
+
+	mutex   sync.Mutex
+	total   usage
+	callers map[string]usage
+	// transfers holds each *Reservation that waits for its client, oldest first.
+	transfers list.List
+}
+
+// GetCallCount returns the number of calls in progress.
+func (p *Pool) GetCallCount() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.total.callCount
+}
+
+// Reservation is one call's share of a Pool. It is safe for concurrent use.
+type Reservation struct {
+	pool   *Pool
+	caller string
+	// transferredBytes counts the progress of the current transfer.
+	transferredBytes atomic.Int64
+
+	// Pool.mutex guards the following fields.
+	held          usage
+	isReleased    bool
+	transfer      *list.Element
+	transferStart time.Time
+	abortTransfer func()
+}
+
+// reserve adds to the share, or returns a refusal. The share's bytes are capped
+// below the pool's, so that a call of any size succeeds in an idle pool.
+func (r *Reservation) reserve(added usage) error {
+	p := r.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	added.byteCount = min(added.byteCount, p.MaxBytes-p.MaxBytes/headroomDivisor-r.held.byteCount)
+	for !r.isReleased {
+		err := p.checkLimits(r, added)
+		if err == nil {
+			p.changeUsage(r, added)
+			return nil
+		}
+		if !p.evictStalledTransfer() {
+			return err
+		}
+	}
+	return newEvictionRefusal()
+}
+
+func newEvictionRefusal() error {
+	return newOverloadRefusal("the transfer was slower than %d bytes/s while other calls needed its memory", minTransferRate)
+}
+
+func (p *Pool) checkLimits(r *Reservation, added usage) error {
+	limit, total, own := usage{p.MaxCalls, p.MaxBytes}, p.total.add(added), p.callers[r.caller].add(added)
+	isLightCaller := own.callCount <= p.MaxCalls/lightCallerDivisor && own.byteCount <= p.MaxBytes/lightCallerDivisor
+	if isLightCaller {
+		limit.callCount += p.MaxCalls / headroomDivisor
+	}
+	if isLightCaller || r.held.byteCount+added.byteCount <= smallReservationBytes {
+		limit.byteCount += p.MaxBytes / headroomDivisor
+	}
+	switch {
+	case added.callCount > 0 && total.callCount > limit.callCount:
+		return newOverloadRefusal("the limit of %d concurrent calls is reached", p.MaxCalls)
+	case added.byteCount > 0 && total.byteCount > limit.byteCount:
+		return newOverloadRefusal("the limit of %d bytes of concurrent calls is reached", p.MaxBytes)
+	}
+	return nil
+}
+
+func (p *Pool) changeUsage(r *Reservation, change usage) {
+	if p.callers == nil {
+		p.callers = map[string]usage{}
+	}
+	r.held, p.total = r.held.add(change), p.total.add(change)
+	p.callers[r.caller] = p.callers[r.caller].add(change)
+}
+
+// evictStalledTransfer aborts the oldest stalled transfer and releases its share. It returns false if there is none.
+func (p *Pool) evictStalledTransfer() bool {
+	now := time.Now()
+	for element := p.transfers.Front(); element != nil; element = element.Next() {
+		candidate := element.Value.(*Reservation)
+		excess := now.Sub(candidate.transferStart) - stallTimeout
+		if excess < 0 {
+			break
+		}
+		if excess.Seconds()*minTransferRate >= float64(candidate.transferredBytes.Load()) {
+			go candidate.abortTransfer()
+			p.release(candidate)
+			return true
+		}
+	}
+	return false
+}
+
+// startTransfer announces that the call waits for its client. Until endTransfer,
+// a full pool may call abort and release the share.
+func (r *Reservation) startTransfer(abort func()) {
+	r.pool.mutex.Lock()
+	defer r.pool.mutex.Unlock()
+	if !r.isReleased {
+		r.transferredBytes.Store(0)
+		r.transfer, r.transferStart, r.abortTransfer = r.pool.transfers.PushBack(r), time.Now(), abort
+	}
+}
+
+// endTransfer returns a refusal if the transfer was evicted.
+func (r *Reservation) endTransfer() error {
+	r.pool.mutex.Lock()
+	defer r.pool.mutex.Unlock()
+	if r.isReleased {
+		return newEvictionRefusal()
+	}
+	r.pool.transfers.Remove(r.transfer)
+	r.transfer = nil
+	return nil
+}
+
+// Release returns the share for good. It may be called repeatedly, and on nil.
+func (r *Reservation) Release() {
+	if r != nil {
+		r.pool.mutex.Lock()
+		defer r.pool.mutex.Unlock()
+		r.pool.release(r)
+	}
+}
+
+func (p *Pool) release(r *Reservation) {
+	if r.transfer != nil {
+		p.transfers.Remove(r.transfer)
+	}
+	p.changeUsage(r, usage{-r.held.callCount, -r.held.byteCount})
+	r.transfer, r.isReleased = nil, true
+}

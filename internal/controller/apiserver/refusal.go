@@ -1,0 +1,54 @@
+package apiserver
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// The values of Refused.reason.
+const (
+	ReasonNoMajority   = "no_majority"
+	ReasonOverloaded   = "overloaded"
+	ReasonNotReady     = "not_ready"
+	ReasonShuttingDown = "shutting_down"
+)
+
+// NewRefusal returns the error of an attempt that can never take effect.
+func NewRefusal(reason string, cause error) *connect.Error {
+	refusal := connect.NewError(connect.CodeUnavailable, cause)
+	detail, _ := connect.NewErrorDetail(&holdfastv1.Refused{Reason: reason}) // A constant ASCII string always marshals.
+	refusal.AddDetail(detail)
+	return refusal
+}
+
+// GetOutcome returns "ok", the reason of a refusal, or the code of any other error.
+func GetOutcome(err error) string {
+	if err == nil {
+		return "ok"
+	}
+	if refused := FindRefusal(err); refused != nil {
+		return refused.Reason
+	}
+	return connect.CodeOf(err).String()
+}
+
+// FindRefusal returns the Refused detail of err, or nil.
+func FindRefusal(err error) *holdfastv1.Refused {
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range failure.Details() {
+			value, _ := detail.Value() // A detail that does not decode is not a refusal.
+			if refused, ok := value.(*holdfastv1.Refused); ok {
+				return refused
+			}
+		}
+	}
+	return nil
+}
+
+func newOverloadRefusal(format string, arguments ...any) error {
+	return NewRefusal(ReasonOverloaded, fmt.Errorf(format, arguments...))
+}

@@ -1,0 +1,121 @@
+package controller
+
+import (
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nalora-cloud/holdfast/internal/connlimit"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+)
+
+const (
+	maxConcurrentReads = 4096
+	maxApplyStreams    = 1024
+	// maxNameListBytes limits a request that lists hypervisors or resources.
+	maxNameListBytes = 8 << 20
+	// maxConcurrentSwitchQueries is the number of Verify calls, and of flow listings, that ask agents at once.
+	maxConcurrentSwitchQueries = 4
+
+	// Every change waits for those before it in the log, so larger commands may
+	// queue only so many bytes there. The rest wait in front of the log, by size.
+	maxSmallCommandBytes  = 1 << 10
+	maxMediumCommandBytes = 32 << 10
+	logBacklogBytes       = 256 << 10
+)
+
+// callLimits bounds the API calls of a controller. Each class of calls has a pool
+// of its own, so that status and maintenance work on an overloaded controller.
+// journal/bounded-reads.md has the measurements.
+type callLimits struct {
+	writePool, streamPool, readPool, waitPool, statusPool, localStatusPool, maintenancePool apiserver.Pool
+	reportPool, peerWaitPool, peerQueryPool                                                 apiserver.Pool
+
+	// scanGate and compileGate each take a quarter of the cores, which leaves the rest to replication and deltas.
+	scanGate, compileGate *apiserver.Gate
+	// lookupGate admits the readers that compete with Apply for the state machine's lock.
+	lookupGate                          *apiserver.Gate
+	verifyGate, listingGate, backupGate *apiserver.Gate
+	mediumCommandGate, largeCommandGate *apiserver.Gate
+}
+
+func newCallLimits(maxConcurrentWrites int64) *callLimits {
+	coreCount := min(2, max(1, runtime.GOMAXPROCS(0)/4))
+	return &callLimits{
+		writePool:       apiserver.Pool{MaxCalls: maxConcurrentWrites, MaxBytes: 64 << 20},
+		streamPool:      apiserver.Pool{MaxCalls: maxApplyStreams, MaxBytes: 32 << 20},
+		readPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20},
+		waitPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 64 << 20},
+		statusPool:      apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20},
+		localStatusPool: apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20},
+		maintenancePool: apiserver.Pool{MaxCalls: 256, MaxBytes: 32 << 20},
+		reportPool:      apiserver.Pool{MaxCalls: 1024, MaxBytes: 2 << 20},
+		peerWaitPool:    apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20},
+		peerQueryPool:   apiserver.Pool{MaxCalls: 512, MaxBytes: 32 << 20},
+
+		scanGate:          apiserver.NewGate("lists and dry runs", coreCount),
+		compileGate:       apiserver.NewGate("traces and desired tables", coreCount),
+		lookupGate:        apiserver.NewGate("reads", 1),
+		verifyGate:        apiserver.NewGate("verifications", maxConcurrentSwitchQueries),
+		listingGate:       apiserver.NewGate("flow listings", maxConcurrentSwitchQueries),
+		backupGate:        apiserver.NewGate("backups", 2),
+		mediumCommandGate: apiserver.NewGate("transactions", logBacklogBytes),
+		largeCommandGate:  apiserver.NewGate("large transactions", logBacklogBytes),
+	}
+}
+
+// startTransactions starts the commits of small commands at once, and each other one when the log has room for it.
+func (c *controller) startTransactions(transactions ...*commit) {
+	small := transactions[:0]
+	for _, transaction := range transactions {
+		switch size := len(transaction.command); {
+		case size > maxMediumCommandBytes:
+			go c.startThroughGate(transaction, c.limits.largeCommandGate)
+		case size > maxSmallCommandBytes:
+			go c.startThroughGate(transaction, c.limits.mediumCommandGate)
+		default:
+			small = append(small, transaction)
+		}
+	}
+	c.committer.startCommits(small...)
+}
+
+func (c *controller) startThroughGate(transaction *commit, gate *apiserver.Gate) {
+	finish := transaction.finish
+	leave, err := gate.Enter(transaction.ctx, len(transaction.command))
+	if err != nil {
+		finish(0, err)
+		return
+	}
+	transaction.finish = func(version uint64, err error) {
+		leave()
+		finish(version, err)
+	}
+	c.committer.startCommits(transaction)
+}
+
+// connectionLimits divides the process's file descriptors among its listeners.
+type connectionLimits struct{ api, peer, agent, metrics connlimit.Limits }
+
+func getConnectionLimits() (connectionLimits, error) {
+	const minDescriptorCount = 128
+	var descriptors unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
+		return connectionLimits{}, fmt.Errorf("read the limit of open files: %w", err)
+	}
+	if descriptors.Cur < minDescriptorCount {
+		return connectionLimits{}, fmt.Errorf("the limit of open files is %d, expected at least %d", descriptors.Cur, minDescriptorCount)
+	}
+	// The reserve is for the log store, which keeps up to 1,000 files open, the checkpoints and the dialed connections.
+	total := int(min(descriptors.Cur, 1<<20))
+	available := total - min(total*3/8, 2048)
+	api, peer, metrics := min(available/4, 4096), min(available/8, 1024), min(available/16, 256)
+	agent := available - api - peer - metrics
+	return connectionLimits{
+		api:     connlimit.Limits{MaxConnections: api, MaxUnprotected: api, MaxProtectedPerIdentity: api / 2},
+		peer:    connlimit.Limits{MaxConnections: peer, MaxUnprotected: peer, MaxProtectedPerIdentity: 8},
+		metrics: connlimit.Limits{MaxConnections: metrics, MaxUnprotected: metrics, MaxProtectedPerIdentity: 1},
+		agent:   connlimit.Limits{MaxConnections: agent, MaxUnprotected: 4096, MaxProtectedPerIdentity: 8},
+	}, nil
+}

@@ -1,0 +1,28 @@
+package monitor
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+// maxQueueDuration is how long a request waits for its turn before it gets the status 503.
+const maxQueueDuration = 5 * time.Second
+
+// limitRequests bounds the CPU time of a handler that anyone who reaches the listener may call.
+func limitRequests(next http.Handler, maxConcurrent, maxPerSecond int) http.Handler {
+	slots, limiter := semaphore.NewWeighted(int64(maxConcurrent)), rate.NewLimiter(rate.Limit(maxPerSecond), maxPerSecond)
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), maxQueueDuration)
+		defer cancel()
+		if limiter.Wait(ctx) != nil || slots.Acquire(ctx, 1) != nil {
+			http.Error(response, "too many requests", http.StatusServiceUnavailable)
+			return
+		}
+		defer slots.Release(1)
+		next.ServeHTTP(response, request)
+	})
+}

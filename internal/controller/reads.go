@@ -1,0 +1,88 @@
+package controller
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// readSnapshot is readSnapshotThrough for a call that scans the intent.
+func (c *controller) readSnapshot(ctx context.Context) (*intent.Snapshot, error) {
+	return c.readSnapshotThrough(ctx, c.limits.scanGate)
+}
+
+// readSnapshotThrough returns the intent after waitForRead, once gate admits the
+// call. The snapshot is valid, and gate is held, until the first response or
+// apiserver.ReleaseEarly, so the handler must not wait for anything before that.
+func (c *controller) readSnapshotThrough(ctx context.Context, gate *apiserver.Gate) (*intent.Snapshot, error) {
+	if err := c.waitForRead(ctx); err != nil {
+		return nil, err
+	}
+	if err := gate.EnterUntilResponse(ctx); err != nil {
+		return nil, err
+	}
+	snapshot, release := c.machine.shareSnapshot()
+	apiserver.ReleaseOnResponse(ctx, release)
+	return snapshot, nil
+}
+
+// readHypervisorSnapshot returns getHypervisorSnapshot after waitForRead. It stays valid and holds no gate.
+func (c *controller) readHypervisorSnapshot(ctx context.Context) (*intent.Snapshot, error) {
+	if err := c.waitForRead(ctx); err != nil {
+		return nil, err
+	}
+	return c.machine.getHypervisorSnapshot(), nil
+}
+
+// inspectReplica is stateMachine.inspect after waitForRead, for one call at a time.
+func (c *controller) inspectReplica(ctx context.Context, read func(*intent.Snapshot)) error {
+	if err := c.waitForRead(ctx); err != nil {
+		return err
+	}
+	leave, err := c.limits.lookupGate.Enter(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	c.machine.inspect(read)
+	return nil
+}
+
+// shareSnapshot returns the local replica, which may lag. Apply copies each page that it writes until release.
+func (m *stateMachine) shareSnapshot() (snapshot *intent.Snapshot, release func()) {
+	payload, release := m.Checkpoint()
+	return payload.(*intent.Snapshot), release
+}
+
+// sharedRoundInterval is the least time between the starts of two rounds of a sharedComputation.
+const sharedRoundInterval = 50 * time.Millisecond
+
+// sharedComputation bounds the cost of a result that any number of callers ask
+// for. They share a round that starts after their calls, so none gets an old result.
+type sharedComputation[Result any] struct {
+	mutex     sync.Mutex
+	lastStart time.Time
+	// waitForNext is nil unless a round is waiting to start.
+	waitForNext func() Result
+}
+
+// getResult returns what compute returned in the next round. The result must not be modified.
+func (s *sharedComputation[Result]) getResult(compute func(context.Context) Result) Result {
+	s.mutex.Lock()
+	if s.waitForNext == nil {
+		start := s.lastStart.Add(sharedRoundInterval)
+		s.waitForNext = sync.OnceValue(func() Result {
+			time.Sleep(time.Until(start))
+			s.mutex.Lock()
+			s.lastStart, s.waitForNext = time.Now(), nil
+			s.mutex.Unlock()
+			return compute(context.Background())
+		})
+	}
+	waitForResult := s.waitForNext
+	s.mutex.Unlock()
+	return waitForResult()
+}
