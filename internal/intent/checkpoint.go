@@ -25,7 +25,7 @@ const (
 	checkpointMagic         = "holdfast-intent\n"
 	checkpointFormatVersion = 1
 	targetBlockSize         = 256 << 10
-	// maxBlockSize admits a header with MaxRevokedIdentities.
+	// maxBlockSize admits a header with MaxRevokedIdentities and MaxQuotaSettings.
 	maxBlockSize = 16 << 20
 )
 
@@ -63,7 +63,7 @@ func (s *Snapshot) WriteTo(destination io.Writer) (byteCount int64, err error) {
 	w.writeRaw(binary.BigEndian.AppendUint32([]byte(checkpointMagic), checkpointFormatVersion))
 	w.writeBlock(header)
 	var e encoder
-	for table := range s.tables {
+	for table := range s.tables[:storedTableLimit] {
 		for key, value := range s.tables[table].Ascend(nil) {
 			if len(e.buffer) == 0 {
 				e.writeCount(table)
@@ -132,6 +132,7 @@ func ReadCheckpoint(source io.Reader) (*State, error) {
 	for table := range runs {
 		state.current.tables[table] = pagetree.Join(runs[table])
 	}
+	state.current.rebuildUsage()
 	return state, nil
 }
 
@@ -230,7 +231,7 @@ type tableBlock struct {
 
 func (b *tableBlock) decode(payload []byte) {
 	d := decoder{remaining: payload}
-	b.table = d.readBounded(int(tableLimit) - 1)
+	b.table = d.readBounded(int(storedTableLimit) - 1)
 	var lastKey []byte
 	// The first iteration also runs for a block without items, which is malformed.
 	for isFirst := true; isFirst || len(d.remaining) > 0; isFirst = false {

@@ -145,11 +145,16 @@ func (e *encoder) writeResource(resource Resource) {
 }
 
 func decodeResource(kind Kind, id string, stored []byte) Resource {
-	d := decoder{remaining: stored}
 	resource := newResource(kind)
+	decodeInto(resource, id, stored)
+	return resource
+}
+
+// decodeInto overwrites resource, and may reuse the memory of its lists.
+func decodeInto(resource Resource, id string, stored []byte) {
+	d := decoder{remaining: stored}
 	*resource.GetMetadata() = Metadata{id, d.readVarint(), d.readNumber(), d.readNumber()}
 	resource.decode(&d)
-	return resource
 }
 
 func (h *Hypervisor) encode(e *encoder) { e.writeIP(h.TunnelIP) }

@@ -45,9 +45,11 @@ func (m model) getTenant(name string) string {
 	return resource.GetNetwork().GetTenant() + resource.GetSecurityGroup().GetTenant() + resource.GetRouter().GetTenant()
 }
 
+// containsAddress excludes the first and last address of each CIDR. The generator has no /31 or /32.
 func containsAddress(cidrs []string, address string) bool {
 	return slices.ContainsFunc(cidrs, func(cidr string) bool {
-		return netip.MustParsePrefix(cidr).Contains(netip.MustParseAddr(address))
+		prefix, ip := netip.MustParsePrefix(cidr), netip.MustParseAddr(address)
+		return prefix.Contains(ip.Prev()) && prefix.Contains(ip.Next())
 	})
 }
 
@@ -97,6 +99,9 @@ func (m model) isValid() bool {
 			}
 			for _, route := range kind.Router.Routes {
 				check(containsAddress(cidrs, route.NextHop))
+				for _, attachment := range kind.Router.Interfaces {
+					check(attachment.Ip != route.NextHop)
+				}
 			}
 		}
 	}

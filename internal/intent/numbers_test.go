@@ -76,11 +76,11 @@ func TestSlotsWrapAroundAndAreLimited(t *testing.T) {
 	applyInBatches(t, state, operations)
 
 	// The slot of port 5 is not free, although the transaction replaces that port.
-	err := intenttest.Apply(state, intenttest.NewRequest(putPort(0), putPort(5))).Result.Error
-	require.EqualError(t, err, `operations[0]: port "0": hypervisor "hv": exceeds the limit of 60000 ports per hypervisor`)
+	err := intenttest.Apply(state, intenttest.NewRequest(putPort(60001), putPort(5))).Result.Error
+	require.EqualError(t, err, `operations[0]: port "60001": hypervisor "hv": exceeds the limit of 60000 ports per hypervisor`)
 	require.Equal(t, intent.Code_RESOURCE_EXHAUSTED, err.Code)
-	applyInBatches(t, state, []*holdfastv1.Operation{putPort(0), putPort(5), intenttest.Delete(intent.KindPort, "777")})
-	require.EqualValues(t, 777, findPort(state, "0").Slot)
+	applyInBatches(t, state, []*holdfastv1.Operation{putPort(60001), putPort(5), intenttest.Delete(intent.KindPort, "777")})
+	require.EqualValues(t, 777, findPort(state, "60001").Slot)
 	require.EqualValues(t, 5, findPort(state, "5").Slot)
 
 	// Changes that alter no entry of the ports do not visit them.
@@ -111,7 +111,7 @@ func TestRouterOfMaximumSizeSurvivesACheckpoint(t *testing.T) {
 		for j := range cidrsPerNetwork {
 			address := formatIP((i*cidrsPerNetwork + j) << 8)
 			network.Cidrs = append(network.Cidrs, address+"/24")
-			router.Routes = append(router.Routes, &holdfastv1.Route{Destination: address + "/32", NextHop: address})
+			router.Routes = append(router.Routes, &holdfastv1.Route{Destination: address + "/32", NextHop: formatIP((i*cidrsPerNetwork+j)<<8 + 2)})
 		}
 		operations = append(operations, intenttest.Put(network))
 		router.Interfaces = append(router.Interfaces,

@@ -56,6 +56,7 @@ func (p *parser) parseRequest(request *holdfastv1.ApplyRequest, operations []ope
 	for index := 0; index < count && p.err == nil; index++ {
 		parsed := p.parseOperation(request.Operations[index])
 		parsed.index = index
+		p.work += countWork(parsed.New)
 		p.err = p.err.attributeTo(&parsed)
 		operations = append(operations, parsed)
 	}
@@ -154,7 +155,9 @@ func (p *parser) parsePort(source *holdfastv1.Port) *Port {
 			p.rejectValue(path, source.Ips[i], "is listed twice")
 		}
 	}
-	for i := range p.checkCount("security_groups", len(source.SecurityGroups), MaxGroupsPerPort) {
+	// The groups are placeholders for countWork until the references are resolved.
+	port.Groups = resize(port.Groups, p.checkCount("security_groups", len(source.SecurityGroups), MaxGroupsPerPort))
+	for i := range port.Groups {
 		p.checkName(newElementField("security_groups", i, ""), source.SecurityGroups[i])
 	}
 	return port

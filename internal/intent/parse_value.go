@@ -16,6 +16,8 @@ type parser struct {
 	// canonical receives every parsed value. It is the input of the payload
 	// hash, which thus depends neither on letter case nor on a protobuf encoder.
 	canonical encoder
+	// work is the sum of countWork for the puts, as far as it needs no state.
+	work int
 }
 
 func (p *parser) rejectValue(path field, value any, format string, arguments ...any) {

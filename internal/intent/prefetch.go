@@ -46,9 +46,21 @@ func (s *State) Prefetch(commands []Prepared) (count int) {
 		current.retained = current.findRetainedKeys()
 		t.keys.addOldIndexKeys(current)
 		t.keys.addNewIndexKeys(current)
+		t.keys.addUsageKey(current)
 	}
 	t.prefetchKeys()
 	return count
+}
+
+// addUsageKey predicts the tenant of a resource from its old form or its first reference.
+func (l *keyList) addUsageKey(current *operation) {
+	owned := current.Old
+	if owned == nil && len(current.references) > 0 {
+		owned = current.references[0].target
+	}
+	if owned != nil {
+		l.add(tableUsage, newScopeKey(owned.GetMetadata().Tenant))
+	}
 }
 
 // lookUpOldForms sets the Old of operations.

@@ -58,12 +58,19 @@ func (t *transaction) findUncoveredIP(network *Network) (ip entry.IP, found bool
 func (t *transaction) refreshKinds(target Resource, firstKind, lastKind Kind, changedField, value string) *Error {
 	for kind := firstKind; kind <= lastKind; kind++ {
 		for _, id := range slices.Collect(t.scanReferrers(target.GetKind(), target.GetMetadata().Number, kind)) {
+			if err := t.chargeWork(1); err != nil {
+				return err
+			}
 			// Named resources are not in the indexes yet, so a match is one that was already refreshed.
 			if _, refreshed := t.lastIndexes[resourceName{kind, id}]; refreshed {
 				continue
 			}
 			t.lastIndexes[resourceName{kind, id}] = -1
-			if err := t.refreshResource(kind, id); err != nil {
+			switch err := t.refreshResource(kind, id); {
+			case err == nil:
+			case err.Field == BudgetWork:
+				return err
+			default:
 				return newError(err.Code, changedField, value, "conflicts with %s %q: %v", kind, id, err)
 			}
 		}
@@ -76,6 +83,9 @@ func (t *transaction) refreshResource(kind Kind, id string) *Error {
 	refresh := &operation{resourceName: resourceName{kind, id}, Change: Change{Old: t.FindResource(kind, id), New: t.FindResource(kind, id)}}
 	if refresh.Old == nil {
 		return newConflict("id", id, "is in an index but does not exist")
+	}
+	if err := t.chargeWork(2 * countWork(refresh.Old)); err != nil {
+		return err
 	}
 	refresh.source, refresh.retained.slot = refresh.Old.export(t.Snapshot), true
 	refresh.listReferences(nil)

@@ -169,19 +169,28 @@ func (t *transaction) addRouter(router *Router, current *operation) *Error {
 	}
 	for i := range router.StaticRoutes {
 		route := &router.StaticRoutes[i]
-		index, found := slices.BinarySearchFunc(router.ConnectedRoutes, route.NextHop, func(connected entry.Route, ip entry.IP) int {
-			if containsIP(connected.Destination, ip) {
-				return 0
-			}
-			return comparePrefixes(connected.Destination, entry.Prefix{IP: ip})
-		})
+		connected, found := router.findConnectedRoute(route.NextHop)
 		if !found {
 			return newConflict(newElementField("routes", i, "next_hop").String(), route.NextHop,
 				"is outside the cidrs of the router's networks")
 		}
-		route.Network = router.ConnectedRoutes[index].Network
+		route.Network = connected.Network
 	}
-	return nil
+	return t.chargeWork(len(router.ConnectedRoutes))
+}
+
+// findConnectedRoute returns the CIDR of the router's networks that contains ip.
+func (r *Router) findConnectedRoute(ip entry.IP) (route entry.Route, found bool) {
+	index, found := slices.BinarySearchFunc(r.ConnectedRoutes, ip, func(connected entry.Route, ip entry.IP) int {
+		if containsIP(connected.Destination, ip) {
+			return 0
+		}
+		return comparePrefixes(connected.Destination, entry.Prefix{IP: ip})
+	})
+	if !found {
+		return entry.Route{}, false
+	}
+	return r.ConnectedRoutes[index], true
 }
 
 func (t *transaction) addInterfaces(router *Router, current *operation) *Error {

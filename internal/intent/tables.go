@@ -34,7 +34,11 @@ const (
 	tableMasterships // hypervisor ID -> epoch, nonce, controller
 	tableRequests    // requestKey -> requestRecord
 
+	// tableUsage is derived from the resources, and is not part of a checkpoint.
+	tableUsage // tenant -> Usage
+
 	tableLimit
+	storedTableLimit = tableUsage
 )
 
 // scopeLength is the length of the number that starts a composite key.

@@ -19,6 +19,7 @@ const maxReusedUndoBytes = 8 << 20
 //  3. Put hypervisors, networks and security groups.
 //  4. Resolve again the unnamed resources that copied a value which changed.
 //  5. Put routers, rules and ports.
+//  6. Check the quotas and the effect on the views, and update the usage.
 //
 // Only steps 2 and 4 scan the indexes. A request that writes no target has
 // neither, so its step 1 leaves the keys that step 5 would put back.
@@ -34,6 +35,10 @@ type transaction struct {
 	// number when its only resource is replaced.
 	releasedTenants []uint32
 	changes         []Change
+	// tenantIndexes has the index in tenantChanges of each tenant number.
+	tenantChanges []tenantChange
+	tenantIndexes map[uint32]int
+	enforcement
 
 	undoLog     encoder
 	undoOffsets []int
@@ -59,11 +64,18 @@ func (t *transaction) begin(state *Snapshot, prepared *Prepared) *Error {
 	t.Snapshot, t.prepared, t.operations = state, prepared, prepared.operations
 	t.releasedTenants, t.changes, t.undoOffsets = t.releasedTenants[:0], truncate(t.changes), t.undoOffsets[:0]
 	t.undoLog.reset()
+	t.enforcement = enforcement{}
+	if state.GetFeatureVersion() >= FeatureVersion2 {
+		t.enforce()
+	}
 	return prepared.parser.err
 }
 
 // execute applies the parsed operations. After an error the tables are inconsistent until rollBack.
 func (t *transaction) execute() *Error {
+	if err := t.chargeWork(t.prepared.parser.work); err != nil {
+		return err
+	}
 	writesTargets := t.prepared.writesTargets
 	if !writesTargets && !t.prepared.targets.isCurrent(t.Snapshot) {
 		t.resolveReferences()
@@ -83,7 +95,11 @@ func (t *transaction) execute() *Error {
 	if err := t.runSteps(
 		step{KindPort, KindPort, (*transaction).retainSlot, nil},
 		step{KindRouter, KindPort, (*transaction).putNewForm, (*keyList).addPutKeys},
+		step{KindNetwork, KindNetwork, (*transaction).checkNetworkAddresses, nil},
 	); err != nil {
+		return err
+	}
+	if err := t.accountChanges(); err != nil {
 		return err
 	}
 	for _, tenant := range t.releasedTenants {
@@ -154,6 +170,9 @@ func (t *transaction) loadOldForms() *Error {
 			t.lookUpOldForms(window)
 		}
 		if err := current.checkExpectedVersion(); err != nil {
+			return err.attributeTo(current)
+		}
+		if err := t.chargeWork(countWork(current.Old)); err != nil {
 			return err.attributeTo(current)
 		}
 		if current.retained = (retainedKeys{}); !t.prepared.writesTargets {
@@ -239,6 +258,9 @@ func (t *transaction) storeChange(current *operation) (err *Error) {
 		err = t.addPort(resource, current)
 	}
 	if err != nil {
+		return err
+	}
+	if err := t.checkAddresses(current); err != nil {
 		return err
 	}
 	t.value.reset().writeResource(change.New)

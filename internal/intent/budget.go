@@ -1,0 +1,248 @@
+package intent
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"strings"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// This file bounds what one transaction costs each controller and the agents.
+// Work is charged before it is done, so a refusal costs at most the budget too.
+// Every charge depends only on the request and the replicated state.
+
+const (
+	// BatchWork is the sum of EstimateWork at which a bulk change should start its next transaction.
+	BatchWork = 150_000
+	// referenceHypervisorCount is the cluster size above which BudgetViewChanges grows in proportion.
+	referenceHypervisorCount = 4000
+	// resourceWork is the work of reading or writing one resource, apart from its entries.
+	resourceWork = 4
+	budgetAdvice = "; split the transaction or raise the budget"
+)
+
+// countWork returns the work of one old or new form, which may be nil.
+func countWork(form Resource) int {
+	if form == nil {
+		return 0
+	}
+	work := resourceWork + countEntries(form)
+	if port, isPort := form.(*Port); isPort {
+		work += 4 + len(port.IPs) + len(port.Groups) // The entries of its hypervisor.
+	}
+	return work
+}
+
+// EstimateWork returns the work of a put that replaces an equal resource, or of the deletion of a typical port.
+func EstimateWork(source *holdfastv1.Operation) int {
+	const typicalPortWork = 15
+	var p parser
+	return cmp.Or(2*countWork(p.parseOperation(source).New), typicalPortWork)
+}
+
+func newBudgetError(budget *quotaDefinition, value, limit int) *Error {
+	return newError(Code_RESOURCE_EXHAUSTED, budget.name, value, "exceeds the budget of %d"+budgetAdvice, limit)
+}
+
+// IsBudgetError reports whether err, from this package or from the API, refuses
+// a transaction whose operations may be admitted in several transactions.
+func IsBudgetError(err error) bool { return err != nil && strings.Contains(err.Error(), budgetAdvice) }
+
+// CheckProposal is CheckRequest together with the part of BudgetWork that needs no state.
+func CheckProposal(request *holdfastv1.ApplyRequest, settings *Settings) error {
+	var p parser
+	p.parseRequest(request, nil)
+	if p.err != nil {
+		return p.err
+	}
+	if limit := settings.getLimit("", budgetWork); p.work > limit {
+		return newBudgetError(budgetWork, p.work, limit)
+	}
+	return nil
+}
+
+// enforcement is the state of the rules that FeatureVersion2 adds: budgets, quotas and usable addresses.
+type enforcement struct {
+	isEnforcing     bool
+	work, workLimit int
+	// hasViolation says that the transaction's error is from one of these rules.
+	hasViolation bool
+}
+
+func (t *transaction) enforce() {
+	t.isEnforcing, t.workLimit = true, t.settings.getLimit("", budgetWork)
+}
+
+func (t *transaction) markViolation(err *Error) *Error {
+	t.hasViolation = t.hasViolation || err != nil
+	return err
+}
+
+func (t *transaction) chargeWork(work int) *Error {
+	t.work += work
+	if t.isEnforcing && t.work > t.workLimit {
+		return t.markViolation(newBudgetError(budgetWork, t.work, t.workLimit))
+	}
+	return nil
+}
+
+// accountChanges checks the effect of t.changes on tenants and views, and stores the usage.
+func (t *transaction) accountChanges() *Error {
+	t.collectTenantChanges()
+	if t.isEnforcing {
+		if err := t.checkQuotas(); err != nil {
+			return err
+		}
+		if err := t.checkHypervisorEntries(); err != nil {
+			return err
+		}
+		if err := t.checkViewChanges(); err != nil {
+			return err
+		}
+	}
+	t.storeUsage()
+	return nil
+}
+
+func (c *tenantChange) getMaxUsage() Usage {
+	return Usage{max(c.before.Resources, c.after.Resources), max(c.before.Entries, c.after.Entries), max(c.before.Ports, c.after.Ports)}
+}
+
+// checkHypervisorEntries bounds the entries of the tenants that enter or leave
+// any one view. QuotaEntries does that for a transaction of one tenant.
+func (t *transaction) checkHypervisorEntries() *Error {
+	if len(t.tenantChanges) <= 1 || len(t.operations) == 1 {
+		return nil
+	}
+	// anyView is for the tenants that can enter or leave the view of any hypervisor.
+	anyView, total := 0, 0
+	for i := range t.tenantChanges {
+		change := &t.tenantChanges[i]
+		usage := change.getMaxUsage()
+		total += usage.Entries
+		if change.changesDependencies && usage.Ports > 0 {
+			anyView += usage.Entries
+		}
+	}
+	limit := t.settings.getLimit("", budgetHypervisorEntries)
+	if total <= limit {
+		return nil
+	}
+	entriesByHypervisor, counted, largest := map[uint32]int{}, map[[2]uint32]bool{}, 0
+	for _, change := range t.changes {
+		for _, form := range [...]Resource{change.Old, change.New} {
+			port, isPort := form.(*Port)
+			if !isPort || port.Hypervisor == 0 || counted[[2]uint32{port.Hypervisor, port.Tenant}] || !change.changesDependencies() {
+				continue
+			}
+			counted[[2]uint32{port.Hypervisor, port.Tenant}] = true
+			if tenant := &t.tenantChanges[t.tenantIndexes[port.Tenant]]; !tenant.changesDependencies {
+				entriesByHypervisor[port.Hypervisor] += tenant.getMaxUsage().Entries
+				largest = max(largest, entriesByHypervisor[port.Hypervisor])
+			}
+		}
+	}
+	if anyView+largest > limit {
+		return t.markViolation(newBudgetError(budgetHypervisorEntries, anyView+largest, limit))
+	}
+	return nil
+}
+
+// checkViewChanges bounds the entries that the transaction adds to all views,
+// and those that it removes. One operation that only removes is always
+// admitted, so that whatever was created can be deleted; quotas bound its cost.
+func (t *transaction) checkViewChanges() *Error {
+	isSingle := len(t.operations) == 1
+	if isSingle && t.operations[0].New == nil {
+		return nil
+	}
+	hypervisorCount := t.CountResources(KindHypervisor)
+	limit := t.settings.getLimit("", budgetViewChanges)
+	if hypervisorCount > referenceHypervisorCount {
+		limit = min(limit, math.MaxInt/hypervisorCount) * hypervisorCount / referenceHypervisorCount
+	}
+	tunnelChanges := t.countTunnelChanges(hypervisorCount)
+	if tunnelChanges+t.boundViewChanges(hypervisorCount) <= limit {
+		return nil
+	}
+	added, removed, err := t.measureViewChanges()
+	if err != nil || isSingle && added == 0 {
+		return err
+	}
+	if changes := tunnelChanges + max(added, removed); changes > limit {
+		return t.markViolation(newBudgetError(budgetViewChanges, changes, limit))
+	}
+	return nil
+}
+
+// countTunnelChanges returns the view changes from hypervisors: each existing one learns of each other's tunnel IP.
+func (t *transaction) countTunnelChanges(hypervisorCount int) int {
+	changeCount := 0
+	for _, current := range t.byKind[KindHypervisor] {
+		old, _ := current.Old.(*Hypervisor)
+		hypervisor, _ := current.New.(*Hypervisor)
+		if old == nil {
+			hypervisorCount--
+		}
+		if old == nil || hypervisor == nil || old.TunnelIP != hypervisor.TunnelIP {
+			changeCount++
+		}
+	}
+	return changeCount * hypervisorCount
+}
+
+// boundViewChanges is an upper bound of the results of measureViewChanges that
+// reads only the tenants' usage. It admits all ordinary changes.
+func (t *transaction) boundViewChanges(hypervisorCount int) (bound int) {
+	for i := range t.tenantChanges {
+		change := &t.tenantChanges[i]
+		usage := change.getMaxUsage()
+		viewCount := min(usage.Ports, hypervisorCount)
+		enteredViewCount := min(change.movedPorts, viewCount)
+		if change.changesDependencies {
+			enteredViewCount = viewCount
+		}
+		const maxPartitionsPerResource = 3
+		size := usage.Entries + partitionCost*maxPartitionsPerResource*(usage.Resources-usage.Ports)
+		bound += viewCount*change.changedEntries + enteredViewCount*size
+	}
+	return bound
+}
+
+// ErrTrialTooLarge means that a trial was abandoned, and says nothing about the request.
+var ErrTrialTooLarge = errors.New("the transaction exceeds the work limit of the trial")
+
+// TryRequest executes request under the rules of FeatureVersion2 and reverts it.
+// It lets a cluster at FeatureVersion1 refuse a request before it is proposed.
+// The error is an *Error, for which isViolation says that FeatureVersion1 has no such
+// rule, or ErrTrialTooLarge once the work exceeds maxWork.
+func (s *State) TryRequest(request *holdfastv1.ApplyRequest, maxWork int) (isViolation bool, err error) {
+	if len(request.GetOperations()) > maxWork/resourceWork || request.SizeVT()/MaxNameLength > maxWork {
+		return false, ErrTrialTooLarge
+	}
+	t := &s.transaction
+	s.prepared.Prepare(NewTransactionCommand(request))
+	defer s.prepared.Reset()
+	failure := t.begin(&s.current, &s.prepared)
+	if failure == nil {
+		t.enforce()
+		t.workLimit = min(t.workLimit, maxWork)
+		failure = t.execute()
+		t.rollBack()
+	}
+	switch {
+	case failure == nil:
+		return false, nil
+	case t.work > maxWork:
+		return false, ErrTrialTooLarge
+	}
+	return t.hasViolation, failure
+}
+
+// HasOutcome reports whether an attempt with requestID would get a recorded outcome.
+func (s *State) HasOutcome(requestID string) bool {
+	_, _, found := s.findRequest(hashRequestID(requestID))
+	return found
+}

@@ -1,0 +1,48 @@
+package intent
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A restored backup or a forced quorum discards a part of the log, whose numbers
+// held switches still use. The new incarnation cannot know them, and neither
+// those of other incarnations that started from the same state.
+// See journal/incarnation-numbers.md.
+
+// NewBeginIncarnationCommand returns the first command of a new incarnation.
+// Like any new cluster, that starts at FeatureVersion2 or above.
+func NewBeginIncarnationCommand() *Command {
+	return NewSettingsCommand(&SettingsChange{BeginIncarnation: true, FeatureVersion: FeatureVersion2})
+}
+
+// BeginIncarnation is the effect of NewBeginIncarnationCommand, for the state of a backup.
+func (s *State) BeginIncarnation() {
+	s.current.settings = s.current.settings.CloneVT()
+	s.current.settings.beginIncarnation()
+}
+
+func (s *Settings) beginIncarnation() {
+	s.FeatureVersion, s.IncarnationPending = max(s.FeatureVersion, FeatureVersion2), true
+}
+
+// separateIncarnation runs before the first transaction of an incarnation. Its
+// logTime, in nanoseconds, is the first replicated value that differs between
+// two restores of one backup with the same flags.
+func (s *State) separateIncarnation(logTime time.Time) {
+	settings := s.current.settings.CloneVT()
+	seed := xxh3.Hash128(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.current.version), uint64(logTime.UnixNano())))
+	settings.IncarnationPending, settings.IncarnationTag = false, max(1, uint32(seed.Hi))
+	s.current.settings = settings
+
+	// The discarded log allocated the numbers just after each cursor, and the log before
+	// it those just before. The new cursor is at least a quarter of the range from both.
+	offset := uint32(MaxNumber/4 + seed.Lo%(MaxNumber/2))
+	for table := tableHypervisorNumbers; table <= tableTenantNumbers; table++ {
+		stored, _ := s.current.tables[table].Get(newPairKey(0, 0))
+		d := decoder{remaining: stored}
+		s.current.tables[table].Put(newPairKey(0, 0), newScopeKey((d.readFixed()+offset)%MaxNumber))
+	}
+}

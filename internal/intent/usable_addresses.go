@@ -1,0 +1,188 @@
+package intent
+
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// This file rejects addresses and routes that cannot carry traffic. Feature
+// version 1 stored such values, so a value that the resource already had is
+// accepted again: its port can still migrate, and its router can still change.
+
+var unusableRanges = []struct {
+	prefix entry.Prefix
+	name   string
+}{
+	{entry.Prefix{IP: 0, Length: 8}, `the "this network" range`},
+	{entry.Prefix{IP: 127 << 24, Length: 8}, "the loopback range"},
+	{entry.Prefix{IP: 224 << 24, Length: 4}, "the multicast range"},
+	{entry.Prefix{IP: 1<<32 - 1, Length: 32}, "the limited broadcast range"},
+}
+
+// checkUsable rejects a prefix, or an address of length 32, that lies entirely in an unusable range.
+func checkUsable(path field, prefix entry.Prefix, isAddress bool) *Error {
+	for _, unusable := range unusableRanges {
+		if prefix.Length < unusable.prefix.Length || !containsIP(unusable.prefix, prefix.IP) {
+			continue
+		}
+		value := prefix.String()
+		if isAddress {
+			value = prefix.IP.String()
+		}
+		return newError(Code_INVALID_ARGUMENT, path.String(), value, "is in %s %s, which cannot carry unicast traffic", unusable.name, unusable.prefix)
+	}
+	return nil
+}
+
+func checkUsableIP(path field, ip entry.IP) *Error {
+	return checkUsable(path, entry.Prefix{IP: ip, Length: 32}, true)
+}
+
+// getReservedRole returns what ip is reserved for in cidr, or "". A /31 or /32 reserves no address.
+func getReservedRole(cidr entry.Prefix, ip entry.IP) string {
+	switch {
+	case cidr.Length >= 31:
+		return ""
+	case ip == cidr.IP:
+		return "network address"
+	case ip == getLastIP(cidr):
+		return "broadcast address"
+	}
+	return ""
+}
+
+// checkHostIP checks an address that cidr contains.
+func checkHostIP(path field, ip entry.IP, cidr entry.Prefix) *Error {
+	if role := getReservedRole(cidr, ip); role != "" {
+		return newConflict(path.String(), ip, "is the %s of %s", role, cidr)
+	}
+	return checkUsableIP(path, ip)
+}
+
+// checkAddresses checks the values that current.New adds, unless it is a network. Its references are valid.
+func (t *transaction) checkAddresses(current *operation) *Error {
+	if !t.isEnforcing {
+		return nil
+	}
+	switch resource := current.New.(type) {
+	case *Hypervisor:
+		if old, _ := current.Old.(*Hypervisor); old == nil || old.TunnelIP != resource.TunnelIP {
+			return t.markViolation(checkUsableIP(field{name: "tunnel_ip"}, resource.TunnelIP))
+		}
+	case *Router:
+		return t.markViolation(checkRouterAddresses(resource, current))
+	case *Port:
+		return t.markViolation(checkPortAddresses(resource, current))
+	}
+	return nil
+}
+
+func checkPortAddresses(port *Port, current *operation) *Error {
+	old, _ := current.Old.(*Port)
+	for i, ip := range port.IPs {
+		if old != nil && old.Network == port.Network && slices.Contains(old.IPs, ip) {
+			continue
+		}
+		cidr, _ := current.references[portNetworkPosition].target.(*Network).findCIDR(ip)
+		if err := checkHostIP(newElementField("ips", i, ""), ip, cidr); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNetworkAddresses needs the IPs of the end state.
+func (t *transaction) checkNetworkAddresses(current *operation) *Error {
+	network, isPut := current.New.(*Network)
+	if !isPut || !t.isEnforcing {
+		return nil
+	}
+	old, _ := current.Old.(*Network)
+	return t.markViolation(t.checkCIDRs(network, old))
+}
+
+// checkCIDRs also rejects a new CIDR that would reserve an address which is in use.
+func (t *transaction) checkCIDRs(network, old *Network) *Error {
+	for i, cidr := range network.CIDRs {
+		if old != nil && slices.Contains(old.CIDRs, cidr) {
+			continue
+		}
+		path := newElementField("cidrs", i, "")
+		if err := checkUsable(path, cidr, false); err != nil {
+			return err
+		}
+		if old == nil {
+			continue
+		}
+		for _, ip := range [...]entry.IP{cidr.IP, getLastIP(cidr)} {
+			if kind, id := t.GetIPOwner(network.Number, ip); id != "" && getReservedRole(cidr, ip) != "" {
+				return newConflict(path.String(), cidr, "its %s %s is used by %s %q", getReservedRole(cidr, ip), ip, kind, id)
+			}
+		}
+	}
+	return nil
+}
+
+// routerAddresses answers the questions of checkRouterAddresses without a scan for each element.
+type routerAddresses struct {
+	*Router
+	interfaceIPs []entry.IP
+}
+
+func newRouterAddresses(router *Router) routerAddresses {
+	addresses := routerAddresses{router, make([]entry.IP, len(router.Interfaces))}
+	for i, attachment := range router.Interfaces {
+		addresses.interfaceIPs[i] = attachment.IP
+	}
+	slices.Sort(addresses.interfaceIPs)
+	return addresses
+}
+
+func (r routerAddresses) checkHostIP(path field, ip entry.IP) *Error {
+	connected, _ := r.findConnectedRoute(ip)
+	return checkHostIP(path, ip, connected.Destination)
+}
+
+func (r routerAddresses) checkRoute(index int, route entry.Route) *Error {
+	path := newElementField("routes", index, "next_hop")
+	if _, isOwn := slices.BinarySearch(r.interfaceIPs, route.NextHop); isOwn {
+		return newError(Code_INVALID_ARGUMENT, path.String(), route.NextHop, "is an address of the router itself")
+	}
+	if err := r.checkHostIP(path, route.NextHop); err != nil {
+		return err
+	}
+	return checkUsable(newElementField("routes", index, "destination"), route.Destination, false)
+}
+
+// scanDefects iterates over the interfaces and routes of r that cannot work, with their errors.
+func (r routerAddresses) scanDefects(yield func(element any, err *Error) bool) {
+	for i, attachment := range r.Interfaces {
+		if err := r.checkHostIP(newElementField("interfaces", i, "ip"), attachment.IP); err != nil && !yield(attachment.IP, err) {
+			return
+		}
+	}
+	for i, route := range r.StaticRoutes {
+		if err := r.checkRoute(i, route); err != nil && !yield(route, err) {
+			return
+		}
+	}
+}
+
+// checkRouterAddresses accepts only the defects that the old form had. A route
+// that has not changed can gain one from a new interface or CIDR.
+func checkRouterAddresses(router *Router, current *operation) *Error {
+	var oldDefects map[any]bool
+	for element, err := range newRouterAddresses(router).scanDefects {
+		if old, _ := current.Old.(*Router); old != nil && oldDefects == nil {
+			oldDefects = map[any]bool{}
+			for oldElement := range newRouterAddresses(old).scanDefects {
+				oldDefects[oldElement] = true
+			}
+		}
+		if !oldDefects[element] {
+			return err
+		}
+	}
+	return nil
+}

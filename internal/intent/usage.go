@@ -1,0 +1,174 @@
+package intent
+
+import (
+	"iter"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+)
+
+// Usage is what the resources of one tenant add up to.
+type Usage struct {
+	Resources int
+	// Entries is the sum of countEntries. It bounds the tenant's share of any view.
+	Entries int
+	Ports   int
+}
+
+// countEntries bounds the entries and dependencies that resource adds to
+// partitions that several hypervisors may hold. It does not depend on a port's
+// binding, so a quota never prevents a migration. Replicas must agree on it.
+func countEntries(resource Resource) int {
+	switch resource := resource.(type) {
+	case *Network:
+		return 1 + len(resource.CIDRs)
+	case *SecurityGroup:
+		return 2
+	case *Router:
+		return 5*len(resource.Interfaces) + 2*len(resource.ConnectedRoutes) + len(resource.StaticRoutes)
+	case *SecurityRule:
+		// A range of n ports is at most 2 * log2(n) aligned blocks.
+		return 1 + max(1, 2*bits.Len16(resource.PortMax-resource.PortMin))
+	case *Port:
+		return 1 + len(resource.IPs) + len(resource.Groups)*(1+2*max(1, len(resource.IPs)))
+	}
+	return 0
+}
+
+func getUsage(resource Resource) Usage {
+	usage := Usage{Resources: 1, Entries: countEntries(resource)}
+	if resource.GetKind() == KindPort {
+		usage.Ports = 1
+	}
+	return usage
+}
+
+// add returns u + factor * other.
+func (u Usage) add(other Usage, factor int) Usage {
+	return Usage{u.Resources + factor*other.Resources, u.Entries + factor*other.Entries, u.Ports + factor*other.Ports}
+}
+
+// writeUsage has a fixed width, so that an update overwrites the value in its page.
+func (e *encoder) writeUsage(usage Usage) {
+	e.writeFixed(uint32(usage.Resources))
+	e.writeFixed(uint32(usage.Ports))
+	e.writeFixed64(uint64(usage.Entries))
+}
+
+func decodeUsage(stored []byte) Usage {
+	d := decoder{remaining: stored}
+	return Usage{Resources: int(d.readFixed()), Ports: int(d.readFixed()), Entries: int(d.readFixedWidth(8))}
+}
+
+func (s *Snapshot) getTenantUsage(tenant uint32) Usage {
+	stored, _ := s.tables[tableUsage].Get(newScopeKey(tenant))
+	return decodeUsage(stored)
+}
+
+// GetUsage returns the usage of the tenant called name.
+func (s *Snapshot) GetUsage(name string) Usage {
+	number, _ := s.getTenant(name)
+	return s.getTenantUsage(number)
+}
+
+// scanUsage iterates over the tenant numbers and their usage.
+func (s *Snapshot) scanUsage() iter.Seq2[uint32, Usage] {
+	return func(yield func(uint32, Usage) bool) {
+		for key, stored := range s.tables[tableUsage].Ascend(nil) {
+			d := decoder{remaining: key}
+			if !yield(d.readFixed(), decodeUsage(stored)) {
+				return
+			}
+		}
+	}
+}
+
+// rebuildUsage fills tableUsage from the resources.
+func (s *Snapshot) rebuildUsage() {
+	var byKind [kindLimit]map[uint32]Usage
+	var scans sync.WaitGroup
+	for kind := KindNetwork; kind < kindLimit; kind++ {
+		byKind[kind] = make(map[uint32]Usage, s.tables[tableTenants].Len())
+		scans.Go(func() {
+			resource := newResource(kind)
+			for _, stored := range s.tables[kind].Ascend(nil) {
+				decodeInto(resource, "", stored)
+				tenant := resource.GetMetadata().Tenant
+				byKind[kind][tenant] = byKind[kind][tenant].add(getUsage(resource), 1)
+			}
+		})
+	}
+	scans.Wait()
+	total := byKind[KindNetwork]
+	for _, usages := range byKind[KindNetwork+1:] {
+		for tenant, usage := range usages {
+			total[tenant] = total[tenant].add(usage, 1)
+		}
+	}
+	var value encoder
+	for _, tenant := range slices.Sorted(maps.Keys(total)) {
+		value.reset().writeUsage(total[tenant])
+		s.tables[tableUsage].Put(newScopeKey(tenant), value.buffer)
+	}
+}
+
+// tenantChange is the effect of a transaction on one tenant.
+type tenantChange struct {
+	tenant        uint32
+	before, after Usage
+	// changedEntries is the sum of countEntries for the old and new forms.
+	changedEntries int
+	// movedPorts counts the old and new forms of bound ports whose dependencies differ.
+	movedPorts int
+	// changesDependencies says that a router or rule changes what a hypervisor's ports reach.
+	changesDependencies bool
+}
+
+// collectTenantChanges sets t.tenantChanges from t.changes, in order of first occurrence.
+func (t *transaction) collectTenantChanges() {
+	if t.tenantIndexes == nil || len(t.tenantChanges) > maxReusedSize {
+		t.tenantIndexes = map[uint32]int{}
+	}
+	clear(t.tenantIndexes)
+	t.tenantChanges = t.tenantChanges[:0]
+	for _, change := range t.changes {
+		changesDependencies := change.changesDependencies()
+		t.addTenantChange(change.Old, -1, changesDependencies)
+		t.addTenantChange(change.New, 1, changesDependencies)
+	}
+}
+
+func (t *transaction) addTenantChange(form Resource, factor int, changesDependencies bool) {
+	if form == nil || form.GetKind() == KindHypervisor {
+		return
+	}
+	tenant := form.GetMetadata().Tenant
+	index, found := t.tenantIndexes[tenant]
+	if !found {
+		index, t.tenantIndexes[tenant] = len(t.tenantChanges), len(t.tenantChanges)
+		usage := t.getTenantUsage(tenant)
+		t.tenantChanges = append(t.tenantChanges, tenantChange{tenant: tenant, before: usage, after: usage})
+	}
+	total, usage := &t.tenantChanges[index], getUsage(form)
+	total.after = total.after.add(usage, factor)
+	total.changedEntries += usage.Entries
+	if port, isPort := form.(*Port); !isPort {
+		total.changesDependencies = total.changesDependencies || changesDependencies
+	} else if changesDependencies && port.Hypervisor != 0 {
+		total.movedPorts++
+	}
+}
+
+func (t *transaction) storeUsage() {
+	for i := range t.tenantChanges {
+		switch change := &t.tenantChanges[i]; change.after {
+		case change.before:
+		case Usage{}:
+			t.deleteKey(tableUsage, newScopeKey(change.tenant))
+		default:
+			t.value.reset().writeUsage(change.after)
+			t.putKey(tableUsage, newScopeKey(change.tenant), t.value.buffer)
+		}
+	}
+}
