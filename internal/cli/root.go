@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newMemberCommand(),
 		newDrainCommand(),
 		newUndrainCommand(),
+		newResumeCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newAdoptCommand(),

@@ -28,7 +28,8 @@ func (n *Node) ReportWitnesses(witnesses Witnesses) {
 // Resume passes on an operator's assertion that no running member's disk was restored
 // from a copy. It returns once this node is current with a majority, or ctx ends.
 func (n *Node) Resume(ctx context.Context) error {
-	for n.GetCurrency().CurrentFor == 0 {
+	// Only a round that began during this call shows that the majority still exists.
+	for startedAt := time.Now(); n.GetCurrency().Staleness > time.Since(startedAt); {
 		n.submit(n.replica.ConfirmDisks)
 		if err := wait.Sleep(ctx, confirmationInterval); err != nil {
 			return err

@@ -25,7 +25,7 @@ func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 		pki.RoleController: strings.Fields("GetStatus GetLocalStatus GetReport WaitForSwitches QuerySwitches ListWitnesses"),
 		pki.RoleReader:     reads,
 		pki.RoleOperator:   slices.Concat(reads, []string{"Apply", "ApplyStream"}),
-		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke RaiseFeatureVersion Adopt")),
+		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke RaiseFeatureVersion Resume Adopt")),
 	}
 	for role, expected := range expectedMethods {
 		httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: role, Name: "caller"}).httpClient

@@ -39,6 +39,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 	write := apiserver.Policy{Roles: writers, Pool: &limits.writePool, MaxRequestBytes: apiserver.MaxRequestBytes, HoldsDecodeGate: true, HasEffect: true}
 	stream := apiserver.Policy{Roles: writers, Pool: &limits.streamPool, MaxRequestBytes: apiserver.MaxStreamMessageBytes, Streaming: true}
 	maintenance := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, HasEffect: true}
+	resume := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, HasEffect: true, Diagnostic: true}
 	adopt := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, MaxRequestBytes: maxNameListBytes, HasEffect: true}
 	peer := apiserver.Policy{Roles: controllers, Pool: &limits.reportPool, Diagnostic: true}
 	peerWait := apiserver.Policy{Roles: controllers, Pool: &limits.peerWaitPool, MaxRequestBytes: maxNameListBytes, Diagnostic: true}
@@ -60,6 +61,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		api.ClusterServiceReplaceMemberProcedure:  maintenance,
 		api.ClusterServiceBackupProcedure:         maintenance,
 		api.ClusterServiceRevokeProcedure:         maintenance,
+		api.ClusterServiceResumeProcedure:         resume,
 
 		api.ClusterServiceRaiseFeatureVersionProcedure: maintenance,
 

@@ -1522,6 +1522,96 @@ func (x *RaiseFeatureVersionResponse) GetUnconnected() []string {
 	return nil
 }
 
+type ResumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required: asserts that no running controller's data directory was restored
+	// from a copy. If one was, acknowledged changes can be lost.
+	DisksNotRestored bool `protobuf:"varint,1,opt,name=disks_not_restored,json=disksNotRestored,proto3" json:"disks_not_restored,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ResumeRequest) Reset() {
+	*x = ResumeRequest{}
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRequest) ProtoMessage() {}
+
+func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
+func (*ResumeRequest) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ResumeRequest) GetDisksNotRestored() bool {
+	if x != nil {
+		return x.DisksNotRestored
+	}
+	return false
+}
+
+type ResumeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeResponse) Reset() {
+	*x = ResumeResponse{}
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeResponse) ProtoMessage() {}
+
+func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
+func (*ResumeResponse) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ResumeResponse) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
 var File_api_holdfast_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
@@ -1649,7 +1739,11 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\x18previous_feature_version\x18\x02 \x01(\rR\x16previousFeatureVersion\x12+\n" +
 	"\x11unconnected_count\x18\x03 \x01(\rR\x10unconnectedCount\x12 \n" +
-	"\vunconnected\x18\x04 \x03(\tR\vunconnected2\xf9\x06\n" +
+	"\vunconnected\x18\x04 \x03(\tR\vunconnected\"=\n" +
+	"\rResumeRequest\x12,\n" +
+	"\x12disks_not_restored\x18\x01 \x01(\bR\x10disksNotRestored\"(\n" +
+	"\x0eResumeResponse\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader2\xbc\a\n" +
 	"\x0eClusterService\x12J\n" +
 	"\tGetStatus\x12\x1d.holdfast.v1.GetStatusRequest\x1a\x1e.holdfast.v1.GetStatusResponse\x12N\n" +
 	"\x0eGetLocalStatus\x12\".holdfast.v1.GetLocalStatusRequest\x1a\x18.holdfast.v1.LocalStatus\x12>\n" +
@@ -1661,7 +1755,8 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\rReplaceMember\x12!.holdfast.v1.ReplaceMemberRequest\x1a!.holdfast.v1.MemberChangeResponse\x12@\n" +
 	"\x06Backup\x12\x1a.holdfast.v1.BackupRequest\x1a\x18.holdfast.v1.BackupChunk0\x01\x12A\n" +
 	"\x06Revoke\x12\x1a.holdfast.v1.RevokeRequest\x1a\x1b.holdfast.v1.RevokeResponse\x12h\n" +
-	"\x13RaiseFeatureVersion\x12'.holdfast.v1.RaiseFeatureVersionRequest\x1a(.holdfast.v1.RaiseFeatureVersionResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
+	"\x13RaiseFeatureVersion\x12'.holdfast.v1.RaiseFeatureVersionRequest\x1a(.holdfast.v1.RaiseFeatureVersionResponse\x12A\n" +
+	"\x06Resume\x12\x1a.holdfast.v1.ResumeRequest\x1a\x1b.holdfast.v1.ResumeResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
 
 var (
 	file_api_holdfast_v1_cluster_service_proto_rawDescOnce sync.Once
@@ -1675,7 +1770,7 @@ func file_api_holdfast_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_cluster_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_holdfast_v1_cluster_service_proto_goTypes = []any{
 	(*Member)(nil),                      // 0: holdfast.v1.Member
 	(*GetLocalStatusRequest)(nil),       // 1: holdfast.v1.GetLocalStatusRequest
@@ -1699,10 +1794,12 @@ var file_api_holdfast_v1_cluster_service_proto_goTypes = []any{
 	(*RevokeResponse)(nil),              // 19: holdfast.v1.RevokeResponse
 	(*RaiseFeatureVersionRequest)(nil),  // 20: holdfast.v1.RaiseFeatureVersionRequest
 	(*RaiseFeatureVersionResponse)(nil), // 21: holdfast.v1.RaiseFeatureVersionResponse
-	(*timestamppb.Timestamp)(nil),       // 22: google.protobuf.Timestamp
+	(*ResumeRequest)(nil),               // 22: holdfast.v1.ResumeRequest
+	(*ResumeResponse)(nil),              // 23: holdfast.v1.ResumeResponse
+	(*timestamppb.Timestamp)(nil),       // 24: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_cluster_service_proto_depIdxs = []int32{
-	22, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
+	24, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: holdfast.v1.LocalStatus.members:type_name -> holdfast.v1.Member
 	5,  // 2: holdfast.v1.GetStatusResponse.controllers:type_name -> holdfast.v1.ControllerStatus
 	6,  // 3: holdfast.v1.GetStatusResponse.agents:type_name -> holdfast.v1.AgentSummary
@@ -1722,19 +1819,21 @@ var file_api_holdfast_v1_cluster_service_proto_depIdxs = []int32{
 	16, // 17: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
 	18, // 18: holdfast.v1.ClusterService.Revoke:input_type -> holdfast.v1.RevokeRequest
 	20, // 19: holdfast.v1.ClusterService.RaiseFeatureVersion:input_type -> holdfast.v1.RaiseFeatureVersionRequest
-	4,  // 20: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
-	2,  // 21: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
-	8,  // 22: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
-	10, // 23: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
-	15, // 24: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
-	15, // 25: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
-	15, // 26: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
-	15, // 27: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
-	17, // 28: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	19, // 29: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
-	21, // 30: holdfast.v1.ClusterService.RaiseFeatureVersion:output_type -> holdfast.v1.RaiseFeatureVersionResponse
-	20, // [20:31] is the sub-list for method output_type
-	9,  // [9:20] is the sub-list for method input_type
+	22, // 20: holdfast.v1.ClusterService.Resume:input_type -> holdfast.v1.ResumeRequest
+	4,  // 21: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
+	2,  // 22: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
+	8,  // 23: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
+	10, // 24: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
+	15, // 25: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
+	15, // 26: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
+	15, // 27: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
+	15, // 28: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
+	17, // 29: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	19, // 30: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
+	21, // 31: holdfast.v1.ClusterService.RaiseFeatureVersion:output_type -> holdfast.v1.RaiseFeatureVersionResponse
+	23, // 32: holdfast.v1.ClusterService.Resume:output_type -> holdfast.v1.ResumeResponse
+	21, // [21:33] is the sub-list for method output_type
+	9,  // [9:21] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1751,7 +1850,7 @@ func file_api_holdfast_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_cluster_service_proto_rawDesc), len(file_api_holdfast_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

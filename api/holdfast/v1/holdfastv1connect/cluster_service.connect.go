@@ -63,6 +63,8 @@ const (
 	// ClusterServiceRaiseFeatureVersionProcedure is the fully-qualified name of the ClusterService's
 	// RaiseFeatureVersion RPC.
 	ClusterServiceRaiseFeatureVersionProcedure = "/holdfast.v1.ClusterService/RaiseFeatureVersion"
+	// ClusterServiceResumeProcedure is the fully-qualified name of the ClusterService's Resume RPC.
+	ClusterServiceResumeProcedure = "/holdfast.v1.ClusterService/Resume"
 )
 
 // ClusterServiceClient is a client for the holdfast.v1.ClusterService service.
@@ -94,6 +96,9 @@ type ClusterServiceClient interface {
 	// RaiseFeatureVersion activates the behavior of a later release, which cannot be undone. It fails
 	// with failed_precondition unless every member and every connected agent supports that version.
 	RaiseFeatureVersion(context.Context, *connect.Request[v1.RaiseFeatureVersionRequest]) (*connect.Response[v1.RaiseFeatureVersionResponse], error)
+	// Resume lets rebooted controllers that have no leader vote again without
+	// waiting for absent ones. It returns once the cluster has a quorum.
+	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 }
 
 // NewClusterServiceClient constructs a client for the holdfast.v1.ClusterService service. By
@@ -173,6 +178,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("RaiseFeatureVersion")),
 			connect.WithClientOptions(opts...),
 		),
+		resume: connect.NewClient[v1.ResumeRequest, v1.ResumeResponse](
+			httpClient,
+			baseURL+ClusterServiceResumeProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("Resume")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -189,6 +200,7 @@ type clusterServiceClient struct {
 	backup              *connect.Client[v1.BackupRequest, v1.BackupChunk]
 	revoke              *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	raiseFeatureVersion *connect.Client[v1.RaiseFeatureVersionRequest, v1.RaiseFeatureVersionResponse]
+	resume              *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
 }
 
 // GetStatus calls holdfast.v1.ClusterService.GetStatus.
@@ -246,6 +258,11 @@ func (c *clusterServiceClient) RaiseFeatureVersion(ctx context.Context, req *con
 	return c.raiseFeatureVersion.CallUnary(ctx, req)
 }
 
+// Resume calls holdfast.v1.ClusterService.Resume.
+func (c *clusterServiceClient) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
+	return c.resume.CallUnary(ctx, req)
+}
+
 // ClusterServiceHandler is an implementation of the holdfast.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// GetStatus describes the whole cluster as the called controller sees it. It
@@ -275,6 +292,9 @@ type ClusterServiceHandler interface {
 	// RaiseFeatureVersion activates the behavior of a later release, which cannot be undone. It fails
 	// with failed_precondition unless every member and every connected agent supports that version.
 	RaiseFeatureVersion(context.Context, *connect.Request[v1.RaiseFeatureVersionRequest]) (*connect.Response[v1.RaiseFeatureVersionResponse], error)
+	// Resume lets rebooted controllers that have no leader vote again without
+	// waiting for absent ones. It returns once the cluster has a quorum.
+	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -350,6 +370,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("RaiseFeatureVersion")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceResumeHandler := connect.NewUnaryHandler(
+		ClusterServiceResumeProcedure,
+		svc.Resume,
+		connect.WithSchema(clusterServiceMethods.ByName("Resume")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceGetStatusProcedure:
@@ -374,6 +400,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceRevokeHandler.ServeHTTP(w, r)
 		case ClusterServiceRaiseFeatureVersionProcedure:
 			clusterServiceRaiseFeatureVersionHandler.ServeHTTP(w, r)
+		case ClusterServiceResumeProcedure:
+			clusterServiceResumeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -425,4 +453,8 @@ func (UnimplementedClusterServiceHandler) Revoke(context.Context, *connect.Reque
 
 func (UnimplementedClusterServiceHandler) RaiseFeatureVersion(context.Context, *connect.Request[v1.RaiseFeatureVersionRequest]) (*connect.Response[v1.RaiseFeatureVersionResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.RaiseFeatureVersion is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.Resume is not implemented"))
 }

@@ -1,0 +1,39 @@
+package controller
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// resumeTimeout covers a recovery and an election.
+const resumeTimeout = 4 * time.Second
+
+// Resume is served before the replica has caught up, because nothing else can make it do so.
+func (s clusterService) Resume(ctx context.Context, call *connect.Request[holdfastv1.ResumeRequest]) (*connect.Response[holdfastv1.ResumeResponse], error) {
+	err := s.resume(ctx, call.Msg)
+	s.auditCall(ctx, "Resume", err)
+	if err != nil {
+		return nil, err
+	}
+	leader, _ := s.node.GetLeader()
+	return connect.NewResponse(&holdfastv1.ResumeResponse{Leader: leader.Name}), nil
+}
+
+func (s clusterService) resume(ctx context.Context, request *holdfastv1.ResumeRequest) error {
+	if !request.DisksNotRestored {
+		return newError(connect.CodeInvalidArgument, "disks_not_restored must be true")
+	}
+	resumeContext, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	err := s.node.Resume(resumeContext)
+	// With a leader, this replica is only still replaying its log.
+	if _, hasLeader := s.node.GetLeader(); err == nil || hasLeader {
+		return nil
+	}
+	return newError(connect.CodeUnavailable, "the cluster did not resume: %s", strings.Join(s.getClusterStatus(ctx).Warnings, " "))
+}
