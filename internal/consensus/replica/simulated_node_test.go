@@ -55,6 +55,8 @@ type simulatedNode struct {
 	// isDamaged is set from the loss of data until the cluster no longer depends on it.
 	isDamaged  bool
 	startCount int
+	// isForked exempts the node from the comparison with the history.
+	isForked bool
 
 	process
 }
@@ -248,6 +250,9 @@ func (n *simulatedNode) applyEntry(entry *raftpb.Entry) {
 	index, applied := entry.GetIndex(), appliedEntry{entry.GetTerm(), string(entry.Data)}
 	checkInvariant(index == n.appliedIndex+1, "%s applied entry %d after entry %d", n.name, index, n.appliedIndex)
 	n.appliedIndex = index
+	if n.isForked {
+		return
+	}
 	if committed, exists := n.history[index]; exists {
 		checkInvariant(committed == applied, "committed entry %d of term %d is lost: %s applied one of term %d", index, committed.term, n.name, applied.term)
 		return

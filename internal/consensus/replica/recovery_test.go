@@ -1,0 +1,242 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// recoveryTimeout is virtual, and exceeds the duration of any recovery.
+const recoveryTimeout = 3 * discoveryPeriod
+
+func startNodes(nodes ...*simulatedNode) {
+	for _, n := range nodes {
+		n.start()
+	}
+}
+
+func requireWaiting(t *testing.T, s *simulation, n *simulatedNode, expectedDetail string) {
+	t.Helper()
+	s.runFor(recoveryTimeout)
+	require.ErrorIs(t, s.proposeAndWait(n), ErrRefused)
+	require.Contains(t, n.replica.GetStatus().Detail, expectedDetail)
+}
+
+func requireResumed(t *testing.T, s *simulation, n *simulatedNode) {
+	t.Helper()
+	s.runFor(recoveryTimeout)
+	require.NoError(t, s.proposeAndWait(n), n.replica.GetStatus().Detail)
+}
+
+// presentWitnesses reports *witnesses to every running replica periodically.
+func (s *simulation) presentWitnesses(witnesses *Witnesses) {
+	for _, n := range s.nodes {
+		n.runStep(func() { n.replica.ReportWitnesses(*witnesses) })
+	}
+	s.schedule(100*time.Millisecond, func() { s.presentWitnesses(witnesses) })
+}
+
+// restoreFirstVoter grows one voter to five, and returns the first with the disk that it had alone.
+func restoreFirstVoter(t *testing.T, rebootsOnce bool) (s *simulation, first *simulatedNode) {
+	s = newSimulation(1, 1, 0)
+	s.addEmptyNodes(5)
+	s.startAll()
+	first = s.nodes[0]
+	requireResumed(t, s, first)
+	oldDisk := first.disk
+	for i, n := range s.nodes[1:] {
+		s.addVoter(first, n)
+		require.True(t, s.waitForVoters(i+2))
+	}
+	if rebootsOnce {
+		first.powerOff()
+		first.start()
+	}
+	requireResumed(t, s, first)
+	first.powerOff()
+	first.disk = oldDisk
+	s.runFor(time.Second)
+	return s, first
+}
+
+func TestFormerSingleVoterCatchesUp(t *testing.T) {
+	for _, rebootsOnce := range []bool{false, true} {
+		s, first := restoreFirstVoter(t, rebootsOnce)
+		s.partition(first)
+		first.start()
+		requireWaiting(t, s, first, "waiting for peer address node-01:1")
+		s.partition()
+		requireResumed(t, s, first)
+		require.True(t, s.waitForVoters(5))
+
+		s, first = restoreFirstVoter(t, rebootsOnce)
+		first.seeds = nil
+		first.start()
+		requireResumed(t, s, first)
+		require.True(t, s.waitForVoters(5))
+	}
+}
+
+func TestOutvotingLetsAFormerSingleVoterFork(t *testing.T) {
+	s, first := restoreFirstVoter(t, true)
+	s.hasBlindWitnesses = true
+	first.start()
+	require.ErrorContains(t, catchPanic(func() error { s.runFor(time.Second); return nil }), "is lost: node-00 applied")
+}
+
+func TestForkWithdrawsOnceItMeetsTheCluster(t *testing.T) {
+	// With many writes the fork's commit index passes the cluster's membership.
+	for _, forkWriteCount := range []int{0, 100} {
+		s, first := restoreFirstVoter(t, true)
+		first.seeds, first.isForked = nil, true
+		s.partition(first)
+		first.start()
+		s.runFor(recoveryTimeout)
+		require.Equal(t, first.name, first.replica.GetStatus().Leader, "nothing shows that the disk is old")
+		for range forkWriteCount {
+			first.runStep(func() { first.replica.Propose(&Proposal{Command: []byte("fork"), Finish: func([]byte, error) {}}) })
+			s.runFor(10 * time.Millisecond)
+		}
+		s.partition()
+		requireWaiting(t, s, first, "diverged")
+		require.True(t, first.disk.state.IsDiverged)
+		requireResumed(t, s, s.nodes[1])
+	}
+}
+
+func TestRemovedVoterWithdraws(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	removed := followers[0]
+	s.partition(removed)
+	require.NoError(t, s.waitForOutcome(s.propose(leader, &schema.Change{Action: &schema.Change_Remove{Remove: removed.name}})))
+	require.True(t, s.waitForVoters(4))
+	s.partition()
+	requireWaiting(t, s, removed, "is not a member")
+	require.Nil(t, removed.replica.raft)
+
+	s.addVoter(leader, removed)
+	require.True(t, s.waitForVoters(5))
+}
+
+// restoreTwoDisks leaves a write only on the stopped nodes[2], and starts the others.
+func restoreTwoDisks(t *testing.T, hasBlindWitnesses bool) (s *simulation) {
+	s, _, _ = startSimulation(t, 1, nil)
+	s.hasBlindWitnesses = hasBlindWitnesses
+	oldDisks := []simulatedDisk{s.nodes[0].disk, s.nodes[1].disk}
+	s.nodes[3].crash(true)
+	s.nodes[4].crash(true)
+	requireResumed(t, s, s.nodes[0])
+	s.nodes[2].crash(true)
+	for i, disk := range oldDisks {
+		s.nodes[i].powerOff()
+		s.nodes[i].disk = disk
+	}
+	startNodes(s.nodes[0], s.nodes[1], s.nodes[3], s.nodes[4])
+	return s
+}
+
+func TestTwoOldDisksWaitForTheIntactCopy(t *testing.T) {
+	s := restoreTwoDisks(t, false)
+	requireWaiting(t, s, s.nodes[0], "waiting for node-02, which may hold later writes")
+	witnesses := Witnesses{ExpectedCount: 6, PresentedCount: 6, ClaimedIndex: s.acknowledgedIndex}
+	s.presentWitnesses(&witnesses)
+	requireWaiting(t, s, s.nodes[0], "a switch reports version")
+
+	// A receipt refutes even the operator.
+	witnesses.HighestIndex = s.acknowledgedIndex
+	s.runFor(time.Second)
+	s.nodes[3].runStep(s.nodes[3].replica.ConfirmDisks)
+	requireWaiting(t, s, s.nodes[0], "was committed, but the best voter's log ends at")
+	s.nodes[2].start()
+	requireResumed(t, s, s.nodes[0])
+}
+
+func TestOutvotingLosesAWriteToTwoOldDisks(t *testing.T) {
+	s := restoreTwoDisks(t, true)
+	require.ErrorContains(t, catchPanic(func() error { s.runFor(recoveryTimeout); return nil }), "is lost")
+}
+
+func TestPowerCutIsUnattended(t *testing.T) {
+	for _, voterCount := range []int{1, 2, 3, 5} {
+		s := newSimulation(1, voterCount, 1)
+		s.startAll()
+		requireResumed(t, s, s.nodes[0])
+		for _, n := range s.nodes {
+			n.powerOff()
+		}
+		if voterCount == 5 {
+			s.nodes[4].disk = simulatedDisk{state: &schema.DiskState{}}
+		}
+		s.startAll()
+		requireResumed(t, s, s.nodes[0])
+	}
+}
+
+func TestPowerCutDoesNotWaitForARemovedSeed(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, func(s *simulation) { s.addEmptyNodes(5) })
+	s.propose(leader, &schema.Change{Action: &schema.Change_Remove{Remove: followers[0].name}})
+	require.True(t, s.waitForVoters(4))
+	s.runFor(time.Second)
+	for _, n := range s.nodes {
+		n.powerOff()
+	}
+	startNodes(leader, followers[1], followers[2], followers[3])
+	requireResumed(t, s, leader)
+}
+
+func TestReceiptsStandInForOneAbsentVoter(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	require.NoError(t, s.proposeAndWait(leader))
+	for _, n := range s.nodes {
+		n.powerOff()
+	}
+	witnesses := Witnesses{ExpectedCount: 6, PresentedCount: 6, HighestIndex: s.acknowledgedIndex}
+	s.presentWitnesses(&witnesses)
+	startNodes(followers[:3]...)
+	requireWaiting(t, s, followers[0], "4 of 5 voters with an intact disk")
+	witnesses.PresentedCount = 3
+	s.runFor(time.Second)
+	followers[3].start()
+	requireWaiting(t, s, followers[0], "receipts from 4 of 6 agents (3 presented)")
+	witnesses.PresentedCount = 4
+	requireResumed(t, s, followers[0])
+}
+
+func TestConfirmationResumesABareMajority(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		for confirmerIndex := range 2 {
+			s := newSimulation(1, voterCount, 0)
+			s.startAll()
+			for _, n := range s.nodes[getMajoritySize(voterCount):] {
+				n.crash(true)
+			}
+			rebooted, confirmer := s.nodes[0], s.nodes[confirmerIndex]
+			requireResumed(t, s, rebooted)
+			for range 2 {
+				// The second round shows that the confirmation did not outlive the process.
+				rebooted.powerOff()
+				rebooted.start()
+				requireWaiting(t, s, rebooted, "holdfast resume --disks-not-restored")
+				confirmer.runStep(confirmer.replica.ConfirmDisks)
+				requireResumed(t, s, rebooted)
+			}
+		}
+	}
+}
+
+func TestConfirmationDoesNotRestoreALostDisk(t *testing.T) {
+	s := newSimulation(1, 3, 0)
+	oldDisk := s.nodes[0].disk
+	startNodes(s.nodes[:2]...)
+	requireResumed(t, s, s.nodes[0])
+	s.nodes[0].crash(true)
+	s.nodes[1].crash(true)
+	s.nodes[0].disk = oldDisk
+	startNodes(s.nodes[0], s.nodes[2])
+	s.runFor(time.Second)
+	s.nodes[2].runStep(s.nodes[2].replica.ConfirmDisks)
+	requireWaiting(t, s, s.nodes[0], "force-quorum")
+}
