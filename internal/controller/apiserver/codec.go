@@ -6,6 +6,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/nalora-cloud/holdfast/internal/presence"
 )
 
 const (
@@ -58,17 +60,25 @@ func (BinaryCodec) Unmarshal(data []byte, message any) error {
 
 // jsonCodec writes the field names of the .proto files. Unlike Connect's own
 // codec, it rejects unknown fields: a misspelled field must not be ignored.
+// It also rejects blank fields that would widen the request.
 type jsonCodec struct{ name string }
 
 func (c jsonCodec) Name() string { return c.name }
 
 func (jsonCodec) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(message.(proto.Message))
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message.(proto.Message))
+	if err != nil {
+		return nil, err
+	}
+	return presence.CompletePortRanges(encoded)
 }
 
 func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if len(data) == 0 {
 		return fmt.Errorf("request body is empty: expected a JSON object for %s", proto.MessageName(message.(proto.Message)))
 	}
-	return protojson.Unmarshal(data, message.(proto.Message))
+	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
+		return err
+	}
+	return presence.CheckJSON(data, message.(proto.Message).ProtoReflect())
 }

@@ -39,6 +39,8 @@ func GetCaller(ctx context.Context) *Caller {
 // connectionTable closes a connection when its caller is revoked or its
 // certificate expires. TLS checks a certificate only during the handshake.
 type connectionTable struct {
+	onAuthenticated func(*Caller)
+
 	mutex sync.Mutex
 	open  map[*tls.Conn]*connection
 }
@@ -60,6 +62,9 @@ func (t *connectionTable) authenticateCaller(secured *tls.Conn) (*Caller, error)
 		return nil, err
 	}
 	caller := &Caller{Identity: identity, Text: identity.String(), Address: secured.RemoteAddr().String()}
+	if t.onAuthenticated != nil {
+		t.onAuthenticated(caller)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if known := t.open[secured]; known != nil {

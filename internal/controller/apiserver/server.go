@@ -60,6 +60,8 @@ type Config struct {
 	Policies map[string]Policy
 	// CheckAvailable returns the error for a call that cannot be served now.
 	CheckAvailable func() error
+	// OnAuthenticated, if set, observes the caller of each connection before its first call.
+	OnAuthenticated func(*Caller)
 	// OnRejected observes each call that does not reach Handler.
 	OnRejected func(caller *Caller, procedure string, err error)
 	Logger     *slog.Logger
@@ -96,7 +98,7 @@ func New(config Config) *Server {
 	for index := range s.decodeGates {
 		s.decodeGates[index] = NewGate("large requests", 1)
 	}
-	s.connections.open = map[*tls.Conn]*connection{}
+	s.connections.open, s.connections.onAuthenticated = map[*tls.Conn]*connection{}, config.OnAuthenticated
 	s.streamContext, s.endStreams = context.WithCancel(context.Background())
 	s.revoked.Store(&map[string]bool{})
 	s.server = &http.Server{

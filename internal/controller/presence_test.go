@@ -1,0 +1,50 @@
+package controller_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+)
+
+func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: pki.RoleAdmin, Name: "caller"}).httpClient
+	callMethod := func(method, body string) (int, string) {
+		return f.postJSON(httpClient, f.Controllers[0], "/holdfast.v1."+method, body)
+	}
+	putRule := func(fields string) string {
+		return `{"issued_at": null, "operations": [{"put": {"security_group": {"id": "g", "tenant": "t"}}},
+			{"put": {"securityRule": {"id": "r", "security_group": "g", "direction": "ingress", "protocol": "tcp", ` + fields + `}}}]}`
+	}
+	for _, tested := range []struct{ method, body, expected string }{
+		{"IntentService/Apply", putRule(`"port_max": 443`), "operations[1]: put: security_rule: field port_min: is required"},
+		{"IntentService/Apply", putRule(`"port_min": null, "port_max": null`), "field port_min: is blank"},
+		{"IntentService/Apply", putRule(`"remote_cidr": ""`), "field remote_cidr: is blank"},
+		{"IntentService/Apply", putRule(`"remoteGroup": null`), "field remote_group: is blank"},
+		{"IntentService/Apply", `{"operations": [{"delete": {"kind": "port", "id": "p"}, "expected_version": null}]}`, "field expected_version: is blank"},
+		{"IntentService/List", `{"kind": "port", "tenant": ""}`, "field tenant: is blank"},
+		{"SwitchService/Adopt", `{"preview": null}`, "field preview: is blank"},
+	} {
+		status, body := callMethod(tested.method, tested.body)
+		assert.Equal(t, http.StatusBadRequest, status, tested.body)
+		assert.Contains(t, body, tested.expected)
+	}
+
+	// An encoder may write every zero value, and a rule may be sent back as it was read.
+	status, body := callMethod("IntentService/Apply", putRule(`"port_min": 0, "port_max": 443, "remote_cidr": "", "remote_group": ""`))
+	require.Equal(t, http.StatusOK, status, body)
+	status, body = callMethod("IntentService/List", `{"kind": "security_rule", "tenant": "", "network": "", "hypervisor": "", "security_group": ""}`)
+	require.Equal(t, http.StatusOK, status, body)
+	var page struct{ Resources []json.RawMessage }
+	require.NoError(t, json.Unmarshal([]byte(body), &page))
+	require.Len(t, page.Resources, 1)
+	status, body = callMethod("IntentService/Apply", fmt.Sprintf(`{"operations": [{"put": %s}]}`, page.Resources[0]))
+	require.Equal(t, http.StatusOK, status, body)
+}
