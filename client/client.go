@@ -99,6 +99,11 @@ func (c *Client) Cluster() holdfastv1connect.ClusterServiceClient {
 	return newStub(c.pool, holdfastv1connect.NewClusterServiceClient)
 }
 
+// Quotas returns a stub that fails over like the one from Intent.
+func (c *Client) Quotas() holdfastv1connect.QuotaServiceClient {
+	return newStub(c.pool, holdfastv1connect.NewQuotaServiceClient)
+}
+
 // Switches returns a stub that fails over like the one from Intent.
 func (c *Client) Switches() holdfastv1connect.SwitchServiceClient {
 	return newStub(c.pool, holdfastv1connect.NewSwitchServiceClient)

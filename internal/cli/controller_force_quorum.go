@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -38,6 +39,10 @@ Afterwards stop all others, start them with empty data directories, and run
 				if options.Credentials, err = loadControllerCredentials(files); err != nil {
 					return exitError{exitInvalid, err}
 				}
+			}
+			options.Command, err = intent.NewBeginIncarnationCommand().MarshalVT()
+			if err != nil {
+				return err
 			}
 			silentNames, err := consensus.ForceQuorum(dataDirectory, options)
 			switch {

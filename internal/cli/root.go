@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Administration:",
 		newPKICommand(),
 		newMemberCommand(),
+		newQuotaCommand(),
 		newDrainCommand(),
 		newUndrainCommand(),
 		newResumeCommand(),

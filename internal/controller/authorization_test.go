@@ -19,19 +19,20 @@ import (
 
 func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 1})
-	reads := strings.Fields("GetStatus GetLocalStatus Get List WaitForVersion ListAgents ListFlows StreamFlows Trace Verify")
+	reads := strings.Fields("GetStatus GetLocalStatus Get List WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
 	expectedMethods := map[pki.Role][]string{
 		pki.RoleAgent:      nil,
 		pki.RoleController: strings.Fields("GetStatus GetLocalStatus GetReport WaitForSwitches QuerySwitches ListWitnesses"),
 		pki.RoleReader:     reads,
 		pki.RoleOperator:   slices.Concat(reads, []string{"Apply", "ApplyStream"}),
-		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke RaiseFeatureVersion Resume Adopt")),
+		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke RaiseFeatureVersion Resume Adopt SetQuota")),
 	}
 	for role, expected := range expectedMethods {
 		httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: role, Name: "caller"}).httpClient
 		for _, file := range []protoreflect.FileDescriptor{
 			holdfastv1.File_api_holdfast_v1_intent_service_proto, holdfastv1.File_api_holdfast_v1_cluster_service_proto,
-			holdfastv1.File_api_holdfast_v1_switch_service_proto, peerapi.File_internal_controller_peerapi_peer_proto,
+			holdfastv1.File_api_holdfast_v1_switch_service_proto, holdfastv1.File_api_holdfast_v1_quota_service_proto,
+			peerapi.File_internal_controller_peerapi_peer_proto,
 		} {
 			service := file.Services().Get(0)
 			for index := range service.Methods().Len() {

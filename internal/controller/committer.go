@@ -28,6 +28,8 @@ type commit struct {
 	// effect, and must not block. Its error is a *connect.Error, and is a refusal
 	// only if no proposal can ever take effect.
 	finish func(version uint64, err error)
+	// needsTrial makes startTransactions call startAfterTrial.
+	needsTrial bool
 
 	deadline   time.Time
 	isRepeated bool

@@ -54,12 +54,12 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	if request.IssuedAt == nil {
 		request.IssuedAt = timestamppb.New(started)
 	}
-	command, err := encodeTransaction(request)
+	command, err := s.encodeTransaction(request)
 	if err != nil {
 		return nil, err
 	}
 	requestID, operations := request.RequestId, describeOperations(request.Operations)
-	return &commit{ctx: ctx, command: command, requestID: requestID, finish: func(version uint64, err error) {
+	return &commit{ctx: ctx, command: command, requestID: requestID, needsTrial: s.needsTrial(request), finish: func(version uint64, err error) {
 		s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
 		if err == nil {
 			s.metrics.ObserveApply(time.Since(started))
@@ -68,8 +68,8 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	}}, nil
 }
 
-// encodeTransaction returns the command for request, unless request is invalid in every state.
-func encodeTransaction(request *holdfastv1.ApplyRequest) ([]byte, error) {
+// encodeTransaction returns the command for request, unless request is invalid or too large in every state.
+func (s intentService) encodeTransaction(request *holdfastv1.ApplyRequest) ([]byte, error) {
 	command, err := intent.NewTransactionCommand(request).MarshalVT()
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
@@ -78,7 +78,7 @@ func encodeTransaction(request *holdfastv1.ApplyRequest) ([]byte, error) {
 	if err := checkUnknownFields(command[len(command)-request.SizeVT():], request.ProtoReflect().Descriptor()); err != nil {
 		return nil, err
 	}
-	if err := intent.CheckRequest(request); err != nil {
+	if err := intent.CheckProposal(request, s.machine.settings.Load()); err != nil {
 		return nil, convertError(err)
 	}
 	return command, nil
@@ -93,7 +93,7 @@ func (s intentService) getLeaderHint() string {
 }
 
 func (s intentService) runDry(ctx context.Context, request *holdfastv1.ApplyRequest) (*connect.Response[holdfastv1.ApplyResponse], error) {
-	if _, err := encodeTransaction(request); err != nil {
+	if _, err := s.encodeTransaction(request); err != nil {
 		return nil, err
 	}
 	snapshot, err := s.readSnapshot(ctx)

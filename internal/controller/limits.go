@@ -38,6 +38,7 @@ type callLimits struct {
 	lookupGate                          *apiserver.Gate
 	verifyGate, listingGate, backupGate *apiserver.Gate
 	mediumCommandGate, largeCommandGate *apiserver.Gate
+	trialGate                           *apiserver.Gate
 }
 
 func newCallLimits(maxConcurrentWrites int64) *callLimits {
@@ -62,6 +63,7 @@ func newCallLimits(maxConcurrentWrites int64) *callLimits {
 		backupGate:        apiserver.NewGate("backups", 2),
 		mediumCommandGate: apiserver.NewGate("transactions", logBacklogBytes),
 		largeCommandGate:  apiserver.NewGate("large transactions", logBacklogBytes),
+		trialGate:         apiserver.NewGate("large transactions", 1),
 	}
 }
 
@@ -70,6 +72,8 @@ func (c *controller) startTransactions(transactions ...*commit) {
 	small := transactions[:0]
 	for _, transaction := range transactions {
 		switch size := len(transaction.command); {
+		case transaction.needsTrial:
+			go c.startAfterTrial(transaction)
 		case size > maxMediumCommandBytes:
 			go c.startThroughGate(transaction, c.limits.largeCommandGate)
 		case size > maxSmallCommandBytes:

@@ -24,6 +24,7 @@ func Restore(dataDirectory string, options consensus.CreateOptions, file []byte)
 	if err != nil {
 		return "", header, err
 	}
+	state.BeginIncarnation()
 	var encoded bytes.Buffer
 	if _, err := state.Snapshot().WriteTo(&encoded); err != nil {
 		return "", header, err

@@ -19,6 +19,7 @@ func (c *controller) newAPIServer() *apiserver.Server {
 	mux.Handle(api.NewIntentServiceHandler(intentService{c}, options))
 	mux.Handle(api.NewClusterServiceHandler(clusterService{c}, options))
 	mux.Handle(api.NewSwitchServiceHandler(switchService{c}, options))
+	mux.Handle(api.NewQuotaServiceHandler(quotaService{c}, options))
 	mux.Handle(peerapiconnect.NewPeerServiceHandler(peerService{c}, apiserver.HandlerOptions))
 	return apiserver.New(apiserver.Config{
 		Credentials: c.config.Credentials, Handler: mux, Policies: c.newPolicies(),
@@ -64,6 +65,9 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		api.ClusterServiceResumeProcedure:         resume,
 
 		api.ClusterServiceRaiseFeatureVersionProcedure: maintenance,
+
+		api.QuotaServiceListQuotasProcedure: read,
+		api.QuotaServiceSetQuotaProcedure:   maintenance,
 
 		api.SwitchServiceListAgentsProcedure:  read,
 		api.SwitchServiceListFlowsProcedure:   read,

@@ -71,6 +71,9 @@ func (p *parser) checkSettingsChange(change *SettingsChange) {
 	}
 	p.checkIdentities("revoke_identities", change.GetRevokeIdentities())
 	p.checkIdentities("reinstate_identities", change.GetReinstateIdentities())
+	if change.GetQuota() != nil {
+		p.checkQuotaChange(change.Quota)
+	}
 }
 
 func (p *parser) checkIdentities(list string, identities []string) {
@@ -86,6 +89,12 @@ func (s *Settings) applyChange(change *SettingsChange) *Error {
 		}
 		s.FeatureVersion = version
 	}
+	if change.GetBeginIncarnation() {
+		s.beginIncarnation()
+	}
+	if change.GetQuota() != nil {
+		s.applyQuotaChange(change.Quota)
+	}
 	for _, controller := range change.GetControllers() {
 		s.applyControllerChange(controller)
 	}
@@ -97,6 +106,7 @@ func (s *Settings) applyChange(change *SettingsChange) *Error {
 	var p parser
 	p.checkCount("controllers", len(s.Controllers), MaxControllerSettings)
 	p.checkCount("revoked_identities", len(s.RevokedIdentities), MaxRevokedIdentities)
+	p.checkCount("quotas", len(s.Quotas), MaxQuotaSettings)
 	return p.err
 }
 

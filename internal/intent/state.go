@@ -141,6 +141,9 @@ func (s *State) ApplyPrepared(index uint64, logTime time.Time, prepared *Prepare
 	if prepared.isTransaction {
 		s.current.version = index
 		s.advanceLogTime(logTime)
+		if s.current.settings.IncarnationPending {
+			s.separateIncarnation(logTime)
+		}
 		return s.applyTransaction(prepared)
 	}
 	command := prepared.command
@@ -194,13 +197,14 @@ func (s *State) newResult(err *Error) *Result {
 }
 
 // DryRun returns what applying request to s would change, ignoring request_id
-// and issued_at. Its error is an *Error.
+// and issued_at. It applies the rules of FeatureVersion2 at every version. Its error is an *Error.
 func (s *Snapshot) DryRun(request *holdfastv1.ApplyRequest) ([]Change, error) {
 	var t transaction
 	var prepared Prepared
 	prepared.Prepare(NewTransactionCommand(request))
 	err := t.begin(&s.Fork().current, &prepared)
 	if err == nil {
+		t.enforce()
 		err = t.execute()
 	}
 	if err != nil {

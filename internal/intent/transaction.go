@@ -233,6 +233,10 @@ func (t *transaction) putNewForm(current *operation) *Error {
 		*metadata = *current.Old.GetMetadata()
 	}
 	metadata.Version = t.version
+	// Conntrack tells a port from an earlier one with its ID by this number.
+	if current.Old == nil && current.kind == KindPort && t.GetFeatureVersion() >= FeatureVersion2 {
+		metadata.Number = uint32(t.version)
+	}
 	return t.storeChange(current)
 }
 

@@ -25,8 +25,8 @@ type Quota struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the cluster's default or a budget.
 	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// A tenant has the quotas resources and entries. The budgets transaction_work
-	// and transaction_view_changes have no tenant.
+	// A tenant has the quotas resources and entries. The budgets transaction_work,
+	// transaction_view_changes and transaction_hypervisor_entries have no tenant.
 	Name  string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Limit uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Whether SetQuota has set this limit. Otherwise it is inherited from the
