@@ -23,6 +23,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
@@ -34,6 +35,8 @@ type benchFlags struct {
 	plotFile                             string
 	scale                                float64
 	voterWeight                          uint32
+	usesUnderlay                         bool
+	conditions                           underlay.Conditions
 }
 
 func newBenchCommand() *cobra.Command {
@@ -53,12 +56,18 @@ Scenarios:` + scenarioHelp.String(),
 	}
 	values, format := addBenchFlags(command.Flags()), addFormatFlag(command)
 	command.MarkFlagsMutuallyExclusive("profile", "scale")
-	for _, name := range []string{"controllers", "non-voters", "fleets", "round-trip", "sync-delay", "controller-flag", "keep-directory"} {
+	for _, name := range []string{"controllers", "non-voters", "fleets", "round-trip", "sync-delay", "controller-flag", "keep-directory", "underlay", "packet-loss", "packet-rate", "binary"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := values.resolveOptions(command.Flags()); err != nil {
 			return exitError{exitInvalid, err}
+		}
+		if err := values.resolveUnderlay(); err != nil {
+			return exitError{exitInvalid, err}
+		}
+		if values.Local.Underlay != nil && !underlay.IsIsolated() {
+			return exitError{exitFailure, underlay.Isolate()}
 		}
 		hugepage.AdviseHeap(16 << 30) // In a virtual machine, page faults cost the driver more than its calls.
 		limitHeapToMachine()
@@ -105,6 +114,10 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.IntVar(&f.Local.FleetCount, "fleets", 0, "number of fleet processes (default: one per 1,000 agents)")
 	flags.DurationVar(&f.Local.RoundTrip, "round-trip", 0, "round-trip time to add between controllers")
 	flags.DurationVar(&f.Local.SyncDelay, "sync-delay", 0, "time to add to every fsync")
+	flags.BoolVar(&f.usesUnderlay, "underlay", false, "give each controller a network namespace, and count packets by cause; needs root")
+	flags.Float64Var(&f.conditions.LossPercent, "packet-loss", 0, "`percent` of all packets to drop; implies --underlay")
+	flags.IntVar(&f.conditions.PacketRate, "packet-rate", 0, "packets per second that each controller can send; implies --underlay")
+	flags.StringVar(&f.Local.Binary, "binary", "", "`path` of another holdfast build for the controllers and the fleets")
 	flags.StringArrayVar(&f.Local.ControllerArguments, "controller-flag", nil, "`flag` for every controller, as --name=value; repeatable")
 	addAgentTuningFlags(flags, &f.AgentTuning)
 	flags.BoolVar(&f.DisableHedging, "disable-hedging", false, "send each change to one controller at a time")
@@ -148,6 +161,24 @@ func (f *benchFlags) resolveOptions(flags *pflag.FlagSet) (err error) {
 	}
 	f.Scenario, err = scenario.Find(f.scenario)
 	return err
+}
+
+// resolveUnderlay sets Local.Underlay if the flags or the scenario ask for one.
+func (f *benchFlags) resolveUnderlay() error {
+	if loss := f.conditions.LossPercent; !(loss >= 0 && loss < 100) || f.conditions.PacketRate < 0 {
+		return fmt.Errorf("--packet-loss (%v) must be at least 0 and below 100, and --packet-rate (%d) must not be negative", loss, f.conditions.PacketRate)
+	}
+	isRequired := f.usesUnderlay || f.conditions != underlay.Conditions{} || f.Scenario.NeedsUnderlay
+	if f.Topology != nil || !isRequired && !f.Scenario.PrefersUnderlay {
+		return nil
+	}
+	err := underlay.CheckAvailable()
+	if err == nil {
+		f.Local.Underlay = &f.conditions
+	} else if isRequired {
+		return fmt.Errorf("cannot act on real packets: %w", err)
+	}
+	return nil
 }
 
 // newProgressLogger returns a logger that stamps each line with the time since its creation.

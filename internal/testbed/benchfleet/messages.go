@@ -53,6 +53,8 @@ type Snapshot struct {
 	SweptAt    history.Time
 	// PreviousMaster is empty for the first snapshot of the switch.
 	PreviousMaster, Master string
+	// Reason is why the agent left PreviousMaster.
+	Reason string
 	// EntryCount and ByteCount include the interrupted attempts before this snapshot.
 	EntryCount, ByteCount uint64
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/link"
 	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 )
 
 // Options configures Start.
@@ -43,6 +44,10 @@ type Options struct {
 	ControllerArguments []string
 	// ProxyPeers routes peer connections through proxies in this process, for network faults.
 	ProxyPeers bool
+	// Underlay, if set, holds a host for each controller of a new cluster.
+	Underlay []*underlay.Host
+	// InterceptSyncs enables Controller.DelaySyncs, and makes each sync a little slower.
+	InterceptSyncs bool
 	// OnReserved, if set, is called once no other launcher can be using
 	// Directory, before any controller starts.
 	OnReserved func()
@@ -117,6 +122,13 @@ func (c *Cluster) prepareControllers(ctx context.Context, options Options) (err 
 		}
 		controller.Command = append([]string{c.Binary}, c.Topology.BuildControllerArguments(index, controller.DataDirectory, controller.RuntimeDirectory)...)
 		controller.Command = append(controller.Command, options.ControllerArguments...)
+		if options.Underlay != nil {
+			controller.Host = options.Underlay[index]
+			controller.preparations = append(controller.preparations, controller.Host.Namespace.MoveThread)
+		}
+		if options.InterceptSyncs {
+			controller.preparations = append(controller.preparations, controller.syncDelay.Install)
+		}
 		c.Controllers = append(c.Controllers, controller)
 	}
 	if c.HTTPClient, err = c.Topology.NewAdminHTTPClient(); err != nil {
@@ -151,7 +163,11 @@ func (c *Cluster) createTopology(ctx context.Context, options Options) (err erro
 	}
 	voterCount := cmp.Or(options.VoterCount, 5)
 	for index := range voterCount + options.NonVoterCount {
-		if err := c.Topology.AddController(index < voterCount, c.ports.ReserveFreeAddress); err != nil {
+		allocateAddress := c.ports.ReserveFreeAddress
+		if options.Underlay != nil {
+			allocateAddress = options.Underlay[index].AllocateAddress
+		}
+		if err := c.Topology.AddController(index < voterCount, allocateAddress); err != nil {
 			return err
 		}
 	}
@@ -238,7 +254,7 @@ func (c *Cluster) Close() {
 		child.Kill()
 	}
 	for _, controller := range c.Controllers {
-		if controller.getProcess() != nil {
+		if controller.GetProcess() != nil {
 			controller.Kill()
 		}
 	}

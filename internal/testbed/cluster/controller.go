@@ -13,6 +13,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 )
 
 // stopTimeout bounds a graceful stop, which hands over leadership and agents.
@@ -27,6 +28,11 @@ type Controller struct {
 	LogFile          string
 	// Command starts the controller. A test may change it while the controller is down.
 	Command []string
+	// Host is nil without Options.Underlay.
+	Host *underlay.Host
+
+	preparations []func() error
+	syncDelay    process.SyncDelay
 
 	mutex      sync.Mutex
 	process    *process.Process
@@ -40,7 +46,7 @@ func (c *Controller) Start() error {
 	if c.process != nil && c.process.IsRunning() {
 		return fmt.Errorf("%s is already running", c.Name)
 	}
-	started, err := process.Start(c.Command, c.LogFile)
+	started, err := process.StartPrepared(c.preparations, c.Command, c.LogFile)
 	if err != nil {
 		return err
 	}
@@ -48,7 +54,8 @@ func (c *Controller) Start() error {
 	return nil
 }
 
-func (c *Controller) getProcess() *process.Process {
+// GetProcess returns the latest process.
+func (c *Controller) GetProcess() *process.Process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.process
@@ -63,10 +70,10 @@ func (c *Controller) announceExit() *process.Process {
 }
 
 // GetPID returns the ID of the latest process.
-func (c *Controller) GetPID() int { return c.getProcess().GetPID() }
+func (c *Controller) GetPID() int { return c.GetProcess().GetPID() }
 
 // IsRunning reports whether the process exists, paused or not.
-func (c *Controller) IsRunning() bool { return c.getProcess().IsRunning() }
+func (c *Controller) IsRunning() bool { return c.GetProcess().IsRunning() }
 
 // GetCrashError returns an error if the latest process exited without Kill or Stop.
 func (c *Controller) GetCrashError() error {
@@ -85,10 +92,16 @@ func (c *Controller) Kill() { c.announceExit().Kill() }
 func (c *Controller) Stop(ctx context.Context) error { return c.announceExit().Stop(ctx, stopTimeout) }
 
 // Pause sends SIGSTOP.
-func (c *Controller) Pause() { c.getProcess().Pause() }
+func (c *Controller) Pause() { c.GetProcess().Pause() }
 
 // Resume sends SIGCONT.
-func (c *Controller) Resume() { c.getProcess().Resume() }
+func (c *Controller) Resume() { c.GetProcess().Resume() }
+
+// DelaySyncs adds delay to each of the controller's syncs. It requires Options.InterceptSyncs.
+func (c *Controller) DelaySyncs(delay time.Duration) (undo func() error) {
+	remove := c.syncDelay.Add(delay)
+	return func() error { remove(); return nil }
+}
 
 // PowerOff kills the controller and removes its runtime directory. With a
 // following Start it is a reboot.

@@ -3,9 +3,11 @@ package cluster
 import (
 	"context"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/link"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 )
 
 // peerQueueLength holds several seconds of replication traffic on a delayed link.
@@ -25,6 +27,9 @@ func (c *Cluster) startProxies(ctx context.Context) error {
 			address, err := c.ports.ReserveFreeAddress()
 			if err != nil {
 				return err
+			}
+			if source.Host != nil {
+				address = underlay.RouterAddress + address[strings.LastIndex(address, ":"):]
 			}
 			listener, err := net.Listen("tcp", address)
 			if err != nil {

@@ -59,7 +59,7 @@ func (a Action) IsCrash() bool {
 
 // preventsReplication reports whether the controller certainly acknowledges no entry during the fault.
 func (a Action) preventsReplication() bool {
-	return a != Lag && a != BlockInbound && a != BlockOutbound && a != Unreachable && a != Stale
+	return a != Lag && a != BlockInbound && a != BlockOutbound && a != Unreachable && a != Stale && !a.IsDegradation()
 }
 
 // Event is one fault of one controller, or of a set of agents.

@@ -116,14 +116,25 @@ func (i *Injector) findController(target Target) *cluster.Controller {
 	return best
 }
 
+// IsLeader reports whether controller led when it was last polled.
+func (i *Injector) IsLeader(controller *cluster.Controller) bool {
+	return i.monitor.GetSamples()[controller.Index].IsLeader()
+}
+
 // InjectController applies action to controller, undoes it after duration and
 // returns when the controller is current again.
-func (i *Injector) InjectController(ctx context.Context, action Action, controller *cluster.Controller, duration time.Duration) error {
+func (i *Injector) InjectController(ctx context.Context, action Action, controller *cluster.Controller, duration time.Duration) (err error) {
+	start := func() (func() error, error) { return i.applyAction(ctx, action, controller) }
+	if action.IsDegradation() {
+		if start, err = prepareDegradation(ctx, action, controller); err != nil {
+			return err
+		}
+	}
 	event := Event{
 		Action: action, Controller: controller.Name, Voter: controller.Voter,
-		WasLeader: i.monitor.GetSamples()[controller.Index].IsLeader(), Start: time.Now(),
+		WasLeader: i.IsLeader(controller), Start: time.Now(),
 	}
-	undo, err := i.applyAction(ctx, action, controller)
+	undo, err := start()
 	if err != nil {
 		return fmt.Errorf("%s %s: %w", action, controller.Name, err)
 	}

@@ -2,44 +2,29 @@ package ovstest
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"testing"
 
-	"golang.org/x/sys/unix"
+	"github.com/nalora-cloud/holdfast/internal/testbed/netns"
 )
 
-const threadNamespacePath = "/proc/thread-self/ns/net"
-
-// Namespace is an anonymous network namespace. Only a file descriptor refers to
-// it, so it does not outlive a test process that crashes.
-type Namespace struct {
-	file *os.File
-}
+// Namespace is a network namespace that ends with its test.
+type Namespace struct{ *netns.Namespace }
 
 // NewNamespace creates a namespace with its loopback interface up. It skips the
 // test without the privilege to do so, or fails it with CI=true.
 func NewNamespace(t testing.TB) *Namespace {
 	t.Helper()
 	requirePrograms(t, "ip", "ethtool", "ping")
-	namespace := &Namespace{}
-	err := runOnSwitchedThread(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, func() (err error) {
-		namespace.file, err = os.Open(threadNamespacePath)
-		return err
-	})
+	created, err := netns.New()
 	if err != nil {
 		skipOutsideCI(t, fmt.Sprintf("creating a network namespace needs root: %v", err))
 	}
-	t.Cleanup(func() { _ = namespace.file.Close() })
+	namespace := &Namespace{created}
+	t.Cleanup(func() { _ = namespace.Close() })
 	namespace.MustRun(t, "ip link set lo up")
 	return namespace
-}
-
-// GetPath returns a path that `ip link` accepts after `netns`.
-func (n *Namespace) GetPath() string {
-	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.file.Fd())
 }
 
 // Enter calls function in the namespace. Sockets and processes that it creates
@@ -48,26 +33,7 @@ func (n *Namespace) Enter(function func() error) error {
 	if n == nil {
 		return function()
 	}
-	return runOnSwitchedThread(func() error { return unix.Setns(int(n.file.Fd()), unix.CLONE_NEWNET) }, function)
-}
-
-func runOnSwitchedThread(switchNamespace, function func() error) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	original, err := os.Open(threadNamespacePath)
-	if err != nil {
-		return err
-	}
-	defer original.Close()
-	if err := switchNamespace(); err != nil {
-		return err
-	}
-	defer func() {
-		if err := unix.Setns(int(original.Fd()), unix.CLONE_NEWNET); err != nil {
-			panic(fmt.Sprintf("return to the original network namespace: %v", err))
-		}
-	}()
-	return function()
+	return n.Namespace.Enter(function)
 }
 
 // Run runs commandLine, whose words are separated by spaces, in the namespace.

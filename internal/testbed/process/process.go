@@ -23,6 +23,12 @@ type Process struct {
 // Start runs command with its output appended to logFile. environment holds
 // NAME=value pairs that override the parent's.
 func Start(command []string, logFile string, environment ...string) (*Process, error) {
+	return StartPrepared(nil, command, logFile, environment...)
+}
+
+// StartPrepared is Start from a thread on which each of preparations has run. The
+// child inherits that thread's namespaces and seccomp filter, and no other code uses it.
+func StartPrepared(preparations []func() error, command []string, logFile string, environment ...string) (*Process, error) {
 	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -39,8 +45,14 @@ func Start(command []string, logFile string, environment ...string) (*Process, e
 	started := make(chan error)
 	go func() {
 		// Pdeathsig fires when the forking thread exits, so that thread must outlive the child.
+		// It stays locked, and therefore ends with this goroutine.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		for _, prepare := range preparations {
+			if err := prepare(); err != nil {
+				started <- err
+				return
+			}
+		}
 		err := p.command.Start()
 		started <- err
 		if err == nil {

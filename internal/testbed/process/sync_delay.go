@@ -4,7 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -24,10 +25,18 @@ type response struct {
 	flags uint32
 }
 
-// DelaySyncs adds delay to every fsync and fdatasync of this process and of the
-// children that it starts afterwards, like a slow disk. It cannot be undone, and
-// needs Linux 5.19. Other system calls do not leave the kernel, as they would under ptrace.
-func DelaySyncs(delay time.Duration) error {
+// SyncDelay makes the disk of a child slow. It needs Linux 5.19. Other system
+// calls than fsync and fdatasync do not leave the kernel, as they would under ptrace.
+type SyncDelay struct{ nanoseconds atomic.Int64 }
+
+// Add adds delay to every later sync, until undo is called.
+func (d *SyncDelay) Add(delay time.Duration) (undo func()) {
+	d.nanoseconds.Add(int64(delay))
+	return func() { d.nanoseconds.Add(-int64(delay)) }
+}
+
+// Install is a preparation for StartPrepared.
+func (d *SyncDelay) Install() error {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // The system call's number is at offset 0.
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jt: 2},
@@ -35,11 +44,8 @@ func DelaySyncs(delay time.Duration) error {
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
 	}
-	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV |
-		unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH
+	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
 	// The thread that installs a filter must have given up new privileges.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return fmt.Errorf("delay syncs: %w", err)
 	}
@@ -48,17 +54,29 @@ func DelaySyncs(delay time.Duration) error {
 	if errno != 0 {
 		return fmt.Errorf("delay syncs: install a seccomp filter: %w", errno)
 	}
-	go func() {
-		for {
-			var call notification
-			if callListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) {
-				time.AfterFunc(delay, func() {
-					callListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}))
-				})
-			}
-		}
-	}()
+	go d.serveListener(listener)
 	return nil
+}
+
+// serveListener returns when no thread uses the filter any more.
+func (d *SyncDelay) serveListener(listener uintptr) {
+	var responses sync.WaitGroup
+	defer unix.Close(int(listener))
+	defer responses.Wait()
+	for {
+		descriptors := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
+		_, _ = unix.Poll(descriptors, -1) // An interrupted call reports no event.
+		if descriptors[0].Revents&unix.POLLHUP != 0 {
+			return
+		}
+		var call notification
+		if descriptors[0].Revents&unix.POLLIN != 0 && callListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) {
+			responses.Go(func() {
+				time.Sleep(time.Duration(d.nanoseconds.Load()))
+				callListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}))
+			})
+		}
+	}
 }
 
 // callListener returns false if the notified call no longer waits, because its process was killed or interrupted.

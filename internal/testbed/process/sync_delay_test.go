@@ -1,8 +1,7 @@
 package process
 
 import (
-	"os"
-	"os/exec"
+	"context"
 	"path/filepath"
 	"testing"
 	"time"
@@ -11,24 +10,30 @@ import (
 )
 
 func TestSyncDelayAppliesToChildren(t *testing.T) {
-	// DelaySyncs cannot be undone or repeated, so the test runs in a process of its own.
-	const isolationVariable = "HOLDFAST_TEST_SYNC_DELAY"
-	if os.Getenv(isolationVariable) == "" {
-		t.Setenv(isolationVariable, "1")
-		output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$").CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		require.Contains(t, string(output), "--- PASS: "+t.Name())
-		return
-	}
 	const delay = 300 * time.Millisecond
-	require.NoError(t, DelaySyncs(delay))
+	var syncDelay SyncDelay
+	syncDelay.Add(delay)
 	logFile := filepath.Join(t.TempDir(), "log")
 	for _, command := range [][]string{{"sync", logFile}, {"sync", "--data", logFile}} {
 		start := time.Now()
-		child, err := Start(command, logFile)
+		child, err := StartPrepared([]func() error{syncDelay.Install}, command, logFile)
 		require.NoError(t, err)
 		<-child.Done()
 		require.True(t, child.command.ProcessState.Success(), child.GetExitError())
 		require.GreaterOrEqual(t, time.Since(start), delay)
 	}
+}
+
+func TestThrottleLimitsCPUTime(t *testing.T) {
+	child, err := Start([]string{"sh", "-c", "while :; do :; done"}, filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer child.Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.NoError(t, child.Throttle(ctx, 0.05))
+	child.Pause()
+	used, err := child.GetCPUTime()
+	require.NoError(t, err)
+	require.Positive(t, used)
+	require.Less(t, used, 500*time.Millisecond)
 }

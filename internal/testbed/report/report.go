@@ -50,6 +50,12 @@ type Report struct {
 	ControllerCPUCoresMean float64 `json:"controller_cpu_cores_mean"`
 	ControllerCPUCoresMax  float64 `json:"controller_cpu_cores_max"`
 
+	PacketsPerSecond        int            `json:"packets_per_second,omitzero"`
+	PacketsPerSecondByCause map[string]int `json:"packets_per_second_by_cause,omitempty"`
+	// MoveReasons counts every session that an agent replaced during the load, and FalseFailoverReasons the false failovers.
+	MoveReasons          map[string]int `json:"move_reasons"`
+	FalseFailoverReasons map[string]int `json:"false_failover_reasons"`
+
 	AgentsMoved     int     `json:"agents_moved"`
 	ResyncMsMax     float64 `json:"resync_ms_max"`
 	SnapshotEntries uint64  `json:"snapshot_entries"`
@@ -113,7 +119,9 @@ type Fault struct {
 	AtMs      float64  `json:"at_ms"`
 	EndMs     float64  `json:"end_ms"`
 
-	LatencyMs         Distribution `json:"latency_ms"`
+	LatencyMs Distribution `json:"latency_ms"`
+	// SettledLatencyMs covers the fault from its second second to its end.
+	SettledLatencyMs  Distribution `json:"settled_latency_ms"`
 	RecoveryLatencyMs Distribution `json:"recovery_latency_ms"`
 	// WorstChangeMs covers every change that was in flight between the fault and the end of its recovery.
 	WorstChangeMs float64 `json:"worst_change_ms"`
@@ -131,6 +139,7 @@ type Fault struct {
 type FaultSummary struct {
 	Count                 int    `json:"count"`
 	FaultP99Ms            Spread `json:"fault_p99_ms"`
+	SettledP99Ms          Spread `json:"settled_p99_ms"`
 	WorstChangeMs         Spread `json:"worst_change_ms"`
 	RecoveryP99Ms         Spread `json:"recovery_p99_ms"`
 	ResyncMs              Spread `json:"resync_ms"`

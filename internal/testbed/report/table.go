@@ -3,6 +3,8 @@ package report
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -25,6 +27,23 @@ func (r *Report) WriteTable(output io.Writer) error {
 	printLine("Controllers\t%.2f cores on average, %.2f at most; %d MiB at most", r.ControllerCPUCoresMean, r.ControllerCPUCoresMax, r.ControllerRSSBytesMax/mebibyte)
 	printLine("Fleet\t%.2f cores; %d MiB (%.0f B per flow)", r.FleetCPUCores, r.FleetRSSBytes/mebibyte, r.FleetBytesPerFlow)
 	printLine("Failovers\t%d agents moved, %d falsely; %d elections, %d false", r.AgentsMoved, r.FalseFailovers, r.Elections, r.FalseElections)
+	printCounts := func(title string, counts map[string]int) {
+		var parts []string
+		for _, name := range slices.Sorted(maps.Keys(counts)) {
+			if counts[name] > 0 {
+				parts = append(parts, fmt.Sprintf("%s %d", strings.ReplaceAll(name, "_", " "), counts[name]))
+			}
+		}
+		if len(parts) > 0 {
+			printLine("%s\t%s", title, strings.Join(parts, ", "))
+		}
+	}
+	printCounts("  reasons", r.MoveReasons)
+	printCounts("  of the false ones", r.FalseFailoverReasons)
+	if r.PacketsPerSecond > 0 {
+		printLine("Packets\t%d/s", r.PacketsPerSecond)
+		printCounts("  causes", r.PacketsPerSecondByCause)
+	}
 	printLine("Snapshots\t%d entries, %d bytes", r.SnapshotEntries, r.SnapshotBytes)
 	if r.StallMs.Count > 0 {
 		printLine("Stalls\t%d, the longest %.0f ms", r.StallMs.Count, r.StallMs.Max)
@@ -51,16 +70,16 @@ func (r *Report) WriteTable(output io.Writer) error {
 	}
 
 	if len(r.Faults) > 0 {
-		printLine("\nFault (times in ms)\tat\tp99\tworst\trecovery p99\tmoved\tresync\tB/agent\tcatch-up")
+		printLine("\nFault (times in ms)\tat\tp99\tafter 1 s\tworst\trecovery p99\tmoved\tresync\tB/agent\tcatch-up")
 	}
 	for _, f := range r.Faults {
-		printLine("  %s\t%.0f\t%.1f\t%.1f\t%.1f\t%d\t%.0f\t%.0f\t%.0f", f.formatLabel(), f.AtMs,
-			f.LatencyMs.P99, f.WorstChangeMs, f.RecoveryLatencyMs.P99, f.AgentsMoved, f.ResyncMs, f.SnapshotBytesPerAgent, f.CatchUpMs)
+		printLine("  %s\t%.0f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%.0f\t%.0f\t%.0f", f.formatLabel(), f.AtMs,
+			f.LatencyMs.P99, f.SettledLatencyMs.P99, f.WorstChangeMs, f.RecoveryLatencyMs.P99, f.AgentsMoved, f.ResyncMs, f.SnapshotBytesPerAgent, f.CatchUpMs)
 	}
 	if s := r.FaultSummary; s.Count > 1 {
-		const format = "  %s\t\t%.1f\t%.1f\t%.1f\t\t%.0f\t%.0f\t%.0f"
-		printLine(format, "median", s.FaultP99Ms.Median, s.WorstChangeMs.Median, s.RecoveryP99Ms.Median, s.ResyncMs.Median, s.SnapshotBytesPerAgent.Median, s.CatchUpMs.Median)
-		printLine(format, "worst", s.FaultP99Ms.Worst, s.WorstChangeMs.Worst, s.RecoveryP99Ms.Worst, s.ResyncMs.Worst, s.SnapshotBytesPerAgent.Worst, s.CatchUpMs.Worst)
+		const format = "  %s\t\t%.1f\t%.1f\t%.1f\t%.1f\t\t%.0f\t%.0f\t%.0f"
+		printLine(format, "median", s.FaultP99Ms.Median, s.SettledP99Ms.Median, s.WorstChangeMs.Median, s.RecoveryP99Ms.Median, s.ResyncMs.Median, s.SnapshotBytesPerAgent.Median, s.CatchUpMs.Median)
+		printLine(format, "worst", s.FaultP99Ms.Worst, s.SettledP99Ms.Worst, s.WorstChangeMs.Worst, s.RecoveryP99Ms.Worst, s.ResyncMs.Worst, s.SnapshotBytesPerAgent.Worst, s.CatchUpMs.Worst)
 	}
 
 	printLine("\nChecked\t%d batches, %d traced packets", r.Coverage.Batches, r.Coverage.TracedPackets)

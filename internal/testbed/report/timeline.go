@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,10 @@ const (
 	// detectionSlack allows for a detected fault's start being later than its first effect.
 	detectionSlack  = 50 * time.Millisecond
 	maxSeriesPoints = 1200
+	// settlingTime is how long a fault may take to be detected and evaded.
+	settlingTime = time.Second
+	// stallEffectDuration is how long after its end a controller's stall explains a move or an election.
+	stallEffectDuration = 250 * time.Millisecond
 )
 
 // Timeline is what happened during the load.
@@ -29,6 +34,8 @@ type Timeline struct {
 	Events    []fault.Event
 	Snapshots []Snapshot
 	Elections []time.Time
+	// Stalls are too short and too many to have windows. Only that of a controller explains a failover.
+	Stalls []fault.Event
 }
 
 // Change is one latency sample.
@@ -43,6 +50,7 @@ type Snapshot struct {
 	Hypervisor             string
 	SweptAt                time.Time
 	PreviousMaster, Master string
+	Reason                 string
 	// Upgrade says that the agent prefers Master to PreviousMaster.
 	Upgrade               bool
 	EntryCount, ByteCount uint64
@@ -69,12 +77,18 @@ func (r *Report) AddTimeline(t *Timeline) {
 	r.FaultSummary = FaultSummary{
 		Count:                 len(r.Faults),
 		FaultP99Ms:            newSpread(r.Faults, func(f Fault) float64 { return f.LatencyMs.P99 }),
+		SettledP99Ms:          newSpread(r.Faults, func(f Fault) float64 { return f.SettledLatencyMs.P99 }),
 		WorstChangeMs:         newSpread(r.Faults, func(f Fault) float64 { return f.WorstChangeMs }),
 		RecoveryP99Ms:         newSpread(r.Faults, func(f Fault) float64 { return f.RecoveryLatencyMs.P99 }),
 		ResyncMs:              newSpread(r.Faults, func(f Fault) float64 { return f.ResyncMs }),
 		SnapshotBytesPerAgent: newSpread(r.Faults, func(f Fault) float64 { return f.SnapshotBytesPerAgent }),
 		CatchUpMs:             newSpread(r.Faults, func(f Fault) float64 { return f.CatchUpMs }),
 	}
+	var stallDurations []time.Duration
+	for _, stall := range t.Stalls {
+		stallDurations = append(stallDurations, stall.End.Sub(stall.Start))
+	}
+	r.StallMs = NewDistribution(stallDurations)
 	r.countFailovers(t)
 }
 
@@ -174,6 +188,8 @@ func (t *Timeline) describeFault(events []fault.Event) Fault {
 	described.SnapshotBytesPerAgent = float64(byteCount / max(1, snapshotCount))
 	window := getFaultWindow(first)
 	described.LatencyMs = t.summarizeChanges(func(c Change) bool { return window.Contains(c.Scheduled) })
+	settled := fault.Interval{Start: first.Start.Add(settlingTime), End: first.End}
+	described.SettledLatencyMs = t.summarizeChanges(func(c Change) bool { return settled.Contains(c.Scheduled) })
 	described.RecoveryLatencyMs = t.summarizeChanges(func(c Change) bool {
 		return !window.Contains(c.Scheduled) && isInAny(recoveryWindows, c.Scheduled)
 	})
@@ -246,6 +262,7 @@ func (r *Report) countFailovers(t *Timeline) {
 		since = getEffectPeriod(t.Events[0]).Start
 	}
 	moved := make(map[string]bool)
+	r.MoveReasons, r.FalseFailoverReasons = map[string]int{}, map[string]int{}
 	for _, snapshot := range t.Snapshots {
 		if snapshot.SweptAt.After(since) {
 			r.SnapshotEntries += snapshot.EntryCount
@@ -254,8 +271,14 @@ func (r *Report) countFailovers(t *Timeline) {
 				moved[snapshot.Hypervisor] = true
 			}
 		}
-		if snapshot.SweptAt.After(t.Load.Start) && !isInAny(unsettled, snapshot.SweptAt) && t.isFalseFailover(snapshot) {
+		if !snapshot.SweptAt.After(t.Load.Start) {
+			continue
+		}
+		reason := cmp.Or(snapshot.Reason, "unknown")
+		r.MoveReasons[reason]++
+		if !isInAny(unsettled, snapshot.SweptAt) && t.isFalseFailover(snapshot) {
 			r.FalseFailovers++
+			r.FalseFailoverReasons[reason]++
 		}
 	}
 	r.AgentsMoved = len(moved)
@@ -266,7 +289,7 @@ func (r *Report) countFailovers(t *Timeline) {
 		}
 		r.Elections++
 		isCause := func(event fault.Event) bool { return event.WasLeader && getEffectPeriod(event).Contains(election) }
-		if !isInAny(unsettled, election) && !slices.ContainsFunc(t.Events, isCause) {
+		if !isInAny(unsettled, election) && !slices.ContainsFunc(t.Events, isCause) && !t.hasStall(election, func(stall fault.Event) bool { return stall.WasLeader }) {
 			r.FalseElections++
 		}
 	}
@@ -275,8 +298,16 @@ func (r *Report) countFailovers(t *Timeline) {
 // isFalseFailover reports whether a healthy agent gave up a healthy master,
 // other than to rebalance. Leaving and returning to the same master counts too.
 func (t *Timeline) isFalseFailover(snapshot Snapshot) bool {
-	return !snapshot.Upgrade && !slices.ContainsFunc(t.Events, func(event fault.Event) bool {
+	hasStalledMaster := t.hasStall(snapshot.SweptAt, func(stall fault.Event) bool { return stall.Controller == snapshot.PreviousMaster })
+	return !snapshot.Upgrade && !hasStalledMaster && !slices.ContainsFunc(t.Events, func(event fault.Event) bool {
 		return getEffectPeriod(event).Contains(snapshot.SweptAt) &&
 			(event.Controller == snapshot.PreviousMaster || slices.Contains(event.Hypervisors, snapshot.Hypervisor))
+	})
+}
+
+// hasStall reports whether a stall that satisfies accept was in progress at instant, or had just ended.
+func (t *Timeline) hasStall(instant time.Time, accept func(fault.Event) bool) bool {
+	return slices.ContainsFunc(t.Stalls, func(stall fault.Event) bool {
+		return fault.Interval{Start: stall.Start, End: stall.End.Add(stallEffectDuration)}.Contains(instant) && accept(stall)
 	})
 }

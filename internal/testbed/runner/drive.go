@@ -120,8 +120,7 @@ func (r *run) runScenario(ctx context.Context) {
 	if err := r.Scenario.Run(ctx, environment); err != nil {
 		r.report.AddViolation(checker.Violation{Kind: kindScenarioFailed, Message: err.Error()})
 	}
-	r.events = environment.Injector.GetEvents()
-	r.report.StallMs = report.NewDistribution(environment.Stalls)
+	r.events, r.stalls = environment.Injector.GetEvents(), environment.Stalls
 
 	prepared := r.Scenario.EstimateMaxDuration(r.Duration, r.FaultCount)
 	if elapsed := time.Since(r.loadInterval.Start); r.Replay == nil && !r.Scenario.Idle && elapsed > prepared+time.Second {

@@ -119,7 +119,7 @@ func (r *run) checkEvidence() {
 		r.addWarning(err.Error())
 	}
 	result.AddTimeline(&report.Timeline{
-		Load: r.loadInterval, VoterCount: r.topology.GetVoterCount(), Events: r.events, Elections: r.monitor.GetElections(),
+		Load: r.loadInterval, VoterCount: r.topology.GetVoterCount(), Events: r.events, Stalls: r.stalls, Elections: r.monitor.GetElections(),
 		Changes: r.measureChanges(verdict.Deliveries), Snapshots: r.measureSnapshots(),
 	})
 }
@@ -173,8 +173,8 @@ func (r *run) measureSnapshots() (snapshots []report.Snapshot) {
 		preference := r.preferences[snapshot.Hypervisor]
 		snapshots = append(snapshots, report.Snapshot{
 			Hypervisor: snapshot.Hypervisor, SweptAt: sweptAt, PreviousMaster: snapshot.PreviousMaster, Master: snapshot.Master,
-			Upgrade:    slices.Index(preference, snapshot.Master) < slices.Index(preference, snapshot.PreviousMaster),
-			EntryCount: snapshot.EntryCount, ByteCount: snapshot.ByteCount,
+			Upgrade: slices.Index(preference, snapshot.Master) < slices.Index(preference, snapshot.PreviousMaster),
+			Reason:  snapshot.Reason, EntryCount: snapshot.EntryCount, ByteCount: snapshot.ByteCount,
 		})
 	}
 	slices.SortFunc(snapshots, func(a, b report.Snapshot) int { return a.SweptAt.Compare(b.SweptAt) })

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -58,11 +58,14 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		BenchmarkFleetCount: cmp.Or(r.Local.FleetCount, (len(r.hypervisors)+agentsPerFleet-1)/agentsPerFleet),
 		ControllerArguments: r.Local.ControllerArguments,
 		ProxyPeers:          r.Scenario.NeedsProxies || r.Local.RoundTrip > 0,
+		InterceptSyncs:      r.Scenario.NeedsSyncDelay || r.Local.SyncDelay > 0,
 	}
-	if r.Local.SyncDelay > 0 {
-		if err := process.DelaySyncs(r.Local.SyncDelay); err != nil {
+	if r.Local.Underlay != nil {
+		if options.Underlay, err = underlay.Build(options.VoterCount+options.NonVoterCount, *r.Local.Underlay); err != nil {
 			return err
 		}
+	} else if r.Scenario.PrefersUnderlay {
+		r.addWarning("the scenario leaves out the faults of links, which need root, iproute2 and nftables")
 	}
 	r.Logger.Info("starting the cluster", "controllers", options.VoterCount+options.NonVoterCount, "fleets", options.BenchmarkFleetCount)
 	startContext, cancel := context.WithTimeout(ctx, setupTimeout)
@@ -72,8 +75,9 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	}
 	defer r.cluster.Close()
 	r.topology = r.cluster.Topology
-	if r.Local.RoundTrip > 0 {
-		for _, controller := range r.cluster.Controllers {
+	for _, controller := range r.cluster.Controllers {
+		controller.DelaySyncs(r.Local.SyncDelay)
+		if r.Local.RoundTrip > 0 {
 			r.cluster.DelayInbound(controller, r.Local.RoundTrip/2)
 		}
 	}

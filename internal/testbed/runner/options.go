@@ -13,6 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
@@ -67,8 +68,10 @@ type LocalOptions struct {
 	VoterCount, NonVoterCount, FleetCount int
 	// RoundTrip is added between every two controllers.
 	RoundTrip time.Duration
-	// SyncDelay is added to every fsync, of the calling process too, until that exits.
-	SyncDelay           time.Duration
+	// SyncDelay is added to every fsync of the controllers.
+	SyncDelay time.Duration
+	// Underlay, if set, gives each controller a network stack of its own. It needs underlay.Isolate.
+	Underlay            *underlay.Conditions
 	ControllerArguments []string
 }
 
@@ -100,6 +103,8 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("scenario %s needs at least %d voting controllers, not %d", o.Scenario.Name, o.Scenario.MinVoterCount, voterCount)
 	case o.Topology != nil && !o.Scenario.Remote:
 		return fmt.Errorf("scenario %s injects faults into controllers, which a run with a topology cannot do; use scenario external", o.Scenario.Name)
+	case o.Scenario.NeedsUnderlay && o.Local.Underlay == nil:
+		return fmt.Errorf("scenario %s needs an underlay", o.Scenario.Name)
 	case o.Topology != nil && len(o.Topology.Fleets) == 0:
 		return fmt.Errorf("the topology in %s has no fleets", o.Topology.Directory)
 	}

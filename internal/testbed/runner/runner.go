@@ -46,6 +46,7 @@ type run struct {
 	agentsStart  time.Time
 	loadInterval fault.Interval
 	events       []fault.Event
+	stalls       []fault.Event
 	evidence     history.Run
 	setupCount   int // The number of setup calls that precede the changes in evidence.Calls.
 	snapshots    []benchfleet.Snapshot

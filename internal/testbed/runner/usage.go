@@ -18,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/monitor"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -27,6 +28,7 @@ type usage struct {
 	controllers      []monitor.Usage
 	fleets           benchfleet.Progress
 	driverCPUSeconds float64
+	packetCounts     map[string]uint64
 }
 
 func (r *run) measureUsage(ctx context.Context) (usage, error) {
@@ -40,10 +42,26 @@ func (r *run) measureUsage(ctx context.Context) (usage, error) {
 		return measured, err
 	}
 	measured.driverCPUSeconds = stat.CPUTime()
+	if measured.packetCounts, err = r.countPackets(self); err != nil {
+		return measured, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	measured.fleets, err = r.fleets.GetProgress(ctx)
 	return measured, err
+}
+
+// countPackets returns the packets so far by class. Without an underlay, it
+// knows only the total on loopback, which other programs share.
+func (r *run) countPackets(self procfs.Proc) (map[string]uint64, error) {
+	switch {
+	case r.cluster == nil:
+		return nil, nil
+	case r.Local.Underlay != nil:
+		return underlay.CountPackets()
+	}
+	devices, err := self.NetDev()
+	return map[string]uint64{"loopback": devices["lo"].TxPackets}, err
 }
 
 func roundToHundredths(value float64) float64 { return math.Round(value*100) / 100 }
@@ -68,6 +86,12 @@ func (r *run) recordUsage(before, after usage) {
 	result.FleetCPUCores = toCores(after.fleets.CPUSeconds - before.fleets.CPUSeconds)
 	result.FleetRSSBytes = after.fleets.MaxRSSBytes
 	result.FleetBytesPerFlow = roundToHundredths(float64(after.fleets.MaxRSSBytes) / float64(max(1, after.fleets.FlowCount)))
+	result.PacketsPerSecondByCause = map[string]int{}
+	for class, count := range after.packetCounts {
+		packetRate := int(float64(count-before.packetCounts[class]) / after.time.Sub(before.time).Seconds())
+		result.PacketsPerSecondByCause[class] = packetRate
+		result.PacketsPerSecond += packetRate
+	}
 	result.SwitchWrites = after.fleets.WriteCount - before.fleets.WriteCount
 }
 

@@ -43,10 +43,24 @@ var All = []Scenario{
 		Name: "rolling-restart", Description: "Stop each controller gracefully and restart it, in turn.",
 		MinVoterCount: 3, runFault: runRollingRestart, faultDuration: time.Minute,
 	},
+	newDegradation("slow-disk-leader", "each of the leader's syncs takes 100 ms", fault.SlowDisk, fault.Leader),
+	newDegradation("slow-disk-follower", "each of a follower's syncs takes 100 ms", fault.SlowDisk, fault.Follower),
+	newDegradation("slow-link-leader", "all that the leader sends is delayed by 80 ms", fault.SlowLink, fault.Leader),
+	newDegradation("slow-link-follower", "all that a follower sends is delayed by 80 ms", fault.SlowLink, fault.Follower),
+	newDegradation("lossy-leader", "the leader loses 10% of the packets that it sends", fault.LossyLink, fault.Leader),
+	newDegradation("lossy-master", "a follower loses 10% of the packets that it sends", fault.LossyLink, fault.Follower),
+	newDegradation("starved-leader", "the leader gets a tenth of the CPU that it needs", fault.Starve, fault.Leader),
+	newDegradation("starved-master", "a follower gets a tenth of the CPU that it needs", fault.Starve, fault.Follower),
+	newDegradation("mtu-leader", "the leader's links drop packets above 1,400 bytes", fault.BlackHole, fault.Leader),
+	newDegradation("mtu-follower", "a follower's links drop packets above 1,400 bytes", fault.BlackHole, fault.Follower),
+	newDegradation("flapping-leader", "the leader's link is down for 400 ms of each second", fault.FlapLink, fault.Leader),
+	newDegradation("flapping-follower", "a follower's link is down for 400 ms of each second", fault.FlapLink, fault.Follower),
+	newDegradation("partial-master", "half of the paths between a follower and the agents drop everything", fault.PartitionPaths, fault.Follower),
 	{
 		Name: "chaos", Description: "Every fault action once, in a seeded order, overlapping.",
-		MinVoterCount: 5, NeedsProxies: true, NeedsOldDisks: true, SelectPartitionable: selectChaosHypervisors,
-		runFault: runChaos, faultDuration: 45 * time.Second,
+		MinVoterCount: 5, NeedsProxies: true, PrefersUnderlay: true, NeedsSyncDelay: true,
+		NeedsOldDisks: true, SelectPartitionable: selectChaosHypervisors,
+		runFault: runChaos, faultDuration: 75 * time.Second,
 	},
 	{Name: "soak", Description: "SIGSTOP a random controller or fleet for 150 ms about once a second.", DefaultDuration: time.Minute, runScript: runSoak},
 	{Name: "power-loss", Description: "Reboot all controllers at once; they return after 3 s.", runFault: runPowerLoss, faultDuration: 10 * time.Second},
@@ -71,6 +85,12 @@ func newSingleFault(name, description string, action fault.Action, target fault.
 		Name: name, Description: description, MinVoterCount: 3, NeedsProxies: action.NeedsProxies(), faultDuration: duration,
 		runFault: func(ctx context.Context, e *Environment) error { return e.injectFault(ctx, action, target, duration) },
 	}
+}
+
+func newDegradation(name, condition string, action fault.Action, target fault.Target) Scenario {
+	scenario := newSingleFault(name, "For 10 s, "+condition+".", action, target, silenceDuration)
+	scenario.NeedsUnderlay, scenario.NeedsSyncDelay = action.NeedsUnderlay(), action == fault.SlowDisk
+	return scenario
 }
 
 func newIdleFailover() Scenario {
@@ -225,10 +245,15 @@ func runSoak(ctx context.Context, e *Environment) error {
 		if err := wait.Sleep(ctx, gap); err != nil {
 			return err
 		}
-		faulty, start := processes[e.Random.IntN(len(processes))], time.Now()
-		faulty.Pause()
+		index := e.Random.IntN(len(processes))
+		stall := fault.Event{Action: fault.Pause, Start: time.Now()}
+		if index < len(e.Cluster.Controllers) {
+			stall.Controller, stall.WasLeader = e.Cluster.Controllers[index].Name, e.Injector.IsLeader(e.Cluster.Controllers[index])
+		}
+		processes[index].Pause()
 		time.Sleep(stallDuration)
-		faulty.Resume()
-		e.Stalls = append(e.Stalls, time.Since(start))
+		processes[index].Resume()
+		stall.End = time.Now()
+		e.Stalls = append(e.Stalls, stall)
 	}
 }

@@ -22,8 +22,13 @@ func selectChaosHypervisors(hypervisors []string) []string {
 // faults share one sequence: each waits for the recovery from the last, since
 // losing several disks at once can by design require an operator.
 func runChaos(ctx context.Context, e *Environment) error {
-	transient := shuffleActions(e.Random,
-		fault.Kill, fault.Kill, fault.Pause, fault.Stop, fault.Isolate, fault.Lag, fault.BlockInbound, fault.BlockOutbound)
+	transient := []fault.Action{
+		fault.Kill, fault.Kill, fault.Pause, fault.Stop, fault.Isolate, fault.Lag, fault.BlockInbound, fault.BlockOutbound, fault.SlowDisk, fault.Starve,
+	}
+	if e.Cluster.Controllers[0].Host != nil {
+		transient = append(transient, fault.LinkActions...)
+	}
+	shuffleActions(e.Random, transient...)
 	sequences := [][]fault.Action{
 		transient[:len(transient)/2],
 		transient[len(transient)/2:],

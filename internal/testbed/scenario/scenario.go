@@ -37,6 +37,9 @@ type Scenario struct {
 	// FullSnapshots streams every entry of every snapshot.
 	FullSnapshots bool
 	NeedsProxies  bool
+	// NeedsUnderlay requires a network stack for each controller. PrefersUnderlay has more faults with one.
+	NeedsUnderlay, PrefersUnderlay bool
+	NeedsSyncDelay                 bool
 	// NeedsOldDisks copies every data directory just before the load.
 	NeedsOldDisks bool
 	// SelectPartitionable, if set, returns the hypervisors that may get fault.PartitionAgents.
@@ -74,8 +77,8 @@ type Environment struct {
 	// FaultCount is the number of repetitions of the fault.
 	FaultCount int
 
-	// Stalls receives the measured length of each stall of the soak scenario.
-	Stalls []time.Duration
+	// Stalls receives each stall of the soak scenario. That of a fleet has no Controller.
+	Stalls []fault.Event
 }
 
 // Find returns the scenario called name.
