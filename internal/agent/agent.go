@@ -99,6 +99,8 @@ type Agent struct {
 	table    *table
 	selector *selector
 	witness  *witness
+	ledger   *writeLedger
+	queries  *queryRunner
 
 	// These fields belong to the goroutine of Run.
 	expectedEpoch     uint64
@@ -123,9 +125,10 @@ func New(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	witness := &witness{target: config.Switch}
+	witness, ledger := &witness{target: config.Switch}, newWriteLedger(config)
 	return &Agent{
-		config: config, table: table, witness: witness, selector: newSelector(config, witness), jitter: newJitter(config.Hypervisor, 0),
+		config: config, table: table, witness: witness, ledger: ledger, queries: newQueryRunner(table),
+		selector: newSelector(config, witness, ledger), jitter: newJitter(config.Hypervisor, 0),
 		expectedEpoch: config.Switch.GetState().Fence.Epoch,
 	}, nil
 }
@@ -165,6 +168,7 @@ func (a *Agent) updateStatus(update func(*Status)) {
 func (a *Agent) Run(ctx context.Context) error {
 	defer a.table.close()
 	defer a.selector.closeStandby()
+	defer a.queries.background.Wait()
 	var group sync.WaitGroup
 	defer group.Wait()
 	// The retained input is restored before any Hello can supersede its epoch.
@@ -195,12 +199,21 @@ func (a *Agent) Run(ctx context.Context) error {
 		switch {
 		case errors.Is(err, errSuperseded):
 			a.config.Logger.Error("another agent uses this hypervisor's identity", "error", err)
-			a.lastSuperseded, failureCount = time.Now(), maxFailureCount
+			// Only this agent knows of the duplicate so far, and waits succeed until its next session reports it.
+			failureCount = -1
+			if a.hasDuplicate(time.Now()) {
+				failureCount = maxFailureCount
+			}
+			a.lastSuperseded = time.Now()
 		case duration > time.Second:
 			failureCount = -1
 		}
 	}
 	return nil
+}
+
+func (a *Agent) hasDuplicate(now time.Time) bool {
+	return !a.lastSuperseded.IsZero() && now.Sub(a.lastSuperseded) < duplicateAlarmDuration
 }
 
 const (

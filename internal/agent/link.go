@@ -27,6 +27,8 @@ type link struct {
 	nonce          uint64
 	// protocolVersion is the highest that both ends speak. The first probe sets it, before any Hello.
 	protocolVersion uint32
+	// processID is Welcome.process_id, and 0 for protocol version 1.
+	processID uint64
 
 	writeMutex sync.Mutex
 }
@@ -82,6 +84,7 @@ func (l *link) handleWelcome(payload []byte) error {
 	if welcome.ProtocolVersion < protocol.MinVersion {
 		return fmt.Errorf("the controller has protocol version %d, expected at least %d", welcome.ProtocolVersion, protocol.MinVersion)
 	}
+	l.processID = welcome.ProcessId
 	l.pendingWelcome, l.protocolVersion = welcome, min(welcome.ProtocolVersion, protocol.Version)
 	return nil
 }

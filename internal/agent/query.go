@@ -17,6 +17,7 @@ type adoption struct {
 
 var errNoSnapshot = errors.New("the agent has no verified snapshot of this session yet")
 
+// answerQuery answers every query but a listing.
 func (t *table) answerQuery(query *protocol.Query) *protocol.Reply {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -24,9 +25,6 @@ func (t *table) answerQuery(query *protocol.Query) *protocol.Reply {
 	var difference vswitch.Difference
 	var err error
 	switch {
-	case query.Kind == protocol.Query_KIND_LIST_FLOWS:
-		reply.Version = t.target.GetState().Fence.Version
-		reply.Flows, err = t.target.ListFlows()
 	case query.Kind == protocol.Query_KIND_ADOPT && query.Nonce != 0 && query.Nonce == t.lastAdoption.nonce:
 		difference = t.lastAdoption.difference
 	case !t.getFollower().IsStreaming():

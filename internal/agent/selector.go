@@ -51,6 +51,7 @@ func (m searchMode) getStagger() time.Duration {
 type selector struct {
 	config  Config
 	witness *witness
+	ledger  *writeLedger
 	learned *learnedControllers
 	standby *link
 	// penalties gives the end of a penalty, by address.
@@ -65,12 +66,12 @@ type selector struct {
 	ranked []Controller
 }
 
-func newSelector(config Config, witness *witness) *selector {
+func newSelector(config Config, witness *witness, ledger *writeLedger) *selector {
 	learned := loadLearnedControllers(config)
 	ranked := learned.listInitialControllers()
 	protocol.RankControllers(config.Hypervisor, ranked)
 	return &selector{
-		config: config, witness: witness, learned: learned, penalties: map[string]time.Time{}, ranked: ranked,
+		config: config, witness: witness, ledger: ledger, learned: learned, penalties: map[string]time.Time{}, ranked: ranked,
 		dialLimiter: rate.NewLimiter(rate.Every(dialInterval), dialBurst), jitter: newJitter(config.Hypervisor, 1),
 	}
 }
@@ -255,6 +256,7 @@ func (s *selector) contact(ctx context.Context, contacted answer, master string)
 	if contacted.err == nil {
 		probe := &protocol.Probe{RequestsReturn: master != "" && s.isPreferred(contacted.link.controller.Name, master)}
 		s.witness.fillProbe(probe)
+		probe.WriteReport = s.ledger.getReport(contacted.link)
 		contacted.status, contacted.err = contacted.link.probe(ctx, probe)
 	}
 	return contacted

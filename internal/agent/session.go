@@ -32,6 +32,9 @@ type session struct {
 	// snapshotEntries counts the entries of the snapshot.
 	snapshotEntries int
 	background      sync.WaitGroup
+	// probedWriteCount is the switch's counter when the current nonce was first sent, and
+	// echoedWriteCount that of the last echoed nonce: the master was alive after those writes.
+	probedWriteCount, echoedWriteCount uint64
 	// pendingQueryCount counts the queries whose reply has not been sent.
 	pendingQueryCount atomic.Int32
 
@@ -51,7 +54,7 @@ func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (
 	err := s.sendHello()
 	if err == nil {
 		s.background.Go(func() { s.searchAlternatives(ctx) })
-		err = s.readFrames()
+		err = s.readFrames(ctx)
 	}
 	link.close()
 	cancel()
@@ -83,15 +86,19 @@ func (s *session) sendHello() error {
 }
 
 func (s *session) appendProbe(frames []byte, now time.Time) []byte {
+	state := s.agent.config.Switch.GetState()
 	if !s.health.echoPending {
 		s.link.nonce++
-		s.health.echoPending = s.health.swept
+		s.health.echoPending, s.probedWriteCount = s.health.swept, countWrites(state)
 	}
+	if s.link.protocolVersion < protocol.Version2 {
+		s.echoedWriteCount = countWrites(state) // That master counts Probe.writes itself.
+	}
+	s.agent.ledger.assignWrites(s.link, s.echoedWriteCount)
 	s.nextProbe = now.Add(s.agent.jitter.apply(probeInterval))
-	state := s.agent.config.Switch.GetState()
 	probe := &protocol.Probe{
 		Nonce: s.link.nonce, Writes: convertWrites(state.Writes), FlowCount: state.FlowCount,
-		DuplicateIdentity: !s.agent.lastSuperseded.IsZero() && now.Sub(s.agent.lastSuperseded) < duplicateAlarmDuration,
+		DuplicateIdentity: s.agent.hasDuplicate(now), WriteReport: s.agent.ledger.getReport(s.link),
 	}
 	s.agent.witness.fillProbe(probe)
 	probe.HoldReason, probe.SwitchError = s.agent.table.getAlarms()
@@ -101,9 +108,9 @@ func (s *session) appendProbe(frames []byte, now time.Time) []byte {
 	return protocol.AppendMessage(frames, probe)
 }
 
-func (s *session) readFrames() error {
+func (s *session) readFrames(ctx context.Context) error {
 	for {
-		if err := s.handleBufferedFrames(); err != nil {
+		if err := s.handleBufferedFrames(ctx); err != nil {
 			return err
 		}
 		now := time.Now()
@@ -130,7 +137,7 @@ func (s *session) readFrames() error {
 	}
 }
 
-func (s *session) handleBufferedFrames() error {
+func (s *session) handleBufferedFrames(ctx context.Context) error {
 	for {
 		frame, found, err := s.link.reader.GetBufferedFrame()
 		if !found {
@@ -144,7 +151,7 @@ func (s *session) handleBufferedFrames() error {
 		case protocol.TypeRefusal:
 			err = s.handleRefusal(frame.Payload)
 		case protocol.TypeQuery:
-			err = s.handleQuery(frame.Payload)
+			err = s.handleQuery(ctx, frame.Payload)
 		default:
 			err = s.handleView(frame)
 		}
@@ -162,6 +169,9 @@ func (s *session) handleStatus(payload []byte) error {
 	s.health.recordStatus(&status, status.Nonce == s.link.nonce)
 	if len(status.Receipt) > 0 && s.health.swept && !s.agent.table.isHeld() {
 		s.agent.witness.setReceipt(status.Receipt)
+	}
+	if status.Nonce == s.link.nonce {
+		s.echoedWriteCount = s.probedWriteCount
 	}
 	if status.RequestsProbe {
 		s.nextProbe = time.Time{}
@@ -236,7 +246,7 @@ func (s *session) countSnapshot() {
 }
 
 // handleQuery answers in the background, since reading a table back takes time.
-func (s *session) handleQuery(payload []byte) error {
+func (s *session) handleQuery(ctx context.Context, payload []byte) error {
 	query := &protocol.Query{}
 	if err := query.UnmarshalVT(payload); err != nil {
 		return err
@@ -244,7 +254,8 @@ func (s *session) handleQuery(payload []byte) error {
 	s.pendingQueryCount.Add(1)
 	s.background.Go(func() {
 		defer s.pendingQueryCount.Add(-1)
-		if s.link.send(protocol.AppendMessage(nil, s.agent.table.answerQuery(query))) != nil {
+		reply := s.agent.queries.runQuery(ctx, query)
+		if reply != nil && s.link.send(protocol.AppendMessage(nil, reply)) != nil {
 			s.link.close()
 		}
 	})

@@ -164,7 +164,6 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 	if outcome.Fatal != nil {
 		panic(fmt.Errorf("%w: upgrade this controller", outcome.Fatal))
 	}
-	m.snapshot = nil
 	m.advanceHistory(entry)
 	if prepared.IsTransaction() && outcome.Result.Error == nil && !outcome.Result.Duplicate {
 		m.transactionCount.Add(1)

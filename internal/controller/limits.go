@@ -34,8 +34,8 @@ type callLimits struct {
 
 	// scanGate and compileGate each take a quarter of the cores, which leaves the rest to replication and deltas.
 	scanGate, compileGate *apiserver.Gate
-	// lookupGate admits the readers that compete with Apply for the state machine's lock.
-	lookupGate                          *apiserver.Gate
+	// lookupGate and waitGate admit the readers that compete with Apply for the lock of the state machine and of the hub.
+	lookupGate, waitGate                *apiserver.Gate
 	verifyGate, listingGate, backupGate *apiserver.Gate
 	mediumCommandGate, largeCommandGate *apiserver.Gate
 	trialGate                           *apiserver.Gate
@@ -58,6 +58,7 @@ func newCallLimits(maxConcurrentWrites int64) *callLimits {
 		scanGate:          apiserver.NewGate("lists and dry runs", coreCount),
 		compileGate:       apiserver.NewGate("traces and desired tables", coreCount),
 		lookupGate:        apiserver.NewGate("reads", 1),
+		waitGate:          apiserver.NewGate("waits", coreCount),
 		verifyGate:        apiserver.NewGate("verifications", maxConcurrentSwitchQueries),
 		listingGate:       apiserver.NewGate("flow listings", maxConcurrentSwitchQueries),
 		backupGate:        apiserver.NewGate("backups", 2),

@@ -40,7 +40,11 @@ func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.
 func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(call.Msg.TimeoutMs)*time.Millisecond)
 	defer cancel()
-	return connect.NewResponse(&peerapi.WaitForSwitchesResponse{Reached: s.hub.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}), nil
+	response := &peerapi.WaitForSwitchesResponse{Reached: s.hub.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}
+	if len(response.Reached) < len(call.Msg.Hypervisors) {
+		response.Duplicates = s.hub.FindDuplicates(call.Msg.Hypervisors)
+	}
+	return connect.NewResponse(response), nil
 }
 
 func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error) {

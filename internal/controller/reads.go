@@ -51,12 +51,6 @@ func (c *controller) inspectReplica(ctx context.Context, read func(*intent.Snaps
 	return nil
 }
 
-// shareSnapshot returns the local replica, which may lag. Apply copies each page that it writes until release.
-func (m *stateMachine) shareSnapshot() (snapshot *intent.Snapshot, release func()) {
-	payload, release := m.Checkpoint()
-	return payload.(*intent.Snapshot), release
-}
-
 // sharedRoundInterval is the least time between the starts of two rounds of a sharedComputation.
 const sharedRoundInterval = 50 * time.Millisecond
 

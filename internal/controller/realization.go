@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -23,6 +24,8 @@ const (
 	waitRoundTimeout = 250 * time.Millisecond
 	// waitRoundInterval separates the rounds, because a round without a reachable master ends at once.
 	waitRoundInterval = 25 * time.Millisecond
+	// waitBytesPerHypervisor estimates the memory of one awaited hypervisor. It also bounds the work of all rounds.
+	waitBytesPerHypervisor = 256
 )
 
 // WaitForVersion sends each master the names of its own affected hypervisors.
@@ -40,14 +43,21 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	if request.Version == 0 || request.Version > snapshot.GetVersion() {
 		return nil, newError(connect.CodeInvalidArgument, "version is %d, expected 1 to the current version %d", request.Version, snapshot.GetVersion())
 	}
+	if err := s.limits.waitGate.EnterUntilResponse(ctx); err != nil {
+		return nil, err
+	}
 	holders, err := s.findHolders(ctx, snapshot, request.Resources)
 	if err != nil {
 		return nil, err
 	}
-	lagging := s.findAffectedHypervisors(snapshot, request, holders)
+	lagging, duplicates := s.findAffectedHypervisors(snapshot, request, holders), map[string]bool{}
+	apiserver.ReleaseEarly(ctx)
 	affectedCount := len(lagging)
+	if err := apiserver.ReserveMemory(ctx, affectedCount*waitBytesPerHypervisor); err != nil {
+		return nil, err
+	}
 	for len(lagging) > 0 {
-		s.runWaitRound(ctx, request.Version, lagging, max(min(time.Until(deadline), waitRoundTimeout), 0))
+		s.runWaitRound(ctx, request.Version, lagging, duplicates, max(min(time.Until(deadline), waitRoundTimeout), 0))
 		if len(lagging) == 0 || !time.Now().Before(deadline) {
 			break
 		}
@@ -55,8 +65,10 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 			return nil, err
 		}
 	}
+	maps.Copy(lagging, duplicates)
 	return connect.NewResponse(&holdfastv1.WaitForVersionResponse{
 		Reached: len(lagging) == 0, AffectedCount: uint32(affectedCount), LaggingHypervisors: slices.Sorted(maps.Keys(lagging)),
+		DuplicateHypervisors: slices.Sorted(maps.Keys(duplicates)),
 	}), nil
 }
 
@@ -77,8 +89,9 @@ func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, reques
 	return affected
 }
 
-// runWaitRound removes from lagging the hypervisors that reach version within timeout.
-func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging map[string]bool, timeout time.Duration) {
+// runWaitRound removes from lagging the hypervisors that reach version within timeout,
+// and moves those whose identity two agents use to duplicates.
+func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging, duplicates map[string]bool, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout+reportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -94,6 +107,10 @@ func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		for _, hypervisor := range response.Msg.Duplicates {
+			duplicates[hypervisor] = true
+			delete(lagging, hypervisor)
+		}
 		for _, hypervisor := range response.Msg.Reached {
 			delete(lagging, hypervisor)
 		}

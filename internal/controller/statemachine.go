@@ -25,10 +25,9 @@ type stateMachine struct {
 	// withdrawals tells a wait which switches held a resource before it moved or was deleted.
 	withdrawals view.WithdrawalLog
 
-	// A reader holds mutex only for State.Snapshot or a single lookup.
-	mutex    sync.Mutex
-	state    *intent.State
-	snapshot *intent.Snapshot // Of state, or nil if no reader has asked since the last entry.
+	// A reader holds mutex only for State.ShareSnapshot or a single lookup.
+	mutex sync.Mutex
+	state *intent.State
 	// hub and onSettings are nil until attach: they need the node, which
 	// applies its log as soon as it starts.
 	hub        *session.Hub
@@ -85,7 +84,10 @@ func (m *stateMachine) publishState() {
 	}
 }
 
-func (m *stateMachine) Checkpoint() (payload io.WriterTo, release func()) {
+func (m *stateMachine) Checkpoint() (payload io.WriterTo, release func()) { return m.shareSnapshot() }
+
+// shareSnapshot returns the local replica, which may lag. Apply copies each page that it writes until release.
+func (m *stateMachine) shareSnapshot() (snapshot *intent.Snapshot, release func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := m.state // Restore may replace it before the release.
@@ -107,23 +109,13 @@ func (m *stateMachine) Restore(index uint64, reader io.Reader) error {
 	state.Apply(index, time.Time{}, nil) // A new incarnation may start above the version of its checkpoint.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state, m.snapshot = state, nil
+	m.state = state
 	m.publishState()
 	return nil
 }
 
-// getSnapshot returns the local replica, which may lag.
-func (m *stateMachine) getSnapshot() *intent.Snapshot {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.snapshot == nil {
-		m.snapshot = m.state.Snapshot()
-	}
-	return m.snapshot
-}
-
-// getHypervisorSnapshot is getSnapshot for State.SnapshotHypervisors. Status
-// requests and waits are frequent, and a full snapshot slows Apply for seconds.
+// getHypervisorSnapshot returns State.SnapshotHypervisors of the local replica,
+// which may lag. It needs no release, and writes of ports copy no pages for it.
 func (m *stateMachine) getHypervisorSnapshot() *intent.Snapshot {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -131,7 +123,7 @@ func (m *stateMachine) getHypervisorSnapshot() *intent.Snapshot {
 }
 
 // inspect calls read with the local replica, and blocks Apply meanwhile. Unlike
-// getSnapshot it makes Apply copy no pages, so frequent short reads must use it.
+// shareSnapshot it makes Apply copy no pages, so frequent short reads must use it.
 // read must not retain its argument.
 func (m *stateMachine) inspect(read func(*intent.Snapshot)) {
 	m.mutex.Lock()

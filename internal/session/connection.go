@@ -10,6 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -37,6 +40,7 @@ type connection struct {
 	address    string
 	transport  *queuedConn
 	tls        *tls.Conn
+	querySlot  *semaphore.Weighted
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
 
@@ -65,7 +69,9 @@ type connection struct {
 	// switchVersion is from the last Hello, and receiptVersion is that of the last receipt sent.
 	switchVersion, receiptVersion uint64
 	epoch                         uint64
-	queries                       map[uint64]chan<- *protocol.Reply
+	// finishQuery is nil unless the query with queryID awaits its reply.
+	finishQuery func(*protocol.Reply)
+	queryID     uint64
 }
 
 func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
@@ -74,10 +80,11 @@ func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
 	defer context.AfterFunc(ctx, func() { transport.Close() })()
 	c := &connection{
 		hub: h, address: raw.RemoteAddr().String(), transport: transport, tls: tls.Server(transport, h.tlsConfig),
-		probe: &protocol.Probe{}, lastProbe: time.Now(),
+		probe: &protocol.Probe{}, lastProbe: time.Now(), querySlot: semaphore.NewWeighted(1),
 	}
 	err := c.register()
 	if err == nil {
+		connlimit.Protect(raw, c.hypervisor)
 		err = c.readFrames()
 		c.unregister()
 	}
@@ -148,6 +155,7 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 			return err
 		}
 		c.hub.recordWitness(c.hypervisor, probe)
+		c.hub.switchWrites.addReport(c.hypervisor, probe.WriteReport)
 		if !c.hasSentHello {
 			return c.answerProbe(probe)
 		}
@@ -239,10 +247,7 @@ func (c *connection) end(refusal *protocol.Refusal) {
 		delete(c.hub.sessions, c.hypervisor)
 	}
 	c.releaseWaiters()
-	for _, replies := range c.queries {
-		close(replies)
-	}
-	c.queries = nil
+	c.endQuery(nil)
 	if refusal != nil {
 		c.queueFrames(protocol.AppendMessage(nil, refusal))
 	}

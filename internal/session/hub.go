@@ -9,6 +9,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -77,6 +79,10 @@ type Hub struct {
 	returnLimiter *rate.Limiter
 	leaveLimiter  *rate.Limiter
 	acquireSignal chan struct{}
+	unpagedFlows  *semaphore.Weighted
+	// processID is Welcome.process_id.
+	processID    uint64
+	switchWrites writeCounter
 	// Standby connections read these without mutex. drained means that the
 	// placement gives this controller no weight.
 	hasState, drained, stopping atomic.Bool
@@ -119,6 +125,9 @@ func NewHub(config Config) *Hub {
 		transferGate:  make(gate, max(1, runtime.GOMAXPROCS(0)/2)),
 		returnLimiter: rate.NewLimiter(handoverRate, handoverRate/50),
 		leaveLimiter:  rate.NewLimiter(handoverRate, handoverRate/50),
+		unpagedFlows:  semaphore.NewWeighted(maxUnpagedFlowCount),
+		processID:     rand.Uint64() | 1,
+		switchWrites:  writeCounter{reports: map[string][]*protocol.WriteReport{}},
 		acquireSignal: make(chan struct{}, 1),
 		outdated:      map[string]OutdatedAgent{},
 		sessions:      map[string]*connection{},
@@ -245,7 +254,7 @@ func (h *Hub) SetPlacement(controllers []protocol.Controller) {
 func (h *Hub) isLeaving() bool { return h.drained.Load() || h.stopping.Load() }
 
 func (h *Hub) encodeWelcome() []byte {
-	welcome := &protocol.Welcome{ProtocolVersion: protocol.Version}
+	welcome := &protocol.Welcome{ProcessId: h.processID, ProtocolVersion: protocol.Version}
 	for _, controller := range h.placement {
 		welcome.Controllers = append(welcome.Controllers,
 			&protocol.Placement{Name: controller.Name, Address: controller.Address, Weight: controller.Weight})

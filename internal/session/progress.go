@@ -66,6 +66,7 @@ func (h *Hub) GetStatistics() Statistics {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	statistics := h.statistics
+	statistics.SwitchWrites += h.switchWrites.getTotal()
 	statistics.Sessions, statistics.Slowdown = len(h.sessions), h.congestion.getSlowdown()
 	for _, sender := range h.senders {
 		statistics.Connections += len(sender.connections)
@@ -73,8 +74,8 @@ func (h *Hub) GetStatistics() Statistics {
 	return statistics
 }
 
-// recordProbe stores a session's report; the next heartbeat echoes its nonce. An
-// agent reports right after its Hello, so a snapshot's writes are counted too.
+// recordProbe stores a session's report; the next heartbeat echoes its nonce. An agent of
+// protocol version 1 has no WriteReport, so only the growth within its session can be counted.
 func (c *connection) recordProbe(probe *protocol.Probe) {
 	getTotal := func(writes *protocol.Writes) uint64 {
 		return writes.GetAdds() + writes.GetModifies() + writes.GetDeletes()
@@ -82,7 +83,7 @@ func (c *connection) recordProbe(probe *protocol.Probe) {
 	h := c.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if before, after := getTotal(c.probe.Writes), getTotal(probe.Writes); c.probe.Writes != nil && after > before {
+	if before, after := getTotal(c.probe.Writes), getTotal(probe.Writes); probe.WriteReport == nil && c.probe.Writes != nil && after > before {
 		h.statistics.SwitchWrites += after - before
 	}
 	c.probe, c.lastProbe = probe, time.Now()
@@ -102,13 +103,14 @@ type waiter struct {
 // whose switch holds version or a later one. It waits until each of these
 // sessions has reached version or ended, or until ctx ends. It costs one
 // message and one answer for each session that had not reported version.
+// It never returns a duplicate identity, whose other switch gets no changes.
 func (h *Hub) WaitForVersion(ctx context.Context, version uint64, hypervisors []string) (reached []string) {
 	w := &waiter{version: version, done: make(chan struct{})}
 	var pending []*connection
 	h.mutex.Lock()
 	for _, hypervisor := range hypervisors {
 		switch c := h.sessions[hypervisor]; {
-		case c == nil:
+		case c == nil, c.probe.DuplicateIdentity:
 		case c.probe.Version >= version:
 			w.reached = append(w.reached, hypervisor)
 		default:
@@ -133,6 +135,18 @@ func (h *Hub) WaitForVersion(ctx context.Context, version uint64, hypervisors []
 	return w.reached
 }
 
+// FindDuplicates returns those of hypervisors whose session here reports that another agent uses its identity.
+func (h *Hub) FindDuplicates(hypervisors []string) (duplicates []string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, hypervisor := range hypervisors {
+		if c := h.sessions[hypervisor]; c != nil && c.probe.DuplicateIdentity {
+			duplicates = append(duplicates, hypervisor)
+		}
+	}
+	return duplicates
+}
+
 // needsProbe reports whether a waiter needs a report that the agent has not been asked for.
 func (c *connection) needsProbe(storeVersion uint64) bool {
 	return slices.ContainsFunc(c.waiters, func(w *waiter) bool {
@@ -143,9 +157,11 @@ func (c *connection) needsProbe(storeVersion uint64) bool {
 // releaseWaiters removes the waiters that have nothing more to expect from c.
 func (c *connection) releaseWaiters() {
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
-		if c.probe.Version >= w.version {
+		switch {
+		case c.probe.DuplicateIdentity:
+		case c.probe.Version >= w.version:
 			w.reached = append(w.reached, c.hypervisor)
-		} else if c.state != stateEnded {
+		case c.state != stateEnded:
 			return false
 		}
 		if w.remaining--; w.remaining == 0 {

@@ -9,46 +9,91 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
+// maxUnpagedFlowCount bounds the flows in all replies in progress that hold a whole
+// table. A larger table would not fit into protocol.MaxAgentFrameSize, and end the session.
+const maxUnpagedFlowCount = 500_000
+
 // ErrNoSession reports that this controller is not the hypervisor's master, or no longer.
 var ErrNoSession = errors.New("no session with the agent")
 
 // Query sends query to the agent of hypervisor and waits for its reply. The
 // agent's own failure is in the reply's Error field.
+//
+// An agent has one query at a time. One of protocol version 1 would run any
+// number of them ahead of its deltas.
 func (h *Hub) Query(ctx context.Context, hypervisor string, query *protocol.Query) (*protocol.Reply, error) {
-	id, replies := rand.Uint64(), make(chan *protocol.Reply, 1)
 	h.mutex.Lock()
 	c := h.sessions[hypervisor]
 	if c == nil {
 		h.mutex.Unlock()
 		return nil, fmt.Errorf("%w of hypervisor %q", ErrNoSession, hypervisor)
 	}
-	if c.queries == nil {
-		c.queries = map[uint64]chan<- *protocol.Reply{}
-	}
-	c.queries[id] = replies
-	c.queueFrames(protocol.AppendMessage(nil, &protocol.Query{Id: id, Kind: query.Kind, Nonce: query.Nonce}))
+	isDuplicate, flowCount := c.probe.DuplicateIdentity, c.probe.FlowCount
+	isUnpaged := query.Kind == protocol.Query_KIND_LIST_FLOWS && (!query.IsPaged || c.release.ProtocolVersion < protocol.Version2)
 	h.mutex.Unlock()
-
+	switch {
+	case isDuplicate: // The answer of either switch would pass for that of both.
+		return &protocol.Reply{Error: "two agents use this hypervisor's identity", DuplicateIdentity: true}, nil
+	case isUnpaged && flowCount > maxUnpagedFlowCount:
+		return nil, fmt.Errorf("the table has %d flows: listing more than %d needs an upgrade of the agent and the controllers", flowCount, maxUnpagedFlowCount)
+	}
+	if err := c.querySlot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	var weight int64
+	if isUnpaged {
+		weight = int64(flowCount)
+	}
+	if weight > 0 {
+		if err := h.unpagedFlows.Acquire(ctx, weight); err != nil {
+			c.querySlot.Release(1)
+			return nil, err
+		}
+	}
+	replies := make(chan *protocol.Reply, 1)
+	// Only the reply or the session's end releases the slot: the agent keeps working for a caller that has left.
+	c.sendQuery(query, func(reply *protocol.Reply) {
+		h.unpagedFlows.Release(weight)
+		c.querySlot.Release(1)
+		replies <- reply
+	})
 	select {
-	case reply, received := <-replies:
-		if !received {
+	case reply := <-replies:
+		if reply == nil {
 			return nil, fmt.Errorf("%w of hypervisor %q", ErrNoSession, hypervisor)
 		}
 		return reply, nil
 	case <-ctx.Done():
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		delete(c.queries, id)
 		return nil, ctx.Err()
+	}
+}
+
+// sendQuery requires querySlot. finish is called once, with nil if the session ends first.
+func (c *connection) sendQuery(query *protocol.Query, finish func(*protocol.Reply)) {
+	c.hub.mutex.Lock()
+	defer c.hub.mutex.Unlock()
+	if c.state == stateEnded {
+		finish(nil)
+		return
+	}
+	query.Id = rand.Uint64()
+	c.queryID, c.finishQuery = query.Id, finish
+	c.queueFrames(protocol.AppendMessage(nil, query))
+}
+
+// endQuery finishes the open query, if there is one. The caller holds Hub.mutex.
+func (c *connection) endQuery(reply *protocol.Reply) {
+	if finish := c.finishQuery; finish != nil {
+		c.finishQuery = nil
+		finish(reply)
 	}
 }
 
 func (c *connection) handleReply(reply *protocol.Reply) {
 	c.hub.mutex.Lock()
 	defer c.hub.mutex.Unlock()
-	if replies := c.queries[reply.Id]; replies != nil {
-		delete(c.queries, reply.Id)
+	if c.finishQuery != nil && reply.Id == c.queryID {
 		c.probe.HoldReason = reply.HoldReason // An adoption shows at once, not with the next probe.
-		replies <- reply
+		c.endQuery(reply)
 	}
 }

@@ -24,6 +24,8 @@ type Switch interface {
 	GetState() State
 	// ListFlows reads the table back, one flow per element, sorted, in ovs-ofctl syntax.
 	ListFlows() ([]string, error)
+	// ListFlowsWithVersion is ListFlows with the Fence.Version of the listed table.
+	ListFlowsWithVersion() (flows []string, version uint64, err error)
 	// GetBindings returns the complete set of local interfaces. The caller must not modify it.
 	GetBindings() Bindings
 	// Invalidated receives a value when the table needs Synchronize: the switch

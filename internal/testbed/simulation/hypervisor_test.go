@@ -168,3 +168,7 @@ func (h *hypervisor) checkWrite(err error, mayBeRepair bool) {
 	}
 	h.lastFence = fence
 }
+
+func (h *hypervisor) ListFlowsWithVersion() ([]string, uint64, error) {
+	return h.getTable().ListFlowsWithVersion()
+}

@@ -1,0 +1,99 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+const (
+	// maxListingCount bounds the copies of the table that the agent keeps.
+	maxListingCount = 4
+	// A listing that is not read for listingIdleTimeout gives way to a new one. After listingLifetime it ends anyway.
+	listingIdleTimeout = time.Second
+	listingLifetime    = time.Minute
+)
+
+var (
+	errTooManyListings = fmt.Errorf("the agent has %d listings in progress", maxListingCount)
+	errListingExpired  = errors.New("the listing was read too slowly, and has expired")
+)
+
+// listing is one copy of the table, which is returned page by page.
+type listing struct {
+	flows    []string
+	version  uint64
+	lastRead time.Time
+}
+
+// listingCache holds the listings in progress by Query.nonce. They outlive
+// sessions, so a listing continues through the next master.
+type listingCache struct {
+	mutex    sync.Mutex
+	listings map[uint64]*listing
+}
+
+// listFlows answers a query of KIND_LIST_FLOWS. It does not hold table.mutex, so deltas continue while the flows are formatted.
+func (c *listingCache) listFlows(target vswitch.Switch, query *protocol.Query) *protocol.Reply {
+	reply := &protocol.Reply{Id: query.Id}
+	current, err := c.takeListing(query)
+	if reply.IsOverloaded = err != nil; err == nil && current == nil {
+		current = &listing{}
+		current.flows, current.version, err = target.ListFlowsWithVersion()
+	}
+	if err != nil {
+		reply.Error = err.Error()
+		return reply
+	}
+	reply.Version, reply.Flows = current.version, current.flows[min(query.Offset, uint64(len(current.flows))):]
+	if count := protocol.CountPageFlows(reply.Flows); query.IsPaged && count < len(reply.Flows) {
+		reply.Flows, reply.NextOffset = reply.Flows[:count], query.Offset+uint64(count)
+		c.storeListing(query.Nonce, current)
+	}
+	// The margin is for the fields that the caller adds. A frame above the limit would end the session.
+	if size := reply.SizeVT(); size > protocol.MaxAgentFrameSize-protocol.FlowPageBytes {
+		return &protocol.Reply{Id: query.Id, Error: fmt.Sprintf("the table has %d bytes, which is too large for this controller: upgrade it", size)}
+	}
+	return reply
+}
+
+// takeListing removes and returns the listing of query, or returns nil if there is room for a new one.
+func (c *listingCache) takeListing(query *protocol.Query) (*listing, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if found := c.listings[query.Nonce]; found != nil {
+		delete(c.listings, query.Nonce)
+		return found, nil
+	}
+	if query.Offset > 0 {
+		return nil, errListingExpired
+	}
+	if len(c.listings) >= maxListingCount {
+		c.removeIdle(listingIdleTimeout)
+	}
+	if len(c.listings) >= maxListingCount {
+		return nil, errTooManyListings
+	}
+	return nil, nil
+}
+
+func (c *listingCache) storeListing(nonce uint64, stored *listing) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stored.lastRead, c.listings[nonce] = time.Now(), stored
+	time.AfterFunc(listingLifetime, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.removeIdle(listingLifetime)
+	})
+}
+
+// removeIdle requires mutex.
+func (c *listingCache) removeIdle(timeout time.Duration) {
+	maps.DeleteFunc(c.listings, func(_ uint64, candidate *listing) bool { return time.Since(candidate.lastRead) >= timeout })
+}

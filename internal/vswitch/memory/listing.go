@@ -1,0 +1,9 @@
+package memory
+
+import "github.com/nalora-cloud/holdfast/internal/flow"
+
+// ListFlowsWithVersion implements vswitch.Switch.
+func (s *Switch) ListFlowsWithVersion() ([]string, uint64, error) {
+	flows, state := s.CopyFlows()
+	return flow.FormatTable(flows), state.Fence.Version, nil
+}
