@@ -103,7 +103,11 @@ func (s *oldDiskSchedule) changeMembership(voters []*simulatedNode) bool {
 	case !slices.Contains(voters, n):
 		s.addVoter(leader, n)
 	case n != leader && s.random.IntN(2) == 0:
-		s.propose(leader, &schema.Change{Action: &schema.Change_Remove{Remove: n.name}})
+		// Just after an election, too few of the remaining voters may have answered.
+		if errors.Is(s.waitForOutcome(s.propose(leader, &schema.Change{Action: &schema.Change_Remove{Remove: n.name}})), ErrInvalidChange) {
+			return true
+		}
+		s.saveDisks()
 		expectedCount = len(voters) - 1
 	default:
 		return true
@@ -143,7 +147,12 @@ func (s *oldDiskSchedule) restoreDisks(voters []*simulatedNode) {
 	}
 	s.mayNeedForce = restoreCount > 0
 	for _, n := range s.nodes {
-		if n != best && s.random.IntN(8) > 0 {
+		// No disk waits for a member that it has seen removed. If that one was added
+		// again, the guarantee assumes that it can be reached in the discovery period.
+		isRetired := slices.ContainsFunc(s.nodes, func(other *simulatedNode) bool {
+			return slices.Contains(other.disk.state.RetiredSeeds, n.getPeerAddress())
+		})
+		if (n == best && isRetired) || (n != best && s.random.IntN(8) > 0) {
 			s.simulation.schedule(s.drawDuration(300*time.Millisecond), n.start)
 		}
 	}

@@ -1,0 +1,305 @@
+package controller_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/release"
+)
+
+// recoveryObservationPeriod exceeds the time after which a rebooted controller may resume.
+const recoveryObservationPeriod = 3 * time.Second
+
+func (f *fixture) startControllers(controllers ...*cluster.Controller) {
+	f.t.Helper()
+	for _, controller := range controllers {
+		f.startController(controller)
+	}
+}
+
+func (f *fixture) powerOff(controllers ...*cluster.Controller) {
+	f.t.Helper()
+	// Pausing first makes the loss simultaneous.
+	for _, controller := range controllers {
+		controller.Pause()
+	}
+	for _, controller := range controllers {
+		f.requireNoError(controller.PowerOff())
+	}
+}
+
+// copyDirectory saves path, with its modes and times, and returns a function that puts the copy back.
+func (f *fixture) copyDirectory(path string) (restore func()) {
+	f.t.Helper()
+	saved := filepath.Join(f.t.TempDir(), "saved")
+	f.requireNoError(exec.Command("cp", "--archive", path, saved).Run())
+	return func() {
+		f.requireNoError(os.RemoveAll(path))
+		f.requireNoError(exec.Command("cp", "--archive", saved, path).Run())
+	}
+}
+
+// requireRefusals checks that no write is acknowledged through controllers during the observation period.
+func (f *fixture) requireRefusals(controllers ...*cluster.Controller) {
+	f.t.Helper()
+	var services []stubs
+	for _, controller := range controllers {
+		services = append(services, f.dial(controller))
+	}
+	for deadline := time.Now().Add(recoveryObservationPeriod); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		for index, service := range services {
+			if getCallError(f, service.Apply, client.NewApplyRequest(putNetwork("refused", "10.8.0.0/24"))) == nil {
+				f.t.Fatalf("%s acknowledged a write, expected a refusal", controllers[index].Name)
+			}
+		}
+	}
+}
+
+// requirePort checks that the first answer of controller has the port.
+func (f *fixture) requirePort(controller *cluster.Controller, id string) {
+	f.t.Helper()
+	service := f.dial(controller)
+	f.waitUntil(func() error {
+		err := getCallError(f, service.Get, &holdfastv1.GetRequest{Kind: "port", Id: id})
+		if err != nil && strings.HasPrefix(err.Error(), "not_found") {
+			f.t.Fatalf("%s denies the acknowledged port %s", controller.Name, id)
+		}
+		return err
+	})
+}
+
+func (f *fixture) waitForWarning(controller *cluster.Controller, expected string) {
+	f.t.Helper()
+	f.waitForStatus(controller, func(status *holdfastv1.GetStatusResponse) bool {
+		return !status.HasQuorum && strings.Contains(strings.Join(status.Warnings, "\n"), expected)
+	})
+}
+
+// writePort adds a port that changes every switch, and waits for the switches.
+func (f *fixture) writePort(index int) (id string, writeCount uint64) {
+	f.t.Helper()
+	f.requireNoError(f.fleet.WaitForVersion(f.ctx, f.apply(putHypervisor(index), putPort(index))))
+	return fmt.Sprintf("port-%d", index), f.countSwitchWrites()
+}
+
+// requireUnchangedSwitches checks that the switches follow the cluster again, without a write or an adoption.
+func (f *fixture) requireUnchangedSwitches(writeCount uint64) {
+	f.t.Helper()
+	f.requireNoError(f.fleet.WaitForVersion(f.ctx, f.apply(putNetwork("unused", "10.7.0.0/24"))))
+	f.requireSwitchWrites(writeCount)
+}
+
+func (f *fixture) runResume() error {
+	return f.runHoldfast("resume", "--disks-not-restored", "--config", f.ClientConfigFile)
+}
+
+func TestFormerSingleVoterCatchesUpAfterARestore(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	f.startFleet(3)
+	first := f.Controllers[0]
+	f.powerOff(first)
+	restoreDisk := f.copyDirectory(first.DataDirectory)
+	f.startControllers(first)
+	f.requirePort(first, "port-0")
+	var others []*cluster.Controller
+	for range 4 {
+		joiner, member := f.prepareController()
+		mustCall(f, f.dial(first).AddMember, &holdfastv1.AddMemberRequest{Member: member})
+		f.startControllers(joiner)
+		mustCall(f, f.dial(first).PromoteMember, &holdfastv1.PromoteMemberRequest{Name: member.Name})
+		others = append(others, joiner)
+	}
+	port, writeCount := f.writePort(100)
+	f.powerOff(first)
+	f.startControllers(first)
+	f.requirePort(first, port)
+
+	f.powerOff(first)
+	restoreDisk()
+	f.startControllers(first)
+	f.requirePort(first, port)
+
+	// With the other controllers down, only the agents show that the disk is old.
+	f.requireUnchangedSwitches(writeCount)
+	f.powerOff(append(others, first)...)
+	restoreDisk()
+	f.startControllers(first)
+	f.requireRefusals(first)
+	f.waitForWarning(first, "was committed, but the best voter's log ends at")
+	f.startControllers(others...)
+	f.requirePort(first, port)
+	f.requireUnchangedSwitches(writeCount)
+}
+
+// loseWriteFromOldDisks leaves a port only on controller 2 and, unless oldCount
+// is 2, controller 1. Those stay down. The first oldCount get their old directories back.
+func (f *fixture) loseWriteFromOldDisks(oldCount int, restoresRuntimeDirectory bool) (port string, writeCount uint64) {
+	f.t.Helper()
+	f.startFleet(fleetSize)
+	var restores []func()
+	for _, controller := range f.Controllers[:oldCount] {
+		controller.Kill()
+		restores = append(restores, f.copyDirectory(controller.DataDirectory))
+		if restoresRuntimeDirectory {
+			restores = append(restores, f.copyDirectory(controller.RuntimeDirectory))
+		}
+		f.startControllers(controller)
+	}
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+	f.Controllers[3].Kill()
+	f.Controllers[4].Kill()
+	port, writeCount = f.writePort(100)
+	f.powerOff(f.Controllers[:3]...)
+	for _, restore := range restores {
+		restore()
+	}
+	f.startControllers(slices.Concat(f.Controllers[:oldCount], f.Controllers[3:])...)
+	return port, writeCount
+}
+
+func TestTwoOldDisksRefuseUntilTheIntactCopyReturns(t *testing.T) {
+	f := startFixture(t, cluster.Options{})
+	port, writeCount := f.loseWriteFromOldDisks(2, false)
+	f.requireRefusals(f.Controllers[0], f.Controllers[3])
+	f.waitForWarning(f.Controllers[3], "no answer from controller-2")
+	f.requireContains(fmt.Sprint(f.runHoldfast("resume", "--disks-not-restored", "--config", f.ClientConfigFile, "--timeout", "6s")), "exit status 4")
+	f.requireSwitchWrites(writeCount)
+	f.startControllers(f.Controllers[2])
+	f.requirePort(f.Controllers[0], port)
+	f.requireUnchangedSwitches(writeCount)
+}
+
+func TestRestoredRuntimeDirectoryProvesNothing(t *testing.T) {
+	f := startFixture(t, cluster.Options{})
+	port, writeCount := f.loseWriteFromOldDisks(1, true)
+	f.requireRefusals(f.Controllers[0], f.Controllers[3])
+	f.waitForWarning(f.Controllers[3], "controller-1, controller-2")
+	f.startControllers(f.Controllers[1:3]...)
+	f.requirePort(f.Controllers[0], port)
+	f.requireUnchangedSwitches(writeCount)
+}
+
+func TestResumeAfterARebootWithoutSpareVoters(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
+			f := startFixture(t, cluster.Options{VoterCount: voterCount})
+			f.startFleet(3)
+			f.powerOff(f.Controllers[voterCount/2+1:]...)
+			port, writeCount := f.writePort(100)
+			rebooted := f.Controllers[0]
+			f.powerOff(rebooted)
+			f.startControllers(rebooted)
+			f.waitForWarning(f.Controllers[1], "run `holdfast resume --disks-not-restored`")
+			f.requireContains(fmt.Sprint(f.runHoldfast("resume", "--config", f.ClientConfigFile)), "exit status 2")
+			f.requireNoError(f.runResume())
+			f.requirePort(rebooted, port)
+			f.requireUnchangedSwitches(writeCount)
+		})
+	}
+}
+
+func TestPowerCutThatLosesOneControllerIsUnattended(t *testing.T) {
+	f := startFixture(t, cluster.Options{})
+	f.startFleet(fleetSize)
+	port, writeCount := f.writePort(100)
+	f.requireUnchangedSwitches(writeCount)
+	f.powerOff(f.Controllers...)
+	f.startControllers(f.Controllers[1:]...)
+	f.requirePort(f.Controllers[1], port)
+	f.requireUnchangedSwitches(writeCount)
+}
+
+func TestForceQuorumRefusesAWorseLog(t *testing.T) {
+	f := startFixture(t, cluster.Options{})
+	f.startFleet(3)
+	worse, best := f.Controllers[0], f.Controllers[2]
+	f.powerOff(f.Controllers[:2]...)
+	port, _ := f.writePort(100)
+	f.powerOff(f.Controllers[2:]...)
+	forceQuorum := func(controller *cluster.Controller, flags ...string) error {
+		return f.runHoldfast(append([]string{"controller", "force-quorum", "--cluster-id", "forced", "--accept-data-loss",
+			"--data-directory", controller.DataDirectory}, flags...)...)
+	}
+
+	// The worse controller has never heard of the better log, and the command asks for it.
+	f.startControllers(best)
+	f.waitForWarning(best, "force-quorum")
+	files := f.Topology.GetServerFiles(worse.Name)
+	credentials := []string{"--ca-file", files.CAFile, "--certificate-file", files.CertificateFile, "--key-file", files.KeyFile}
+	f.requireContains(fmt.Sprint(forceQuorum(worse, credentials...)), "exit status 7", "force the quorum on controller-2")
+
+	// Once they have run together, its disk knows without the others.
+	f.startControllers(worse)
+	f.waitForWarning(worse, "(2 answered")
+	f.requireRefusals(worse)
+	f.powerOff(worse, best)
+	f.requireContains(fmt.Sprint(forceQuorum(worse)), "exit status 7", "force the quorum on controller-2")
+	f.requireContains(fmt.Sprint(forceQuorum(worse, "--lost", "controller-9")), `"controller-9" does not exist`)
+
+	f.requireNoError(forceQuorum(best))
+	f.startControllers(best)
+	f.requirePort(best, port)
+	f.requireNoError(forceQuorum(worse, "--lost", best.Name))
+}
+
+func TestForceQuorumIsAllOrNothing(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 3})
+	f.startFleet(1)
+	survivor := f.Controllers[0]
+	f.requirePort(survivor, "port-0")
+	f.powerOff(survivor)
+	f.apply(putNetwork("unused", "10.7.0.0/24"))
+	// No user can create a directory below a file.
+	arguments := []string{"controller", "force-quorum", "--cluster-id", "forced", "--accept-data-loss",
+		"--data-directory", survivor.DataDirectory, "--runtime-directory", filepath.Join(f.ClientConfigFile, "runtime")}
+	files := f.Topology.GetServerFiles(survivor.Name)
+	err := f.runHoldfast(append(arguments, "--ca-file", files.CAFile, "--certificate-file", files.CertificateFile, "--key-file", files.KeyFile)...)
+	f.requireContains(fmt.Sprint(err), "the cluster has a quorum")
+
+	// A failure leaves the old incarnation, or the repetition would be refused for its cluster ID.
+	f.powerOff(f.Controllers[1:]...)
+	recordPath := filepath.Join(survivor.DataDirectory, "disk-record")
+	f.requireNoError(os.Mkdir(recordPath, 0o700))
+	f.requireContains(fmt.Sprint(f.runHoldfast(arguments...)), "is a directory")
+	f.requireNoError(os.Remove(recordPath))
+	f.requireNoError(f.runHoldfast(arguments...))
+	f.startControllers(survivor)
+	f.requirePort(survivor, "port-0")
+}
+
+// With one of three down, each restart needs the record of the other release to resume.
+func TestRuntimeRecordSurvivesAnUpgradeAndADowngrade(t *testing.T) {
+	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinary(t)
+	f := startFixture(t, cluster.Options{VoterCount: 3, Binary: releasedBinary})
+	f.apply(putNetwork("shared", "10.0.0.0/24"), putHypervisor(0), putPort(0))
+	f.Controllers[2].Kill()
+	restarted := f.Controllers[0]
+	time.Sleep(200 * time.Millisecond) // A record that was last written as it was created may be a copy.
+	for index, binary := range []string{currentBinary, releasedBinary, currentBinary} {
+		f.apply(putNetwork(fmt.Sprint("network-", index), "10.7.0.0/24"))
+		restarted.Kill()
+		restarted.Command[0] = binary
+		f.startControllers(restarted)
+		f.requirePort(restarted, "port-0")
+	}
+
+	// A recovery counts the reports of the released controllers.
+	f.powerOff(restarted)
+	f.startControllers(restarted)
+	f.waitForWarning(restarted, "holdfast resume")
+	mustCall(f, f.dial(restarted).Resume, &holdfastv1.ResumeRequest{DisksNotRestored: true})
+	f.requirePort(restarted, "port-0")
+	f.powerOff(f.Controllers[:2]...)
+	f.startControllers(f.Controllers...)
+	f.requirePort(restarted, "port-0")
+}
