@@ -11,7 +11,7 @@ description: |-
   Replicated network controller and hypervisor agent
   Holdfast keeps virtual switches programmed when controllers fail. A failover
   writes nothing to a switch except real intent changes.
-depends: [passwd]
+depends: [passwd, init-system-helpers]
 recommends: [logrotate]
 suggests: [openvswitch-switch]
 umask: 0o022
@@ -22,6 +22,8 @@ contents:
   - {src: packaging/config/agent.yaml, dst: /etc/holdfast/agent.yaml, type: config|noreplace}
   - {src: packaging/config/logrotate.conf, dst: /etc/logrotate.d/holdfast, type: config|noreplace}
   - {src: packaging/config/client.yaml, dst: /usr/share/doc/holdfast/examples/client.yaml}
+  - {src: packaging/alerts.yaml, dst: /usr/share/doc/holdfast/examples/alerts.yaml}
+  - {src: examples/intent.yaml, dst: /usr/share/doc/holdfast/examples/intent.yaml}
   - {src: docs/*.md, dst: /usr/share/doc/holdfast/}
   - {dst: /etc/holdfast/pki, type: dir}
   - {src: completion.bash, dst: /usr/share/bash-completion/completions/holdfast}

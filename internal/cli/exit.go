@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 
 	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
 
 	"github.com/nalora-cloud/holdfast/client"
 )
@@ -30,6 +33,19 @@ const exitCodeHelp = `Exit codes:
   5  outcome of a transaction unknown
   6  permission denied
   7  check failed: --wait timed out, tables differ, packet dropped, unsafe to stop`
+
+// exitConfiguration is EX_CONFIG of sysexits.h, which the systemd units do not restart.
+const exitConfiguration = 78
+
+// adaptExitCode replaces exitInvalid for a daemon in a Type=notify unit. The Go
+// runtime exits with the same 2 on a panic, and systemd must restart that.
+func adaptExitCode(command *cobra.Command, code int) int {
+	isDaemon := slices.Contains([]string{"holdfast controller", "holdfast agent"}, command.CommandPath())
+	if code == exitInvalid && isDaemon && os.Getenv("NOTIFY_SOCKET") != "" {
+		return exitConfiguration
+	}
+	return code
+}
 
 // exitError is an error with an explicit exit code.
 type exitError struct {

@@ -95,9 +95,9 @@ func Main() int {
 	}
 	if !hasStarted {
 		printLine(os.Stderr, "Run '%s --help' for usage.", command.CommandPath())
-		return exitInvalid
+		return adaptExitCode(command, exitInvalid)
 	}
-	return getExitCode(err)
+	return adaptExitCode(command, getExitCode(err))
 }
 
 // observeRun calls onRun before the RunE of command or of any descendant. An

@@ -45,3 +45,6 @@ func (h *Host) AttachUnderlay(t testing.TB, device, prefix string) {
 	h.Namespace.MustRun(t, "ip address add %s dev %s", prefix, device)
 	h.Namespace.MustRun(t, "ip link set %s up", device)
 }
+
+// GetSwitchPID returns the process ID of ovs-vswitchd.
+func (h *Host) GetSwitchPID() int { return h.vswitchd.Process.Pid }
