@@ -88,6 +88,18 @@ func (s *Snapshot) GetHypervisorIDByTunnelIP(tunnelIP entry.IP) string {
 	return string(id)
 }
 
+// ScanTunnelIPs iterates over the tunnel IPs of all hypervisors.
+func (s *Snapshot) ScanTunnelIPs() iter.Seq[entry.IP] {
+	return func(yield func(entry.IP) bool) {
+		for key := range s.tables[tableTunnels].Ascend(nil) {
+			d := decoder{remaining: key}
+			if !yield(entry.IP(d.readFixed())) {
+				return
+			}
+		}
+	}
+}
+
 // GetRouterIDByNetwork returns the ID of the router to which network is attached, or "".
 func (s *Snapshot) GetRouterIDByNetwork(network uint32) string {
 	id, _ := s.tables[tableAttachments].Get(newScopeKey(network))

@@ -18,13 +18,18 @@ func Compute(snapshot *intent.Snapshot, hypervisor string) []entry.Record {
 		return nil
 	}
 	c := computation{
+		derivation: derivation{featureVersion: snapshot.GetFeatureVersion()},
 		snapshot:   snapshot,
+		hypervisor: registered.(*intent.Hypervisor),
 		partitions: map[entry.PartitionID]bool{},
 		routers:    map[uint32]*intent.Router{},
 		rules:      map[uint32][]*intent.SecurityRule{},
 		ports:      snapshot.ListLocalPorts(registered.GetMetadata().Number),
 	}
 	c.selectPartition(entry.PartitionLocalPorts, registered.GetMetadata().Number)
+	if c.hasIsolation() {
+		c.partitions[entry.TunnelPeersPartition] = true
+	}
 	for _, port := range c.ports {
 		c.selectRoutingDomain(port.Network)
 		for _, group := range port.Groups {
@@ -45,6 +50,7 @@ func Compute(snapshot *intent.Snapshot, hypervisor string) []entry.Record {
 type computation struct {
 	derivation
 	snapshot   *intent.Snapshot
+	hypervisor *intent.Hypervisor
 	partitions map[entry.PartitionID]bool
 	routers    map[uint32]*intent.Router
 	rules      map[uint32][]*intent.SecurityRule
@@ -84,7 +90,12 @@ func (c *computation) selectGroup(group uint32) {
 
 func (c *computation) addPartition(partition entry.PartitionID) {
 	switch number := partition.Number(); partition.Kind() {
+	case entry.PartitionTunnelPeers:
+		for _, prefix := range coverIPs(slices.Collect(c.snapshot.ScanTunnelIPs())) {
+			c.addEntry(partition, entry.TunnelPeers{Prefix: prefix}.Encode())
+		}
 	case entry.PartitionLocalPorts:
+		c.addHypervisor(c.hypervisor)
 		for _, port := range c.ports {
 			c.addLocalPortEntries(port)
 		}
@@ -93,6 +104,7 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 			c.addEntry(partition, location.Encode())
 		}
 		for neighbor := range c.snapshot.ScanNeighbors(number) {
+			neighbor.Owner = c.findOwner(number, neighbor.IP)
 			c.addEntry(partition, neighbor.Encode())
 		}
 	case entry.PartitionRouter:
@@ -110,4 +122,15 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 			}
 		}
 	}
+}
+
+// findOwner returns 0 unless a port has ip in network.
+func (c *computation) findOwner(network uint32, ip entry.IP) entry.Owner {
+	if !c.hasIsolation() {
+		return 0
+	}
+	if kind, id := c.snapshot.GetIPOwner(network, ip); kind == intent.KindPort {
+		return c.computeOwner(c.snapshot.FindResource(kind, id).(*intent.Port))
+	}
+	return 0
 }

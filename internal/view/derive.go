@@ -12,14 +12,15 @@ import (
 
 // DeriveUpdate sets update to the effect of the changes of one transaction.
 func DeriveUpdate(changes []intent.Change, update *Update) {
-	removed := derivation{update.Removed[:0], update.RemovedDependencies[:0], update.RemovedRoots[:0]}
-	added := derivation{update.Added[:0], update.AddedDependencies[:0], update.AddedRoots[:0]}
+	removed := derivation{records: update.Removed[:0], dependencies: update.RemovedDependencies[:0], roots: update.RemovedRoots[:0]}
+	added := derivation{records: update.Added[:0], dependencies: update.AddedDependencies[:0], roots: update.AddedRoots[:0]}
 	withdrawals := update.Withdrawals[:0]
 	for index, change := range changes {
 		if index == sampleSize {
 			removed.extrapolateCapacity(len(changes))
 			added.extrapolateCapacity(len(changes))
 		}
+		removed.featureVersion, added.featureVersion = change.OldFeatureVersion, change.NewFeatureVersion
 		removedBefore, addedBefore := removed, added
 		removed.addResource(change.Old)
 		added.addResource(change.New)
@@ -76,7 +77,13 @@ type derivation struct {
 	records      []entry.Record
 	dependencies []Dependency
 	roots        []Root
+	// featureVersion selects the entries. Those of a version never change, because
+	// controllers of two releases serve the same agent in turn.
+	featureVersion uint32
 }
+
+// hasIsolation reports whether the views have the entries of entry/isolation.go.
+func (c *derivation) hasIsolation() bool { return c.featureVersion >= intent.FeatureVersion2 }
 
 func (c *derivation) addEntry(partition entry.PartitionID, added entry.Entry) {
 	c.records = append(c.records, entry.Record{Partition: partition, Entry: added})
@@ -90,7 +97,7 @@ func (c *derivation) addDependency(parent, child entry.PartitionID) {
 func (c *derivation) addResource(resource intent.Resource) {
 	switch resource := resource.(type) {
 	case *intent.Hypervisor:
-		c.roots = append(c.roots, Root{resource.ID, entry.NewPartitionID(entry.PartitionLocalPorts, resource.Number)})
+		c.addHypervisor(resource)
 	case *intent.Network:
 		c.addDependency(entry.NewPartitionID(entry.PartitionAttachment, resource.Number),
 			entry.NewPartitionID(entry.PartitionNetwork, resource.Number))
@@ -106,6 +113,16 @@ func (c *derivation) addResource(resource intent.Resource) {
 	case *intent.Port:
 		c.addPort(resource)
 	}
+}
+
+func (c *derivation) addHypervisor(hypervisor *intent.Hypervisor) {
+	root := Root{Hypervisor: hypervisor.ID, Partition: entry.NewPartitionID(entry.PartitionLocalPorts, hypervisor.Number)}
+	if c.hasIsolation() {
+		root.IsTunnelPeer, root.TunnelIP = true, hypervisor.TunnelIP
+		c.addEntry(root.Partition, entry.Host{TunnelIP: hypervisor.TunnelIP}.Encode())
+		c.addDependency(root.Partition, entry.TunnelPeersPartition)
+	}
+	c.roots = append(c.roots, root)
 }
 
 func (c *derivation) addToRemoteGroup(group uint32, added entry.Entry) {
@@ -142,6 +159,15 @@ func (c *derivation) addRouterEntries(router *intent.Router) {
 			c.addEntry(partition, route.Encode())
 		}
 	}
+	if !c.hasIsolation() {
+		return
+	}
+	for _, attachment := range router.Interfaces {
+		c.addEntry(partition, entry.DomainNetwork{Network: attachment.Network}.Encode())
+	}
+	for _, route := range router.ConnectedRoutes {
+		c.addEntry(partition, entry.DomainPrefix{Prefix: route.Destination, Network: route.Network}.Encode())
+	}
 }
 
 func (c *derivation) addRuleEntries(rule *intent.SecurityRule) {
@@ -172,10 +198,17 @@ func splitPortRange(first, last uint16) iter.Seq2[uint16, uint8] {
 	}
 }
 
+func (c *derivation) computeOwner(port *intent.Port) entry.Owner {
+	if !c.hasIsolation() {
+		return 0
+	}
+	return entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant)
+}
+
 func (c *derivation) addPort(port *intent.Port) {
-	network := entry.NewPartitionID(entry.PartitionNetwork, port.Network)
+	network, owner := entry.NewPartitionID(entry.PartitionNetwork, port.Network), c.computeOwner(port)
 	for _, ip := range port.IPs {
-		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC}.Encode())
+		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner}.Encode())
 	}
 	for _, group := range port.Groups {
 		for _, ip := range port.IPs {
@@ -211,4 +244,7 @@ func (c *derivation) addLocalPortEntries(port *intent.Port) {
 	c.addEntry(local, entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC}.Encode())
 	c.addEntry(local, entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
+	if c.hasIsolation() {
+		c.addEntry(local, entry.PortZone{Slot: port.Slot}.Encode())
+	}
 }

@@ -29,13 +29,18 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			generator, state := intenttest.NewGenerator(seed), intent.NewState()
+			generator, state := intenttest.NewGenerator(seed), intent.NewStateAt(intent.FeatureVersion1)
 			incremental := view.NewStore(1, 0, nil)
 			var update view.Update
 			kinds := map[entry.Kind]bool{}
 			previousViews := map[string][]entry.Record{}
-			for range 600 {
-				view.DeriveUpdate(intenttest.Apply(state, generator.GenerateRequest()).Changes, &update)
+			for index := range uint64(600) {
+				if index == 30*seed {
+					require.NotContains(t, kinds, entry.KindHost)
+					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion2)).Changes, &update)
+				} else {
+					view.DeriveUpdate(intenttest.Apply(state, generator.GenerateRequest()).Changes, &update)
+				}
 				incremental.Apply(state.GetVersion(), &update, time.Time{})
 				snapshot := state.Snapshot()
 				whole := view.NewStore(1, state.GetVersion(), view.DeriveState(snapshot))
@@ -54,14 +59,14 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 					}
 				}
 			}
-			require.Len(t, kinds, int(entry.KindPortGroup), "the history produces every entry kind")
+			require.Len(t, kinds, int(entry.KindPortGroup+entry.KindDomainPrefix-entry.KindHost+1), "the history produces every entry kind")
 		})
 	}
 }
 
 // newRoutedState has a local port on hv-0 in network 1, which is routed to network 2 but not to network 3.
 func newRoutedState(t *testing.T) *intent.State {
-	state := intent.NewState()
+	state := intent.NewStateAt(intent.FeatureVersion1)
 	outcome := intenttest.Apply(state, intenttest.NewRequest(
 		intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-0", TunnelIp: "192.0.2.1"}),
 		intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-1", TunnelIp: "192.0.2.2"}),
@@ -114,9 +119,26 @@ func TestComputeReturnsTheDocumentedView(t *testing.T) {
 	add(entry.PartitionRules, 1, entry.Rule{Egress: true, RemoteGroup: 2, RemoteGroupIndex: 2})
 	add(entry.PartitionDestinations, 2, entry.Conjunction{Tenant: 1, GroupIndex: 2}, entry.Member{IP: 0x0a000205, Tenant: 1, GroupIndex: 2})
 
-	snapshot := newRoutedState(t).Snapshot()
-	require.ElementsMatch(t, expected, view.Compute(snapshot, "hv-0"))
-	require.Empty(t, view.Compute(snapshot, "unregistered"))
+	state := newRoutedState(t)
+	require.ElementsMatch(t, expected, view.Compute(state.Snapshot(), "hv-0"))
+	require.Empty(t, view.Compute(state.Snapshot(), "unregistered"))
+
+	state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion2))
+	owners := map[entry.IP]entry.Owner{0x0a000105: entry.ComputeOwner("web", 0, 1, 1), 0x0a000205: entry.ComputeOwner("unbound", 0, 2, 1)}
+	for index, record := range expected {
+		if neighbor := record.Neighbor(); record.Kind() == entry.KindNeighbor {
+			neighbor.Owner = owners[neighbor.IP]
+			expected[index].Entry = neighbor.Encode()
+		}
+	}
+	add(entry.PartitionLocalPorts, 1, entry.Host{TunnelIP: 0xc0000201}, entry.PortZone{Slot: 1})
+	add(entry.PartitionTunnelPeers, 1,
+		entry.TunnelPeers{Prefix: entry.Prefix{IP: 0xc0000201, Length: 32}}, entry.TunnelPeers{Prefix: entry.Prefix{IP: 0xc0000202, Length: 32}})
+	add(entry.PartitionRouter, 1, entry.DomainNetwork{Network: 1}, entry.DomainNetwork{Network: 2},
+		entry.DomainPrefix{Prefix: entry.Prefix{IP: 0x0a000100, Length: 24}, Network: 1},
+		entry.DomainPrefix{Prefix: entry.Prefix{IP: 0x0a000200, Length: 24}, Network: 2})
+	require.ElementsMatch(t, expected, view.Compute(state.Snapshot(), "hv-0"))
+	require.Empty(t, view.Compute(state.Snapshot(), "unregistered"))
 }
 
 func TestUpdateOmitsUnchangedEntries(t *testing.T) {

@@ -50,6 +50,7 @@ var families = [...][]entry.PartitionKind{
 	{entry.PartitionRouter},
 	{entry.PartitionRules, entry.PartitionSources, entry.PartitionDestinations},
 	{entry.PartitionLocalPorts},
+	{entry.PartitionTunnelPeers},
 }
 
 // familyPositions is the inverse of families.

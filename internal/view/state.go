@@ -52,7 +52,7 @@ type derivedKind struct {
 
 func deriveKind(snapshot *intent.Snapshot, kind intent.Kind) derivedKind {
 	derived := derivedKind{records: buckets[entry.Record]{}, dependencies: buckets[Dependency]{}}
-	var added derivation
+	added := derivation{featureVersion: snapshot.GetFeatureVersion()}
 	for resource := range snapshot.ScanResources(kind) {
 		added.records, added.dependencies = added.records[:0], added.dependencies[:0]
 		added.addResource(resource)

@@ -26,6 +26,7 @@ type Store struct {
 	roots   map[string]partitionIndex
 	// hypervisors is the inverse of roots.
 	hypervisors map[entry.PartitionID]string
+	tunnelPeers prefixSet
 	subscribers subscriberSet
 	history     history
 
@@ -51,6 +52,7 @@ func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
 		encoded:     map[partitionIndex][]entry.Chunk{},
 		roots:       map[string]partitionIndex{},
 		hypervisors: map[entry.PartitionID]string{},
+		tunnelPeers: prefixSet{},
 		subscribers: subscriberSet{byHypervisor: map[string][]*Subscriber{}, byIndex: []*Subscriber{nil}},
 		history:     history{disabled: true},
 	}
@@ -75,6 +77,7 @@ func (s *Store) Apply(version uint64, update *Update, now time.Time) {
 	}
 	s.resolveUpdate(update)
 	applyWithLookahead(s.resolved.entryChanges, s.prefetchEntryChange, s.applyEntryChange)
+	s.applyTunnelPeers(update)
 	// Additions come first, so that a dependency in both lists never reaches a count of zero.
 	applyWithLookahead(s.resolved.addedEdges, s.prefetchEdge, s.addEdge)
 	s.applyRoots(update)

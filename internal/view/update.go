@@ -25,6 +25,7 @@ type Update struct {
 //	local ports -> attachment -> network
 //	               attachment -> router -> networks
 //	local ports -> rules -> sources, destinations
+//	local ports -> tunnel peers
 type Dependency struct {
 	Parent, Child entry.PartitionID
 }
@@ -34,6 +35,9 @@ type Dependency struct {
 type Root struct {
 	Hypervisor string
 	Partition  entry.PartitionID
+	// IsTunnelPeer puts TunnelIP into entry.TunnelPeersPartition. It is false at feature version 1.
+	IsTunnelPeer bool
+	TunnelIP     entry.IP
 }
 
 // Reset empties the update. It keeps its capacity unless that is large.

@@ -11,7 +11,7 @@ var compiler = pipeline.New()
 
 // appendResourceFlows appends the flows that resource contributes to a partition.
 // It deliberately shares no code with the view package, whose output it checks.
-func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource intent.Resource) []flow.Flow {
+func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource intent.Resource, featureVersion uint32) []flow.Flow {
 	emit := func(produced entry.Entry) {
 		flows = compiler.AppendFlows(flows, entry.Record{Partition: id, Entry: produced})
 	}
@@ -21,9 +21,9 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 	case *intent.SecurityRule:
 		emitRuleEntries(resource, 0, 0, emit)
 	case *intent.Router:
-		emitRouterEntries(resource, id, emit)
+		emitRouterEntries(resource, id, featureVersion, emit)
 	case *intent.Port:
-		emitPortEntries(resource, id, emit)
+		emitPortEntries(resource, id, featureVersion, emit)
 	}
 	return flows
 }
@@ -44,7 +44,7 @@ func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8,
 	}
 }
 
-func emitRouterEntries(router *intent.Router, id entry.PartitionID, emit func(entry.Entry)) {
+func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
 	if id.Kind() == entry.PartitionNetwork {
 		for _, attachment := range router.Interfaces {
 			if attachment.Network == id.Number() {
@@ -55,25 +55,38 @@ func emitRouterEntries(router *intent.Router, id entry.PartitionID, emit func(en
 	}
 	for _, attachment := range router.Interfaces {
 		emit(entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
+		if featureVersion >= intent.FeatureVersion2 {
+			emit(entry.DomainNetwork{Network: attachment.Network}.Encode())
+		}
 	}
 	for _, route := range router.ConnectedRoutes {
 		emit(route.Encode())
+		if featureVersion >= intent.FeatureVersion2 {
+			emit(entry.DomainPrefix{Prefix: route.Destination, Network: route.Network}.Encode())
+		}
 	}
 	for _, route := range router.StaticRoutes {
 		emit(route.Encode())
 	}
 }
 
-func emitPortEntries(port *intent.Port, id entry.PartitionID, emit func(entry.Entry)) {
+func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
 	switch id.Kind() {
 	case entry.PartitionNetwork:
 		if port.Hypervisor != 0 {
 			emit(entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}.Encode())
 		}
+		var owner entry.Owner
+		if featureVersion >= intent.FeatureVersion2 {
+			owner = entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant)
+		}
 		for _, ip := range port.IPs {
-			emit(entry.Neighbor{IP: ip, MAC: port.MAC}.Encode())
+			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner}.Encode())
 		}
 	case entry.PartitionLocalPorts:
+		if featureVersion >= intent.FeatureVersion2 {
+			emit(entry.PortZone{Slot: port.Slot}.Encode())
+		}
 		emit(entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
 		emit(entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 		emit(entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC}.Encode())

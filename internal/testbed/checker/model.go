@@ -21,6 +21,7 @@ func buildModel(replayed *replay) map[string][]subscription {
 	tenants := slices.SortedFunc(maps.Values(replayed.tenants), func(a, b []resourceEvent) int { return cmp.Compare(len(b), len(a)) })
 	var mutex sync.Mutex
 	subscriptions := map[string][]subscription{}
+	addHostSubscriptions(replayed.hypervisorEvents, subscriptions)
 	forEachIndex(len(tenants), func(index int, flows *[]flow.Flow) {
 		model := &tenantModel{
 			flows: flows, partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{},

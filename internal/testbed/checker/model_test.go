@@ -15,15 +15,20 @@ import (
 
 // Whole-table recompilation after every transaction is the reference for the
 // model's fan-out. The transactions are arbitrary: ports change tenants,
-// networks change routers, and hypervisors change tunnel IPs or are deleted.
+// networks change routers, and hypervisors change tunnel IPs or are deleted. The
+// feature version rises at another point for each seed, and never for the last.
 func TestFanOutMatchesRecompilation(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			generator := intenttest.NewGenerator(seed)
-			s := newSimulation(t, intenttest.ListHypervisors()...)
+			s := newSimulationAt(t, intent.FeatureVersion1, intenttest.ListHypervisors()...)
 			var fanOuts []int
-			for range 200 {
-				s.apply(false, generator.GenerateValidRequest().Operations...)
+			for index := range uint64(200) {
+				if index == 7*seed {
+					s.raiseFeatureVersion(intent.FeatureVersion2)
+				} else {
+					s.apply(false, generator.GenerateValidRequest().Operations...)
+				}
 				fanOuts = append(fanOuts, s.synchronizeAll())
 			}
 			result := Check(s.buildRun(), Options{Seed: seed})

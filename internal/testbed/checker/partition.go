@@ -20,6 +20,8 @@ type partition struct {
 	// their changes since the last updateFragment.
 	resources map[resourceKey]intent.Resource
 	pending   []resourceEvent
+	// featureVersion is that of the last event. A raise has an event for each resource that depends on it.
+	featureVersion uint32
 	// current maps each present flow to its index in fragment.lifetimes.
 	// producerCounts, parallel to those, counts the resources that produce it.
 	current        map[flow.Flow]int
@@ -39,16 +41,16 @@ func (p *partition) recordEvent(event resourceEvent) {
 	} else {
 		p.resources[key] = event.resource
 	}
-	p.pending = append(p.pending, event)
+	p.pending, p.featureVersion = append(p.pending, event), event.featureVersion
 }
 
 // updateFragment records which flows appear and disappear at now. It returns buffer for reuse.
 func (p *partition) updateFragment(now step, buffer []flow.Flow) []flow.Flow {
 	// affected collects the flows whose count may end at 0.
 	affected := buffer[:0]
-	countFlows := func(resource intent.Resource, sign int) {
+	countFlows := func(resource intent.Resource, featureVersion uint32, sign int) {
 		start := len(affected)
-		affected = appendResourceFlows(affected, p.id, resource)
+		affected = appendResourceFlows(affected, p.id, resource, featureVersion)
 		for _, produced := range affected[start:] {
 			index, found := p.current[produced]
 			if !found {
@@ -67,11 +69,11 @@ func (p *partition) updateFragment(now step, buffer []flow.Flow) []flow.Flow {
 			affected, p.producerCounts[index] = append(affected, previous), 0
 		}
 		for _, resource := range p.resources {
-			countFlows(resource, 1)
+			countFlows(resource, p.featureVersion, 1)
 		}
 	} else {
 		for _, event := range p.pending {
-			countFlows(event.resource, event.getSign())
+			countFlows(event.resource, event.featureVersion, event.getSign())
 		}
 	}
 	p.pending = p.pending[:0]

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -11,9 +12,10 @@ import (
 // resourceEvent is a resource's entry into or exit from a tenant. A replaced
 // resource exits and enters in one step.
 type resourceEvent struct {
-	resource intent.Resource
-	step     step
-	removed  bool
+	resource       intent.Resource
+	step           step
+	removed        bool
+	featureVersion uint32
 }
 
 // getSign returns 1 for an entry and -1 for an exit.
@@ -27,7 +29,8 @@ func (e resourceEvent) getSign() int {
 // replay is the outcome of applying the client's history to a private state machine.
 type replay struct {
 	// tenants holds each tenant's events, in ascending order of step.
-	tenants map[uint32][]resourceEvent
+	tenants          map[uint32][]resourceEvent
+	hypervisorEvents []resourceEvent
 	// hypervisorIDs maps numbers, which a run never uses twice, to IDs.
 	hypervisorIDs map[uint32]string
 	final         *intent.Snapshot
@@ -41,7 +44,7 @@ func (c *checker) replayTransactions(samples []tableSample, sampledSteps chan<- 
 		sampled := c.findStep(sample.version)
 		samplesByStep[sampled] = append(samplesByStep[sampled], sample)
 	}
-	state := intent.NewState()
+	state := intent.NewStateAt(cmp.Or(c.run.InitialFeatureVersion, intent.SupportedFeatureVersion))
 	sendSamples := func(current step) {
 		if stepSamples := samplesByStep[current]; stepSamples != nil {
 			sampledSteps <- sampledStep{state.Snapshot(), stepSamples}
@@ -50,16 +53,20 @@ func (c *checker) replayTransactions(samples []tableSample, sampledSteps chan<- 
 	sendSamples(0)
 	for current := step(1); int(current) <= len(c.transactions); current++ {
 		call := c.getCall(current)
-		outcome := state.Apply(call.Version, time.Time{}, intent.NewTransactionCommand(&holdfastv1.ApplyRequest{Operations: call.Operations}))
+		command := intent.NewTransactionCommand(&holdfastv1.ApplyRequest{Operations: call.Operations})
+		if call.FeatureVersion != 0 {
+			command = intent.NewRaiseCommand(call.FeatureVersion)
+		}
+		outcome := state.Apply(call.Version, time.Time{}, command)
 		if err := outcome.Result.GetError(); err != nil {
 			c.violations.addf(KindNotLinearizable, "the transaction acknowledged at version %d is invalid after its predecessors: %v", call.Version, err)
 		}
 		// All exits precede all entries, because a resource may take over what another leaves.
 		for _, change := range outcome.Changes {
-			result.addEvent(resourceEvent{change.Old, current, true})
+			result.addEvent(resourceEvent{change.Old, current, true, change.OldFeatureVersion})
 		}
 		for _, change := range outcome.Changes {
-			result.addEvent(resourceEvent{change.New, current, false})
+			result.addEvent(resourceEvent{change.New, current, false, change.NewFeatureVersion})
 		}
 		sendSamples(current)
 	}
@@ -72,6 +79,7 @@ func (r *replay) addEvent(event resourceEvent) {
 	case nil, *intent.Network: // A network without ports or a router has no flows.
 	case *intent.Hypervisor:
 		r.hypervisorIDs[resource.Number] = resource.ID
+		r.hypervisorEvents = append(r.hypervisorEvents, event)
 	default:
 		tenant := resource.GetMetadata().Tenant
 		r.tenants[tenant] = append(r.tenants[tenant], event)

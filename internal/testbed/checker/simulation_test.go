@@ -23,6 +23,8 @@ type simulation struct {
 	calls    []history.Call
 	names    []string
 	switches map[string]*simulatedSwitch
+
+	initialFeatureVersion uint32
 }
 
 type simulatedSwitch struct {
@@ -32,7 +34,12 @@ type simulatedSwitch struct {
 }
 
 func newSimulation(t testing.TB, hypervisors ...string) *simulation {
-	s := &simulation{t: t, state: intent.NewState(), now: history.Time(time.Hour), names: hypervisors, switches: map[string]*simulatedSwitch{}}
+	return newSimulationAt(t, intent.SupportedFeatureVersion, hypervisors...)
+}
+
+func newSimulationAt(t testing.TB, featureVersion uint32, hypervisors ...string) *simulation {
+	s := &simulation{t: t, state: intent.NewStateAt(featureVersion), initialFeatureVersion: featureVersion,
+		now: history.Time(time.Hour), names: hypervisors, switches: map[string]*simulatedSwitch{}}
 	for _, hypervisor := range hypervisors {
 		s.switches[hypervisor] = &simulatedSwitch{table: memory.New()}
 		s.acquire(hypervisor)
@@ -56,6 +63,14 @@ func (s *simulation) apply(setup bool, operations ...*holdfastv1.Operation) {
 	s.calls = append(s.calls, history.Call{
 		Operations: operations, Setup: setup, Scheduled: sent, Sent: sent, Returned: s.advanceClock(),
 		Outcome: history.Acknowledged, Version: version,
+	})
+}
+
+func (s *simulation) raiseFeatureVersion(featureVersion uint32) {
+	version, sent := s.state.GetVersion()+1, s.advanceClock()
+	s.state.Apply(version, time.Time{}, intent.NewRaiseCommand(featureVersion))
+	s.calls = append(s.calls, history.Call{
+		FeatureVersion: featureVersion, Scheduled: sent, Sent: sent, Returned: s.advanceClock(), Outcome: history.Acknowledged, Version: version,
 	})
 }
 
@@ -105,7 +120,7 @@ func (s *simulation) synchronizeAll() (changedCount int) {
 
 // buildRun returns the evidence. Each switch's final state follows from its batches, which a test may have altered.
 func (s *simulation) buildRun() *history.Run {
-	run := &history.Run{Calls: s.calls, Hypervisors: s.names}
+	run := &history.Run{InitialFeatureVersion: s.initialFeatureVersion, Calls: s.calls, Hypervisors: s.names}
 	snapshot := s.state.Snapshot()
 	for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
 		for resource := range snapshot.ScanResources(kind) {

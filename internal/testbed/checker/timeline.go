@@ -22,7 +22,11 @@ type lifetime struct {
 // fragment is a part of a table that is the same on every switch that has it:
 // the flows of one network, router, rule set, member set or local port. Its
 // lifetimes are in ascending order of first.
-type fragment struct{ lifetimes []lifetime }
+type fragment struct {
+	lifetimes []lifetime
+	// isSubtracted says that a subscriber lacks the flows, which are among staticFlows.
+	isSubtracted bool
+}
 
 // subscription says during which steps a switch's table contains a fragment.
 type subscription struct {
@@ -39,9 +43,10 @@ type flowEvent struct {
 
 // tableState is one of the successive expected tables of a switch.
 type tableState struct {
-	step    step
-	version uint64
-	digest  flow.Digest
+	step      step
+	version   uint64
+	digest    flow.Digest
+	flowCount uint64
 	// eventCount is the length of the prefix of timeline.events that produces the table.
 	eventCount int
 }
@@ -73,9 +78,9 @@ func (c *checker) buildTimeline(t *timeline, subscriptions []subscription) {
 			if first >= end {
 				continue
 			}
-			t.scratch = append(t.scratch, flowEvent{contained.flow, first, false})
+			t.scratch = append(t.scratch, flowEvent{contained.flow, first, subscribed.fragment.isSubtracted})
 			if end != lastStep {
-				t.scratch = append(t.scratch, flowEvent{contained.flow, end, true})
+				t.scratch = append(t.scratch, flowEvent{contained.flow, end, !subscribed.fragment.isSubtracted})
 			}
 		}
 	}
@@ -86,19 +91,21 @@ func (c *checker) buildTimeline(t *timeline, subscriptions []subscription) {
 	}
 	slices.Sort(t.sortKeys)
 
-	digest := flow.ComputeDigest(staticFlows)
-	t.events, t.states = t.events[:0], append(t.states[:0], tableState{digest: digest})
+	digest, flowCount := flow.ComputeDigest(staticFlows), uint64(len(staticFlows))
+	t.events, t.states = t.events[:0], append(t.states[:0], tableState{digest: digest, flowCount: flowCount})
 	for position, key := range t.sortKeys {
 		event := t.scratch[uint32(key)]
 		t.events = append(t.events, event)
 		if event.removed {
 			digest.Remove(event.flow)
+			flowCount--
 		} else {
 			digest.Add(event.flow)
+			flowCount++
 		}
 		endsStep := position+1 == len(t.sortKeys) || step(t.sortKeys[position+1]>>32) != event.step
 		if endsStep && digest != t.states[len(t.states)-1].digest {
-			t.states = append(t.states, tableState{event.step, c.versions[event.step], digest, len(t.events)})
+			t.states = append(t.states, tableState{event.step, c.versions[event.step], digest, flowCount, len(t.events)})
 		}
 	}
 }

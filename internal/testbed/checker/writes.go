@@ -14,7 +14,7 @@ func (c *checker) checkWrites(hypervisor string, batches []history.Batch, expect
 		state := expected.findState(batch.Version, previousState)
 		difference := expected.countDifference(previousState, state)
 		if index == 0 {
-			difference += uint64(len(staticFlows))
+			difference = expected.states[state].flowCount
 		}
 		exact := batch.Digest == expected.states[state].digest
 		if !exact {

@@ -43,7 +43,9 @@ func (o Outcome) String() string {
 
 // Call is one transaction, with all of its attempts under one request_id.
 type Call struct {
-	Operations []*holdfastv1.Operation
+	// FeatureVersion, unless it is 0, makes the call a raise to that version instead of a transaction.
+	FeatureVersion uint32
+	Operations     []*holdfastv1.Operation
 	// Setup marks a call that builds the initial intent. It has no latency and no deadline.
 	Setup bool
 	// Scheduled is when the workload was to send the call, Sent when its first
@@ -107,6 +109,8 @@ type Grant struct {
 
 // Run is all the evidence of one run.
 type Run struct {
+	// InitialFeatureVersion is that of the new cluster. 0 means the highest that this release supports.
+	InitialFeatureVersion uint32
 	// Calls holds every transaction since the cluster was created, in any order,
 	// except those of Registers.
 	Calls     []Call
