@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,11 +24,14 @@ const (
 	historyLength = 300
 )
 
-// generateViews returns each hypervisor's view after each transaction of a random history.
+// generateViews returns each hypervisor's view after each transaction of a random history, in which the feature version rises.
 func generateViews(t *testing.T, seed uint64) map[string][][]entry.Record {
-	generator, state := intenttest.NewGenerator(seed), intent.NewState()
+	generator, state := intenttest.NewGenerator(seed), intent.NewStateAt(intent.FeatureVersion1)
 	views := map[string][][]entry.Record{}
-	for range historyLength {
+	for index := range historyLength {
+		if index == historyLength/4 {
+			state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion2))
+		}
 		require.Nil(t, intenttest.Apply(state, generator.GenerateValidRequest()).Result.Error)
 		snapshot := state.Snapshot()
 		for _, hypervisor := range intenttest.ListHypervisors() {
@@ -149,7 +153,7 @@ func TestKeyIdentifiesMatch(t *testing.T) {
 			}
 		}
 	}
-	require.Len(t, kinds, int(entry.KindPortGroup), "entry kinds in the histories")
+	require.Len(t, kinds, int(entry.KindPortGroup+(entry.KindDomainPrefix-entry.KindHost+1)), "entry kinds in the histories")
 }
 
 // TestDiffOfLongLists has lists on both sides of the length at which Diff sorts.

@@ -59,7 +59,7 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 					}
 				}
 			}
-			require.Len(t, kinds, int(entry.KindPortGroup+entry.KindDomainPrefix-entry.KindHost+1), "the history produces every entry kind")
+			require.Len(t, kinds, int(entry.KindPortGroup+(entry.KindDomainPrefix-entry.KindHost+1)), "the history produces every entry kind")
 		})
 	}
 }
