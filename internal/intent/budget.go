@@ -164,7 +164,7 @@ func (t *transaction) checkViewChanges() *Error {
 		limit = min(limit, math.MaxInt/hypervisorCount) * hypervisorCount / referenceHypervisorCount
 	}
 	tunnelChanges := t.countTunnelChanges(hypervisorCount)
-	if tunnelChanges+t.boundViewChanges(hypervisorCount) <= limit {
+	if tunnelChanges+t.boundViewChanges() <= limit {
 		return nil
 	}
 	added, removed, err := t.measureViewChanges()
@@ -195,7 +195,8 @@ func (t *transaction) countTunnelChanges(hypervisorCount int) int {
 
 // boundViewChanges is an upper bound of the results of measureViewChanges that
 // reads only the tenants' usage. It admits all ordinary changes.
-func (t *transaction) boundViewChanges(hypervisorCount int) (bound int) {
+func (t *transaction) boundViewChanges() (bound int) {
+	hypervisorCount := t.CountResources(KindHypervisor) + len(t.byKind[KindHypervisor]) // These may have been deleted.
 	for i := range t.tenantChanges {
 		change := &t.tenantChanges[i]
 		usage := change.getMaxUsage()

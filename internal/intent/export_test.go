@@ -10,3 +10,10 @@ func (s *State) CountTableItems() (count int) {
 
 // CountRequests returns the number of request_ids whose outcome is retained.
 func (s *Snapshot) CountRequests() int { return s.tables[tableRequests].Len() }
+
+// MeasureLastViewChanges returns the view changes of the transaction that was applied last, and their upper bound.
+func (s *State) MeasureLastViewChanges() (added, removed, bound int) {
+	t := &s.transaction
+	added, removed, _ = t.measureViewChanges()
+	return added, removed, t.boundViewChanges()
+}

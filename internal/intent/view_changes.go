@@ -230,6 +230,11 @@ func (m *viewMeter) addChange(change Change) {
 			if isMoved {
 				m.moveRouter(form, side)
 			}
+		case *SecurityGroup:
+			if other, _ := forms[after-side].(*SecurityGroup); other != nil && other.Tenant != form.Tenant {
+				m.addEntries(entry.PartitionSources, form.Number, side, 1)
+				m.addEntries(entry.PartitionDestinations, form.Number, side, 1)
+			}
 		case *SecurityRule:
 			if other, _ := forms[after-side].(*SecurityRule); other == nil || !form.hasEqualEntries(other) {
 				m.addEntries(entry.PartitionRules, form.Group, side, countEntries(form))

@@ -1,0 +1,38 @@
+package intent_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+func TestIncarnationsFromOneStateIssueDifferentNumbers(t *testing.T) {
+	original := intent.NewStateAt(intent.FeatureVersion1)
+	applyValid(t, original, baseIntent)
+	restored, restoredAgain, forced := restoreCopy(t, original), restoreCopy(t, original), restoreCopy(t, original)
+	restored.BeginIncarnation()
+	restoredAgain.BeginIncarnation()
+	require.Nil(t, forced.Apply(2, time.Unix(2, 0), intent.NewBeginIncarnationCommand()).Result.Error)
+
+	command := intent.NewTransactionCommand(parseRequest(t, `
+		hypervisor: {id: new, tunnel_ip: 192.0.2.9}
+		network: {id: new, tenant: new}
+		security_group: {id: new, tenant: new}
+		router: {id: new, tenant: new}`))
+	issued := map[[2]uint32]bool{}
+	for position, state := range []*intent.State{original, restored, restoredAgain, forced} {
+		replica, logTime := restoreCopy(t, state), time.Unix(100, int64(position))
+		require.Nil(t, state.Apply(3, logTime, command).Result.Error)
+		replica.Apply(3, logTime, command)
+		require.Equal(t, writeCheckpoint(t, state.Snapshot()), writeCheckpoint(t, replica.Snapshot()))
+		for kind := intent.KindHypervisor; kind <= intent.KindRouter; kind++ {
+			issued[[2]uint32{uint32(kind), state.Peek().FindResource(kind, "new").GetMetadata().Number}] = true
+		}
+		issued[[2]uint32{0, state.Peek().FindResource(intent.KindNetwork, "new").GetMetadata().Tenant}] = true
+		require.Equal(t, original.Peek().FindResource(intent.KindNetwork, "web"), state.Peek().FindResource(intent.KindNetwork, "web"))
+	}
+	require.Len(t, issued, 4*5)
+}
