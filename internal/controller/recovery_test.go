@@ -86,10 +86,10 @@ func (f *fixture) waitForWarning(controller *cluster.Controller, expected string
 }
 
 // writePort adds a port that changes every switch, and waits for the switches.
-func (f *fixture) writePort(index int) (id string, writeCount uint64) {
+func (f *fixture) writePort() (id string, writeCount uint64) {
 	f.t.Helper()
-	f.requireNoError(f.fleet.WaitForVersion(f.ctx, f.apply(putHypervisor(index), putPort(index))))
-	return fmt.Sprintf("port-%d", index), f.countSwitchWrites()
+	f.requireNoError(f.fleet.WaitForVersion(f.ctx, f.apply(putHypervisor(100), putPort(100))))
+	return "port-100", f.countSwitchWrites()
 }
 
 // requireUnchangedSwitches checks that the switches follow the cluster again, without a write or an adoption.
@@ -104,6 +104,7 @@ func (f *fixture) runResume() error {
 }
 
 func TestFormerSingleVoterCatchesUpAfterARestore(t *testing.T) {
+	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	f.startFleet(3)
 	first := f.Controllers[0]
@@ -119,7 +120,7 @@ func TestFormerSingleVoterCatchesUpAfterARestore(t *testing.T) {
 		mustCall(f, f.dial(first).PromoteMember, &holdfastv1.PromoteMemberRequest{Name: member.Name})
 		others = append(others, joiner)
 	}
-	port, writeCount := f.writePort(100)
+	port, writeCount := f.writePort()
 	f.powerOff(first)
 	f.startControllers(first)
 	f.requirePort(first, port)
@@ -158,7 +159,7 @@ func (f *fixture) loseWriteFromOldDisks(oldCount int, restoresRuntimeDirectory b
 	f.requireNoError(f.WaitUntilReady(f.ctx))
 	f.Controllers[3].Kill()
 	f.Controllers[4].Kill()
-	port, writeCount = f.writePort(100)
+	port, writeCount = f.writePort()
 	f.powerOff(f.Controllers[:3]...)
 	for _, restore := range restores {
 		restore()
@@ -168,6 +169,7 @@ func (f *fixture) loseWriteFromOldDisks(oldCount int, restoresRuntimeDirectory b
 }
 
 func TestTwoOldDisksRefuseUntilTheIntactCopyReturns(t *testing.T) {
+	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{})
 	port, writeCount := f.loseWriteFromOldDisks(2, false)
 	f.requireRefusals(f.Controllers[0], f.Controllers[3])
@@ -180,6 +182,7 @@ func TestTwoOldDisksRefuseUntilTheIntactCopyReturns(t *testing.T) {
 }
 
 func TestRestoredRuntimeDirectoryProvesNothing(t *testing.T) {
+	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{})
 	port, writeCount := f.loseWriteFromOldDisks(1, true)
 	f.requireRefusals(f.Controllers[0], f.Controllers[3])
@@ -192,10 +195,11 @@ func TestRestoredRuntimeDirectoryProvesNothing(t *testing.T) {
 func TestResumeAfterARebootWithoutSpareVoters(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
+			clustertest.RunInParallel(t)
 			f := startFixture(t, cluster.Options{VoterCount: voterCount})
 			f.startFleet(3)
 			f.powerOff(f.Controllers[voterCount/2+1:]...)
-			port, writeCount := f.writePort(100)
+			port, writeCount := f.writePort()
 			rebooted := f.Controllers[0]
 			f.powerOff(rebooted)
 			f.startControllers(rebooted)
@@ -209,9 +213,10 @@ func TestResumeAfterARebootWithoutSpareVoters(t *testing.T) {
 }
 
 func TestPowerCutThatLosesOneControllerIsUnattended(t *testing.T) {
+	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{})
 	f.startFleet(fleetSize)
-	port, writeCount := f.writePort(100)
+	port, writeCount := f.writePort()
 	f.requireUnchangedSwitches(writeCount)
 	f.powerOff(f.Controllers...)
 	f.startControllers(f.Controllers[1:]...)
@@ -220,11 +225,12 @@ func TestPowerCutThatLosesOneControllerIsUnattended(t *testing.T) {
 }
 
 func TestForceQuorumRefusesAWorseLog(t *testing.T) {
+	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{})
 	f.startFleet(3)
 	worse, best := f.Controllers[0], f.Controllers[2]
 	f.powerOff(f.Controllers[:2]...)
-	port, _ := f.writePort(100)
+	port, _ := f.writePort()
 	f.powerOff(f.Controllers[2:]...)
 	forceQuorum := func(controller *cluster.Controller, flags ...string) error {
 		return f.runHoldfast(append([]string{"controller", "force-quorum", "--cluster-id", "forced", "--accept-data-loss",
@@ -253,6 +259,7 @@ func TestForceQuorumRefusesAWorseLog(t *testing.T) {
 }
 
 func TestForceQuorumIsAllOrNothing(t *testing.T) {
+	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(1)
 	survivor := f.Controllers[0]
@@ -280,6 +287,7 @@ func TestForceQuorumIsAllOrNothing(t *testing.T) {
 // With one of three down, each restart needs the record of the other release to resume.
 func TestRuntimeRecordSurvivesAnUpgradeAndADowngrade(t *testing.T) {
 	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinary(t)
+	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 3, Binary: releasedBinary})
 	f.apply(putNetwork("shared", "10.0.0.0/24"), putHypervisor(0), putPort(0))
 	f.Controllers[2].Kill()

@@ -28,6 +28,7 @@ func (r *Replica) BuildReport() *schema.Report {
 	report.Membership, report.PendingMemberships = r.membership, r.log.getMembershipsAfter(r.membership.GetIndex())
 	if r.raft != nil {
 		report.RunningId = r.self.id
+		report.WasStopped = r.startedProven && r.leaderChangeCount == 0 && r.isVotingMember()
 	}
 	return report
 }
@@ -46,6 +47,11 @@ func (r *Replica) collectEvidence() evidence {
 		if r.hasFreshReport(p) && (p.report.Term >= r.fenceTerm || len(p.report.CountedIds) == 0) {
 			result.reports = append(result.reports, p.report)
 		}
+	}
+	// Receipts can miss the last write. That risk is taken for a power cut, but not
+	// when a voter was stopped and the others may have committed without it.
+	if slices.ContainsFunc(result.reports, (*schema.Report).GetWasStopped) {
+		result.witnesses = Witnesses{}
 	}
 	for _, seed := range r.Seeds {
 		if !slices.Contains(r.answeredSeeds, seed) && !slices.Contains(r.state.RetiredSeeds, seed) && !hasPeerAddress(r.newestMembership, seed) {

@@ -59,9 +59,9 @@ func (s *simulation) runDiscovery() {
 	s.schedule(200*time.Millisecond, s.runDiscovery)
 }
 
-func (s *simulation) addVoter(through, added *simulatedNode) *request {
+func (s *simulation) addVoter(through, added *simulatedNode) {
 	member := &schema.Member{Name: added.name, PeerAddress: added.getPeerAddress(), Promote: true}
-	return s.propose(through, &schema.Change{Action: &schema.Change_Add{Add: member}})
+	s.propose(through, &schema.Change{Action: &schema.Change_Add{Add: member}})
 }
 
 // listVoters returns the voters of the leader's membership, or nil unless all its members are healthy.

@@ -47,6 +47,8 @@ type recoveryState struct {
 	answeredSeeds                                     []string
 	// isConfirmed is an operator's assertion that this process did not start on an old disk.
 	isConfirmed bool
+	// startedProven is set if the runtime record proved the disk.
+	startedProven bool
 	// fenceTerm is chosen once per process: all forgotten votes precede its start.
 	fenceTerm uint64
 	voteFloor position

@@ -122,9 +122,9 @@ func TestRemovedVoterWithdraws(t *testing.T) {
 }
 
 // restoreTwoDisks leaves a write only on the stopped nodes[2], and starts the others.
-func restoreTwoDisks(t *testing.T, hasBlindWitnesses bool) (s *simulation) {
+func restoreTwoDisks(t *testing.T, rule wrongRule) (s *simulation) {
 	s, _, _ = startSimulation(t, 1, nil)
-	s.hasBlindWitnesses = hasBlindWitnesses
+	s.rule, s.hasBlindWitnesses = rule, rule == outvoteOneOldDisk
 	oldDisks := []simulatedDisk{s.nodes[0].disk, s.nodes[1].disk}
 	s.nodes[3].crash(true)
 	s.nodes[4].crash(true)
@@ -139,10 +139,19 @@ func restoreTwoDisks(t *testing.T, hasBlindWitnesses bool) (s *simulation) {
 }
 
 func TestTwoOldDisksWaitForTheIntactCopy(t *testing.T) {
-	s := restoreTwoDisks(t, false)
+	s := restoreTwoDisks(t, correctRules)
 	requireWaiting(t, s, s.nodes[0], "waiting for node-02, which may hold later writes")
-	witnesses := Witnesses{ExpectedCount: 6, PresentedCount: 6, ClaimedIndex: s.acknowledgedIndex}
+	// Stopped voters rule out receipts, which here have missed the write.
+	witnesses := Witnesses{ExpectedCount: 6, PresentedCount: 6}
 	s.presentWitnesses(&witnesses)
+	requireWaiting(t, s, s.nodes[0], "waiting for node-02, which may hold later writes")
+
+	witnesses.ClaimedIndex = s.acknowledgedIndex
+	s.runFor(time.Second)
+	for _, n := range s.nodes[3:] {
+		n.powerOff()
+		n.start()
+	}
 	requireWaiting(t, s, s.nodes[0], "a switch reports version")
 
 	// A receipt refutes even the operator.
@@ -155,7 +164,7 @@ func TestTwoOldDisksWaitForTheIntactCopy(t *testing.T) {
 }
 
 func TestOutvotingLosesAWriteToTwoOldDisks(t *testing.T) {
-	s := restoreTwoDisks(t, true)
+	s := restoreTwoDisks(t, outvoteOneOldDisk)
 	require.ErrorContains(t, catchPanic(func() error { s.runFor(recoveryTimeout); return nil }), "is lost")
 }
 

@@ -46,6 +46,7 @@ func (r *Replica) classifyDisk(record *Record) {
 	case r.state.Condition == schema.Condition_CONDITION_UNVERIFIED:
 		r.unprovenReason = "recovery of the data directory has not finished"
 	default:
+		r.startedProven = true
 		r.startRaft()
 		return
 	}

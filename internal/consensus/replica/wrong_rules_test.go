@@ -49,7 +49,7 @@ func (rule wrongRule) alterMessage(from, to *simulatedNode, message schema.Messa
 	if report == nil {
 		return schema.Message{Control: control}
 	}
-	report.KnownCommitIndex = 0
+	report.KnownCommitIndex, report.WasStopped = 0, false
 	switch rule {
 	case majoritySuffices:
 		// One fixed voter is always counted, which lowers the quorum by one.

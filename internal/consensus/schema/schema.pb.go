@@ -1491,8 +1491,10 @@ type Report struct {
 	IsConfirmed bool `protobuf:"varint,15,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	// The highest index that the sender's log or an agent's receipt proves committed.
 	KnownCommitIndex uint64 `protobuf:"varint,16,opt,name=known_commit_index,json=knownCommitIndex,proto3" json:"known_commit_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender is a voter that restarted without a reboot and has seen no leader since.
+	WasStopped    bool `protobuf:"varint,17,opt,name=was_stopped,json=wasStopped,proto3" json:"was_stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1635,6 +1637,13 @@ func (x *Report) GetKnownCommitIndex() uint64 {
 		return x.KnownCommitIndex
 	}
 	return 0
+}
+
+func (x *Report) GetWasStopped() bool {
+	if x != nil {
+		return x.WasStopped
+	}
+	return false
 }
 
 // JoinRequest asks the leader to add id as a learner under the sender's name.
@@ -1805,7 +1814,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12'\n" +
-	"\x0fconfirmed_nonce\x18\x03 \x01(\x04R\x0econfirmedNonce\"\xcf\x04\n" +
+	"\x0fconfirmed_nonce\x18\x03 \x01(\x04R\x0econfirmedNonce\"\xf0\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -1830,7 +1839,9 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\rprocess_nonce\x18\r \x01(\x04R\fprocessNonce\x12#\n" +
 	"\ris_unverified\x18\x0e \x01(\bR\fisUnverified\x12!\n" +
 	"\fis_confirmed\x18\x0f \x01(\bR\visConfirmed\x12,\n" +
-	"\x12known_commit_index\x18\x10 \x01(\x04R\x10knownCommitIndex\"n\n" +
+	"\x12known_commit_index\x18\x10 \x01(\x04R\x10knownCommitIndex\x12\x1f\n" +
+	"\vwas_stopped\x18\x11 \x01(\bR\n" +
+	"wasStopped\"n\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\x04R\n" +

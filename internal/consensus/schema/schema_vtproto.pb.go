@@ -501,6 +501,7 @@ func (m *Report) CloneVT() *Report {
 	r.IsUnverified = m.IsUnverified
 	r.IsConfirmed = m.IsConfirmed
 	r.KnownCommitIndex = m.KnownCommitIndex
+	r.WasStopped = m.WasStopped
 	if rhs := m.CountedIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1438,6 +1439,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.KnownCommitIndex != that.KnownCommitIndex {
+		return false
+	}
+	if this.WasStopped != that.WasStopped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2679,6 +2683,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasStopped {
+		i--
+		if m.WasStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.KnownCommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownCommitIndex))
 		i--
@@ -3451,6 +3467,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.KnownCommitIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownCommitIndex))
+	}
+	if m.WasStopped {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6727,6 +6746,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
