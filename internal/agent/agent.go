@@ -86,6 +86,8 @@ type Status struct {
 	SnapshotEntries uint64
 	SnapshotBytes   uint64
 	LastSweep       time.Time
+	// LeaveReason names why the last session with a verified snapshot ended.
+	LeaveReason string
 	// HoldReason says why the agent writes nothing until it is adopted.
 	HoldReason string
 	// SwitchError is the last failure to write, while the table is behind the input.
@@ -189,6 +191,9 @@ func (a *Agent) Run(ctx context.Context) error {
 			break
 		}
 		a.config.Logger.Info("left the controller", "controller", link.controller.Name, "reason", err)
+		if duration > 0 {
+			a.updateStatus(func(status *Status) { status.LeaveReason = getLeaveReasonName(err) })
+		}
 		if !errors.Is(err, errReturning) {
 			a.selector.penalize(link.controller)
 		}

@@ -7,18 +7,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
-// The reasons for which an agent leaves a master whose connection is still open.
-var (
-	errSilent     = errors.New("the master is silent")
-	errStale      = errors.New("the master's replica is not current")
-	errLate       = errors.New("the master's stream is late")
-	errStalled    = errors.New("the snapshot is making no progress")
-	errLeaving    = errors.New("the master is drained or stopping")
-	errDiverged   = errors.New("another controller has the switch's history, which the master lacks")
-	errReturning  = errors.New("a preferred controller has returned")
-	errSuperseded = errors.New("the session was superseded")
-)
-
 const (
 	// silentReadTimeout is the read timeout while the master is silent.
 	silentReadTimeout = 10 * time.Millisecond

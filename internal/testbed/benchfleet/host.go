@@ -84,6 +84,7 @@ func (h *host) observeAgent() (hasMaster bool) {
 			SweptAt:        history.Now().Add(-time.Since(status.LastSweep)),
 			PreviousMaster: h.lastMaster,
 			Master:         status.Master,
+			Reason:         status.LeaveReason,
 			EntryCount:     status.SnapshotEntries - h.lastStatus.SnapshotEntries,
 			ByteCount:      status.SnapshotBytes - h.lastStatus.SnapshotBytes,
 		})
