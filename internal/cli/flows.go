@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -17,7 +18,7 @@ func newFlowsCommand() *cobra.Command {
 	}
 	desired := command.Flags().Bool("desired", false, "compile the table from the intent instead of reading it from the switch")
 	return defineOperatorCommand(command, operatorOptions{}, func(o *operator, arguments []string) error {
-		response, err := callAPI(o, o.client.Switches().ListFlows, &holdfastv1.ListFlowsRequest{Hypervisor: arguments[0], Desired: *desired})
+		response, err := o.readFlows(&holdfastv1.ListFlowsRequest{Hypervisor: arguments[0], Desired: *desired})
 		if err != nil {
 			return err
 		}
@@ -27,4 +28,24 @@ func newFlowsCommand() *cobra.Command {
 			}
 		})
 	})
+}
+
+// readFlows returns the whole table or an error, so that no part of a table is printed as if it were all.
+func (o *operator) readFlows(request *holdfastv1.ListFlowsRequest) (*holdfastv1.ListFlowsResponse, error) {
+	ctx, cancel := o.newCallContext()
+	defer cancel()
+	stream, err := o.client.Switches().StreamFlows(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	table := &holdfastv1.ListFlowsResponse{}
+	for stream.Receive() {
+		table.Flows, table.Version = append(table.Flows, stream.Msg().GetFlows()...), stream.Msg().GetVersion()
+	}
+	// A controller of the first release has only ListFlows, and only a unary call fails over after a refusal.
+	if code := connect.CodeOf(stream.Err()); len(table.Flows) == 0 && (code == connect.CodeUnimplemented || code == connect.CodeUnavailable) {
+		return callAPI(o, o.client.Switches().ListFlows, request)
+	}
+	return table, stream.Err()
 }

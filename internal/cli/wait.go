@@ -34,9 +34,10 @@ func (w *waitOptions) validate() error {
 }
 
 type waitResult struct {
-	Reached            bool     `json:"reached"`
-	AffectedCount      uint32   `json:"affected_count"`
-	LaggingHypervisors []string `json:"lagging_hypervisors"`
+	Reached              bool     `json:"reached"`
+	AffectedCount        uint32   `json:"affected_count"`
+	LaggingHypervisors   []string `json:"lagging_hypervisors"`
+	DuplicateHypervisors []string `json:"duplicate_hypervisors,omitempty"`
 }
 
 // finishWrite waits for the switches if asked to, and prints result. request
@@ -75,6 +76,11 @@ func (o *operator) waitForVersion(version uint64, timeout time.Duration, request
 	}
 	lagging := append([]string{}, response.Msg.GetLaggingHypervisors()...)
 	result := &waitResult{Reached: response.Msg.GetReached(), AffectedCount: response.Msg.GetAffectedCount(), LaggingHypervisors: lagging}
+	if result.DuplicateHypervisors = response.Msg.GetDuplicateHypervisors(); len(result.DuplicateHypervisors) > 0 {
+		return result, newExitError(exitCheckFailed, "version %d is committed, but is not confirmed on %d of %s: %s; duplicate identity, each used by two agents: %s",
+			version, len(lagging), formatCount(result.AffectedCount, "switch"), summarizeNames(lagging, len(lagging)),
+			summarizeNames(result.DuplicateHypervisors, len(result.DuplicateHypervisors)))
+	}
 	if !result.Reached {
 		return result, newExitError(exitCheckFailed, "version %d is committed, but after %s it is missing on %d of %s: %s",
 			version, timeout, len(lagging), formatCount(result.AffectedCount, "switch"), summarizeNames(lagging, len(lagging)))
