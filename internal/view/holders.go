@@ -61,7 +61,7 @@ func ListPartitions(resource intent.Resource) (partitions []entry.PartitionID) {
 		partitions = append(partitions, added.Parent)
 	}
 	for _, added := range contribution.roots {
-		partitions = append(partitions, added.Partition, entry.TunnelPeersPartition)
+		partitions = append(partitions, added.Partition)
 	}
 	slices.Sort(partitions)
 	return slices.Compact(partitions)
