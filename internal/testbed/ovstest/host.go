@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -138,7 +139,7 @@ func killProcess(command *exec.Cmd) {
 
 func (h *Host) startDaemon(program string, arguments ...string) (*exec.Cmd, error) {
 	command := h.NewCommand(program, append(arguments, "--pidfile", "--log-file", "-vconsole:off", "-vsyslog:off")...)
-	return command, h.Namespace.Enter(command.Start)
+	return command, runOnParentThread(func() error { return h.Namespace.Enter(command.Start) })
 }
 
 func (h *Host) waitForSocket(name string) error {
@@ -181,6 +182,8 @@ func (h *Host) MustRun(t testing.TB, commandLine string, arguments ...any) strin
 }
 
 func getOutput(command *exec.Cmd) (string, error) {
+	runtime.LockOSThread() // See runOnParentThread.
+	defer runtime.UnlockOSThread()
 	output, err := command.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = fmt.Errorf("%s: %w: %s", command, err, exit.Stderr)

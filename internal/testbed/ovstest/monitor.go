@@ -39,7 +39,7 @@ func (h *Host) StartMonitor() (*Monitor, error) {
 		return nil, err
 	}
 	command.Stderr = command.Stdout
-	if err := command.Start(); err != nil {
+	if err := runOnParentThread(command.Start); err != nil {
 		return nil, err
 	}
 	monitor := &Monitor{host: h, command: command}

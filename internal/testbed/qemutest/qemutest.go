@@ -53,6 +53,8 @@ func Run(t *testing.T, test func(t *testing.T), environment ...string) {
 		"-virtfs", "local,path=/,mount_tag=root,security_model=none,readonly=on,multidevs=remap",
 		"-virtfs", "local,path="+outputOption+",mount_tag=output,security_model=none")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	runtime.LockOSThread() // Pdeathsig fires when the forking thread exits.
+	defer runtime.UnlockOSThread()
 	console, err := command.CombinedOutput()
 	require.NoError(t, err, "QEMU printed:\n%s", console)
 
