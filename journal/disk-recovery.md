@@ -1,5 +1,8 @@
 # Recovery of an empty, old or corrupt disk
 
+The rule for resuming without a leader, and the fault model, have since been replaced: see
+[recovery-evidence.md](recovery-evidence.md).
+
 ## Problem
 
 Raft assumes that a disk keeps what it acknowledged. Operators restore old copies,

@@ -107,6 +107,19 @@ func TestForkWithdrawsOnceItMeetsTheCluster(t *testing.T) {
 	}
 }
 
+func TestRebootedForkDoesNotJoinWithItsLog(t *testing.T) {
+	s, first := restoreFirstVoter(t, true)
+	first.seeds, first.isForked = nil, true
+	s.partition(first)
+	first.start()
+	s.runFor(recoveryTimeout)
+	first.powerOff()
+	s.partition()
+	first.start()
+	requireWaiting(t, s, first, "the leader has term")
+	requireResumed(t, s, s.nodes[1])
+}
+
 func TestRemovedVoterWithdraws(t *testing.T) {
 	s, leader, followers := startSimulation(t, 1, nil)
 	removed := followers[0]
