@@ -1,12 +1,14 @@
 package ovs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/go-logr/logr"
 	"github.com/ovn-org/libovsdb/cache"
@@ -14,22 +16,16 @@ import (
 	"github.com/ovn-org/libovsdb/model"
 	"github.com/ovn-org/libovsdb/ovsdb"
 
-	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/wait"
-)
-
-const (
-	tunnelName      = "holdfast-geneve"
-	openFlowVersion = "OpenFlow14"
-	secureFailMode  = "secure"
 )
 
 // The row types list only the columns in use; see ovs-vswitchd.conf.db(5).
 type (
 	rootRow struct {
-		UUID    string   `ovsdb:"_uuid"`
-		Bridges []string `ovsdb:"bridges"`
+		UUID            string            `ovsdb:"_uuid"`
+		Bridges         []string          `ovsdb:"bridges"`
+		AppliedSequence int               `ovsdb:"cur_cfg"`
+		OtherConfig     map[string]string `ovsdb:"other_config"`
 	}
 	bridgeRow struct {
 		UUID         string            `ovsdb:"_uuid"`
@@ -39,12 +35,15 @@ type (
 		Protocols    []string          `ovsdb:"protocols"`
 		FailMode     *string           `ovsdb:"fail_mode"`
 		DatapathType string            `ovsdb:"datapath_type"`
+		HasSTP       bool              `ovsdb:"stp_enable"`
+		HasRSTP      bool              `ovsdb:"rstp_enable"`
 		ExternalIDs  map[string]string `ovsdb:"external_ids"`
 	}
 	portRow struct {
-		UUID       string   `ovsdb:"_uuid"`
-		Name       string   `ovsdb:"name"`
-		Interfaces []string `ovsdb:"interfaces"`
+		UUID        string   `ovsdb:"_uuid"`
+		Name        string   `ovsdb:"name"`
+		Interfaces  []string `ovsdb:"interfaces"`
+		IsProtected bool     `ovsdb:"protected"`
 	}
 	interfaceRow struct {
 		UUID          string            `ovsdb:"_uuid"`
@@ -54,6 +53,7 @@ type (
 		Number        *int              `ovsdb:"ofport"`
 		NumberRequest *int              `ovsdb:"ofport_request"`
 		Error         *string           `ovsdb:"error"`
+		LinkState     *string           `ovsdb:"link_state"`
 		ExternalIDs   map[string]string `ovsdb:"external_ids"`
 	}
 )
@@ -64,6 +64,8 @@ type database struct {
 	replica    *cache.TableCache
 	bridgeName string
 	changed    chan struct{}
+	// isClosed means that the replica is no longer updated.
+	isClosed atomic.Bool
 }
 
 // connectDatabase returns once the replica is complete. The client does not
@@ -86,7 +88,7 @@ func connectDatabase(ctx context.Context, config Config) (*database, error) {
 	if err := connection.Connect(ctx); err != nil {
 		return nil, err
 	}
-	d := &database{connection, connection.Cache(), config.Bridge, make(chan struct{}, 1)}
+	d := &database{client: connection, replica: connection.Cache(), bridgeName: config.Bridge, changed: make(chan struct{}, 1)}
 	if d.replica == nil {
 		return nil, client.ErrNotConnected
 	}
@@ -96,11 +98,12 @@ func connectDatabase(ctx context.Context, config Config) (*database, error) {
 		DeleteFunc: func(string, model.Model) { wait.Signal(d.changed) },
 	})
 	_, err = connection.Monitor(ctx, connection.NewMonitor(
-		client.WithTable(root, &root.Bridges),
+		client.WithTable(root, &root.Bridges, &root.AppliedSequence, &root.OtherConfig),
 		client.WithTable(bridge, &bridge.Name, &bridge.Ports, &bridge.Controllers, &bridge.Protocols,
-			&bridge.FailMode, &bridge.ExternalIDs),
-		client.WithTable(port, &port.Interfaces),
-		client.WithTable(iface, &iface.Name, &iface.Number, &iface.Error, &iface.ExternalIDs)))
+			&bridge.FailMode, &bridge.DatapathType, &bridge.HasSTP, &bridge.HasRSTP, &bridge.ExternalIDs),
+		client.WithTable(port, &port.Interfaces, &port.IsProtected),
+		client.WithTable(iface, &iface.Name, &iface.Type, &iface.Options, &iface.Number, &iface.NumberRequest,
+			&iface.Error, &iface.LinkState, &iface.ExternalIDs)))
 	if err != nil {
 		connection.Close()
 		return nil, err
@@ -108,71 +111,56 @@ func connectDatabase(ctx context.Context, config Config) (*database, error) {
 	return d, nil
 }
 
+// The replica replaces a row instead of modifying it, so the following methods return its own rows, for reading only.
+
+// getRoot returns an empty row if the database is not initialized.
+func (d *database) getRoot() *rootRow {
+	for _, row := range d.replica.Table("Open_vSwitch").RowsShallow() {
+		return row.(*rootRow)
+	}
+	return &rootRow{}
+}
+
+// listBridges sorts by name.
+func (d *database) listBridges() (bridges []*bridgeRow) {
+	for _, row := range d.replica.Table("Bridge").RowsShallow() {
+		bridges = append(bridges, row.(*bridgeRow))
+	}
+	slices.SortFunc(bridges, func(a, b *bridgeRow) int { return cmp.Compare(a.Name, b.Name) })
+	return bridges
+}
+
 // getBridge returns nil if the bridge does not exist.
 func (d *database) getBridge() *bridgeRow {
-	for _, row := range d.replica.Table("Bridge").Rows() {
-		if bridge := row.(*bridgeRow); bridge.Name == d.bridgeName {
+	for _, bridge := range d.listBridges() {
+		if bridge.Name == d.bridgeName {
 			return bridge
 		}
 	}
 	return nil
 }
 
-func (d *database) listInterfaces(bridge *bridgeRow) (interfaces []*interfaceRow) {
+// listInterfaces sorts by name.
+func (d *database) listInterfaces(bridge *bridgeRow) (interfaces []attachedInterface) {
+	ports, rows := d.replica.Table("Port").RowsShallow(), d.replica.Table("Interface").RowsShallow()
 	for _, portID := range bridge.Ports {
 		// The replica changes row by row, so a row that is being added or removed may be absent.
-		if port, found := d.replica.Table("Port").Row(portID).(*portRow); found {
+		if port, found := ports[portID].(*portRow); found {
 			for _, interfaceID := range port.Interfaces {
-				if row, found := d.replica.Table("Interface").Row(interfaceID).(*interfaceRow); found {
-					interfaces = append(interfaces, row)
+				if row, found := rows[interfaceID].(*interfaceRow); found {
+					interfaces = append(interfaces, attachedInterface{row, port})
 				}
 			}
 		}
 	}
+	slices.SortFunc(interfaces, func(a, b attachedInterface) int { return cmp.Compare(a.Name, b.Name) })
 	return interfaces
-}
-
-// getBindings maps each external_ids:iface-id to its OpenFlow port. The result
-// is incomplete while ovs-vswitchd has not yet examined an interface.
-func getBindings(interfaces []*interfaceRow) (bindings vswitch.Bindings, isComplete bool) {
-	bindings, isComplete = vswitch.Bindings{}, true
-	for _, row := range interfaces {
-		portID := row.ExternalIDs["iface-id"]
-		if row.Number == nil {
-			isComplete = isComplete && portID == "" && row.Name != tunnelName
-		} else if portID != "" && *row.Number > 0 && *row.Number < vswitch.TunnelPort {
-			// Of two interfaces with one ID, the higher number is normally the newer interface.
-			name := entry.HashPortName(portID)
-			bindings[name] = max(bindings[name], uint32(*row.Number))
-		}
-	}
-	return bindings, isComplete
-}
-
-func findTunnel(interfaces []*interfaceRow) *interfaceRow {
-	if index := slices.IndexFunc(interfaces, func(row *interfaceRow) bool { return row.Name == tunnelName }); index >= 0 {
-		return interfaces[index]
-	}
-	return nil
-}
-
-// checkTunnel reports a Geneve port to which ovs-vswitchd gave another number than the flows use.
-func checkTunnel(tunnel *interfaceRow) error {
-	switch {
-	case tunnel.Number == nil || *tunnel.Number == vswitch.TunnelPort:
-		return nil
-	case tunnel.Error != nil:
-		return fmt.Errorf("interface %s: %s", tunnelName, *tunnel.Error)
-	}
-	return fmt.Errorf("interface %s has ofport %d, expected %d", tunnelName, *tunnel.Number, vswitch.TunnelPort)
 }
 
 // createBridge creates the bridge in secure mode and without a controller, since
 // a later change of either setting flushes the table.
 func (d *database) createBridge(ctx context.Context, datapathType string) error {
-	root := &rootRow{}
-	for root.UUID = range d.replica.Table("Open_vSwitch").Rows() {
-	}
+	root := &rootRow{UUID: d.getRoot().UUID}
 	if root.UUID == "" {
 		return errors.New("the database is not initialized: run `ovs-vsctl --no-wait init`")
 	}
@@ -183,25 +171,13 @@ func (d *database) createBridge(ctx context.Context, datapathType string) error 
 	}, root, model.Mutation{Field: &root.Bridges, Mutator: ovsdb.MutateOperationInsert, Value: []string{"bridge"}})
 }
 
-func (d *database) createTunnel(ctx context.Context, bridge *bridgeRow) error {
-	return d.insertAndMutate(ctx, []model.Model{
-		&interfaceRow{UUID: "interface", Name: tunnelName, Type: "geneve", NumberRequest: new(vswitch.TunnelPort),
-			Options: map[string]string{"remote_ip": "flow", "key": "flow"}},
-		&portRow{UUID: "port", Name: tunnelName, Interfaces: []string{"interface"}},
-	}, bridge, model.Mutation{Field: &bridge.Ports, Mutator: ovsdb.MutateOperationInsert, Value: []string{"port"}})
-}
-
-func (d *database) enableOpenFlowVersion(ctx context.Context, bridge *bridgeRow) error {
-	return d.insertAndMutate(ctx, nil, bridge,
-		model.Mutation{Field: &bridge.Protocols, Mutator: ovsdb.MutateOperationInsert, Value: []string{openFlowVersion}})
-}
-
 // setExternalIDs sets the given keys of the bridge's external_ids and leaves the others.
 func (d *database) setExternalIDs(ctx context.Context, values map[string]string) error {
-	bridge := d.getBridge()
-	if bridge == nil {
+	current := d.getBridge()
+	if current == nil {
 		return fmt.Errorf("bridge %s does not exist", d.bridgeName)
 	}
+	bridge := &bridgeRow{UUID: current.UUID}
 	return d.insertAndMutate(ctx, nil, bridge,
 		model.Mutation{Field: &bridge.ExternalIDs, Mutator: ovsdb.MutateOperationDelete, Value: slices.Collect(maps.Keys(values))},
 		model.Mutation{Field: &bridge.ExternalIDs, Mutator: ovsdb.MutateOperationInsert, Value: values})
@@ -217,16 +193,39 @@ func (d *database) insertAndMutate(ctx context.Context, rows []model.Model, pare
 	if err != nil {
 		return err
 	}
-	operations = append(operations, mutation...)
+	_, err = d.transact(ctx, append(operations, mutation...))
+	return err
+}
+
+// reconfigure commits operations and waits until ovs-vswitchd has applied them, as ovs-vsctl does.
+func (d *database) reconfigure(ctx context.Context, operations []ovsdb.Operation) error {
+	rootID := d.getRoot().UUID
+	results, err := d.transact(ctx, append(operations,
+		newMutation("Open_vSwitch", rootID, "next_cfg", ovsdb.MutateOperationAdd, 1),
+		ovsdb.Operation{Op: ovsdb.OperationSelect, Table: "Open_vSwitch", Where: selectRow(rootID), Columns: []string{"next_cfg"}}))
+	if err != nil {
+		return err
+	}
+	var sequence float64
+	for _, row := range results[len(operations)+1].Rows {
+		sequence, _ = row["next_cfg"].(float64)
+	}
+	if !pollUntil(ctx, func() bool { return d.getRoot().AppliedSequence >= int(sequence) }) {
+		return fmt.Errorf("ovs-vswitchd has not applied the change within %s", controlTimeout)
+	}
+	return nil
+}
+
+func (d *database) transact(ctx context.Context, operations []ovsdb.Operation) ([]ovsdb.OperationResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	results, err := d.client.Transact(ctx, operations...)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	failures, err := ovsdb.CheckOperationResults(results, operations)
 	for _, failure := range failures {
 		err = errors.Join(err, failure)
 	}
-	return err
+	return results, err
 }

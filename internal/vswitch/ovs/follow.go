@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -17,7 +16,7 @@ import (
 // databaseProbeInterval bounds the effect of a disconnect notification that libovsdb drops.
 const databaseProbeInterval = time.Second
 
-// followDatabase keeps the bridge configured and the bindings current for one
+// followDatabase keeps the bridge present and the bindings current for one
 // connection to ovsdb-server. It always returns an error.
 func (s *Switch) followDatabase(ctx context.Context, ready func(error)) error {
 	database, err := connectDatabase(ctx, s.config)
@@ -26,9 +25,8 @@ func (s *Switch) followDatabase(ctx context.Context, ready func(error)) error {
 	}
 	defer database.client.Close()
 	s.database.Store(database)
-	if bridge := database.getBridge(); bridge != nil {
-		s.warnAboutBridge(bridge)
-	}
+	defer wait.Signal(s.maintenanceSignal)
+	defer database.isClosed.Store(true)
 	probe := time.NewTicker(databaseProbeInterval)
 	defer probe.Stop()
 	for {
@@ -52,17 +50,7 @@ func (s *Switch) followDatabase(ctx context.Context, ready func(error)) error {
 	}
 }
 
-// warnAboutBridge reports settings that the agent leaves alone, because changing them flushes the table.
-func (s *Switch) warnAboutBridge(bridge *bridgeRow) {
-	if bridge.FailMode == nil || *bridge.FailMode != secureFailMode {
-		s.logger.Warn("fail_mode is not secure: after a restart of ovs-vswitchd the bridge connects all its ports until the agent repairs it")
-	}
-	if len(bridge.Controllers) > 0 {
-		s.logger.Warn("the bridge has an OpenFlow controller; the agent reverts that controller's writes")
-	}
-}
-
-// examineDatabase makes one missing setting, whose update triggers the next
+// examineDatabase creates a missing bridge, whose update triggers the next
 // call, or else publishes the bindings.
 func (s *Switch) examineDatabase(ctx context.Context, database *database, ready func(error)) error {
 	bridge := database.getBridge()
@@ -70,19 +58,13 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 		return database.createBridge(ctx, s.config.DatapathType)
 	}
 	s.bridgePin.Store(new(parsePin(bridge.ExternalIDs)))
-	if len(bridge.Protocols) > 0 && !slices.Contains(bridge.Protocols, openFlowVersion) {
-		return database.enableOpenFlowVersion(ctx, bridge)
+	wait.Signal(s.maintenanceSignal)
+	if s.isOwned.Load() {
+		if err := s.applyChanges(database, planProtocol(bridge)); err != nil {
+			return err
+		}
 	}
-	interfaces := database.listInterfaces(bridge)
-	tunnel := findTunnel(interfaces)
-	if tunnel == nil {
-		return database.createTunnel(ctx, bridge)
-	}
-	if err := checkTunnel(tunnel); err != nil {
-		s.logger.Error("traffic to other hypervisors is dropped", "error", err)
-		ready(err)
-	}
-	bindings, isComplete := getBindings(interfaces)
+	bindings, isComplete := getBindings(database.listInterfaces(bridge))
 	if !isComplete {
 		return nil
 	}
@@ -95,6 +77,14 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 
 // followSwitch provides one connection to ovs-vswitchd. It always returns an error.
 func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
+	// Any other failure shows in the steps below, or in the maintenance of the datapath.
+	if err := checkVersion(s.config.RunDirectory); errors.Is(err, errUnsupportedVersion) {
+		ready(err)
+		return err
+	}
+	if s.isProtocolDisabled() && !s.isOwned.Load() {
+		return s.followWithoutProtocol(ctx, ready)
+	}
 	path := filepath.Join(s.config.RunDirectory, s.config.Bridge+".mgmt")
 	otherWriter := make(chan struct{}, 1)
 	connection, err := openflow.Dial(ctx, path, requestTimeout, func() { wait.Signal(otherWriter) })
@@ -108,6 +98,9 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 		return err
 	}
 	s.attachConnection(connection, flowCount)
+	defer wait.Signal(s.maintenanceSignal)
+	defer s.liveLink.Store(nil)
+	wait.Signal(s.maintenanceSignal)
 	wait.Signal(s.invalidated)
 	ready(nil)
 	for {
@@ -136,6 +129,7 @@ func (s *Switch) recountUnpinnedFlows() (err error) {
 	return err
 }
 
+// attachConnection records only the pin and flowCount if connection is nil.
 func (s *Switch) attachConnection(connection *openflow.Connection, flowCount uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -146,10 +140,15 @@ func (s *Switch) attachConnection(connection *openflow.Connection, flowCount uin
 		state.Fence = vswitch.Fence{Cluster: pinned.cluster, Hypervisor: pinned.hypervisor}
 		state.GenerationOffset = pinned.generationOffset
 	}
-	s.link = &link{Connection: connection, needsSynchronize: s.link != nil || flowCount != state.FlowCount}
+	if connection != nil {
+		s.link = &link{Connection: connection, needsSynchronize: s.link != nil || flowCount != state.FlowCount}
+		s.liveLink.Store(s.link)
+	}
 	state.FlowCount = flowCount
 	s.state.Store(&state)
-	s.logger.Info("connected to Open vSwitch", "flow_count", flowCount, "epoch", state.Fence.Epoch, "version", state.Fence.Version)
+	if connection != nil {
+		s.logger.Info("connected to Open vSwitch", "flow_count", flowCount, "epoch", state.Fence.Epoch, "version", state.Fence.Version)
+	}
 }
 
 func (s *Switch) getBridgePin() pin {

@@ -1,6 +1,7 @@
 // Package ovs implements vswitch.Switch on an Open vSwitch bridge. It writes
 // flows over the bridge's management socket and configures no controller, so
-// nothing that it does flushes the table.
+// nothing that it does flushes its own flows. It also maintains the settings of
+// the bridge, the datapath and the host that those flows depend on.
 package ovs
 
 import (
@@ -55,6 +56,19 @@ type Switch struct {
 	// bridgePin is the last known content of the bridge's external_ids.
 	bridgePin atomic.Pointer[pin]
 
+	// liveLink is link while its connection lasts.
+	liveLink atomic.Pointer[link]
+	// isOwned permits changes of settings. See updateOwnership.
+	isOwned atomic.Bool
+
+	maintenance       maintenance
+	maintenanceSignal chan struct{}
+	// healthMutex guards requirements and observation, from which health is computed.
+	healthMutex  sync.Mutex
+	requirements vswitch.Requirements
+	observation  *observation
+	health       atomic.Pointer[vswitch.Health]
+
 	// mutex serializes the use of link and the changes of state.
 	mutex sync.Mutex
 	link  *link
@@ -72,8 +86,8 @@ type link struct {
 
 var _ vswitch.Switch = (*Switch)(nil)
 
-// Open sets up the bridge and its Geneve port and returns once the bindings
-// are complete. It waits for Open vSwitch to start until ctx ends, and writes no flow.
+// Open creates the bridge if it is absent, changes nothing else, and returns once
+// the bindings are complete. It waits for Open vSwitch to start until ctx ends.
 func Open(ctx context.Context, config Config) (*Switch, error) {
 	if config.Bridge == "" || config.RunDirectory == "" || config.RuntimeDirectory == "" {
 		return nil, fmt.Errorf("bridge %q, Open vSwitch run directory %q and runtime directory %q must not be empty",
@@ -85,6 +99,8 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	}
 	logger := cmp.Or(config.Logger, slog.Default()).With("bridge", config.Bridge)
 	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
+	s.maintenanceSignal, s.maintenance.filter.tableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
+	s.health.Store(&vswitch.Health{})
 	state, err := file.loadState()
 	if err != nil {
 		logger.Warn("discarding the switch state; the bridge's pin and role generation still fence writes", "error", err)
@@ -102,6 +118,8 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 			return nil, errors.Join(fmt.Errorf("open bridge %s: %w", config.Bridge, err), s.Close())
 		}
 	}
+	s.maintainHost(false)
+	s.workers.Go(func() { s.maintainContinuously(lifetime) })
 	select {
 	case <-s.invalidated: // The caller's first Synchronize covers it.
 	default:

@@ -201,7 +201,8 @@ func TestBindingsFollowDatabase(t *testing.T) {
 
 func TestOpenLeavesExistingFlows(t *testing.T) {
 	f := newClosedFixture(t)
-	f.host.MustRun(t, "ovs-vsctl add-br br-int -- set Bridge br-int datapath_type=dummy protocols=OpenFlow10")
+	f.host.MustRun(t, "ovs-vsctl add-br br-int -- set Bridge br-int datapath_type=dummy fail_mode=secure")
+	f.host.MustRun(t, "ovs-ofctl add-flow br-int priority=0,actions=NORMAL")
 	f.host.MustRun(t, "ovs-ofctl add-flow br-int cookie=0x99,priority=7,udp,actions=flood")
 	f.reopenSwitch()
 	require.Equal(t, vswitch.State{FlowCount: 2}, f.GetState())
@@ -227,13 +228,6 @@ func TestUnpinnedSwitchCountsLaterForeignFlows(t *testing.T) {
 	f.host.MustRun(t, "ovs-ofctl add-flow br-int actions=drop")
 	f.waitForDisturbance()
 	require.Equal(t, vswitch.State{FlowCount: 1}, f.GetState())
-}
-
-func TestOpenReportsOccupiedTunnelNumber(t *testing.T) {
-	f := newClosedFixture(t)
-	f.host.MustRun(t, "ovs-vsctl add-br br-int -- set Bridge br-int datapath_type=dummy -- add-port br-int other -- set Interface other type=dummy ofport_request=%d", vswitch.TunnelPort)
-	_, err := ovs.Open(t.Context(), f.config)
-	require.ErrorContains(t, err, "expected 65000")
 }
 
 func TestOpenWaitsForDaemonsUntilCanceled(t *testing.T) {

@@ -212,6 +212,7 @@ func TestRandomPacketsMatchOfprotoTrace(t *testing.T) {
 	for slot := 1; slot <= localPortCount; slot++ {
 		f.host.MustRun(t, "ovs-vsctl add-port br-int vif%[1]d -- set Interface vif%[1]d type=dummy ofport_request=%[1]d", slot)
 	}
+	f.synchronizeTable(newFence(1, 0), nil) // The first write adds the Geneve port.
 	datapathPorts := map[string]string{}
 	for _, match := range datapathPortPattern.FindAllStringSubmatch(f.host.MustRun(t, "ovs-appctl dpif/show"), -1) {
 		datapathPorts[match[1]] = match[2]

@@ -18,7 +18,8 @@ var (
 
 // Apply implements vswitch.Switch. After a restart of ovs-vswitchd it fails
 // until Synchronize has restored the table that batch builds on.
-func (s *Switch) Apply(batch *vswitch.Batch) error {
+func (s *Switch) Apply(batch *vswitch.Batch) (err error) {
+	defer func() { s.updateOwnership(err) }()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.checkWrite(batch.Fence, vswitch.Fenced); err != nil {
@@ -37,13 +38,27 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 }
 
 // Synchronize implements vswitch.Switch.
-func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
+func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswitch.SynchronizeMode) (_ vswitch.Difference, err error) {
+	if mode != vswitch.DryRun {
+		defer func() { s.updateOwnership(err) }()
+	}
+	if s.liveLink.Load() == nil && s.isProtocolDisabled() {
+		if mode == vswitch.DryRun {
+			return vswitch.Difference{Adds: uint64(len(desired)), Deletes: s.GetState().FlowCount}, nil
+		}
+		if err := s.enableProtocol(fence, mode); err != nil {
+			return vswitch.Difference{}, err
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.checkWrite(fence, mode); err != nil {
 		return vswitch.Difference{}, err
 	}
 	current, err := s.readTable()
+	if err == nil {
+		current, err = s.secureBridge(current, mode)
+	}
 	if err != nil {
 		return vswitch.Difference{}, err
 	}
@@ -74,6 +89,9 @@ func (s *Switch) ListFlows() ([]string, error) {
 }
 
 func (s *Switch) readTable() ([]openflow.Flow, error) {
+	if s.link == nil {
+		return nil, errDisconnected
+	}
 	flows, err := s.link.readTable()
 	if err == nil {
 		state := *s.state.Load()
@@ -84,6 +102,9 @@ func (s *Switch) readTable() ([]openflow.Flow, error) {
 }
 
 func (s *Switch) checkWrite(fence vswitch.Fence, mode vswitch.SynchronizeMode) error {
+	if s.link == nil {
+		return errDisconnected
+	}
 	select {
 	case <-s.link.Done():
 		return errDisconnected

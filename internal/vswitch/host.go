@@ -1,0 +1,72 @@
+package vswitch
+
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
+// Host is what a real Switch has besides its flow table: interfaces, a tunnel
+// port, a datapath and the host's network stack. A Host changes none of them
+// before the Switch has accepted a write.
+type Host interface {
+	// SetRequirements replaces the requirements, which the caller must not modify
+	// afterwards. It performs no I/O, and GetHealth reflects them when it returns.
+	SetRequirements(requirements Requirements)
+	// GetHealth returns the latest findings without I/O. The pointer changes only with the content.
+	GetHealth() *Health
+	// Inspect examines the host now, and judges it by requirements.
+	Inspect(requirements Requirements) Inspection
+}
+
+// Requirements is what a view demands of its Host.
+type Requirements struct {
+	// TunnelIP is 0 if the view does not contain it.
+	TunnelIP entry.IP
+	// Ports is sorted by slot.
+	Ports []LocalPort
+}
+
+// LocalPort is a port that the intent binds to this hypervisor.
+type LocalPort struct {
+	Slot   uint16
+	Name   entry.NameHash
+	Tenant uint32
+}
+
+// Scope is the traffic that a Problem affects. The values are part of the wire format, in descending severity.
+type Scope uint8
+
+// The scopes.
+const (
+	// ScopeSwitch affects all traffic.
+	ScopeSwitch Scope = iota + 1
+	// ScopeTunnel affects the traffic to and from other hypervisors.
+	ScopeTunnel
+	// ScopePort affects the traffic of one port.
+	ScopePort
+	// ScopeSetup affects no traffic yet, but a safeguard is missing.
+	ScopeSetup
+)
+
+// Problem is a defect that the Host cannot repair.
+type Problem struct {
+	Scope Scope
+	// Port is the ID of the port concerned, if any.
+	Port    string
+	Message string
+}
+
+// Health is the state of a Host.
+type Health struct {
+	// Problems is sorted by scope.
+	Problems []Problem
+	// DetachedSlots are the local ports without an interface. That is no
+	// Problem, because a port may be created before its virtual machine.
+	DetachedSlots []uint16
+}
+
+// Inspection is the result of Host.Inspect.
+type Inspection struct {
+	Health
+	// SetupChanges describes what an adoption would change besides flows.
+	SetupChanges []string
+	// UnknownInterfaces names the attached interfaces that belong to no local port, and whose traffic the flows drop.
+	UnknownInterfaces []string
+}

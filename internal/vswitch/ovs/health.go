@@ -1,0 +1,126 @@
+package ovs
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"reflect"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+var _ vswitch.Host = (*Switch)(nil)
+
+// observation is what one maintenance pass found. It is immutable, and independent of the requirements.
+type observation struct {
+	problems     []vswitch.Problem
+	interfaces   []attachedInterface
+	blockedPorts []uint32
+	// addressDefects has a key for each address of the host. The value says why it
+	// cannot be a tunnel_ip, or is empty. A nil map means that they are unknown.
+	addressDefects map[entry.IP]string
+	setupChanges   []string
+}
+
+func newProblem(scope vswitch.Scope, format string, arguments ...any) vswitch.Problem {
+	return vswitch.Problem{Scope: scope, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (o *observation) addProblem(scope vswitch.Scope, format string, arguments ...any) {
+	o.problems = append(o.problems, newProblem(scope, format, arguments...))
+}
+
+func (o *observation) setAddresses(addresses map[entry.IP]net.Interface, database *database, datapathType string) {
+	var bridgeDevices []string
+	for _, bridge := range database.listBridges() {
+		for _, row := range database.listInterfaces(bridge) {
+			if bridge.getDatapathType() == datapathType && !row.isKernelDevice() {
+				bridgeDevices = append(bridgeDevices, row.Name)
+			}
+		}
+	}
+	o.addressDefects = make(map[entry.IP]string, len(addresses))
+	for address, device := range addresses {
+		switch {
+		case device.Flags&net.FlagRunning == 0:
+			o.addressDefects[address] = fmt.Sprintf("is on device %s, which is down", device.Name)
+		case datapathType == userspaceDatapath && !slices.Contains(bridgeDevices, device.Name):
+			o.addressDefects[address] = fmt.Sprintf("is on device %s, but the netdev datapath needs it on one of its bridges", device.Name)
+		default:
+			o.addressDefects[address] = ""
+		}
+	}
+}
+
+// judge returns the health of the observed host for requirements.
+func (o *observation) judge(requirements vswitch.Requirements) vswitch.Health {
+	health := vswitch.Health{Problems: slices.Clone(o.problems)}
+	if o.addressDefects != nil && requirements.TunnelIP != 0 {
+		defect, found := o.addressDefects[requirements.TunnelIP]
+		if !found {
+			defect = "is not an address of this host"
+		}
+		if defect != "" {
+			health.Problems = append(health.Problems, newProblem(vswitch.ScopeTunnel, "tunnel_ip %s %s", requirements.TunnelIP, defect))
+		}
+	}
+	groups := groupByPort(o.interfaces)
+	for _, port := range requirements.Ports {
+		if group := groups[port.Name]; group != nil {
+			health.Problems = append(health.Problems, listPortProblems(group, o.blockedPorts)...)
+		} else {
+			health.DetachedSlots = append(health.DetachedSlots, port.Slot)
+		}
+	}
+	slices.SortStableFunc(health.Problems, func(a, b vswitch.Problem) int { return cmp.Compare(a.Scope, b.Scope) })
+	return health
+}
+
+// updateHealth publishes the health after update has changed its inputs, and logs each problem's start and end.
+func (s *Switch) updateHealth(update func()) {
+	s.healthMutex.Lock()
+	defer s.healthMutex.Unlock()
+	update()
+	previous, next := s.health.Load(), s.observation.judge(s.requirements)
+	if reflect.DeepEqual(*previous, next) {
+		return
+	}
+	s.health.Store(&next)
+	for _, problem := range next.Problems {
+		if !slices.Contains(previous.Problems, problem) {
+			s.logger.Warn("found a problem", "problem", problem.Message)
+		}
+	}
+	for _, problem := range previous.Problems {
+		if !slices.Contains(next.Problems, problem) {
+			s.logger.Info("a problem has ended", "problem", problem.Message)
+		}
+	}
+}
+
+func (s *Switch) getRequirements() vswitch.Requirements {
+	s.healthMutex.Lock()
+	defer s.healthMutex.Unlock()
+	return s.requirements
+}
+
+// SetRequirements implements vswitch.Host.
+func (s *Switch) SetRequirements(requirements vswitch.Requirements) {
+	s.updateHealth(func() { s.requirements = requirements })
+	wait.Signal(s.maintenanceSignal)
+}
+
+// GetHealth implements vswitch.Host.
+func (s *Switch) GetHealth() *vswitch.Health { return s.health.Load() }
+
+// Inspect implements vswitch.Host. It runs the next maintenance pass early, so it reports only what that cannot repair.
+func (s *Switch) Inspect(requirements vswitch.Requirements) vswitch.Inspection {
+	observed := s.maintainHost(true)
+	return vswitch.Inspection{
+		Health: observed.judge(requirements), SetupChanges: observed.setupChanges,
+		UnknownInterfaces: listUnknownInterfaces(s.config.Bridge, observed.interfaces, requirements.Ports),
+	}
+}

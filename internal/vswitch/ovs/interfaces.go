@@ -1,0 +1,138 @@
+package ovs
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// attachedInterface is an interface and the Port row that attaches it to a bridge.
+type attachedInterface struct {
+	*interfaceRow
+	port *portRow
+}
+
+func (row *interfaceRow) getPortID() string { return row.ExternalIDs["iface-id"] }
+
+// getNumber returns the OpenFlow port number, or 0 if ovs-vswitchd has not opened the interface.
+func (row *interfaceRow) getNumber() uint32 {
+	if row.Number == nil {
+		return 0
+	}
+	return uint32(max(*row.Number, 0))
+}
+
+func (row *interfaceRow) isBindable() bool {
+	return row.getNumber() > 0 && row.getNumber() < vswitch.TunnelPort
+}
+
+func (row *interfaceRow) isDown() bool { return row.LinkState != nil && *row.LinkState == "down" }
+
+// isKernelDevice reports whether the host's network stack receives from the interface like from any other device.
+func (row *interfaceRow) isKernelDevice() bool { return row.Type == "" || row.Type == "system" }
+
+// isEndpoint reports whether the interface leads to a machine, as opposed to a tunnel or another bridge.
+func (row *interfaceRow) isEndpoint() bool {
+	return row.Type != "patch" && row.Options["remote_ip"] == ""
+}
+
+// getRank is highest for an interface that can carry traffic.
+func (row *interfaceRow) getRank() int {
+	switch {
+	case !row.isBindable():
+		return 0
+	case row.isDown():
+		return 1
+	}
+	return 2
+}
+
+// groupByPort returns the interfaces of each iface-id, the one to use first. A
+// live interface wins over a stale one; then the higher number, which is normally the newer.
+func groupByPort(interfaces []attachedInterface) map[entry.NameHash][]attachedInterface {
+	groups := map[entry.NameHash][]attachedInterface{}
+	for _, row := range interfaces {
+		if row.getPortID() != "" {
+			name := entry.HashPortName(row.getPortID())
+			groups[name] = append(groups[name], row)
+		}
+	}
+	for _, group := range groups {
+		slices.SortStableFunc(group, func(a, b attachedInterface) int {
+			return cmp.Or(cmp.Compare(b.getRank(), a.getRank()), cmp.Compare(b.getNumber(), a.getNumber()))
+		})
+	}
+	return groups
+}
+
+// getBindings maps each external_ids:iface-id to its OpenFlow port. The result
+// is incomplete while ovs-vswitchd has not yet examined an interface.
+func getBindings(interfaces []attachedInterface) (bindings vswitch.Bindings, isComplete bool) {
+	bindings = vswitch.Bindings{}
+	for name, group := range groupByPort(interfaces) {
+		if group[0].isBindable() {
+			bindings[name] = group[0].getNumber()
+		}
+	}
+	return bindings, !slices.ContainsFunc(interfaces, func(row attachedInterface) bool { return row.Number == nil && row.getPortID() != "" })
+}
+
+// explainDefect returns why the interface carries no traffic, or "".
+func (row attachedInterface) explainDefect(blockedPorts []uint32) string {
+	switch {
+	case row.Error != nil:
+		return fmt.Sprintf("interface %s is in error: %s", row.Name, *row.Error)
+	case row.Number == nil:
+		return fmt.Sprintf("ovs-vswitchd has not opened interface %s", row.Name)
+	case row.Name == tunnelName && *row.Number != vswitch.TunnelPort:
+		return fmt.Sprintf("interface %s has ofport %d, expected %d", row.Name, *row.Number, vswitch.TunnelPort)
+	case row.Name != tunnelName && !row.isBindable():
+		return fmt.Sprintf("interface %s has ofport %d, expected 1 to %d", row.Name, *row.Number, vswitch.TunnelPort-1)
+	case row.isDown():
+		return fmt.Sprintf("interface %s is down", row.Name)
+	case slices.Contains(blockedPorts, row.getNumber()):
+		return fmt.Sprintf("interface %s has the OpenFlow flag no-receive or no-forward", row.Name)
+	case row.port.IsProtected:
+		return fmt.Sprintf("interface %s has protected=true, which blocks its traffic with other protected ports", row.Name)
+	}
+	return ""
+}
+
+// listPortProblems judges the interfaces of one port, as groupByPort orders them.
+func listPortProblems(group []attachedInterface, blockedPorts []uint32) (problems []vswitch.Problem) {
+	used := group[0]
+	if defect := used.explainDefect(blockedPorts); defect != "" {
+		problems = append(problems, vswitch.Problem{Scope: vswitch.ScopePort, Port: used.getPortID(), Message: defect})
+	}
+	if len(group) > 1 {
+		var names []string
+		for _, row := range group {
+			names = append(names, row.Name)
+		}
+		problems = append(problems, vswitch.Problem{Scope: vswitch.ScopeSetup, Port: used.getPortID(),
+			Message: fmt.Sprintf("interfaces %s have the same iface-id; only %s is used", strings.Join(names, ", "), used.Name)})
+	}
+	return problems
+}
+
+// listUnknownInterfaces describes the live endpoints of the bridge that belong to none of ports.
+func listUnknownInterfaces(bridgeName string, interfaces []attachedInterface, ports []vswitch.LocalPort) (descriptions []string) {
+	isKnown := make(map[entry.NameHash]bool, len(ports))
+	for _, port := range ports {
+		isKnown[port.Name] = true
+	}
+	for _, row := range interfaces {
+		switch {
+		case row.Name == bridgeName || !row.isEndpoint() || row.getNumber() == 0:
+		case row.getPortID() == "":
+			descriptions = append(descriptions, row.Name+" (no iface-id)")
+		case !isKnown[entry.HashPortName(row.getPortID())]:
+			descriptions = append(descriptions, fmt.Sprintf("%s (iface-id %q)", row.Name, row.getPortID()))
+		}
+	}
+	return descriptions
+}

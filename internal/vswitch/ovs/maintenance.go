@@ -1,0 +1,174 @@
+package ovs
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// The database announces its changes. The other settings are polled.
+const (
+	// maintenanceInterval is for the host filter and the addresses.
+	maintenanceInterval = time.Second
+	// datapathInterval is longer, because the kernel walks a zone's connections to report its limit.
+	datapathInterval = 5 * time.Second
+)
+
+// maintenance is the state of maintainHost between its passes.
+type maintenance struct {
+	mutex  sync.Mutex
+	filter hostFilter
+	// The last examination of the datapath: its time, its inputs and its findings.
+	datapathTime time.Time
+	link         *link
+	ports        []vswitch.LocalPort
+	datapath     observation
+}
+
+func (s *Switch) maintainContinuously(ctx context.Context) {
+	for wait.SleepUntilSignal(ctx, maintenanceInterval, s.maintenanceSignal) {
+		s.maintainHost(false)
+	}
+}
+
+// maintainHost examines everything besides flows that forwarding depends on,
+// repairs it if the agent owns the bridge, and publishes the remaining problems.
+// Unless isComplete is set, it reuses recent findings about the datapath.
+func (s *Switch) maintainHost(isComplete bool) *observation {
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
+	observed, database, link := &observation{}, s.database.Load(), s.liveLink.Load()
+	defer s.updateHealth(func() { s.observation = observed })
+	bridge := database.getBridge()
+	if bridge == nil {
+		observed.addProblem(vswitch.ScopeSwitch, "bridge %s does not exist", s.config.Bridge)
+		return observed
+	}
+	isOwned := s.isOwned.Load()
+	if link == nil && (isOwned || planProtocol(bridge) == nil) {
+		observed.addProblem(vswitch.ScopeSwitch, "not connected to ovs-vswitchd")
+		observed.interfaces = database.listInterfaces(bridge)
+		return observed
+	}
+	if database.isClosed.Load() {
+		observed.addProblem(vswitch.ScopeSetup, "not connected to ovsdb-server, so new interfaces are not bound")
+	} else if isOwned {
+		if err := s.repairSettings(database, bridge); err != nil {
+			observed.addProblem(vswitch.ScopeSetup, "%v", err)
+		}
+	}
+	s.examineSettings(database, bridge, isOwned, observed)
+	// A pinned bridge has been adopted before. After a reboot its guests must not reach the host while no controller answers.
+	s.maintainNetworkStack(database, bridge, isOwned || s.GetState().Fence.IsPinned(), observed)
+	if isOwned {
+		findings := s.maintainDatapath(link, bridge, isComplete)
+		observed.problems, observed.blockedPorts = append(observed.problems, findings.problems...), findings.blockedPorts
+		tunnel, found := findTunnel(observed.interfaces)
+		if !found {
+			observed.addProblem(vswitch.ScopeTunnel, "Geneve port %s is missing", tunnelName)
+		} else if defect := tunnel.explainDefect(observed.blockedPorts); defect != "" {
+			observed.addProblem(vswitch.ScopeTunnel, "%s", defect)
+		}
+	}
+	return observed
+}
+
+// examineSettings records the state of the database after any repair.
+func (s *Switch) examineSettings(database *database, bridge *bridgeRow, isOwned bool, observed *observation) {
+	if repaired := database.getBridge(); repaired != nil {
+		bridge = repaired
+	}
+	observed.interfaces = database.listInterfaces(bridge)
+	observed.problems = append(observed.problems, listForeignSettingProblems(database, bridge)...)
+	flushing := planFlushingSettings(bridge)
+	for _, change := range slices.Concat(planProtocol(bridge), flushing, planSettings(bridge, observed.interfaces)) {
+		observed.setupChanges = append(observed.setupChanges, change.description)
+	}
+	for _, change := range flushing {
+		if isOwned {
+			observed.addProblem(vswitch.ScopeSetup, "a restart of ovs-vswitchd could connect all ports; when a short loss is acceptable, %s", change.description)
+		}
+	}
+}
+
+// maintainNetworkStack reads the host's addresses and, if mayFilter is set, closes the stack to the guests.
+func (s *Switch) maintainNetworkStack(database *database, bridge *bridgeRow, mayFilter bool, observed *observation) {
+	datapathType := bridge.getDatapathType()
+	if datapathType != kernelDatapath && datapathType != userspaceDatapath {
+		return // The dummy datapath has no kernel devices.
+	}
+	var devices []string
+	for _, row := range observed.interfaces {
+		if row.isKernelDevice() {
+			devices = append(devices, row.Name)
+		}
+	}
+	needsFilter := datapathType == userspaceDatapath
+	if needsFilter && !mayFilter {
+		observed.setupChanges = append(observed.setupChanges, "close the host's network stack to the bridge's interfaces")
+	}
+	err := runInSwitchNamespace(s.config.RunDirectory, func() error {
+		if needsFilter && mayFilter {
+			if err := s.maintenance.filter.setDevices(devices); err != nil {
+				observed.addProblem(vswitch.ScopeSetup, "guests can reach the host's network stack: write nftables table %s: %v", s.maintenance.filter.tableName, err)
+			}
+		}
+		addresses, err := listAddresses()
+		if err == nil {
+			observed.setAddresses(addresses, database, datapathType)
+		}
+		return err
+	})
+	if err != nil {
+		observed.addProblem(vswitch.ScopeSetup, "cannot examine the host's network stack: %v", err)
+	}
+}
+
+// maintainDatapath sets the conntrack limits and the fragment handling.
+func (s *Switch) maintainDatapath(link *link, bridge *bridgeRow, isComplete bool) observation {
+	m, ports := &s.maintenance, s.getRequirements().Ports
+	if !isComplete && link == m.link && slices.Equal(ports, m.ports) && time.Since(m.datapathTime) < datapathInterval {
+		return m.datapath
+	}
+	m.link, m.ports, m.datapath = link, ports, s.examineDatapath(link, datapath{s.config.RunDirectory, bridge.getDatapathType()}, ports)
+	m.datapathTime = time.Now()
+	return m.datapath
+}
+
+func (s *Switch) examineDatapath(link *link, target datapath, ports []vswitch.LocalPort) (findings observation) {
+	// An OpenFlow request to a stalled ovs-vswitchd would take much longer to fail.
+	if err := checkVersion(s.config.RunDirectory); err != nil {
+		findings.addProblem(vswitch.ScopeSwitch, "ovs-vswitchd does not answer: %v", err)
+		return findings
+	}
+	count, capacity, err := target.readConntrackUsage()
+	if err == nil && capacity > 0 { // A capacity of 0 is unlimited.
+		err = target.setZoneLimits(capacity, ports)
+		if count >= capacity-capacity/20 {
+			findings.addProblem(vswitch.ScopeSetup, "the conntrack table is at least 95%% full; at its capacity of %d, new connections are dropped", capacity)
+		}
+	}
+	if err != nil {
+		findings.addProblem(vswitch.ScopeSetup, "cannot limit the ports' connections: %v", err)
+	}
+	if err := target.enableReassembly(); err != nil {
+		findings.addProblem(vswitch.ScopeSetup, "cannot enable the reassembly of fragments: %v", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isChanged, err := link.ResetFragmentMode()
+	if isChanged {
+		s.logger.Info("changed a setting", "change", "set the fragment mode to normal")
+	}
+	if err == nil {
+		findings.blockedPorts, err = link.ListBlockedPorts()
+	}
+	if err != nil {
+		findings.addProblem(vswitch.ScopeSwitch, "cannot read the bridge's OpenFlow settings: %v", err)
+	}
+	return findings
+}

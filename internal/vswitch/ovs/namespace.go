@@ -1,0 +1,113 @@
+package ovs
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// runInSwitchNamespace calls function in the network namespace of ovs-vswitchd,
+// where its interfaces are. That is normally the agent's own.
+func runInSwitchNamespace(runDirectory string, function func() error) error {
+	processID, err := getSwitchProcessID(runDirectory)
+	if err != nil {
+		return fmt.Errorf("identify ovs-vswitchd: %w", err)
+	}
+	target, err := os.Open(fmt.Sprintf("/proc/%d/ns/net", processID))
+	if err != nil {
+		return fmt.Errorf("open the network namespace of ovs-vswitchd, which must be in the agent's PID namespace: %w", err)
+	}
+	defer target.Close()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	original, err := os.Open("/proc/thread-self/ns/net")
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	targetInfo, targetError := target.Stat()
+	originalInfo, originalError := original.Stat()
+	if err := errors.Join(targetError, originalError); err != nil {
+		return err
+	}
+	if os.SameFile(targetInfo, originalInfo) {
+		return function() // Unlike setns, this needs no CAP_SYS_ADMIN.
+	}
+	if err := unix.Setns(int(target.Fd()), unix.CLONE_NEWNET); err != nil {
+		return fmt.Errorf("enter the network namespace of ovs-vswitchd: %w", err)
+	}
+	defer func() {
+		if err := unix.Setns(int(original.Fd()), unix.CLONE_NEWNET); err != nil {
+			panic(fmt.Sprintf("return to the agent's network namespace: %v", err))
+		}
+	}()
+	return function()
+}
+
+// getSwitchProcessID asks the kernel, because the number in a stale pidfile may belong to any process.
+func getSwitchProcessID(runDirectory string) (int32, error) {
+	connection, err := dialControl(runDirectory)
+	if err != nil {
+		return 0, err
+	}
+	defer connection.Close()
+	file, err := connection.File()
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	credentials, err := unix.GetsockoptUcred(int(file.Fd()), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return 0, err
+	}
+	return credentials.Pid, nil
+}
+
+// listAddresses maps each IPv4 address of the calling thread's namespace to its
+// device. net.Interface.Addrs would dump all addresses once for each device.
+func listAddresses() (map[entry.IP]net.Interface, error) {
+	devices, err := net.Interfaces()
+	if err != nil {
+		return nil, err
+	}
+	dump, err := syscall.NetlinkRIB(syscall.RTM_GETADDR, syscall.AF_INET)
+	if err != nil {
+		return nil, err
+	}
+	messages, err := syscall.ParseNetlinkMessage(dump)
+	if err != nil {
+		return nil, err
+	}
+	addresses := map[entry.IP]net.Interface{}
+	for _, message := range messages {
+		if message.Header.Type != syscall.RTM_NEWADDR {
+			continue
+		}
+		attributes, err := syscall.ParseNetlinkRouteAttr(&message)
+		if err != nil {
+			return nil, err
+		}
+		deviceIndex := int(binary.NativeEndian.Uint32(message.Data[4:])) // ifaddrmsg.ifa_index.
+		position := slices.IndexFunc(devices, func(device net.Interface) bool { return device.Index == deviceIndex })
+		for _, attribute := range attributes {
+			if attribute.Attr.Type != syscall.IFA_LOCAL || position < 0 {
+				continue
+			}
+			// Of two devices with one address, one that is up counts.
+			address := entry.IP(binary.BigEndian.Uint32(attribute.Value))
+			if addresses[address].Flags&net.FlagUp == 0 {
+				addresses[address] = devices[position]
+			}
+		}
+	}
+	return addresses, nil
+}
