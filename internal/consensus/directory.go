@@ -4,13 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/checkpoint"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/durable"
 )
 
 const (
@@ -18,6 +17,9 @@ const (
 	logDirectoryName        = "log"
 	checkpointDirectoryName = "checkpoints"
 )
+
+// ErrCorrupt marks a failure from damage in the data directory. The next Start repairs it or sets it aside.
+var ErrCorrupt = schema.ErrCorrupt
 
 // dataDirectory is a locked, verified data directory.
 type dataDirectory struct {
@@ -33,7 +35,7 @@ type dataDirectory struct {
 // replaceCorrupt is set, the content moves to a subdirectory and the result is empty.
 func openDataDirectory(path string, options logstore.Options, replaceCorrupt bool) (*dataDirectory, error) {
 	fileSystem := options.FileSystem
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+	if err := durable.CreateDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(path, lockFileName))
@@ -72,21 +74,13 @@ func (d *dataDirectory) load() (err error) {
 	return nil
 }
 
-// quarantine keeps corrupt content for the operator, who may have no other copy.
 func (d *dataDirectory) quarantine(cause error) error {
-	fileSystem := d.options.FileSystem
-	target := fileSystem.PathJoin(d.path, "corrupt-"+time.Now().UTC().Format("20060102T150405.000000"))
+	target, err := logstore.Quarantine(d.options.FileSystem, d.path, logDirectoryName, checkpointDirectoryName)
+	if err != nil {
+		return fmt.Errorf("set aside the content, which has %v: %w", cause, err) //nolint:errorlint // Only err prevents the start.
+	}
 	d.options.Logger.Error("data directory is corrupt; continuing with an empty one", "moved_to", target, "error", cause)
-	if err := fileSystem.MkdirAll(target, 0o700); err != nil {
-		return err
-	}
-	for _, name := range []string{logDirectoryName, checkpointDirectoryName} {
-		err := fileSystem.Rename(fileSystem.PathJoin(d.path, name), fileSystem.PathJoin(target, name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return checkpoint.SyncDirectory(fileSystem, d.path)
+	return nil
 }
 
 func (d *dataDirectory) close() error { return errors.Join(d.log.Close(), d.lock.Close()) }

@@ -14,6 +14,8 @@ import (
 const (
 	transferTimeout      = 3 * time.Second
 	transferPollInterval = 2 * time.Millisecond
+	jointPollInterval    = 5 * time.Millisecond
+	selfRemovalTimeout   = time.Second
 )
 
 func encodeMember(member Member) *schema.Member {
@@ -98,7 +100,16 @@ func (n *Node) PromoteMember(ctx context.Context, name string) error {
 
 // RemoveMember removes the member name, unless the remaining voters would have no reachable majority.
 func (n *Node) RemoveMember(ctx context.Context, name string) error {
-	return n.submitChange(ctx, &schema.Change{Action: &schema.Change_Remove{Remove: name}})
+	err := n.submitChange(ctx, &schema.Change{Action: &schema.Change_Remove{Remove: name}})
+	// The quorum needs a removed voter until the joint membership has ended, so the
+	// caller must not stop it earlier. That voter itself may never learn of the end.
+	for startedAt := time.Now(); err == nil && (name != n.config.Name || time.Since(startedAt) < selfRemovalTimeout); {
+		if isJoint, _ := query(n, n.replica.IsJoint); !isJoint {
+			break
+		}
+		err = wait.Sleep(ctx, jointPollInterval)
+	}
+	return err
 }
 
 func (n *Node) submitChange(ctx context.Context, change *schema.Change) error {

@@ -55,6 +55,17 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	err := runOnce(ctx, config)
+	// Opening the data directory again repairs it or sets it aside. Damage that
+	// recurs within one process is the supervisor's and the operator's to handle.
+	if errors.Is(err, consensus.ErrCorrupt) && ctx.Err() == nil {
+		config.Logger.Error("restarting because the data directory is corrupt", "error", err)
+		err = runOnce(ctx, config)
+	}
+	return err
+}
+
+func runOnce(ctx context.Context, config Config) error {
 	sockets, err := openListeners(&config)
 	defer sockets.closeAll()
 	if err != nil {
@@ -63,13 +74,13 @@ func Run(ctx context.Context, config Config) error {
 	c := &controller{config: config, logger: config.Logger, startedAt: time.Now(), machine: newStateMachine()}
 	c.limits, c.sockets = newCallLimits(config.MaxConcurrentWrites), sockets
 	c.settingsChanged = make(chan struct{}, 1)
-	c.node, err = consensus.Start(consensus.Config{
+	c.node, err = startNode(ctx, consensus.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
 		StateMachine: c.machine, Logger: config.Logger,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 	})
-	if err != nil {
+	if c.node == nil {
 		return err
 	}
 	c.committer = newCommitter(c.node.StartProposals)
@@ -82,6 +93,30 @@ func Run(ctx context.Context, config Config) error {
 	c.api = c.newAPIServer()
 	c.machine.attach(c.hub, c.applySettings)
 	return errors.Join(c.serve(ctx, sockets), c.node.Close())
+}
+
+// startNode is consensus.Start, which a stalled disk can block. If ctx ends
+// first, it returns neither a node nor an error.
+func startNode(ctx context.Context, config consensus.Config) (*consensus.Node, error) {
+	var node *consensus.Node
+	started := make(chan error)
+	go func() {
+		var err error
+		node, err = consensus.Start(config)
+		select {
+		case started <- err:
+		case <-ctx.Done():
+			if err == nil {
+				_ = node.Close() // The process is exiting.
+			}
+		}
+	}()
+	select {
+	case err := <-started:
+		return node, err
+	case <-ctx.Done():
+		return nil, nil
+	}
 }
 
 func (c *controller) getCurrency() (staleness, currentFor time.Duration) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/durable"
 )
 
 const (
@@ -32,22 +33,11 @@ type Store struct {
 
 // Open opens or creates directory, and removes unfinished files.
 func Open(fileSystem vfs.FS, directory string) (*Store, error) {
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
 	s := &Store{fileSystem: fileSystem, directory: directory}
-	return s, errors.Join(
-		SyncDirectory(fileSystem, fileSystem.PathDir(directory)),
-		s.removeFiles(func(name string) bool { return strings.HasSuffix(name, temporarySuffix) }))
-}
-
-// SyncDirectory makes the names in directory durable.
-func SyncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return s, s.removeFiles(func(name string) bool { return strings.HasSuffix(name, temporarySuffix) })
 }
 
 func (s *Store) getPath(index uint64) string {
@@ -97,7 +87,7 @@ func (s *Store) createFile(ctx context.Context, index uint64, writeContent func(
 	if err != nil {
 		return 0, errors.Join(err, s.fileSystem.Remove(path))
 	}
-	return output.byteCount, SyncDirectory(s.fileSystem, s.directory)
+	return output.byteCount, durable.SyncDirectory(s.fileSystem, s.directory)
 }
 
 type cancelableWriter struct {

@@ -5,12 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
@@ -22,6 +18,8 @@ const (
 	entryPrefix   = 'e'
 	// An entry's value is its term, its type and its data.
 	entryValueHeaderSize = 9
+	// loadBytes bounds one read of a pass over the whole log.
+	loadBytes = 4 << 20
 )
 
 // These keys sort after all entries, so a flushed table overlaps only the one before it.
@@ -32,71 +30,10 @@ var (
 
 // Store is an open log. ReadEntries may run concurrently with Write.
 type Store struct {
-	db *pebble.DB
+	db          *pebble.DB
+	fatalErrors <-chan error
 	// The stored entries are those in (compactedIndex, lastIndex].
 	compactedIndex, lastIndex uint64
-}
-
-// Options configures a Store.
-type Options struct {
-	FileSystem vfs.FS
-	Logger     *slog.Logger
-	// OnFailure receives an unrecoverable error from a background goroutine.
-	OnFailure func(error)
-}
-
-// Open opens or creates the store in directory, and reads and checks all of it.
-// Damage is reported as schema.ErrCorrupt.
-func Open(directory string, options Options) (*Store, replica.Disk, error) {
-	store, disk, err := openOnce(directory, options)
-	if err != nil || disk.State.Sequence > 0 {
-		return store, disk, err
-	}
-	// Pebble creates a new store's first WAL before it raises the format version,
-	// so that WAL lacks the sync offsets that expose damage. Reopening replaces it.
-	if err := store.Close(); err != nil {
-		return nil, disk, err
-	}
-	return openOnce(directory, options)
-}
-
-func openOnce(directory string, options Options) (*Store, replica.Disk, error) {
-	pebbleOptions := &pebble.Options{
-		FS: options.FileSystem,
-		// Earlier formats take damage in the middle of the WAL for its end, and drop what follows.
-		FormatMajorVersion:          pebble.FormatWALSyncChunks,
-		MemTableSize:                16 << 20,
-		MemTableStopWritesThreshold: 8,
-		L0StopWritesThreshold:       1000,
-		Logger:                      pebbleLogger{options},
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { options.OnFailure(fmt.Errorf("log store: %w", err)) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				options.Logger.Error("log store is corrupt", "path", info.Path)
-			},
-		},
-	}
-	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(directory, pebbleOptions)
-	if err != nil {
-		return nil, replica.Disk{}, classifyError(err)
-	}
-	store := &Store{db: db}
-	disk, err := store.load()
-	if err != nil {
-		return nil, replica.Disk{}, errors.Join(err, db.Close())
-	}
-	store.compactedIndex, store.lastIndex = disk.State.CompactedIndex, disk.State.LastIndex
-	return store, disk, nil
-}
-
-// classifyError takes every failure for corruption, except a system error other than a missing file.
-func classifyError(err error) error {
-	var errno syscall.Errno
-	if errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", schema.ErrCorrupt, err)
 }
 
 func (s *Store) load() (replica.Disk, error) {
@@ -119,13 +56,14 @@ func (s *Store) load() (replica.Disk, error) {
 	}
 	disk.Log = replica.NewLog(disk.State.CompactedIndex, disk.State.CompactedTerm)
 	for index := disk.State.CompactedIndex + 1; index <= disk.State.LastIndex; {
-		entries, err := s.ReadEntries(index, disk.State.LastIndex+1, 4<<20)
+		entries, err := s.ReadEntries(index, disk.State.LastIndex+1, loadBytes)
 		if err != nil {
 			return disk, classifyError(err)
 		}
 		for _, entry := range entries {
+			// The entry has passed Pebble's checksum, so it is as it was written.
 			if _, err := schema.DecodeEntry(entry); err != nil {
-				return disk, classifyError(err)
+				return disk, fmt.Errorf("log entry %d may be of a later release: %w", entry.GetIndex(), err)
 			}
 			disk.Log.Append(entry)
 		}
@@ -230,21 +168,22 @@ func (s *Store) addWrite(batch *pebble.Batch, write *replica.Write) error {
 	return err
 }
 
-// Close closes the store.
-func (s *Store) Close() error { return s.db.Close() }
-
-type pebbleLogger struct{ Options }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.Logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.Logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return: Pebble would continue as if the operation had succeeded.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.OnFailure(errors.New("log store: " + fmt.Sprintf(format, arguments...)))
-	select {}
+// Close closes the store. It does not wait for Pebble after a fatal error, which leaves a lock held.
+func (s *Store) Close() error {
+	closed := make(chan error, 1)
+	go func() {
+		// Pebble panics on some failures of the last WAL write.
+		defer func() {
+			if value := recover(); value != nil {
+				closed <- fmt.Errorf("close the log store: %v", value)
+			}
+		}()
+		closed <- s.db.Close()
+	}()
+	select {
+	case err := <-closed:
+		return err
+	case err := <-s.fatalErrors:
+		return err
+	}
 }

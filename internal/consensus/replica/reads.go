@@ -14,6 +14,9 @@ const (
 	PromptTimeout = 100 * time.Millisecond
 	// confirmationInterval is the least time between confirmations that no caller waits for.
 	confirmationInterval = 5 * time.Millisecond
+	// confirmationTimeout is the time after which an unanswered ReadIndex is repeated. Raft
+	// may lose one, as when the only other voter is removed before it acknowledges.
+	confirmationTimeout = 50 * time.Millisecond
 )
 
 // Read is a linearizable read barrier.
@@ -54,12 +57,15 @@ type readState struct {
 	needsReadRound    bool
 	currency          Currency
 
-	// confirming holds the requests that confirmation number confirmationCount will answer.
-	confirming         []confirmingRequest
-	confirmationCount  uint64
-	nextConfirmationAt time.Duration
-	hasReadRequests    bool
-	hasUrgentRequests  bool
+	// confirming holds the requests that any confirmation from number firstConfirmation
+	// to confirmationCount answers: each of those started after all of them had arrived.
+	confirming          []confirmingRequest
+	firstConfirmation   uint64
+	retryConfirmationAt time.Duration
+	confirmationCount   uint64
+	nextConfirmationAt  time.Duration
+	hasReadRequests     bool
+	hasUrgentRequests   bool
 }
 
 type confirmingRequest struct {
@@ -163,7 +169,14 @@ func (r *Replica) receiveReadRequest(from *peer, request *schema.ReadRequest) {
 // confirmReads starts one Raft ReadIndex for all waiting requests, and returns its next deadline.
 // It waits for a commit in this term, which Raft omits when it is the only voter.
 func (r *Replica) confirmReads() time.Duration {
-	if !r.hasReadRequests || len(r.confirming) > 0 || r.committedTerm != r.term {
+	if len(r.confirming) > 0 {
+		// The tick wakes the loop often enough for the retry.
+		if r.now >= r.retryConfirmationAt && r.raft != nil {
+			r.requestReadIndex()
+		}
+		return never
+	}
+	if !r.hasReadRequests || r.committedTerm != r.term {
 		return never
 	}
 	if !r.hasUrgentRequests && r.now < r.nextConfirmationAt {
@@ -177,14 +190,20 @@ func (r *Replica) confirmReads() time.Duration {
 	}
 	r.hasReadRequests, r.hasUrgentRequests = false, false
 	r.nextConfirmationAt = r.now + confirmationInterval
-	r.confirmationCount++
-	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.confirmationCount))
+	r.firstConfirmation = r.confirmationCount + 1
+	r.requestReadIndex()
 	return never
+}
+
+func (r *Replica) requestReadIndex() {
+	r.confirmationCount++
+	r.retryConfirmationAt = r.now + confirmationTimeout
+	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.confirmationCount))
 }
 
 func (r *Replica) answerReads(states []raft.ReadState) {
 	for _, state := range states {
-		if decodeCounter(state.RequestCtx) != r.confirmationCount {
+		if decodeCounter(state.RequestCtx) < r.firstConfirmation {
 			continue
 		}
 		for _, waiting := range r.confirming {

@@ -1,0 +1,214 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/durable"
+)
+
+// backgroundRetryDelay paces Pebble, which repeats a failed flush or compaction at once and without end.
+const backgroundRetryDelay = 100 * time.Millisecond
+
+// Options configures a Store.
+type Options struct {
+	FileSystem vfs.FS
+	Logger     *slog.Logger
+	// OnFailure receives an unrecoverable error, possibly from a background
+	// goroutine. If it wraps schema.ErrCorrupt, the next Open finds the damage.
+	OnFailure func(error)
+}
+
+// Open opens or creates the store in directory, and reads and checks all of it.
+// It repairs damage that affects only deleted entries. Other damage is reported
+// as schema.ErrCorrupt, and leaves the files as they are.
+func Open(directory string, options Options) (*Store, replica.Disk, error) {
+	if err := checkPebbleFormat(options.FileSystem, directory); err != nil {
+		return nil, replica.Disk{}, err
+	}
+	disk, err := inspect(directory, options)
+	if err != nil {
+		return nil, replica.Disk{}, err
+	}
+	store, err := openForWriting(directory, options, disk.State.Sequence == 0)
+	if err != nil {
+		return nil, replica.Disk{}, err
+	}
+	store.compactedIndex, store.lastIndex = disk.State.CompactedIndex, disk.State.LastIndex
+	return store, disk, nil
+}
+
+// checkPebbleFormat tells a later release's store from a corrupt one. Pebble's own error has no type.
+func checkPebbleFormat(fileSystem vfs.FS, directory string) error {
+	// pebble.Open reports a marker that is absent or unreadable.
+	marker, _ := atomicfs.ReadMarker(fileSystem, directory, "format-version")
+	version, err := strconv.ParseUint(marker, 10, 64)
+	if err == nil && version > uint64(pebble.FormatNewest) {
+		return fmt.Errorf("the log has Pebble format %d, and this release reads up to %d: a later release wrote it", version, pebble.FormatNewest)
+	}
+	return nil
+}
+
+// inspect loads the store in read-only mode, in which no flush or compaction
+// runs. It also reads the deleted entries: a compaction would fail on their damage at every start.
+func inspect(directory string, options Options) (replica.Disk, error) {
+	if err := finishRebuild(options.FileSystem, directory); err != nil {
+		return replica.Disk{}, err
+	}
+	if err := durable.CreateDirectory(options.FileSystem, directory); err != nil {
+		return replica.Disk{}, err
+	}
+	readOnly := options
+	readOnly.OnFailure = func(error) {} // The read that meets the failure returns it.
+	store, err := openPebble(directory, readOnly, true)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return replica.NewEmptyDisk(), nil
+	} else if err != nil {
+		return replica.Disk{}, classifyError(err)
+	}
+	disk, err := store.load()
+	if err != nil {
+		return disk, errors.Join(err, store.Close())
+	}
+	damage := store.db.CheckLevels(nil)
+	if damage == nil {
+		return disk, store.Close()
+	}
+	if damage = classifyError(damage); !errors.Is(damage, schema.ErrCorrupt) {
+		return disk, errors.Join(damage, store.Close())
+	}
+	return disk, rebuild(store, disk, directory, options, damage)
+}
+
+func openForWriting(directory string, options Options, isNew bool) (*Store, error) {
+	store, err := openPebble(directory, options, false)
+	if err != nil || !isNew {
+		return store, err
+	}
+	// Pebble creates a new store's first WAL before it raises the format version,
+	// so that WAL lacks the sync offsets that expose damage. Reopening replaces it.
+	if err := store.Close(); err != nil {
+		return nil, err
+	}
+	return openPebble(directory, options, false)
+}
+
+// openPebble returns at the first background failure. pebble.Open waits for a
+// flush of the replayed WAL, and repeats it for as long as it fails.
+func openPebble(directory string, options Options, isReadOnly bool) (*Store, error) {
+	events := &pebbleEvents{Options: options, failures: make(chan error, 1), fatalErrors: make(chan error, 1)}
+	pebbleOptions := &pebble.Options{
+		FS:       vfs.OnDiskFull(options.FileSystem, events.reportFullDisk),
+		ReadOnly: isReadOnly,
+		// Earlier formats take damage in the middle of the WAL for its end, and drop what follows.
+		FormatMajorVersion:          pebble.FormatWALSyncChunks,
+		MemTableSize:                16 << 20,
+		MemTableStopWritesThreshold: 8,
+		L0StopWritesThreshold:       1000,
+		Logger:                      events,
+		EventListener:               &pebble.EventListener{BackgroundError: events.reportBackgroundError, DataCorruption: events.reportCorruption},
+	}
+	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	store, opened := &Store{fatalErrors: events.fatalErrors}, make(chan error, 1)
+	go func() {
+		var err error
+		store.db, err = pebble.Open(directory, pebbleOptions)
+		events.isOpen.Store(true)
+		opened <- err
+	}()
+	select {
+	case err := <-opened:
+		if err != nil {
+			return nil, err
+		}
+		return store, nil
+	case failure := <-events.failures:
+		go func() {
+			if <-opened == nil {
+				_ = store.Close() // The caller has the first error.
+			}
+		}()
+		return nil, failure
+	}
+}
+
+// classifyError takes every failure for corruption, except a system error other than a missing file.
+func classifyError(err error) error {
+	var errno syscall.Errno
+	if errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", schema.ErrCorrupt, err)
+}
+
+// pebbleEvents is the pebble.Logger and the event listener of one open database.
+type pebbleEvents struct {
+	Options
+	// Each channel keeps its first error. failures also receives the fatal ones.
+	failures, fatalErrors chan error
+	isOpen                atomic.Bool
+}
+
+func offerError(errs chan<- error, err error) {
+	select {
+	case errs <- err:
+	default:
+	}
+}
+
+func (e *pebbleEvents) reportFailure(err error) {
+	err = fmt.Errorf("log store: %w", err)
+	offerError(e.failures, err)
+	e.OnFailure(err)
+}
+
+func (e *pebbleEvents) reportBackgroundError(err error) {
+	if pebble.IsCorruptionError(err) {
+		err = fmt.Errorf("%w: %w", schema.ErrCorrupt, err)
+	}
+	e.reportFailure(err)
+	time.Sleep(backgroundRetryDelay)
+}
+
+// reportFullDisk does not return into pebble.Open. If that fails late, it
+// frees caches that its compactions still use, and they panic.
+func (e *pebbleEvents) reportFullDisk() {
+	if !e.isOpen.Load() {
+		e.reportFatalError(syscall.ENOSPC)
+	}
+}
+
+func (e *pebbleEvents) reportCorruption(info pebble.DataCorruptionInfo) {
+	e.reportFailure(fmt.Errorf("%w in %s: %w", schema.ErrCorrupt, info.Path, info.Details))
+}
+
+func (e *pebbleEvents) Infof(format string, arguments ...any) {
+	e.Logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (e *pebbleEvents) Errorf(format string, arguments ...any) {
+	e.Logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble would continue as if the operation had succeeded.
+func (e *pebbleEvents) Fatalf(format string, arguments ...any) {
+	e.reportFatalError(fmt.Errorf(format, arguments...))
+}
+
+func (e *pebbleEvents) reportFatalError(err error) {
+	offerError(e.fatalErrors, err)
+	e.reportFailure(err)
+	select {}
+}
