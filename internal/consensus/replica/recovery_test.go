@@ -87,6 +87,14 @@ func TestOutvotingLetsAFormerSingleVoterFork(t *testing.T) {
 	require.ErrorContains(t, catchPanic(func() error { s.runFor(time.Second); return nil }), "is lost: node-00 applied")
 }
 
+// writeToFork proposes commands that the history does not record.
+func (n *simulatedNode) writeToFork(writeCount int) {
+	for range writeCount {
+		n.runStep(func() { n.replica.Propose(&Proposal{Command: []byte("fork"), Finish: func([]byte, error) {}}) })
+		n.runFor(10 * time.Millisecond)
+	}
+}
+
 func TestForkWithdrawsOnceItMeetsTheCluster(t *testing.T) {
 	// With many writes the fork's commit index passes the cluster's membership.
 	for _, forkWriteCount := range []int{0, 100} {
@@ -96,10 +104,7 @@ func TestForkWithdrawsOnceItMeetsTheCluster(t *testing.T) {
 		first.start()
 		s.runFor(recoveryTimeout)
 		require.Equal(t, first.name, first.replica.GetStatus().Leader, "nothing shows that the disk is old")
-		for range forkWriteCount {
-			first.runStep(func() { first.replica.Propose(&Proposal{Command: []byte("fork"), Finish: func([]byte, error) {}}) })
-			s.runFor(10 * time.Millisecond)
-		}
+		first.writeToFork(forkWriteCount)
 		s.partition()
 		requireWaiting(t, s, first, "diverged")
 		require.True(t, first.disk.state.IsDiverged)
@@ -113,6 +118,7 @@ func TestRebootedForkDoesNotJoinWithItsLog(t *testing.T) {
 	s.partition(first)
 	first.start()
 	s.runFor(recoveryTimeout)
+	first.writeToFork(2) // The second write makes the commit of the first durable.
 	first.powerOff()
 	s.partition()
 	first.start()
