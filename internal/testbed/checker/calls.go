@@ -110,16 +110,17 @@ func (c *checker) checkMajorityLosses() {
 				c.violations.addf(KindNoMajority, "a read of register %q was answered %s into an interval without a majority",
 					call.Register, call.Returned.Sub(loss.Start))
 			}
-			if !loss.RefusalExpected || call.Sent < detected || call.Sent > lastRefusable {
+			isAnswerable := call.Controller == "" && loss.RefusalExpected || slices.Contains(loss.Responsive, call.Controller)
+			if !isAnswerable || call.Sent < detected || call.Sent > lastRefusable {
 				continue
 			}
 			probeCount++
 			if duration := call.Returned.Sub(call.Sent); call.Write && (call.Outcome != history.Refused || duration > refusalBound) {
-				c.violations.addf(KindNotRefused, "a write sent %s after the loss of the majority was %s after %s, expected refused within %s",
-					call.Sent.Sub(loss.Start), call.Outcome, duration, refusalBound)
+				c.violations.addf(KindNotRefused, "a write sent to %s %s after the loss of the majority was %s after %s, expected refused within %s",
+					cmp.Or(call.Controller, "the cluster"), call.Sent.Sub(loss.Start), call.Outcome, duration, refusalBound)
 			}
 		}
-		if loss.RefusalExpected && probeCount == 0 && lastRefusable.Sub(detected) > 3*refusalBound {
+		if (loss.RefusalExpected || len(loss.Responsive) > 0) && probeCount == 0 && lastRefusable.Sub(detected) > 3*refusalBound {
 			c.violations.addf(KindMissingEvidence, "the probe sent no call during the %s without a majority", loss.End.Sub(loss.Start))
 		}
 	}

@@ -39,6 +39,7 @@ func Check(run *history.Run, options Options) *Result {
 	c.indexEvidence()
 	c.orderCalls()
 	c.checkMajorityLosses()
+	c.checkAvailability()
 	var background sync.WaitGroup
 	background.Go(c.checkRegisters)
 
@@ -59,6 +60,7 @@ func Check(run *history.Run, options Options) *Result {
 	background.Wait()
 
 	c.summarizeDeliveries()
+	c.checkWaits()
 	c.result.Coverage.RegisterCalls = len(run.Registers)
 	c.result.Violations, c.result.ViolationCounts = c.violations.listExamples(), c.violations.counts
 	return &c.result

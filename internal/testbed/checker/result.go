@@ -29,6 +29,8 @@ const (
 	KindUndeliveredChange Kind = "undelivered_change"
 	KindRejectedChange    Kind = "rejected_change"
 	KindNotLinearizable   Kind = "not_linearizable"
+	KindUnavailable       Kind = "unavailable"
+	KindPrematureWait     Kind = "premature_wait"
 	KindRedundantWrite    Kind = "redundant_write"
 	KindFenceRegression   Kind = "fence_regression"
 	KindSupersededEpoch   Kind = "superseded_epoch"
@@ -43,6 +45,7 @@ const (
 
 var promises = map[Kind]string{
 	KindLostChange: "P1", KindLateChange: "P1", KindUndeliveredChange: "P1", KindRejectedChange: "P1", KindNotLinearizable: "P1",
+	KindUnavailable: "P1", KindPrematureWait: "P1",
 	KindRedundantWrite:  "P2",
 	KindFenceRegression: "P3", KindSupersededEpoch: "P3",
 	KindStaleSnapshot: "P4", KindWrongTable: "P4", KindWrongForwarding: "P4",
@@ -108,6 +111,7 @@ type Coverage struct {
 	Batches          int `json:"batches"`
 	RecompiledTables int `json:"recompiled_tables"`
 	RegisterCalls    int `json:"register_calls"`
+	Waits            int `json:"waits"`
 	RefusedWrites    int `json:"refused_writes"`
 	TracedPackets    int `json:"traced_packets"`
 	DeliveredPackets int `json:"delivered_packets"`

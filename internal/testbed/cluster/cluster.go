@@ -48,6 +48,7 @@ type Options struct {
 	Underlay []*underlay.Host
 	// InterceptSyncs enables Controller.DelaySyncs, and makes each sync a little slower.
 	InterceptSyncs bool
+	Disk           DiskOptions
 	// OnReserved, if set, is called once no other launcher can be using
 	// Directory, before any controller starts.
 	OnReserved func()
@@ -126,9 +127,7 @@ func (c *Cluster) prepareControllers(ctx context.Context, options Options) (err 
 			controller.Host = options.Underlay[index]
 			controller.preparations = append(controller.preparations, controller.Host.Namespace.MoveThread)
 		}
-		if options.InterceptSyncs {
-			controller.preparations = append(controller.preparations, controller.syncDelay.Install)
-		}
+		controller.configureDisk(options.Disk, options.InterceptSyncs)
 		c.Controllers = append(c.Controllers, controller)
 	}
 	if c.HTTPClient, err = c.Topology.NewAdminHTTPClient(); err != nil {

@@ -33,6 +33,7 @@ type Controller struct {
 
 	preparations []func() error
 	syncDelay    process.SyncDelay
+	disk         simulatedDisk
 
 	mutex      sync.Mutex
 	process    *process.Process
@@ -45,6 +46,9 @@ func (c *Controller) Start() error {
 	defer c.mutex.Unlock()
 	if c.process != nil && c.process.IsRunning() {
 		return fmt.Errorf("%s is already running", c.Name)
+	}
+	if err := c.disk.beginObservation(c.DataDirectory); err != nil {
+		return err
 	}
 	started, err := process.StartPrepared(c.preparations, c.Command, c.LogFile)
 	if err != nil {
@@ -103,11 +107,11 @@ func (c *Controller) DelaySyncs(delay time.Duration) (undo func() error) {
 	return func() error { remove(); return nil }
 }
 
-// PowerOff kills the controller and removes its runtime directory. With a
-// following Start it is a reboot.
+// PowerOff kills the controller and removes its runtime directory, and with
+// DiskOptions.LosesUnsyncedWrites those writes. With a following Start it is a reboot.
 func (c *Controller) PowerOff() error {
 	c.Kill()
-	return os.RemoveAll(c.RuntimeDirectory)
+	return errors.Join(c.disk.dropUnsyncedWrites(c.DataDirectory), os.RemoveAll(c.RuntimeDirectory))
 }
 
 // WipeDisk kills the controller and empties its data directory.

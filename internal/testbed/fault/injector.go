@@ -197,7 +197,8 @@ func (i *Injector) applyAction(ctx context.Context, action Action, controller *c
 	case CorruptDisk:
 		return controller.Start, controller.CorruptDisk()
 	case RestoreOldDisk:
-		return controller.Start, controller.RestoreDisk()
+		// A machine is restored by a reboot, so no runtime record gives the old disk away.
+		return controller.Start, errors.Join(controller.PowerOff(), controller.RestoreDisk())
 	case PowerOff:
 		controller.Pause()
 		return func() error { return errors.Join(controller.PowerOff(), controller.Start()) }, nil

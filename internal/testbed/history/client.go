@@ -70,6 +70,8 @@ const (
 // after it returns.
 type RegisterCall struct {
 	Client int
+	// Controller names the one controller that the call went to. It is empty for a call through the Go client.
+	Controller string
 	// Register is the ID of a security rule of ProbeGroup.
 	Register string
 	Write    bool
@@ -99,6 +101,15 @@ type MajorityLoss struct {
 	// RefusalExpected says that every controller was either dead or responsive,
 	// so that a client could learn that its write was refused.
 	RefusalExpected bool
+	// Responsive names the probed controllers that ran throughout, partitioned or
+	// not. Each must refuse the writes that are sent to it directly.
+	Responsive []string
+}
+
+// Wait is a WaitForVersion call that reported the version of a Call as reached.
+type Wait struct {
+	Version  uint64
+	Returned Time
 }
 
 // Grant is an epoch that the cluster reported for a hypervisor.
@@ -115,6 +126,7 @@ type Run struct {
 	// except those of Registers.
 	Calls     []Call
 	Registers []RegisterCall
+	Waits     []Wait
 	// Hypervisors names those that had an agent. Each must have a SwitchLog.
 	Hypervisors []string
 	Switches    []SwitchLog

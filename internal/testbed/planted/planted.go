@@ -1,6 +1,6 @@
 // Package planted gives a run one known defect, to prove that the checker
 // catches it. Each defect wraps the unmodified product from outside, at the
-// switch or at the API, so none is reachable from the agent or controller commands.
+// switch, the API or the disk, so none is reachable from the agent or controller commands.
 package planted
 
 import (
@@ -36,7 +36,7 @@ const (
 // ConfigureAgent plants defect in config, whose Switch must be a *history.Recorder.
 // It leaves config unchanged for a defect that is not an agent's.
 func ConfigureAgent(defect Defect, config *agent.Config) error {
-	if defect == "" || defect == AcknowledgeBeforeCommit {
+	if defect == "" || defect.isInController() {
 		return nil
 	}
 	recorder, isRecorder := config.Switch.(*history.Recorder)

@@ -9,6 +9,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
+	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
@@ -37,6 +38,8 @@ func TestEachDefectIsCaught(t *testing.T) {
 		planted.ApplyBeforeEnd:          {checker.KindWrongTable},
 		planted.LaggingReplica:          {checker.KindStaleSnapshot, checker.KindFenceRegression},
 		planted.NoFencing:               {checker.KindSupersededEpoch, checker.KindFenceRegression},
+		planted.StaleList:               {checker.KindNoMajority},
+		planted.PrematureWait:           {checker.KindPrematureWait},
 		planted.AcknowledgeBeforeCommit: {checker.KindNoMajority, checker.KindLostChange},
 	} {
 		t.Run(cmp.Or(string(defect), "none"), func(t *testing.T) {
@@ -54,6 +57,41 @@ func TestEachDefectIsCaught(t *testing.T) {
 				if result.ViolationCounts[kind] == 0 {
 					t.Errorf("no violation of kind %s among %v", kind, result.Violations)
 				}
+			}
+		})
+	}
+}
+
+// These defects need the faults of a scenario. The runner's tests run the same scenarios without them.
+func TestEachDefectOfAScenarioIsCaught(t *testing.T) {
+	profile, err := workload.ParseProfile("nalora-0.01x")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for defect, tested := range map[planted.Defect]struct {
+		scenario string
+		expected checker.Kind
+	}{
+		planted.UnsyncedLog: {"power-loss", checker.KindLostChange},
+		planted.SlowRestart: {"power-loss", checker.KindUnavailable},
+		planted.SlowRefusal: {"majority-partition", checker.KindNotRefused},
+	} {
+		t.Run(string(defect), func(t *testing.T) {
+			clustertest.RunInParallel(t)
+			selected, err := scenario.Find(tested.scenario)
+			if err != nil {
+				t.Fatal(err)
+			}
+			result, err := runner.Run(t.Context(), runner.Options{
+				Profile: profile, Scenario: selected, Seed: 1, Rate: 50, Defect: defect,
+				Local: runner.LocalOptions{Binary: clustertest.GetBinary(t), VoterCount: 3},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("violations: %v", result.ViolationCounts)
+			if result.ViolationCounts[tested.expected] == 0 {
+				t.Errorf("no violation of kind %s among %v", tested.expected, result.Violations)
 			}
 		})
 	}

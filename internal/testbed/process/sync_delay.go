@@ -14,8 +14,10 @@ import (
 
 // notification is the kernel's struct seccomp_notif.
 type notification struct {
-	id uint64
-	_  [72]byte
+	id        uint64
+	threadID  uint32
+	_         [20]byte
+	arguments [6]uint64
 }
 
 // response is the kernel's struct seccomp_notif_resp.
@@ -27,7 +29,14 @@ type response struct {
 
 // SyncDelay makes the disk of a child slow. It needs Linux 5.19. Other system
 // calls than fsync and fdatasync do not leave the kernel, as they would under ptrace.
-type SyncDelay struct{ nanoseconds atomic.Int64 }
+type SyncDelay struct {
+	// OnSync, if set, is called concurrently, after the delay and before the sync proceeds.
+	OnSync      func(SyncCall)
+	nanoseconds atomic.Int64
+}
+
+// SyncCall is an fsync or fdatasync that a child is about to perform.
+type SyncCall struct{ ThreadID, Descriptor int }
 
 // Add adds delay to every later sync, until undo is called.
 func (d *SyncDelay) Add(delay time.Duration) (undo func()) {
@@ -73,6 +82,9 @@ func (d *SyncDelay) serveListener(listener uintptr) {
 		if descriptors[0].Revents&unix.POLLIN != 0 && callListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) {
 			responses.Go(func() {
 				time.Sleep(time.Duration(d.nanoseconds.Load()))
+				if d.OnSync != nil {
+					d.OnSync(SyncCall{ThreadID: int(call.threadID), Descriptor: int(call.arguments[0])})
+				}
 				callListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}))
 			})
 		}

@@ -15,7 +15,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/load"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
-	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -61,7 +60,8 @@ func (r *run) driveLoad(ctx context.Context) error {
 	defer abandonCalls()
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
-	generator := load.NewGenerator(pool)
+	sampler := waitSampler{pool, make(chan uint64)}
+	generator := load.NewGenerator(sampler)
 	if r.Replay != nil {
 		generator.ConflictTimeout = replayConflictTimeout
 	}
@@ -72,7 +72,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 		r.evidence.Calls = append(r.evidence.Calls, calls...)
 	})
 	if !r.Scenario.Idle {
-		group.Go(func() { r.evidence.Registers = workload.RunProbe(loadContext, pool.clients[0]) })
+		group.Go(func() { r.runProbes(loadContext, sampler) })
 	}
 	group.Go(func() { r.logProgress(loadContext, generator) })
 	var longestStall time.Duration

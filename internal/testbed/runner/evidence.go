@@ -18,6 +18,9 @@ import (
 const (
 	// settleTimeout is longer than the delivery bound, so a change that is still missing after it is a violation.
 	settleTimeout = 6 * time.Second
+	// A restarted controller gets this long to load its state, which suspends the promises that need it.
+	baseStartAllowance        = 3 * time.Second
+	startAllowancePerResource = 5 * time.Microsecond
 	// collectionTimeout bounds the transfer of all evidence.
 	collectionTimeout = 10 * time.Minute
 )
@@ -75,7 +78,9 @@ func (r *run) listResources(ctx context.Context) error {
 // addFaultsToEvidence tells the checker when promises were suspended, and when writes had to be refused.
 func (r *run) addFaultsToEvidence() {
 	voterCount := r.topology.GetVoterCount()
-	for _, loss := range fault.FindPossibleMajorityLoss(r.events, voterCount) {
+	startAllowance := baseStartAllowance + time.Duration(len(r.workload.Initial))*startAllowancePerResource
+	limited := fault.LimitOutages(r.events, voterCount, startAllowance)
+	for _, loss := range fault.FindPossibleMajorityLoss(limited, voterCount) {
 		r.evidence.Outages = append(r.evidence.Outages, history.Outage{Start: r.toRecordTime(loss.Start), End: r.toRecordTime(loss.End)})
 	}
 	for _, event := range r.events {
@@ -86,12 +91,20 @@ func (r *run) addFaultsToEvidence() {
 		}
 	}
 	for _, loss := range fault.FindCertainMajorityLoss(r.events, voterCount) {
-		leavesSilence := func(event fault.Event) bool {
-			return event.Controller != "" && !event.Action.IsCrash() && event.Start.Before(loss.End) && event.End.After(loss.Start)
+		recorded := history.MajorityLoss{Start: r.toRecordTime(loss.Start), End: r.toRecordTime(loss.End), RefusalExpected: true}
+		unresponsive := map[string]bool{}
+		for _, event := range limited {
+			if event.Controller != "" && !event.Action.NeedsProxies() && loss.Overlaps(fault.Interval{Start: event.Start, End: event.Available}) {
+				unresponsive[event.Controller] = true
+				recorded.RefusalExpected = recorded.RefusalExpected && !event.Action.IsSilent()
+			}
 		}
-		r.evidence.MajorityLosses = append(r.evidence.MajorityLosses, history.MajorityLoss{
-			Start: r.toRecordTime(loss.Start), End: r.toRecordTime(loss.End), RefusalExpected: !slices.ContainsFunc(r.events, leavesSilence),
-		})
+		for _, controller := range r.listProbedControllers() {
+			if !unresponsive[controller.Name] {
+				recorded.Responsive = append(recorded.Responsive, controller.Name)
+			}
+		}
+		r.evidence.MajorityLosses = append(r.evidence.MajorityLosses, recorded)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -60,6 +61,8 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		ProxyPeers:          r.Scenario.NeedsProxies || r.Local.RoundTrip > 0,
 		InterceptSyncs:      r.Scenario.NeedsSyncDelay || r.Local.SyncDelay > 0,
 	}
+	options.Disk.LosesUnsyncedWrites = r.Scenario.LosesUnsyncedWrites
+	planted.ConfigureDisk(r.Defect, &options.Disk)
 	if r.Local.Underlay != nil {
 		if options.Underlay, err = underlay.Build(options.VoterCount+options.NonVoterCount, *r.Local.Underlay); err != nil {
 			return err
@@ -75,6 +78,7 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	}
 	defer r.cluster.Close()
 	r.topology = r.cluster.Topology
+	planted.ConfigureRestarts(r.Defect, r.cluster)
 	for _, controller := range r.cluster.Controllers {
 		controller.DelaySyncs(r.Local.SyncDelay)
 		if r.Local.RoundTrip > 0 {

@@ -65,13 +65,16 @@ func TestScenarios(t *testing.T) {
 			if isLoaded := result.ChangesAcknowledged > 0 && result.SwitchWrites > 0; isLoaded == tested.Idle {
 				t.Errorf("%d changes and %d switch writes with Idle=%v", result.ChangesAcknowledged, result.SwitchWrites, tested.Idle)
 			}
+			if !tested.Idle && result.Coverage.Waits == 0 {
+				t.Error("no wait was checked")
+			}
 			switch tested.Name {
 			case "steady":
 			case "soak":
 				if result.StallMs.Count == 0 {
 					t.Error("no process was stalled")
 				}
-			case "majority-loss", "power-loss":
+			case "majority-loss", "majority-partition", "power-loss", "old-disk":
 				if result.NoMajorityMs == 0 || result.Coverage.RefusedWrites == 0 {
 					t.Errorf("no majority for %v ms and %d refused writes, expected both above 0", result.NoMajorityMs, result.Coverage.RefusedWrites)
 				}

@@ -40,6 +40,10 @@ var All = []Scenario{
 		runFault: runMajorityLoss, faultDuration: silenceDuration + 5*time.Second,
 	},
 	{
+		Name: "majority-partition", Description: "Cut a majority off from each other and from the rest for 6 s; clients still reach all.",
+		MinVoterCount: 3, NeedsProxies: true, runFault: runMajorityPartition, faultDuration: crashDuration,
+	},
+	{
 		Name: "rolling-restart", Description: "Stop each controller gracefully and restart it, in turn.",
 		MinVoterCount: 3, runFault: runRollingRestart, faultDuration: time.Minute,
 	},
@@ -59,11 +63,18 @@ var All = []Scenario{
 	{
 		Name: "chaos", Description: "Every fault action once, in a seeded order, overlapping.",
 		MinVoterCount: 5, NeedsProxies: true, PrefersUnderlay: true, NeedsSyncDelay: true,
-		NeedsOldDisks: true, SelectPartitionable: selectChaosHypervisors,
+		NeedsOldDisks: true, LosesUnsyncedWrites: true, SelectPartitionable: selectChaosHypervisors,
 		runFault: runChaos, faultDuration: 75 * time.Second,
 	},
 	{Name: "soak", Description: "SIGSTOP a random controller or fleet for 150 ms about once a second.", DefaultDuration: time.Minute, runScript: runSoak},
-	{Name: "power-loss", Description: "Reboot all controllers at once; they return after 3 s.", runFault: runPowerLoss, faultDuration: 10 * time.Second},
+	{
+		Name: "power-loss", Description: "Cut the power of all controllers at once, which drops unsynced writes; they return after 3 s.",
+		LosesUnsyncedWrites: true, runFault: runPowerLoss, faultDuration: 10 * time.Second,
+	},
+	{
+		Name: "old-disk", Description: "Of a majority that has the latest changes, one returns with an old disk, beside the voters that missed them.",
+		MinVoterCount: 3, NeedsOldDisks: true, runFault: runOldDisk, faultDuration: 10 * time.Second,
+	},
 	{
 		Name: "site-loss", Description: "40% of the controllers, the leader among them, are silent for 10 s and then reboot.",
 		MinVoterCount: 5, runFault: runSiteLoss, faultDuration: 2 * silenceDuration,
@@ -195,6 +206,34 @@ func runMajorityLoss(ctx context.Context, e *Environment) error {
 		return err
 	}
 	return e.injectTogether(ctx, fault.Kill, victims, silenceDuration, 5*time.Second)
+}
+
+func runMajorityPartition(ctx context.Context, e *Environment) error {
+	victims, err := e.claimVoters(ctx, (e.Topology.GetVoterCount()+1)/2)
+	if err != nil {
+		return err
+	}
+	return e.injectTogether(ctx, fault.Isolate, victims, crashDuration, 0)
+}
+
+// runOldDisk lets the restored controller and the lagging ones, a majority, run
+// alone for 3 s. If they trusted its disk, they would lose 2 s of changes.
+func runOldDisk(ctx context.Context, e *Environment) error {
+	const lagDuration, restartDuration, aloneDuration = 2 * time.Second, 500 * time.Millisecond, 3 * time.Second
+	voters, err := e.claimVoters(ctx, e.Topology.GetVoterCount())
+	if err != nil {
+		return err
+	}
+	current, lagging := voters[:len(voters)/2+1], voters[len(voters)/2+1:]
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return e.injectTogether(ctx, fault.Kill, lagging, lagDuration+restartDuration, 0) })
+	if wait.Sleep(ctx, lagDuration) == nil {
+		group.Go(func() error { return e.injectTogether(ctx, fault.Kill, current[1:], restartDuration+aloneDuration, 0) })
+		group.Go(func() error {
+			return e.Injector.InjectController(ctx, fault.RestoreOldDisk, current[0], restartDuration)
+		})
+	}
+	return group.Wait()
 }
 
 func runPowerLoss(ctx context.Context, e *Environment) error {

@@ -40,6 +40,8 @@ type Scenario struct {
 	// NeedsUnderlay requires a network stack for each controller. PrefersUnderlay has more faults with one.
 	NeedsUnderlay, PrefersUnderlay bool
 	NeedsSyncDelay                 bool
+	// LosesUnsyncedWrites is that of cluster.DiskOptions. It makes each sync a little slower.
+	LosesUnsyncedWrites bool
 	// NeedsOldDisks copies every data directory just before the load.
 	NeedsOldDisks bool
 	// SelectPartitionable, if set, returns the hypervisors that may get fault.PartitionAgents.

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
@@ -74,11 +75,11 @@ func (p *prober) sendCall(ctx context.Context, generation int) history.RegisterC
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
 	defer cancel()
 	call := history.RegisterCall{
-		Client: p.index, Register: fmt.Sprintf("probe-%d-register-%d", generation, rand.IntN(probeRegisterCount)), Sent: history.Now(),
+		Client: p.index, Register: formatRegister(generation, rand.IntN(probeRegisterCount)), Sent: history.Now(),
 	}
 	switch percent := rand.IntN(100); {
 	case percent < 45:
-		p.readRegister(ctx, &call)
+		readRegister(ctx, p.api.Intent(), &call)
 	case percent < 70:
 		call.Conditional, call.ExpectedVersion = true, p.versions[call.Register]
 		p.writeRegister(ctx, &call)
@@ -97,8 +98,12 @@ func (p *prober) sendCall(ctx context.Context, generation int) history.RegisterC
 	return call
 }
 
-func (p *prober) readRegister(ctx context.Context, call *history.RegisterCall) {
-	response, err := p.api.Intent().Get(ctx, connect.NewRequest(&holdfastv1.GetRequest{Kind: "security_rule", Id: call.Register}))
+func formatRegister(generation, number int) string {
+	return fmt.Sprintf("probe-%d-register-%d", generation, number)
+}
+
+func readRegister(ctx context.Context, service holdfastv1connect.IntentServiceClient, call *history.RegisterCall) {
+	response, err := service.Get(ctx, connect.NewRequest(&holdfastv1.GetRequest{Kind: "security_rule", Id: call.Register}))
 	switch {
 	case err == nil:
 		resource := response.Msg.GetResource()
@@ -108,7 +113,8 @@ func (p *prober) readRegister(ctx context.Context, call *history.RegisterCall) {
 	}
 }
 
-func (p *prober) writeRegister(ctx context.Context, call *history.RegisterCall) {
+// prepareWrite makes call a write of a unique value, and returns its operation.
+func (p *prober) prepareWrite(call *history.RegisterCall) *holdfastv1.Operation {
 	p.writeCount++
 	call.Write, call.Value = true, entry.IP((p.index+1)<<24|p.writeCount).String()+"/32"
 	operation := newRulePut(&holdfastv1.SecurityRule{
@@ -117,8 +123,12 @@ func (p *prober) writeRegister(ctx context.Context, call *history.RegisterCall) 
 	if call.Conditional {
 		operation.ExpectedVersion = new(call.ExpectedVersion)
 	}
+	return operation
+}
+
+func (p *prober) writeRegister(ctx context.Context, call *history.RegisterCall) {
 	var err error
-	call.Version, err = p.api.Apply(ctx, client.NewApplyRequest(operation))
+	call.Version, err = p.api.Apply(ctx, client.NewApplyRequest(p.prepareWrite(call)))
 	call.Outcome = ClassifyOutcome(err)
 }
 
