@@ -260,6 +260,9 @@ func (r *responseReader) readMessage() (*holdfastv1.ApplyStreamResponse, error) 
 	if header[0]&endStreamFlag != 0 {
 		return nil, errors.New("status is " + string(r.buffer))
 	}
+	if header[0] != 0 {
+		return nil, fmt.Errorf("envelope has flags %#x, expected an uncompressed message", header[0])
+	}
 	response := &holdfastv1.ApplyStreamResponse{}
 	return response, response.UnmarshalVT(r.buffer)
 }

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -151,19 +150,19 @@ func (o *operator) importStages(stages [stageCount][]intentfile.Item, batchSize 
 	return result, nil
 }
 
-// splitBatches limits each batch to batchSize items and to maximumBatchBytes.
+// splitBatches limits each batch to batchSize items, maximumBatchBytes and intent.BatchWork.
 func splitBatches(items []intentfile.Item, batchSize int) iter.Seq[[]intentfile.Item] {
 	return func(yield func([]intentfile.Item) bool) {
-		start, byteCount := 0, 0
+		start, byteCount, totalWork := 0, 0, 0
 		for index, item := range items {
-			size := item.Operation.SizeVT()
-			if index > start && (index-start == batchSize || byteCount+size > maximumBatchBytes) {
+			size, work := item.Operation.SizeVT(), intent.EstimateWork(item.Operation)
+			if index > start && (index-start == batchSize || byteCount+size > maximumBatchBytes || totalWork+work > intent.BatchWork) {
 				if !yield(items[start:index]) {
 					return
 				}
-				start, byteCount = index, 0
+				start, byteCount, totalWork = index, 0, 0
 			}
-			byteCount += size
+			byteCount, totalWork = byteCount+size, totalWork+work
 		}
 		if start < len(items) {
 			yield(items[start:])
@@ -171,8 +170,8 @@ func splitBatches(items []intentfile.Item, batchSize int) iter.Seq[[]intentfile.
 	}
 }
 
-// importBatch halves a batch that exceeds a limit: only the controllers know
-// how much work an operation causes.
+// importBatch halves a batch that exceeds a budget, which also depends on the
+// resources that it replaces and on their referrers.
 func (o *operator) importBatch(ctx context.Context, batch []intentfile.Item, recordBatch func(version uint64, operationCount int)) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -181,7 +180,7 @@ func (o *operator) importBatch(ctx context.Context, batch []intentfile.Item, rec
 	switch {
 	case err == nil:
 		recordBatch(response.GetVersion(), len(batch))
-	case connect.CodeOf(err) == connect.CodeResourceExhausted && len(batch) > 1:
+	case intent.IsBudgetError(err) && len(batch) > 1:
 		if err = o.importBatch(ctx, batch[:len(batch)/2], recordBatch); err == nil {
 			err = o.importBatch(ctx, batch[len(batch)/2:], recordBatch)
 		}

@@ -160,16 +160,11 @@ func TestCommandSizeLimit(t *testing.T) {
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorIs(t, err, ErrTooLarge)
 	command := bytes.Repeat([]byte{7}, MaxCommandSize)
-	waitUntil(t, "the largest command is applied", func() bool {
-		result, err := followers[0].Propose(t.Context(), command)
-		// On a starved machine, replicating the command can outlast the leader's silence timeout.
-		if errors.Is(err, ErrLeaderLost) {
-			return false
-		}
-		require.NoError(t, err)
-		require.True(t, bytes.Equal(command, result.Data))
-		return true
-	})
+	term := followers[0].GetStatus().Term
+	result, err := followers[0].Propose(t.Context(), command)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(command, result.Data))
+	require.Equal(t, term, followers[0].GetStatus().Term, "the command caused an election")
 }
 
 func TestOverloadIsRefused(t *testing.T) {

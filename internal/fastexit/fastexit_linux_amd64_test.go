@@ -84,6 +84,20 @@ func TestChildHoldsOneDescriptorAndEndsWithItsParent(t *testing.T) {
 	}, 20*time.Second, 10*time.Millisecond)
 }
 
+// The subject allocates after Enable, so only a child in its address space has that memory.
+func TestChildSharesTheAddressSpace(t *testing.T) {
+	const megabytes = 64
+	processID, kill := startSubject(t, true, megabytes)
+	defer kill()
+	require.Eventually(t, func() bool { return findChild(processID) != "" }, 20*time.Second, 10*time.Millisecond)
+	statistics, err := os.ReadFile(filepath.Join(findChild(processID), "statm"))
+	require.NoError(t, err)
+	var mappedPages, residentPages int
+	_, err = fmt.Sscan(string(statistics), &mappedPages, &residentPages)
+	require.NoError(t, err)
+	require.Greater(t, residentPages*os.Getpagesize(), megabytes<<20/2)
+}
+
 // BenchmarkKill times SIGKILL to the closing of a descriptor, with 500 MB resident.
 func BenchmarkKill(b *testing.B) {
 	for _, isEnabled := range []bool{false, true} {

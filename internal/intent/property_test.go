@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	seedCount = 5
+	seedCount = 12
 	stepCount = 600
 )
 

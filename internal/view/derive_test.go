@@ -26,7 +26,7 @@ func requireComputedView(t *testing.T, expected, actual []entry.Record) {
 }
 
 func TestDerivedUpdatesEqualCompute(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			generator, state := intenttest.NewGenerator(seed), intent.NewStateAt(intent.FeatureVersion1)
