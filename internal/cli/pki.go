@@ -133,6 +133,22 @@ func defineRevokeCommand(command *cobra.Command, undo bool, summaryFormat string
 		if err != nil {
 			return err
 		}
-		return o.printSummary(response, summaryFormat, id)
+		switch {
+		case undo && !response.GetWasRevoked():
+			return newExitError(exitNotFound, "identity %s was not revoked; `holdfast status` lists those that are", id)
+		case undo:
+			return o.printSummary(response, summaryFormat, id)
+		case response.GetSeen():
+			return o.printSummary(response, summaryFormat+", which this cluster has seen", id)
+		}
+		// A certificate that has leaked before its first use must be revocable, so this is no error.
+		if err := o.printSummary(response, summaryFormat+", which this cluster has never seen", id); err != nil {
+			return err
+		}
+		o.printNotice("warning: no controller has a record of %s; if the name is misspelled, the intended identity is still admitted", id)
+		if unreachable := response.GetUnreachableControllers(); len(unreachable) > 0 {
+			o.printNotice("warning: these controllers could not be asked: %s", summarizeNames(unreachable, len(unreachable)))
+		}
+		return nil
 	})
 }

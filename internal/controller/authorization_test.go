@@ -22,7 +22,7 @@ func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 	reads := strings.Fields("GetStatus GetLocalStatus Get List WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
 	expectedMethods := map[pki.Role][]string{
 		pki.RoleAgent:      nil,
-		pki.RoleController: strings.Fields("GetStatus GetLocalStatus GetReport WaitForSwitches QuerySwitches ListWitnesses"),
+		pki.RoleController: strings.Fields("GetStatus GetLocalStatus GetReport FindCaller WaitForSwitches QuerySwitches ListWitnesses"),
 		pki.RoleReader:     reads,
 		pki.RoleOperator:   slices.Concat(reads, []string{"Apply", "ApplyStream"}),
 		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke RaiseFeatureVersion Resume Adopt SetQuota")),

@@ -40,6 +40,7 @@ type controller struct {
 	metrics      *monitor.Metrics
 	history      monitor.History
 	progress     progressTracker
+	callers      callerRegistry
 
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}

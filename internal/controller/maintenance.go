@@ -113,17 +113,19 @@ func (s clusterService) Revoke(ctx context.Context, call *connect.Request[holdfa
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	var version uint64
-	if call.Msg.Undo {
-		version, err = s.commitSettings(ctx, &intent.SettingsChange{ReinstateIdentities: []string{identity.String()}})
-	} else if err = s.checkRevocable(ctx, identity); err == nil {
-		version, err = s.commitSettings(ctx, &intent.SettingsChange{RevokeIdentities: []string{identity.String()}})
+	change := &intent.SettingsChange{ReinstateIdentities: []string{identity.String()}}
+	response, err := s.describeIdentity(ctx, identity)
+	if err == nil && !call.Msg.Undo {
+		change, err = &intent.SettingsChange{RevokeIdentities: []string{identity.String()}}, s.checkRevocable(ctx, identity)
+	}
+	if err == nil {
+		response.Version, err = s.commitSettings(ctx, change)
 	}
 	s.auditCall(ctx, "Revoke", err, slog.String("identity", identity.String()), slog.Bool("undo", call.Msg.Undo))
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&holdfastv1.RevokeResponse{Version: version}), nil
+	return connect.NewResponse(response), nil
 }
 
 // checkRevocable keeps an administrator from losing access, and a member from

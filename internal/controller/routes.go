@@ -23,7 +23,7 @@ func (c *controller) newAPIServer() *apiserver.Server {
 	mux.Handle(peerapiconnect.NewPeerServiceHandler(peerService{c}, apiserver.HandlerOptions))
 	return apiserver.New(apiserver.Config{
 		Credentials: c.config.Credentials, Handler: mux, Policies: c.newPolicies(),
-		CheckAvailable: c.checkAvailable, OnRejected: c.recordRejection, Logger: c.logger,
+		CheckAvailable: c.checkAvailable, OnAuthenticated: c.recordCaller, OnRejected: c.recordRejection, Logger: c.logger,
 	})
 }
 
@@ -77,6 +77,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		api.SwitchServiceAdoptProcedure:       adopt,
 
 		peerapiconnect.PeerServiceGetReportProcedure:       peer,
+		peerapiconnect.PeerServiceFindCallerProcedure:      peer,
 		peerapiconnect.PeerServiceWaitForSwitchesProcedure: peerWait,
 		peerapiconnect.PeerServiceQuerySwitchesProcedure:   peerQuery,
 		peerapiconnect.PeerServiceListWitnessesProcedure:   peer,

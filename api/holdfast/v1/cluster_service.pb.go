@@ -1354,10 +1354,16 @@ func (x *RevokeRequest) GetUndo() bool {
 }
 
 type RevokeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Whether the identity was revoked before the call.
+	WasRevoked bool `protobuf:"varint,2,opt,name=was_revoked,json=wasRevoked,proto3" json:"was_revoked,omitempty"`
+	// Whether the identity has had an agent session or has called a member's API.
+	Seen bool `protobuf:"varint,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The members that could not be asked about their callers.
+	UnreachableControllers []string `protobuf:"bytes,4,rep,name=unreachable_controllers,json=unreachableControllers,proto3" json:"unreachable_controllers,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RevokeResponse) Reset() {
@@ -1395,6 +1401,27 @@ func (x *RevokeResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *RevokeResponse) GetWasRevoked() bool {
+	if x != nil {
+		return x.WasRevoked
+	}
+	return false
+}
+
+func (x *RevokeResponse) GetSeen() bool {
+	if x != nil {
+		return x.Seen
+	}
+	return false
+}
+
+func (x *RevokeResponse) GetUnreachableControllers() []string {
+	if x != nil {
+		return x.UnreachableControllers
+	}
+	return nil
 }
 
 type RaiseFeatureVersionRequest struct {
@@ -1729,9 +1756,13 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04undo\x18\x03 \x01(\bR\x04undo\"*\n" +
+	"\x04undo\x18\x03 \x01(\bR\x04undo\"\x98\x01\n" +
 	"\x0eRevokeResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"^\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vwas_revoked\x18\x02 \x01(\bR\n" +
+	"wasRevoked\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\bR\x04seen\x127\n" +
+	"\x17unreachable_controllers\x18\x04 \x03(\tR\x16unreachableControllers\"^\n" +
 	"\x1aRaiseFeatureVersionRequest\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xc0\x01\n" +

@@ -150,6 +150,95 @@ func (x *Report) GetTransactionCount() uint64 {
 	return 0
 }
 
+type FindCallerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the form role/name.
+	Identity      string `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindCallerRequest) Reset() {
+	*x = FindCallerRequest{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindCallerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindCallerRequest) ProtoMessage() {}
+
+func (x *FindCallerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindCallerRequest.ProtoReflect.Descriptor instead.
+func (*FindCallerRequest) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FindCallerRequest) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+type FindCallerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindCallerResponse) Reset() {
+	*x = FindCallerResponse{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindCallerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindCallerResponse) ProtoMessage() {}
+
+func (x *FindCallerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindCallerResponse.ProtoReflect.Descriptor instead.
+func (*FindCallerResponse) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FindCallerResponse) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
 type WaitForSwitchesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -161,7 +250,7 @@ type WaitForSwitchesRequest struct {
 
 func (x *WaitForSwitchesRequest) Reset() {
 	*x = WaitForSwitchesRequest{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[2]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +262,7 @@ func (x *WaitForSwitchesRequest) String() string {
 func (*WaitForSwitchesRequest) ProtoMessage() {}
 
 func (x *WaitForSwitchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[2]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +275,7 @@ func (x *WaitForSwitchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSwitchesRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSwitchesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WaitForSwitchesRequest) GetVersion() uint64 {
@@ -223,7 +312,7 @@ type WaitForSwitchesResponse struct {
 
 func (x *WaitForSwitchesResponse) Reset() {
 	*x = WaitForSwitchesResponse{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[3]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +324,7 @@ func (x *WaitForSwitchesResponse) String() string {
 func (*WaitForSwitchesResponse) ProtoMessage() {}
 
 func (x *WaitForSwitchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[3]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +337,7 @@ func (x *WaitForSwitchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSwitchesResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSwitchesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WaitForSwitchesResponse) GetReached() []string {
@@ -289,7 +378,7 @@ type QuerySwitchesRequest struct {
 
 func (x *QuerySwitchesRequest) Reset() {
 	*x = QuerySwitchesRequest{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[4]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +390,7 @@ func (x *QuerySwitchesRequest) String() string {
 func (*QuerySwitchesRequest) ProtoMessage() {}
 
 func (x *QuerySwitchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[4]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +403,7 @@ func (x *QuerySwitchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuerySwitchesRequest.ProtoReflect.Descriptor instead.
 func (*QuerySwitchesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuerySwitchesRequest) GetKind() protocol.Query_Kind {
@@ -369,7 +458,7 @@ type QuerySwitchesResponse struct {
 
 func (x *QuerySwitchesResponse) Reset() {
 	*x = QuerySwitchesResponse{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[5]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +470,7 @@ func (x *QuerySwitchesResponse) String() string {
 func (*QuerySwitchesResponse) ProtoMessage() {}
 
 func (x *QuerySwitchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[5]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +483,7 @@ func (x *QuerySwitchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuerySwitchesResponse.ProtoReflect.Descriptor instead.
 func (*QuerySwitchesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuerySwitchesResponse) GetReplies() []*protocol.Reply {
@@ -412,7 +501,7 @@ type ListWitnessesRequest struct {
 
 func (x *ListWitnessesRequest) Reset() {
 	*x = ListWitnessesRequest{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +513,7 @@ func (x *ListWitnessesRequest) String() string {
 func (*ListWitnessesRequest) ProtoMessage() {}
 
 func (x *ListWitnessesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +526,7 @@ func (x *ListWitnessesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWitnessesRequest.ProtoReflect.Descriptor instead.
 func (*ListWitnessesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{8}
 }
 
 type ListWitnessesResponse struct {
@@ -450,7 +539,7 @@ type ListWitnessesResponse struct {
 
 func (x *ListWitnessesResponse) Reset() {
 	*x = ListWitnessesResponse{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +551,7 @@ func (x *ListWitnessesResponse) String() string {
 func (*ListWitnessesResponse) ProtoMessage() {}
 
 func (x *ListWitnessesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +564,7 @@ func (x *ListWitnessesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWitnessesResponse.ProtoReflect.Descriptor instead.
 func (*ListWitnessesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListWitnessesResponse) GetClusterId() string {
@@ -504,7 +593,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +605,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +618,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Witness) GetHypervisor() string {
@@ -566,7 +655,7 @@ type SwitchCondition struct {
 
 func (x *SwitchCondition) Reset() {
 	*x = SwitchCondition{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +667,7 @@ func (x *SwitchCondition) String() string {
 func (*SwitchCondition) ProtoMessage() {}
 
 func (x *SwitchCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +680,7 @@ func (x *SwitchCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCondition.ProtoReflect.Descriptor instead.
 func (*SwitchCondition) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SwitchCondition) GetHypervisor() string {
@@ -634,7 +723,11 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
 	"\rswitch_writes\x18\x03 \x01(\x04R\fswitchWrites\x120\n" +
 	"\x14apply_latency_counts\x18\x04 \x03(\x04R\x12applyLatencyCounts\x12+\n" +
-	"\x11transaction_count\x18\x05 \x01(\x04R\x10transactionCount\"s\n" +
+	"\x11transaction_count\x18\x05 \x01(\x04R\x10transactionCount\"/\n" +
+	"\x11FindCallerRequest\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"*\n" +
+	"\x12FindCallerResponse\x12\x14\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\"s\n" +
 	"\x16WaitForSwitchesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1d\n" +
@@ -676,9 +769,11 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\vhold_reason\x18\x02 \x01(\tR\n" +
 	"holdReason\x12!\n" +
 	"\fswitch_error\x18\x03 \x01(\tR\vswitchError\x124\n" +
-	"\x06health\x18\x04 \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health2\x9c\x03\n" +
+	"\x06health\x18\x04 \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health2\xfb\x03\n" +
 	"\vPeerService\x12O\n" +
-	"\tGetReport\x12%.holdfast.peerapi.v1.GetReportRequest\x1a\x1b.holdfast.peerapi.v1.Report\x12l\n" +
+	"\tGetReport\x12%.holdfast.peerapi.v1.GetReportRequest\x1a\x1b.holdfast.peerapi.v1.Report\x12]\n" +
+	"\n" +
+	"FindCaller\x12&.holdfast.peerapi.v1.FindCallerRequest\x1a'.holdfast.peerapi.v1.FindCallerResponse\x12l\n" +
 	"\x0fWaitForSwitches\x12+.holdfast.peerapi.v1.WaitForSwitchesRequest\x1a,.holdfast.peerapi.v1.WaitForSwitchesResponse\x12f\n" +
 	"\rQuerySwitches\x12).holdfast.peerapi.v1.QuerySwitchesRequest\x1a*.holdfast.peerapi.v1.QuerySwitchesResponse\x12f\n" +
 	"\rListWitnesses\x12).holdfast.peerapi.v1.ListWitnessesRequest\x1a*.holdfast.peerapi.v1.ListWitnessesResponseB>Z<github.com/nalora-cloud/holdfast/internal/controller/peerapib\x06proto3"
@@ -695,42 +790,46 @@ func file_internal_controller_peerapi_peer_proto_rawDescGZIP() []byte {
 	return file_internal_controller_peerapi_peer_proto_rawDescData
 }
 
-var file_internal_controller_peerapi_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_controller_peerapi_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_controller_peerapi_peer_proto_goTypes = []any{
 	(*GetReportRequest)(nil),        // 0: holdfast.peerapi.v1.GetReportRequest
 	(*Report)(nil),                  // 1: holdfast.peerapi.v1.Report
-	(*WaitForSwitchesRequest)(nil),  // 2: holdfast.peerapi.v1.WaitForSwitchesRequest
-	(*WaitForSwitchesResponse)(nil), // 3: holdfast.peerapi.v1.WaitForSwitchesResponse
-	(*QuerySwitchesRequest)(nil),    // 4: holdfast.peerapi.v1.QuerySwitchesRequest
-	(*QuerySwitchesResponse)(nil),   // 5: holdfast.peerapi.v1.QuerySwitchesResponse
-	(*ListWitnessesRequest)(nil),    // 6: holdfast.peerapi.v1.ListWitnessesRequest
-	(*ListWitnessesResponse)(nil),   // 7: holdfast.peerapi.v1.ListWitnessesResponse
-	(*Witness)(nil),                 // 8: holdfast.peerapi.v1.Witness
-	(*SwitchCondition)(nil),         // 9: holdfast.peerapi.v1.SwitchCondition
-	(*v1.LocalStatus)(nil),          // 10: holdfast.v1.LocalStatus
-	(*v1.AgentStatus)(nil),          // 11: holdfast.v1.AgentStatus
-	(protocol.Query_Kind)(0),        // 12: holdfast.protocol.v1.Query.Kind
-	(*protocol.Reply)(nil),          // 13: holdfast.protocol.v1.Reply
-	(*protocol.Health)(nil),         // 14: holdfast.protocol.v1.Health
+	(*FindCallerRequest)(nil),       // 2: holdfast.peerapi.v1.FindCallerRequest
+	(*FindCallerResponse)(nil),      // 3: holdfast.peerapi.v1.FindCallerResponse
+	(*WaitForSwitchesRequest)(nil),  // 4: holdfast.peerapi.v1.WaitForSwitchesRequest
+	(*WaitForSwitchesResponse)(nil), // 5: holdfast.peerapi.v1.WaitForSwitchesResponse
+	(*QuerySwitchesRequest)(nil),    // 6: holdfast.peerapi.v1.QuerySwitchesRequest
+	(*QuerySwitchesResponse)(nil),   // 7: holdfast.peerapi.v1.QuerySwitchesResponse
+	(*ListWitnessesRequest)(nil),    // 8: holdfast.peerapi.v1.ListWitnessesRequest
+	(*ListWitnessesResponse)(nil),   // 9: holdfast.peerapi.v1.ListWitnessesResponse
+	(*Witness)(nil),                 // 10: holdfast.peerapi.v1.Witness
+	(*SwitchCondition)(nil),         // 11: holdfast.peerapi.v1.SwitchCondition
+	(*v1.LocalStatus)(nil),          // 12: holdfast.v1.LocalStatus
+	(*v1.AgentStatus)(nil),          // 13: holdfast.v1.AgentStatus
+	(protocol.Query_Kind)(0),        // 14: holdfast.protocol.v1.Query.Kind
+	(*protocol.Reply)(nil),          // 15: holdfast.protocol.v1.Reply
+	(*protocol.Health)(nil),         // 16: holdfast.protocol.v1.Health
 }
 var file_internal_controller_peerapi_peer_proto_depIdxs = []int32{
-	10, // 0: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
-	11, // 1: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
-	9,  // 2: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
-	12, // 3: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	13, // 4: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
-	8,  // 5: holdfast.peerapi.v1.ListWitnessesResponse.witnesses:type_name -> holdfast.peerapi.v1.Witness
-	14, // 6: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
+	12, // 0: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
+	13, // 1: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
+	11, // 2: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
+	14, // 3: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	15, // 4: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
+	10, // 5: holdfast.peerapi.v1.ListWitnessesResponse.witnesses:type_name -> holdfast.peerapi.v1.Witness
+	16, // 6: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
 	0,  // 7: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
-	2,  // 8: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
-	4,  // 9: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
-	6,  // 10: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
-	1,  // 11: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
-	3,  // 12: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
-	5,  // 13: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
-	7,  // 14: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
+	2,  // 8: holdfast.peerapi.v1.PeerService.FindCaller:input_type -> holdfast.peerapi.v1.FindCallerRequest
+	4,  // 9: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
+	6,  // 10: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
+	8,  // 11: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
+	1,  // 12: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
+	3,  // 13: holdfast.peerapi.v1.PeerService.FindCaller:output_type -> holdfast.peerapi.v1.FindCallerResponse
+	5,  // 14: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
+	7,  // 15: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
+	9,  // 16: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -747,7 +846,7 @@ func file_internal_controller_peerapi_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_peerapi_peer_proto_rawDesc), len(file_internal_controller_peerapi_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

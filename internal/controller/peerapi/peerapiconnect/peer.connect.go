@@ -37,6 +37,8 @@ const (
 const (
 	// PeerServiceGetReportProcedure is the fully-qualified name of the PeerService's GetReport RPC.
 	PeerServiceGetReportProcedure = "/holdfast.peerapi.v1.PeerService/GetReport"
+	// PeerServiceFindCallerProcedure is the fully-qualified name of the PeerService's FindCaller RPC.
+	PeerServiceFindCallerProcedure = "/holdfast.peerapi.v1.PeerService/FindCaller"
 	// PeerServiceWaitForSwitchesProcedure is the fully-qualified name of the PeerService's
 	// WaitForSwitches RPC.
 	PeerServiceWaitForSwitchesProcedure = "/holdfast.peerapi.v1.PeerService/WaitForSwitches"
@@ -52,6 +54,8 @@ const (
 type PeerServiceClient interface {
 	// GetReport describes the called controller.
 	GetReport(context.Context, *connect.Request[peerapi.GetReportRequest]) (*connect.Response[peerapi.Report], error)
+	// FindCaller says whether an identity has called this controller's API.
+	FindCaller(context.Context, *connect.Request[peerapi.FindCallerRequest]) (*connect.Response[peerapi.FindCallerResponse], error)
 	// WaitForSwitches waits for agents that the called controller masters.
 	WaitForSwitches(context.Context, *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error)
 	// QuerySwitches relays one query to agents that the called controller masters.
@@ -75,6 +79,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceGetReportProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("GetReport")),
+			connect.WithClientOptions(opts...),
+		),
+		findCaller: connect.NewClient[peerapi.FindCallerRequest, peerapi.FindCallerResponse](
+			httpClient,
+			baseURL+PeerServiceFindCallerProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FindCaller")),
 			connect.WithClientOptions(opts...),
 		),
 		waitForSwitches: connect.NewClient[peerapi.WaitForSwitchesRequest, peerapi.WaitForSwitchesResponse](
@@ -101,6 +111,7 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
 	getReport       *connect.Client[peerapi.GetReportRequest, peerapi.Report]
+	findCaller      *connect.Client[peerapi.FindCallerRequest, peerapi.FindCallerResponse]
 	waitForSwitches *connect.Client[peerapi.WaitForSwitchesRequest, peerapi.WaitForSwitchesResponse]
 	querySwitches   *connect.Client[peerapi.QuerySwitchesRequest, peerapi.QuerySwitchesResponse]
 	listWitnesses   *connect.Client[peerapi.ListWitnessesRequest, peerapi.ListWitnessesResponse]
@@ -109,6 +120,11 @@ type peerServiceClient struct {
 // GetReport calls holdfast.peerapi.v1.PeerService.GetReport.
 func (c *peerServiceClient) GetReport(ctx context.Context, req *connect.Request[peerapi.GetReportRequest]) (*connect.Response[peerapi.Report], error) {
 	return c.getReport.CallUnary(ctx, req)
+}
+
+// FindCaller calls holdfast.peerapi.v1.PeerService.FindCaller.
+func (c *peerServiceClient) FindCaller(ctx context.Context, req *connect.Request[peerapi.FindCallerRequest]) (*connect.Response[peerapi.FindCallerResponse], error) {
+	return c.findCaller.CallUnary(ctx, req)
 }
 
 // WaitForSwitches calls holdfast.peerapi.v1.PeerService.WaitForSwitches.
@@ -130,6 +146,8 @@ func (c *peerServiceClient) ListWitnesses(ctx context.Context, req *connect.Requ
 type PeerServiceHandler interface {
 	// GetReport describes the called controller.
 	GetReport(context.Context, *connect.Request[peerapi.GetReportRequest]) (*connect.Response[peerapi.Report], error)
+	// FindCaller says whether an identity has called this controller's API.
+	FindCaller(context.Context, *connect.Request[peerapi.FindCallerRequest]) (*connect.Response[peerapi.FindCallerResponse], error)
 	// WaitForSwitches waits for agents that the called controller masters.
 	WaitForSwitches(context.Context, *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error)
 	// QuerySwitches relays one query to agents that the called controller masters.
@@ -149,6 +167,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceGetReportProcedure,
 		svc.GetReport,
 		connect.WithSchema(peerServiceMethods.ByName("GetReport")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFindCallerHandler := connect.NewUnaryHandler(
+		PeerServiceFindCallerProcedure,
+		svc.FindCaller,
+		connect.WithSchema(peerServiceMethods.ByName("FindCaller")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceWaitForSwitchesHandler := connect.NewUnaryHandler(
@@ -173,6 +197,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		switch r.URL.Path {
 		case PeerServiceGetReportProcedure:
 			peerServiceGetReportHandler.ServeHTTP(w, r)
+		case PeerServiceFindCallerProcedure:
+			peerServiceFindCallerHandler.ServeHTTP(w, r)
 		case PeerServiceWaitForSwitchesProcedure:
 			peerServiceWaitForSwitchesHandler.ServeHTTP(w, r)
 		case PeerServiceQuerySwitchesProcedure:
@@ -190,6 +216,10 @@ type UnimplementedPeerServiceHandler struct{}
 
 func (UnimplementedPeerServiceHandler) GetReport(context.Context, *connect.Request[peerapi.GetReportRequest]) (*connect.Response[peerapi.Report], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.peerapi.v1.PeerService.GetReport is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FindCaller(context.Context, *connect.Request[peerapi.FindCallerRequest]) (*connect.Response[peerapi.FindCallerResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.peerapi.v1.PeerService.FindCaller is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) WaitForSwitches(context.Context, *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error) {

@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+)
+
+// callersFileName is a file in the data directory with one identity per line.
+const callersFileName = "callers"
+
+// callerRegistry has the identities that have called this controller. It lets
+// a revocation point out a misspelled name, and is neither replicated nor synced.
+type callerRegistry struct {
+	loadOnce   sync.Once
+	identities sync.Map
+}
+
+func (c *controller) loadCallers() *sync.Map {
+	c.callers.loadOnce.Do(func() {
+		content, err := os.ReadFile(filepath.Join(c.config.DataDirectory, callersFileName))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			c.logger.Warn("cannot read the earlier callers", "error", err)
+		}
+		for line := range strings.Lines(string(content)) {
+			c.callers.identities.Store(strings.TrimSuffix(line, "\n"), true)
+		}
+	})
+	return &c.callers.identities
+}
+
+func (c *controller) recordCaller(caller *apiserver.Caller) {
+	if _, isKnown := c.loadCallers().LoadOrStore(caller.Text, true); isKnown {
+		return
+	}
+	file, err := os.OpenFile(filepath.Join(c.config.DataDirectory, callersFileName), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = file.WriteString(caller.Text + "\n")
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		c.logger.Warn("cannot record a new caller", "caller", caller.Text, "error", err)
+	}
+}
+
+func (s peerService) FindCaller(_ context.Context, call *connect.Request[peerapi.FindCallerRequest]) (*connect.Response[peerapi.FindCallerResponse], error) {
+	_, found := s.loadCallers().Load(call.Msg.Identity)
+	return connect.NewResponse(&peerapi.FindCallerResponse{Found: found}), nil
+}
+
+// describeIdentity returns what a RevokeResponse says about the time before the call.
+func (c *controller) describeIdentity(ctx context.Context, identity pki.Identity) (*holdfastv1.RevokeResponse, error) {
+	if err := c.waitForRead(ctx); err != nil {
+		return nil, err
+	}
+	response := &holdfastv1.RevokeResponse{}
+	c.machine.inspect(func(replica *intent.Snapshot) {
+		response.WasRevoked = replica.GetSettings().IsRevoked(identity.String())
+		response.Seen = identity.Role == pki.RoleAgent && replica.GetMastership(identity.Name).Epoch != 0
+	})
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, member := range c.node.GetStatus().Members {
+		calls.Go(func() {
+			answer, err := c.peers.getClient(member).FindCaller(ctx, connect.NewRequest(&peerapi.FindCallerRequest{Identity: identity.String()}))
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				response.UnreachableControllers = append(response.UnreachableControllers, member.Name)
+			} else if answer.Msg.Found {
+				response.Seen = true
+			}
+		})
+	}
+	calls.Wait()
+	slices.Sort(response.UnreachableControllers)
+	return response, nil
+}
