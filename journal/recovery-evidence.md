@@ -93,7 +93,7 @@ The Promela model keeps a log as a length and sorts the nodes to remove symmetry
 | 2, 3, 4 and 5 voters | 391; 4,586; 34,669; 199,067 | No error |
 | 1 to 3, and 3 to 1 voters | 35,178; 14,025 | No error |
 | Replace one of 3 voters | 710,313 | No error |
-| 5 to 3, and 1 to 5 voters | 2,851,186; 4,142,284 | No error |
+| 5 to 3, 1 to 5, and 3 to 5 voters (4 to 14 minutes each) | 2,851,186; 4,142,284; 9,343,107 | No error |
 | 5 voters, current receipts | 83,459 | No error |
 | 5 voters, stale receipts, one old disk | 82,161 | No error |
 | The same with two old disks | | Lost entry: the stated assumption |
