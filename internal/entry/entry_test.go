@@ -20,7 +20,7 @@ func checkRoundTrip[T interface {
 
 func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	const mac, ip, number = 1<<48 - 1, 1<<32 - 1, 1<<32 - 1
-	checkRoundTrip(t, KindMACLocation, Entry.MACLocation, MACLocation{}, MACLocation{mac, ip})
+	checkRoundTrip(t, KindMACLocation, Entry.MACLocation, MACLocation{}, MACLocation{mac, ip, 0}, MACLocation{mac, ip, 1<<32 - 1})
 	checkRoundTrip(t, KindNeighbor, Entry.Neighbor, Neighbor{}, Neighbor{ip, mac, MaxOwner})
 	checkRoundTrip(t, KindRouterInterface, Entry.RouterInterface, RouterInterface{MaxNetwork, mac})
 	checkRoundTrip(t, KindRoute, Entry.Route, Route{}, Route{Prefix{ip, 32}, true, MaxNetwork, ip})
@@ -32,7 +32,7 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindMember, Entry.Member, Member{ip, number, MaxGroupIndex})
 	checkRoundTrip(t, KindPortName, Entry.PortName, PortName{MaxSlot, HashPortName("port-1")})
 	checkRoundTrip(t, KindPortNetwork, Entry.PortNetwork, PortNetwork{MaxSlot, MaxNetwork, number})
-	checkRoundTrip(t, KindPortMAC, Entry.PortMAC, PortMAC{MaxSlot, MaxNetwork, mac})
+	checkRoundTrip(t, KindPortMAC, Entry.PortMAC, PortMAC{MaxSlot, MaxNetwork, mac, 0}, PortMAC{MaxSlot, 1, mac, 0xfedcba98})
 	checkRoundTrip(t, KindPortIP, Entry.PortIP, PortIP{MaxSlot, ip, mac})
 	checkRoundTrip(t, KindPortGroup, Entry.PortGroup, PortGroup{MaxSlot, MaxGroupsPerPort - 1, number})
 	checkRoundTrip(t, KindHost, Entry.Host, Host{}, Host{ip})

@@ -79,15 +79,18 @@ func decodePrefix(key uint64) Prefix { return Prefix{IP(key), uint8(key >> 32 & 
 type MACLocation struct {
 	MAC      MAC
 	TunnelIP IP
+	Tag      NetworkTag
 }
 
 // Encode returns the entry.
 func (l MACLocation) Encode() Entry {
-	return newEntry(KindMACLocation, uint64(l.MAC), uint64(l.TunnelIP))
+	return newEntry(KindMACLocation, uint64(l.MAC), uint64(l.Tag)<<32|uint64(l.TunnelIP))
 }
 
 // MACLocation decodes an entry of KindMACLocation.
-func (e Entry) MACLocation() MACLocation { return MACLocation{MAC(e.Key & macMask), IP(e.Value)} }
+func (e Entry) MACLocation() MACLocation {
+	return MACLocation{MAC(e.Key & macMask), IP(e.Value), NetworkTag(e.Value >> 32)}
+}
 
 // Neighbor resolves the IP of a port (bound or not) or of a router interface.
 type Neighbor struct {
@@ -283,15 +286,18 @@ type PortMAC struct {
 	Slot    uint16
 	Network uint32
 	MAC     MAC
+	Tag     NetworkTag
 }
 
-// Encode returns the entry.
+// Encode returns the entry. The halves of Tag are above Network and above MAC.
 func (p PortMAC) Encode() Entry {
-	return newPortEntry(KindPortMAC, p.Slot, uint64(p.Network), uint64(p.MAC))
+	return newPortEntry(KindPortMAC, p.Slot, uint64(p.Tag>>16)<<24|uint64(p.Network), uint64(p.Tag)<<48|uint64(p.MAC))
 }
 
 // PortMAC decodes an entry of KindPortMAC.
-func (e Entry) PortMAC() PortMAC { return PortMAC{e.getSlot(), uint32(e.Key), MAC(e.Value)} }
+func (e Entry) PortMAC() PortMAC {
+	return PortMAC{e.getSlot(), uint32(e.Key & MaxNetwork), MAC(e.Value & macMask), NetworkTag(e.Key>>24)<<16 | NetworkTag(e.Value>>48)}
+}
 
 // PortIP is a source address pair that a local port may use.
 type PortIP struct {

@@ -37,6 +37,8 @@ const (
 	shapePortZone
 	shapeDomainNetwork
 	shapeDomainPrefix
+	shapeTaggedMAC
+	shapeUntaggedMAC
 )
 
 const shapeShift = 56
@@ -98,7 +100,7 @@ func NewLocalMAC(port entry.PortMAC) Flow {
 
 // NewRemoteMAC switches a MAC of network to a tunnel.
 func NewRemoteMAC(network uint32, location entry.MACLocation) Flow {
-	return newFlow(shapeRemoteMAC, uint64(network), uint64(location.MAC), uint64(location.TunnelIP))
+	return newFlow(shapeRemoteMAC, uint64(network), uint64(location.MAC), location.Encode().Value)
 }
 
 // NewNeighbor resolves an IP of network, for the ARP responder, for routing and for the lookup of owners.
@@ -209,9 +211,11 @@ func (f Flow) Expand() Rule {
 			[]Match{matchExact(RegisterNetwork, scope), matchExact(FieldEthDestination, operands)},
 			[]Action{SetField{RegisterSlot, value}, SetField{RegisterReceiving, 1}, Resubmit{TablePortContext}}}
 	case shapeRemoteMAC:
-		return Rule{TableRemoteSwitch, priorityNormal,
-			[]Match{matchExact(RegisterNetwork, scope), matchExact(FieldEthDestination, operands)},
-			[]Action{SetField{FieldTunnelID, scope}, SetField{FieldTunnelDestination, value}, Output{PortTunnel}}}
+		return expandRemoteMAC(scope, entry.Entry{Key: operands, Value: value}.MACLocation())
+	case shapeTaggedMAC:
+		return expandTaggedMAC(scope, operands, value)
+	case shapeUntaggedMAC:
+		return Rule{TableLocalSwitch, priorityOverride, matchTunneledMAC(scope, operands), nil}
 	case shapeNeighbor:
 		return expandNeighbor(scope, entry.Entry{Key: operands, Value: value}.Neighbor())
 	case shapeRouterInput:

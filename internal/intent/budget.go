@@ -19,8 +19,9 @@ const (
 	// referenceHypervisorCount is the cluster size above which BudgetViewChanges grows in proportion.
 	referenceHypervisorCount = 4000
 	// resourceWork is the work of reading or writing one resource, apart from its entries.
-	resourceWork = 4
-	budgetAdvice = "; split the transaction or raise the budget"
+	resourceWork      = 4
+	smallResourceWork = 48
+	budgetAdvice      = "; split the transaction or raise the budget"
 )
 
 // countWork returns the work of one old or new form, which may be nil.
@@ -30,14 +31,15 @@ func countWork(form Resource) int {
 	}
 	work := resourceWork + countEntries(form)
 	if port, isPort := form.(*Port); isPort {
-		work += 4 + len(port.IPs) + len(port.Groups) // The entries of its hypervisor.
+		work += 4 + 3*len(port.IPs) + len(port.Groups) // The flows of its hypervisor.
 	}
-	return work
+	// The entries of a large resource cost twice as much, because they make long runs to sort and large tables to grow.
+	return work + max(0, work-smallResourceWork)
 }
 
 // EstimateWork returns the work of a put that replaces an equal resource, or of the deletion of a typical port.
 func EstimateWork(source *holdfastv1.Operation) int {
-	const typicalPortWork = 15
+	const typicalPortWork = 17
 	var p parser
 	return cmp.Or(2*countWork(p.parseOperation(source).New), typicalPortWork)
 }

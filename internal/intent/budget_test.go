@@ -50,12 +50,13 @@ func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
 	tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}
 	state := intent.NewState()
 	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets()))
-	err := requireExhausted(t, state, `transaction_work "25453500": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
+	err := requireExhausted(t, state, `transaction_work "52371000": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
 	require.True(t, intent.IsBudgetError(err))
 	require.EqualError(t, intent.CheckProposal(intenttest.NewRequest(tenant.PutPorts(0, 1500)...), state.Peek().GetSettings()), err.Error())
 
-	applyInBatches(t, state, tenant.PutPorts(0, 30))
-	applyInBatches(t, state, tenant.PutPorts(30, 29))
+	applyInBatches(t, state, tenant.PutPorts(0, 20))
+	applyInBatches(t, state, tenant.PutPorts(20, 20))
+	applyInBatches(t, state, tenant.PutPorts(40, 19))
 	err = requireExhausted(t, state, `tenant "t": would have 1000448 entries, which exceeds its quota of 1000000`, tenant.PutPorts(59, 1)...)
 	require.False(t, intent.IsBudgetError(err))
 
@@ -64,7 +65,7 @@ func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
 	requireExhausted(t, state, intent.BudgetWork, slices.Repeat(listDeletes(intent.KindPort, "t-port-%d", 1), intent.MaxOperations)...)
 	newTunnelIP := intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-0", TunnelIp: "192.0.2.99"})
 	requireExhausted(t, state, intent.BudgetWork, newTunnelIP)
-	setQuota(t, state, "", intent.BudgetWork, 3_000_000)
+	setQuota(t, state, "", intent.BudgetWork, 5_000_000)
 	applyInBatches(t, state, []*holdfastv1.Operation{newTunnelIP})
 }
 

@@ -70,6 +70,13 @@ func (e *encoder) writeGroup(group GroupReference) {
 	e.writeVarint(uint64(group.Index))
 }
 
+// writeLastTag writes nothing for 0, which keeps the form of feature version 1. Nothing can be read after it.
+func (e *encoder) writeLastTag(tag entry.NetworkTag) {
+	if tag != 0 {
+		e.writeFixed(uint32(tag))
+	}
+}
+
 // decoder reads what an encoder wrote. After malformed input it returns zeros.
 type decoder struct {
 	remaining []byte
@@ -136,6 +143,13 @@ func (d *decoder) readGroup() GroupReference {
 	return GroupReference{d.readNumber(), uint16(d.readVarint())}
 }
 
+func (d *decoder) readLastTag() entry.NetworkTag {
+	if len(d.remaining) == 0 {
+		return 0
+	}
+	return entry.NetworkTag(d.readFixed())
+}
+
 func (e *encoder) writeResource(resource Resource) {
 	metadata := resource.GetMetadata()
 	e.writeVarint(metadata.Version)
@@ -168,6 +182,7 @@ func (n *Network) encode(e *encoder) {
 	for _, cidr := range n.CIDRs {
 		e.writePrefix(cidr)
 	}
+	e.writeLastTag(n.Tag)
 }
 
 func (n *Network) decode(d *decoder) {
@@ -175,6 +190,7 @@ func (n *Network) decode(d *decoder) {
 	for i := range n.CIDRs {
 		n.CIDRs[i] = d.readPrefix()
 	}
+	n.Tag = d.readLastTag()
 }
 
 func (r *Router) encode(e *encoder) {
@@ -247,6 +263,7 @@ func (p *Port) encode(e *encoder) {
 	for _, group := range p.Groups {
 		e.writeGroup(group)
 	}
+	e.writeLastTag(p.NetworkTag)
 }
 
 func (p *Port) decode(d *decoder) {
@@ -263,4 +280,5 @@ func (p *Port) decode(d *decoder) {
 	for i := range p.Groups {
 		p.Groups[i] = d.readGroup()
 	}
+	p.NetworkTag = d.readLastTag()
 }

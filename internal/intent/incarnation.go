@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
 // A restored backup or a forced quorum discards a part of the log, whose numbers
 // held switches still use. The new incarnation cannot know them, and neither
-// those of other incarnations that started from the same state.
-// See journal/incarnation-numbers.md.
+// those of other incarnations that started from the same state. It
+// therefore allocates elsewhere, and tags its networks in case a VNI is equal all
+// the same. See journal/incarnation-numbers.md.
 
 // NewBeginIncarnationCommand returns the first command of a new incarnation.
 // Like any new cluster, that starts at FeatureVersion2 or above.
@@ -26,6 +29,14 @@ func (s *State) BeginIncarnation() {
 
 func (s *Settings) beginIncarnation() {
 	s.FeatureVersion, s.IncarnationPending = max(s.FeatureVersion, FeatureVersion2), true
+}
+
+// selectTag returns the tag of a network whose old form, which may be nil, is old.
+func (s *Snapshot) selectTag(old Resource) entry.NetworkTag {
+	if network, exists := old.(*Network); exists {
+		return network.Tag
+	}
+	return entry.NetworkTag(s.settings.IncarnationTag)
 }
 
 // separateIncarnation runs before the first transaction of an incarnation. Its

@@ -31,8 +31,18 @@ func TestIncarnationsFromOneStateIssueDifferentNumbers(t *testing.T) {
 		for kind := intent.KindHypervisor; kind <= intent.KindRouter; kind++ {
 			issued[[2]uint32{uint32(kind), state.Peek().FindResource(kind, "new").GetMetadata().Number}] = true
 		}
+		issued[[2]uint32{uint32(intent.KindPort), uint32(state.Peek().FindResource(intent.KindNetwork, "new").(*intent.Network).Tag)}] = true
 		issued[[2]uint32{0, state.Peek().FindResource(intent.KindNetwork, "new").GetMetadata().Tenant}] = true
 		require.Equal(t, original.Peek().FindResource(intent.KindNetwork, "web"), state.Peek().FindResource(intent.KindNetwork, "web"))
 	}
-	require.Len(t, issued, 4*5)
+	require.Len(t, issued, 4*6)
+
+	// A network keeps the tag of the incarnation that created it.
+	tag := restored.Peek().FindResource(intent.KindNetwork, "new").(*intent.Network).Tag
+	restored = restoreCopy(t, restored)
+	restored.BeginIncarnation()
+	applyValid(t, restored, baseIntent+`network: {id: new, tenant: new, cidrs: [10.0.0.0/8]}
+		port: {id: new, network: new, mac: "02:00:00:00:00:01"}`)
+	require.Equal(t, tag, findPort(restored, "new").NetworkTag)
+	require.Zero(t, findPort(restored, "a").NetworkTag)
 }

@@ -78,7 +78,10 @@ func (o *operation) listReferences(buffer []reference) []reference {
 func (o *operation) copyTargetValues() {
 	switch resource := o.New.(type) {
 	case *Port:
-		resource.Network = o.references[portNetworkPosition].getNumber()
+		resource.Network, resource.NetworkTag = 0, 0
+		if network, found := o.references[portNetworkPosition].target.(*Network); found {
+			resource.Network, resource.NetworkTag = network.Number, network.Tag
+		}
 		resource.Hypervisor, resource.TunnelIP = 0, 0
 		if hypervisor, found := o.references[portHypervisorPosition].target.(*Hypervisor); found {
 			resource.Hypervisor, resource.TunnelIP = hypervisor.Number, hypervisor.TunnelIP

@@ -78,6 +78,8 @@ type Hypervisor struct {
 type Network struct {
 	Metadata
 	CIDRs []entry.Prefix
+	// Tag is constant while the network exists.
+	Tag entry.NetworkTag
 }
 
 // SecurityGroup is the resolved form of a security group.
@@ -127,10 +129,11 @@ type SecurityRule struct {
 // Port is the resolved form of a port.
 type Port struct {
 	Metadata
-	Network uint32
-	MAC     entry.MAC
-	IPs     []entry.IP
-	Groups  []GroupReference
+	Network    uint32
+	NetworkTag entry.NetworkTag
+	MAC        entry.MAC
+	IPs        []entry.IP
+	Groups     []GroupReference
 	// Hypervisor, TunnelIP and Slot are 0 for an unbound port.
 	Hypervisor uint32
 	TunnelIP   entry.IP

@@ -120,7 +120,7 @@ func (s *Snapshot) GetIPOwner(network uint32, ip entry.IP) (kind Kind, id string
 	return s.GetMACOwner(network, d.readMAC())
 }
 
-// ScanMACLocations iterates over the bound ports of network.
+// ScanMACLocations iterates over the bound ports of network. It leaves Tag 0.
 func (s *Snapshot) ScanMACLocations(network uint32) iter.Seq[entry.MACLocation] {
 	return func(yield func(entry.MACLocation) bool) {
 		for key, value := range s.tables[tableMACs].AscendPrefix(newScopeKey(network)) {

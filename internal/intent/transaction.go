@@ -250,6 +250,7 @@ func (t *transaction) storeChange(current *operation) (err *Error) {
 	case *Hypervisor:
 		err = t.addHypervisor(resource, source.GetHypervisor())
 	case *Network:
+		resource.Tag = t.selectTag(change.Old)
 		err = t.assignTenant(&resource.Metadata, source.GetNetwork().Tenant)
 	case *SecurityGroup:
 		old, _ := change.Old.(*SecurityGroup)

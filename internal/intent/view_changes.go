@@ -254,7 +254,7 @@ func (r *SecurityRule) hasEqualEntries(other *SecurityRule) bool {
 
 func (m *viewMeter) addPort(port, other *Port, side side, isMoved bool) {
 	hasEqualIPs := other != nil && slices.Equal(port.IPs, other.IPs)
-	if !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC {
+	if !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC || port.Tenant != other.Tenant {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, 1+len(port.IPs))
 	} else if port.TunnelIP != other.TunnelIP && port.Hypervisor != 0 {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, 1)

@@ -80,7 +80,7 @@ func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Fl
 	case entry.KindPortNetwork:
 		return append(flows, flow.NewPortContext(record.PortNetwork()))
 	case entry.KindPortMAC:
-		return append(flows, flow.NewLocalMAC(record.PortMAC()))
+		return flow.AppendLocalMAC(flows, record.PortMAC())
 	case entry.KindPortIP:
 		source := record.PortIP()
 		return append(flows, flow.NewSourceIP(source), flow.NewSourceARP(source), flow.NewOwnARP(source))

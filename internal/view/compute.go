@@ -100,7 +100,9 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 			c.addLocalPortEntries(port)
 		}
 	case entry.PartitionNetwork:
+		network := c.snapshot.FindResource(intent.KindNetwork, c.snapshot.GetID(intent.KindNetwork, number)).(*intent.Network)
 		for location := range c.snapshot.ScanMACLocations(number) {
+			location.Tag = network.Tag
 			c.addEntry(partition, location.Encode())
 		}
 		for neighbor := range c.snapshot.ScanNeighbors(number) {

@@ -219,7 +219,7 @@ func (c *derivation) addPort(port *intent.Port) {
 		return
 	}
 	c.addLocalPortEntries(port)
-	c.addEntry(network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}.Encode())
+	c.addEntry(network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}.Encode())
 	local := entry.NewPartitionID(entry.PartitionLocalPorts, port.Hypervisor)
 	c.addDependency(local, entry.NewPartitionID(entry.PartitionAttachment, port.Network))
 	for _, group := range port.Groups {
@@ -241,7 +241,7 @@ func (c *derivation) addLocalPortEntries(port *intent.Port) {
 	for _, ip := range port.IPs {
 		c.addEntry(local, entry.PortIP{Slot: port.Slot, IP: ip, MAC: port.MAC}.Encode())
 	}
-	c.addEntry(local, entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC}.Encode())
+	c.addEntry(local, entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 	c.addEntry(local, entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
 	if c.hasIsolation() {

@@ -52,6 +52,9 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flow.NewRoute(number, entry.Route{Destination: host, Network: network, NextHop: ip}),
 		flow.NewRoute(number, entry.Route{Network: network, NextHop: ip}),
 	}
+	tag := entry.NetworkTag(number)
+	flows = append(flow.AppendLocalMAC(flows, entry.PortMAC{Slot: slot, Network: network, MAC: mac - 1, Tag: tag}),
+		flow.NewRemoteMAC(network, entry.MACLocation{MAC: mac - 1, TunnelIP: ip, Tag: tag}))
 	for _, egress := range []bool{false, true} {
 		flows = append(flows,
 			flow.NewMember(number, egress, entry.Member{IP: ip, Tenant: number, GroupIndex: slot}),
