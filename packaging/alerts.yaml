@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "{{ $value }} switches may lack changes that are older than 5 s."
 
+      - alert: HoldfastSwitchesDegraded
+        expr: sum(holdfast_degraded_agents) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} switches have a problem that their agent cannot repair. `holdfast status --agents` names it."
+
       - alert: HoldfastAgentsHeld
         expr: sum(holdfast_held_agents) > 0
         for: 1m

@@ -10,18 +10,19 @@ import (
 
 // SwitchReport is one element of GET /switches.
 type SwitchReport struct {
-	Hypervisor      string `json:"hypervisor"`
-	Master          string `json:"master"`
-	Epoch           uint64 `json:"epoch"`
-	Version         uint64 `json:"version"`
-	FlowCount       uint64 `json:"flow_count"`
-	Adds            uint64 `json:"adds"`
-	Modifies        uint64 `json:"modifies"`
-	Deletes         uint64 `json:"deletes"`
-	IdenticalWrites uint64 `json:"identical_writes"`
-	RejectedBatches uint64 `json:"rejected_batches"`
-	HoldReason      string `json:"hold_reason,omitempty"`
-	SwitchError     string `json:"switch_error,omitempty"`
+	Hypervisor      string   `json:"hypervisor"`
+	Master          string   `json:"master"`
+	Epoch           uint64   `json:"epoch"`
+	Version         uint64   `json:"version"`
+	FlowCount       uint64   `json:"flow_count"`
+	Adds            uint64   `json:"adds"`
+	Modifies        uint64   `json:"modifies"`
+	Deletes         uint64   `json:"deletes"`
+	IdenticalWrites uint64   `json:"identical_writes"`
+	RejectedBatches uint64   `json:"rejected_batches"`
+	HoldReason      string   `json:"hold_reason,omitempty"`
+	SwitchError     string   `json:"switch_error,omitempty"`
+	Problems        []string `json:"problems,omitempty"`
 }
 
 // NewInspectionHandler serves GET /switches and GET /switches/{hypervisor}/flows for the agents that getAgents returns.
@@ -36,7 +37,7 @@ func NewInspectionHandler(getAgents func() []*Agent) http.Handler {
 				Hypervisor: status.Hypervisor, Master: status.Master, Epoch: state.Fence.Epoch, Version: state.Fence.Version,
 				FlowCount: state.FlowCount, Adds: state.Writes.Adds, Modifies: state.Writes.Modifies, Deletes: state.Writes.Deletes,
 				IdenticalWrites: state.IdenticalWrites, RejectedBatches: state.RejectedBatches,
-				HoldReason: status.HoldReason, SwitchError: status.SwitchError,
+				HoldReason: status.HoldReason, SwitchError: status.SwitchError, Problems: listProblemMessages(agent.table.getHealth()),
 			})
 		}
 		writer.Header().Set("Content-Type", "application/json")

@@ -19,6 +19,15 @@ var errNoSnapshot = errors.New("the agent has no verified snapshot of this sessi
 
 // answerQuery answers every query but a listing.
 func (t *table) answerQuery(query *protocol.Query) *protocol.Reply {
+	reply := t.compareTable(query)
+	if query.Kind == protocol.Query_KIND_VERIFY && reply.Error == "" {
+		t.inspectHost(reply)
+	}
+	return reply
+}
+
+// compareTable counts the table's difference from the view, and writes it for an adoption.
+func (t *table) compareTable(query *protocol.Query) *protocol.Reply {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	reply := &protocol.Reply{Id: query.Id, Version: t.getFollower().GetFence().Version}
@@ -56,6 +65,7 @@ func (t *table) adopt(nonce uint64) (vswitch.Difference, error) {
 	difference, err := t.synchronize(vswitch.Adopt)
 	if err != nil {
 		t.input = held
+		t.updateRequirements(nil)
 		return difference, err
 	}
 	t.preview, t.lastAdoption = nil, adoption{nonce, difference}

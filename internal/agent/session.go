@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/buildinfo"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
 const (
@@ -29,6 +30,8 @@ type session struct {
 	granted   bool
 	sweepTime time.Time
 	nextProbe time.Time
+	// reportedHealth is that of the last Probe. A change is reported at once.
+	reportedHealth *vswitch.Health
 	// snapshotEntries counts the entries of the snapshot.
 	snapshotEntries int
 	background      sync.WaitGroup
@@ -101,6 +104,8 @@ func (s *session) appendProbe(frames []byte, now time.Time) []byte {
 		DuplicateIdentity: s.agent.hasDuplicate(now), WriteReport: s.agent.ledger.getReport(s.link),
 	}
 	s.agent.witness.fillProbe(probe)
+	s.reportedHealth = s.agent.table.getHealth() // Read after the version, so that it is at least as new.
+	probe.Health = convertHealth(s.reportedHealth)
 	probe.HoldReason, probe.SwitchError = s.agent.table.getAlarms()
 	if s.health.swept && probe.HoldReason == "" && probe.SwitchError == "" {
 		probe.Version = state.Fence.Version
@@ -120,7 +125,7 @@ func (s *session) readFrames(ctx context.Context) error {
 			return reason
 		}
 		s.setSearchMode(mode)
-		if !now.Before(s.nextProbe) {
+		if !now.Before(s.nextProbe) || s.agent.table.getHealth() != s.reportedHealth {
 			if err := s.link.send(s.appendProbe(nil, now)); err != nil {
 				return err
 			}

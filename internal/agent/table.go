@@ -30,6 +30,7 @@ type table struct {
 	// preview follows the master instead of input while the table is held.
 	preview  *reconcile.Input
 	target   vswitch.Switch
+	host     vswitch.Host // nil for a simulated switch.
 	pipeline *pipeline.Pipeline
 	retained *retainedInput // nil without a runtime directory.
 	// rolledBack stays set until adoption: the cluster's index will pass the switch's
@@ -46,6 +47,7 @@ type table struct {
 
 func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logger) (*table, error) {
 	t := &table{input: &reconcile.Input{}, target: target, pipeline: pipeline.New(), failureSignal: make(chan struct{}, 1), logger: logger}
+	t.host, _ = target.(vswitch.Host)
 	if runtimeDirectory == "" {
 		return t, nil
 	}
@@ -188,6 +190,7 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 // commit writes a verified change of the input as one batch.
 func (t *table) commit(change *reconcile.Change) {
 	t.retain(change)
+	t.updateRequirements(change)
 	if !t.synchronized {
 		// After a failure, repairContinuously paces the attempts.
 		if change.IsSnapshot || t.switchError.Load() == nil {
@@ -217,6 +220,7 @@ func (t *table) retain(change *reconcile.Change) {
 
 // synchronize reads the table back and writes its difference from the input. The caller holds mutex.
 func (t *table) synchronize(mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
+	t.updateRequirements(nil)
 	t.pipeline.SetBindings(t.target.GetBindings())
 	difference, err := t.target.Synchronize(t.input.GetFence(), t.pipeline.Compile(t.input.All()), mode)
 	t.recordResult(err)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -19,30 +20,36 @@ func newAdoptCommand() *cobra.Command {
 		Long: `After a restore or a forced quorum, agents keep their tables and write nothing.
 adopt previews the writes that this cluster's intent would cause on each switch,
 asks for confirmation, and then lets the previewed agents perform them. The
-default is every agent that holds its table.`,
+default is every agent that holds its table.
+
+Adoption is refused for a hypervisor that is not registered, and for a switch
+with attached interfaces that have no port. The exit code is then 7.`,
 		Example: "  holdfast adopt --dry-run\n  holdfast adopt hv-7\n  holdfast adopt --yes",
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "print the preview only")
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	isForced := command.Flags().Bool("force", false, "also adopt switches with interfaces that have no port, and drop their traffic")
 	command.MarkFlagsMutuallyExclusive("dry-run", "yes")
 	return defineOperatorCommand(command, operatorOptions{timeout: 2 * time.Minute}, func(o *operator, hypervisors []string) error {
+		var previewError error
 		if !*isConfirmed {
-			preview, err := callAPI(o, o.client.Switches().Adopt, &holdfastv1.AdoptRequest{Hypervisors: hypervisors, Preview: true})
+			preview, err := callAPI(o, o.client.Switches().Adopt, &holdfastv1.AdoptRequest{Hypervisors: hypervisors, Preview: true, Force: *isForced})
 			if err != nil {
 				return err
 			}
 			if *isDryRun || len(preview.GetSwitches()) == 0 {
 				return o.printAdoption(preview, "would adopt")
 			}
+			previewError = findAdoptionError(preview)
 			if hypervisors, err = o.confirmAdoption(preview); err != nil {
 				return err
 			}
 		}
-		response, err := callAPI(o, o.client.Switches().Adopt, &holdfastv1.AdoptRequest{Hypervisors: hypervisors})
+		response, err := callAPI(o, o.client.Switches().Adopt, &holdfastv1.AdoptRequest{Hypervisors: hypervisors, Force: *isForced})
 		if err != nil {
 			return err
 		}
-		return o.printAdoption(response, "adopted")
+		return cmp.Or(o.printAdoption(response, "adopted"), previewError)
 	})
 }
 
@@ -55,7 +62,7 @@ func (o *operator) confirmAdoption(preview *holdfastv1.AdoptResponse) (hyperviso
 		}
 	}
 	if len(hypervisors) == 0 {
-		return nil, newExitError(exitCheckFailed, "no switch could be previewed; nothing was adopted")
+		return nil, newExitError(exitCheckFailed, "no switch can be adopted; nothing was adopted")
 	}
 	fmt.Fprint(o.command.ErrOrStderr(), `Type "yes" to perform these writes: `)
 	answers := make(chan string, 1)
@@ -77,6 +84,10 @@ func (o *operator) printAdoption(response *holdfastv1.AdoptResponse, verb string
 	if err := o.printResult(response, func(output io.Writer) { printAdoptionText(output, response, verb) }); err != nil {
 		return err
 	}
+	return findAdoptionError(response)
+}
+
+func findAdoptionError(response *holdfastv1.AdoptResponse) error {
 	for _, difference := range response.GetSwitches() {
 		if difference.GetError() != "" {
 			return newExitError(exitCheckFailed, "%s: %s", difference.GetHypervisor(), difference.GetError())
@@ -85,7 +96,7 @@ func (o *operator) printAdoption(response *holdfastv1.AdoptResponse, verb string
 	return nil
 }
 
-// printAdoptionText lists the switches with writes or errors, and totals the writes.
+// printAdoptionText lists the switches with writes, other changes, problems or errors, and totals the writes.
 func printAdoptionText(output io.Writer, response *holdfastv1.AdoptResponse, verb string) {
 	if len(response.GetSwitches()) == 0 {
 		printLine(output, "no agent holds its table")
@@ -94,7 +105,8 @@ func printAdoptionText(output io.Writer, response *holdfastv1.AdoptResponse, ver
 	var listed []*holdfastv1.SwitchDifference
 	var switchCount, adds, modifies, deletes uint64
 	for _, difference := range response.GetSwitches() {
-		if difference.GetError() != "" || difference.GetAdds()+difference.GetModifies()+difference.GetDeletes() > 0 {
+		if difference.GetError() != "" || difference.GetAdds()+difference.GetModifies()+difference.GetDeletes() > 0 ||
+			len(difference.GetProblems())+len(difference.GetSetupChanges()) > 0 {
 			listed = append(listed, difference)
 		}
 		if difference.GetError() == "" {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"strings"
 
@@ -85,6 +86,7 @@ func printClusterStatus(output io.Writer, status *holdfastv1.GetStatusResponse) 
 		}
 	}
 	printAgentGroup("stale", agents.GetStale(), agents.GetStaleCount())
+	printAgentGroup("degraded", agents.GetDegraded(), agents.GetDegradedCount())
 	printAgentGroup("held", agents.GetHeld(), agents.GetHeldCount())
 	printAgentGroup("outdated", agents.GetOutdated(), agents.GetOutdatedCount())
 	printAgentGroup("unconnected", agents.GetUnconnected(), agents.GetUnconnectedCount())
@@ -121,11 +123,22 @@ func (o *operator) printAgents() error {
 		agents := newTable(output, "HYPERVISOR", "STATE", "MASTER", "EPOCH", "VERSION", "FLOWS", "REGISTERED", "ADDRESS", "BUILD", "PROBLEM")
 		for _, agent := range response.GetAgents() {
 			agents.addRow(agent.GetHypervisor(), agent.GetState(), agent.GetMaster(), agent.GetEpoch(), agent.GetVersion(),
-				agent.GetFlowCount(), agent.GetRegistered(), agent.GetRemoteAddress(), agent.GetBuildVersion(), cmp.Or(agent.GetHoldReason(), agent.GetSwitchError()))
+				agent.GetFlowCount(), agent.GetRegistered(), agent.GetRemoteAddress(), agent.GetBuildVersion(), cmp.Or(agent.GetHoldReason(), agent.GetSwitchError(), summarizeProblems(agent.GetProblems())))
 		}
 		agents.Flush()
 		if unreachable := response.GetUnreachableControllers(); len(unreachable) > 0 {
 			o.printNotice("warning: agents of unreachable controllers are listed as unconnected: %s", strings.Join(unreachable, ", "))
 		}
 	})
+}
+
+// summarizeProblems describes the most severe problem and counts the others.
+func summarizeProblems(problems []*holdfastv1.SwitchProblem) string {
+	switch len(problems) {
+	case 0:
+		return ""
+	case 1:
+		return describeProblem(problems[0])
+	}
+	return fmt.Sprintf("%s (and %d more; see verify)", describeProblem(problems[0]), len(problems)-1)
 }

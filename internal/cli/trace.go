@@ -14,8 +14,9 @@ func newTraceCommand() *cobra.Command {
 		Use:   "trace SOURCE_PORT DESTINATION",
 		Short: "Show a packet's path and verdict, with the intent behind each step",
 		Long: `Follow the first packet of a connection through the flow tables that the current
-intent calls for. DESTINATION is a port ID or an IPv4 address. The exit code is
-7 if the packet is dropped.`,
+intent calls for. DESTINATION is a port ID or an IPv4 address. The verdict also
+reflects what the agents on the path report about their switches. The exit code
+is 7 unless the packet is delivered.`,
 		Example: "  holdfast trace web-1 db-1 --protocol tcp --port 5432\n  holdfast trace web-1 10.0.1.5 --flows",
 		Args:    cobra.ExactArgs(2),
 	}
@@ -38,6 +39,9 @@ intent calls for. DESTINATION is a port ID or an IPv4 address. The exit code is
 		}
 		if err := o.printResult(response, func(output io.Writer) { printTrace(output, response, *showFlows) }); err != nil {
 			return err
+		}
+		if response.GetVerdict() == "unknown" {
+			return newExitError(exitCheckFailed, "a switch on the path does not hold the traced flows")
 		}
 		if response.GetVerdict() != "delivered" {
 			return newExitError(exitCheckFailed, "the packet is %s", response.GetVerdict())
@@ -62,5 +66,8 @@ func printTrace(output io.Writer, response *holdfastv1.TraceResponse, showFlows 
 	}
 	steps.Flush()
 	printLine(output, "")
+	for _, warning := range response.GetWarnings() {
+		printLine(output, "warning: %s", warning)
+	}
 	printLine(output, "%s at version %d: %s", response.GetVerdict(), response.GetVersion(), response.GetReason())
 }

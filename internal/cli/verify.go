@@ -13,9 +13,10 @@ func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify [HYPERVISOR...]",
 		Short: "Compare installed flow tables with the desired ones",
-		Long: `Have each agent read its table back and compare it with the desired one. The
-default is every registered hypervisor. verify writes nothing. The exit code is
-7 if a table differs or cannot be checked.`,
+		Long: `Have each agent read its table back and compare it with the desired one, and
+examine its interfaces, its tunnel and its host. The default is every registered
+hypervisor. verify writes no flow. The exit code is 7 if a table differs or
+cannot be checked, or if an agent reports a problem.`,
 	}
 	return defineOperatorCommand(command, operatorOptions{timeout: 2 * time.Minute}, func(o *operator, hypervisors []string) error {
 		response, err := callAPI(o, o.client.Switches().Verify, &holdfastv1.VerifyRequest{Hypervisors: hypervisors})
@@ -47,4 +48,19 @@ func printSwitchDifferences(output io.Writer, differences []*holdfastv1.SwitchDi
 		}
 	}
 	switches.Flush()
+	for _, difference := range differences {
+		for _, problem := range difference.GetProblems() {
+			printLine(output, "problem: %s: %s", problem.GetHypervisor(), describeProblem(problem))
+		}
+		for _, change := range difference.GetSetupChanges() {
+			printLine(output, "setup: %s: %s", difference.GetHypervisor(), change)
+		}
+	}
+}
+
+func describeProblem(problem *holdfastv1.SwitchProblem) string {
+	if problem.GetPort() == "" {
+		return problem.GetMessage()
+	}
+	return "port " + problem.GetPort() + ": " + problem.GetMessage()
 }

@@ -38,6 +38,7 @@ type waitResult struct {
 	AffectedCount        uint32   `json:"affected_count"`
 	LaggingHypervisors   []string `json:"lagging_hypervisors"`
 	DuplicateHypervisors []string `json:"duplicate_hypervisors,omitempty"`
+	Problems             []string `json:"problems,omitempty"`
 }
 
 // finishWrite waits for the switches if asked to, and prints result. request
@@ -60,6 +61,11 @@ func (o *operator) finishWrite(result writeResult, wait waitOptions, request *ho
 		default:
 			printLine(output, "live on %s", formatCount(result.Wait.AffectedCount, "affected switch"))
 		}
+		if result.Wait != nil {
+			for _, problem := range result.Wait.Problems {
+				printLine(output, "problem: %s", problem)
+			}
+		}
 	})
 	return cmp.Or(waitError, printError)
 }
@@ -76,10 +82,17 @@ func (o *operator) waitForVersion(version uint64, timeout time.Duration, request
 	}
 	lagging := append([]string{}, response.Msg.GetLaggingHypervisors()...)
 	result := &waitResult{Reached: response.Msg.GetReached(), AffectedCount: response.Msg.GetAffectedCount(), LaggingHypervisors: lagging}
+	for _, problem := range response.Msg.GetProblems() {
+		result.Problems = append(result.Problems, problem.GetHypervisor()+": "+describeProblem(problem))
+	}
 	if result.DuplicateHypervisors = response.Msg.GetDuplicateHypervisors(); len(result.DuplicateHypervisors) > 0 {
 		return result, newExitError(exitCheckFailed, "version %d is committed, but is not confirmed on %d of %s: %s; duplicate identity, each used by two agents: %s",
 			version, len(lagging), formatCount(result.AffectedCount, "switch"), summarizeNames(lagging, len(lagging)),
 			summarizeNames(result.DuplicateHypervisors, len(result.DuplicateHypervisors)))
+	}
+	if !result.Reached && len(result.Problems) > 0 {
+		return result, newExitError(exitCheckFailed, "version %d is committed, but after %s it is not live on %d of %s: %s",
+			version, timeout, len(lagging), formatCount(result.AffectedCount, "switch"), summarizeNames(lagging, len(lagging)))
 	}
 	if !result.Reached {
 		return result, newExitError(exitCheckFailed, "version %d is committed, but after %s it is missing on %d of %s: %s",

@@ -78,6 +78,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("agent_connections", "Agent connections, standby connections included.", float64(hub.Connections))
 	scrape.AddGauge("congestion_slowdown", "The factor by which deltas are spaced out because most agents answer late.", hub.Slowdown)
 	scrape.AddGauge("stale_agents", "Mastered agents whose switch may lack a change older than 5 s.", float64(agents.StaleCount))
+	scrape.AddGauge("degraded_agents", "Mastered agents that report a problem of their switch, its interfaces or its host.", float64(agents.DegradedCount))
 	scrape.AddGauge("held_agents", "Mastered agents that hold their table until they are adopted.", float64(agents.HeldCount))
 	scrape.AddGauge("outdated_agents", "Agents that this controller refuses because they lack the active feature version.", float64(agents.OutdatedCount))
 	scrape.AddGauge("feature_version", "The active feature version.", float64(c.machine.settings.Load().FeatureVersion))

@@ -44,6 +44,11 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 	if len(response.Reached) < len(call.Msg.Hypervisors) {
 		response.Duplicates = s.hub.FindDuplicates(call.Msg.Hypervisors)
 	}
+	for _, condition := range s.hub.ListConditions(call.Msg.Hypervisors) {
+		response.Conditions = append(response.Conditions, &peerapi.SwitchCondition{
+			Hypervisor: condition.Hypervisor, HoldReason: condition.HoldReason, SwitchError: condition.SwitchError, Health: condition.Health,
+		})
+	}
 	return connect.NewResponse(response), nil
 }
 

@@ -22,6 +22,7 @@ const (
 // The values of AgentStatus.state.
 const (
 	agentCurrent     = "current"
+	agentDegraded    = "degraded"
 	agentStale       = "stale"
 	agentHeld        = "held"
 	agentOutdated    = "outdated"
@@ -85,6 +86,8 @@ func (p *progressTracker) classifyAgent(now time.Time, info session.Info, stalen
 	case info.SwitchError != "", max(info.ReportAge, staleness) > staleAfter,
 		info.Version < pending.version && now.Sub(pending.since) > staleAfter:
 		return agentStale
+	case len(info.Health.GetProblems()) > 0:
+		return agentDegraded
 	}
 	return agentCurrent
 }
@@ -98,6 +101,7 @@ func (c *controller) listLocalAgents() []*holdfastv1.AgentStatus {
 			Hypervisor: info.Hypervisor, State: c.progress.classifyAgent(now, info, staleness), Master: c.config.Name,
 			Epoch: info.Epoch, Version: info.Version, HoldReason: info.HoldReason, SwitchError: info.SwitchError,
 			Duplicate: info.DuplicateIdentity, RemoteAddress: info.Address, FlowCount: info.FlowCount,
+			Problems:     exportProblems(info.Hypervisor, info.Health),
 			BuildVersion: info.Release.BuildVersion, SupportedFeatureVersion: info.Release.FeatureVersion,
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -51,13 +52,14 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		return nil, err
 	}
 	lagging, duplicates := s.findAffectedHypervisors(snapshot, request, holders), map[string]bool{}
+	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}}
 	apiserver.ReleaseEarly(ctx)
 	affectedCount := len(lagging)
 	if err := apiserver.ReserveMemory(ctx, affectedCount*waitBytesPerHypervisor); err != nil {
 		return nil, err
 	}
 	for len(lagging) > 0 {
-		s.runWaitRound(ctx, request.Version, lagging, duplicates, max(min(time.Until(deadline), waitRoundTimeout), 0))
+		s.runWaitRound(ctx, request.Version, lagging, duplicates, health, max(min(time.Until(deadline), waitRoundTimeout), 0))
 		if len(lagging) == 0 || !time.Now().Before(deadline) {
 			break
 		}
@@ -68,7 +70,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	maps.Copy(lagging, duplicates)
 	return connect.NewResponse(&holdfastv1.WaitForVersionResponse{
 		Reached: len(lagging) == 0, AffectedCount: uint32(affectedCount), LaggingHypervisors: slices.Sorted(maps.Keys(lagging)),
-		DuplicateHypervisors: slices.Sorted(maps.Keys(duplicates)),
+		DuplicateHypervisors: slices.Sorted(maps.Keys(duplicates)), Problems: health.listProblems(),
 	}), nil
 }
 
@@ -89,9 +91,9 @@ func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, reques
 	return affected
 }
 
-// runWaitRound removes from lagging the hypervisors that reach version within timeout,
+// runWaitRound removes from lagging the hypervisors that reach version within timeout and can forward,
 // and moves those whose identity two agents use to duplicates.
-func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging, duplicates map[string]bool, timeout time.Duration) {
+func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging, duplicates map[string]bool, health waitHealth, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout+reportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -111,8 +113,11 @@ func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging
 			duplicates[hypervisor] = true
 			delete(lagging, hypervisor)
 		}
+		health.record(hypervisors, response.Msg.Conditions)
 		for _, hypervisor := range response.Msg.Reached {
-			delete(lagging, hypervisor)
+			if health.canForward(hypervisor) {
+				delete(lagging, hypervisor)
+			}
 		}
 	})
 }

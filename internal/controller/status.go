@@ -193,6 +193,7 @@ func summarizeAgents(agents []*holdfastv1.AgentStatus) *holdfastv1.AgentSummary 
 			}
 		}
 		addIf(agent.State == agentStale, &summary.StaleCount, &summary.Stale)
+		addIf(len(agent.Problems) > 0, &summary.DegradedCount, &summary.Degraded)
 		addIf(agent.State == agentHeld, &summary.HeldCount, &summary.Held)
 		addIf(agent.State == agentUnconnected, &summary.UnconnectedCount, &summary.Unconnected)
 		addIf(agent.State == agentOutdated, &summary.OutdatedCount, &summary.Outdated)
@@ -226,6 +227,7 @@ func listWarnings(local *holdfastv1.LocalStatus, status *holdfastv1.GetStatusRes
 	agents := status.Agents
 	warnIf(agents.UnconnectedCount > 0, "Registered hypervisors without an agent session: %d.", agents.UnconnectedCount)
 	warnIf(agents.StaleCount > 0, "Switches that may lack changes older than %s: %d.", staleAfter, agents.StaleCount)
+	warnIf(agents.DegradedCount > 0, "Switches with problems, which `holdfast status --agents` lists: %d.", agents.DegradedCount)
 	warnIf(agents.HeldCount > 0, "Agents that hold their tables until `holdfast adopt`: %d.", agents.HeldCount)
 	warnIf(agents.OutdatedCount > 0, "Agents that lack feature version %d and receive no changes until they are upgraded: %d.", status.FeatureVersion, agents.OutdatedCount)
 	warnIf(agents.DuplicateCount > 0, "Hypervisor identities in use by two agents: %d.", agents.DuplicateCount)

@@ -34,6 +34,7 @@ type switchReply struct {
 func (r switchReply) exportDifference() *holdfastv1.SwitchDifference {
 	return &holdfastv1.SwitchDifference{
 		Hypervisor: r.hypervisor, Error: r.Error, Adds: r.Writes.GetAdds(), Modifies: r.Writes.GetModifies(), Deletes: r.Writes.GetDeletes(),
+		Problems: exportProblems(r.hypervisor, r.Health), SetupChanges: r.SetupChanges,
 	}
 }
 

@@ -2,12 +2,11 @@ package controller
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/packettrace"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -45,6 +44,11 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 	if err != nil {
 		return nil, err
 	}
+	if response.DeliveredPort != "" {
+		source, destination := newTraceEndpoint(snapshot, call.Msg.SourcePort), newTraceEndpoint(snapshot, response.DeliveredPort)
+		apiserver.ReleaseEarly(ctx)
+		s.judgeTrace(ctx, response, source, destination)
+	}
 	return connect.NewResponse(response), nil
 }
 
@@ -67,60 +71,13 @@ func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfas
 		if reply.Error == "" && reply.HoldReason != "" {
 			difference.Error = "the agent holds its table: " + reply.HoldReason
 		}
-		if difference.Error == "" && difference.Adds+difference.Modifies+difference.Deletes == 0 {
+		if difference.Error == "" && difference.Adds+difference.Modifies+difference.Deletes == 0 && len(difference.Problems) == 0 {
 			response.MatchingCount++
 		} else {
 			response.Differences = append(response.Differences, difference)
 		}
 	}
 	return connect.NewResponse(response), nil
-}
-
-func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfastv1.AdoptRequest]) (*connect.Response[holdfastv1.AdoptResponse], error) {
-	snapshot, err := s.readSnapshotWithHypervisors(ctx, call.Msg.Hypervisors...)
-	if err != nil {
-		return nil, err
-	}
-	hypervisors := call.Msg.Hypervisors
-	if len(hypervisors) == 0 {
-		hypervisors = s.findHeldAgents(ctx, snapshot)
-	}
-	kind := protocol.Query_KIND_ADOPT
-	if call.Msg.Preview {
-		kind = protocol.Query_KIND_VERIFY
-	}
-	response := &holdfastv1.AdoptResponse{}
-	for _, reply := range s.querySwitches(ctx, kind, 0, hypervisors) {
-		response.Switches = append(response.Switches, reply.exportDifference())
-		if !call.Msg.Preview {
-			var failure error
-			if reply.Error != "" {
-				failure = errors.New(reply.Error)
-			}
-			s.auditCall(ctx, "Adopt", failure, slog.String("hypervisor", reply.hypervisor))
-		}
-	}
-	return connect.NewResponse(response), nil
-}
-
-// findHeldAgents also asks the agents that have no session, because they may be
-// between two masters, and those that have reported nothing in their session yet.
-func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snapshot) (held []string) {
-	var unreported []string
-	for _, agent := range mergeAgents(s.gatherReports(ctx, true), snapshot) {
-		switch {
-		case agent.State == agentHeld:
-			held = append(held, agent.Hypervisor)
-		case agent.State == agentUnconnected, agent.Version == 0:
-			unreported = append(unreported, agent.Hypervisor)
-		}
-	}
-	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, 0, unreported) {
-		if reply.HoldReason != "" {
-			held = append(held, reply.hypervisor)
-		}
-	}
-	return held
 }
 
 // readSnapshotWithHypervisors is readHypervisorSnapshot, but fails unless each of hypervisors is registered or has had an agent.

@@ -23,6 +23,7 @@ type Info struct {
 	FlowCount         uint64
 	HoldReason        string
 	SwitchError       string
+	Health            *protocol.Health
 	DuplicateIdentity bool
 }
 
@@ -53,7 +54,7 @@ func (h *Hub) ListSessions() []Info {
 			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release,
 			SentVersion: c.sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
 			FlowCount: c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
-			DuplicateIdentity: c.probe.DuplicateIdentity,
+			DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health,
 		})
 	}
 	h.mutex.Unlock()

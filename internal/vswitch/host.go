@@ -57,9 +57,9 @@ type Problem struct {
 type Health struct {
 	// Problems is sorted by scope.
 	Problems []Problem
-	// DetachedSlots are the local ports without an interface. That is no
-	// Problem, because a port may be created before its virtual machine.
-	DetachedSlots []uint16
+	// UnusableSlots are the local ports whose interface is defective or absent. The
+	// latter is no Problem, because a port may be created before its virtual machine.
+	UnusableSlots []uint16
 }
 
 // Inspection is the result of Host.Inspect.

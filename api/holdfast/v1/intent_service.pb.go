@@ -803,8 +803,11 @@ type WaitForVersionResponse struct {
 	LaggingHypervisors []string `protobuf:"bytes,3,rep,name=lagging_hypervisors,json=laggingHypervisors,proto3" json:"lagging_hypervisors,omitempty"`
 	// Those of lagging_hypervisors whose identity two agents use, so that one of the two switches gets no changes.
 	DuplicateHypervisors []string `protobuf:"bytes,4,rep,name=duplicate_hypervisors,json=duplicateHypervisors,proto3" json:"duplicate_hypervisors,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Up to 100 problems of the affected switches. A switch counts as lagging while it has one of
+	// scope switch, or of scope tunnel in a cluster of several hypervisors. Those switches come first.
+	Problems      []*SwitchProblem `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitForVersionResponse) Reset() {
@@ -865,11 +868,18 @@ func (x *WaitForVersionResponse) GetDuplicateHypervisors() []string {
 	return nil
 }
 
+func (x *WaitForVersionResponse) GetProblems() []*SwitchProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 var File_api_holdfast_v1_intent_service_proto protoreflect.FileDescriptor
 
 const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\n" +
-	"$api/holdfast/v1/intent_service.proto\x12\vholdfast.v1\x1a\x1fapi/holdfast/v1/resources.proto\"`\n" +
+	"$api/holdfast/v1/intent_service.proto\x12\vholdfast.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a$api/holdfast/v1/switch_service.proto\"`\n" +
 	"\rApplyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\achanges\x18\x02 \x03(\v2\x1b.holdfast.v1.ResourceChangeR\achanges\"B\n" +
@@ -923,12 +933,13 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12'\n" +
 	"\x0fall_hypervisors\x18\x03 \x01(\bR\x0eallHypervisors\x12<\n" +
-	"\tresources\x18\x04 \x03(\v2\x1e.holdfast.v1.ResourceReferenceR\tresources\"\xbf\x01\n" +
+	"\tresources\x18\x04 \x03(\v2\x1e.holdfast.v1.ResourceReferenceR\tresources\"\xf7\x01\n" +
 	"\x16WaitForVersionResponse\x12\x18\n" +
 	"\areached\x18\x01 \x01(\bR\areached\x12%\n" +
 	"\x0eaffected_count\x18\x02 \x01(\rR\raffectedCount\x12/\n" +
 	"\x13lagging_hypervisors\x18\x03 \x03(\tR\x12laggingHypervisors\x123\n" +
-	"\x15duplicate_hypervisors\x18\x04 \x03(\tR\x14duplicateHypervisors2\xf7\x02\n" +
+	"\x15duplicate_hypervisors\x18\x04 \x03(\tR\x14duplicateHypervisors\x126\n" +
+	"\bproblems\x18\x05 \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems2\xf7\x02\n" +
 	"\rIntentService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12T\n" +
 	"\vApplyStream\x12\x1f.holdfast.v1.ApplyStreamRequest\x1a .holdfast.v1.ApplyStreamResponse(\x010\x01\x128\n" +
@@ -967,6 +978,7 @@ var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
 	(*ApplyRequest)(nil),           // 14: holdfast.v1.ApplyRequest
 	(*Resource)(nil),               // 15: holdfast.v1.Resource
 	(*ResourceReference)(nil),      // 16: holdfast.v1.ResourceReference
+	(*SwitchProblem)(nil),          // 17: holdfast.v1.SwitchProblem
 }
 var file_api_holdfast_v1_intent_service_proto_depIdxs = []int32{
 	7,  // 0: holdfast.v1.ApplyResponse.changes:type_name -> holdfast.v1.ResourceChange
@@ -978,21 +990,22 @@ var file_api_holdfast_v1_intent_service_proto_depIdxs = []int32{
 	15, // 6: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
 	15, // 7: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
 	16, // 8: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
-	14, // 9: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
-	1,  // 10: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
-	8,  // 11: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
-	10, // 12: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
-	12, // 13: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
-	0,  // 14: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 15: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
-	9,  // 16: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
-	11, // 17: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
-	13, // 18: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	17, // 9: holdfast.v1.WaitForVersionResponse.problems:type_name -> holdfast.v1.SwitchProblem
+	14, // 10: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
+	1,  // 11: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
+	8,  // 12: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
+	10, // 13: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
+	12, // 14: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
+	0,  // 15: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 16: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
+	9,  // 17: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
+	11, // 18: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
+	13, // 19: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_intent_service_proto_init() }
@@ -1001,6 +1014,7 @@ func file_api_holdfast_v1_intent_service_proto_init() {
 		return
 	}
 	file_api_holdfast_v1_resources_proto_init()
+	file_api_holdfast_v1_switch_service_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

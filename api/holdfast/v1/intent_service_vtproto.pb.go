@@ -309,6 +309,13 @@ func (m *WaitForVersionResponse) CloneVT() *WaitForVersionResponse {
 		copy(tmpContainer, rhs)
 		r.DuplicateHypervisors = tmpContainer
 	}
+	if rhs := m.Problems; rhs != nil {
+		tmpContainer := make([]*SwitchProblem, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Problems = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -731,6 +738,23 @@ func (this *WaitForVersionResponse) EqualVT(that *WaitForVersionResponse) bool {
 		vy := that.DuplicateHypervisors[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Problems) != len(that.Problems) {
+		return false
+	}
+	for i, vx := range this.Problems {
+		vy := that.Problems[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SwitchProblem{}
+			}
+			if q == nil {
+				q = &SwitchProblem{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1467,6 +1491,18 @@ func (m *WaitForVersionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Problems) > 0 {
+		for iNdEx := len(m.Problems) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Problems[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.DuplicateHypervisors) > 0 {
 		for iNdEx := len(m.DuplicateHypervisors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DuplicateHypervisors[iNdEx])
@@ -1793,6 +1829,12 @@ func (m *WaitForVersionResponse) SizeVT() (n int) {
 	if len(m.DuplicateHypervisors) > 0 {
 		for _, s := range m.DuplicateHypervisors {
 			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Problems) > 0 {
+		for _, e := range m.Problems {
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3598,6 +3640,40 @@ func (m *WaitForVersionResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DuplicateHypervisors = append(m.DuplicateHypervisors, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Problems", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Problems = append(m.Problems, &SwitchProblem{})
+			if err := m.Problems[len(m.Problems)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

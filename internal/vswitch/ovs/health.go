@@ -69,10 +69,12 @@ func (o *observation) judge(requirements vswitch.Requirements) vswitch.Health {
 	}
 	groups := groupByPort(o.interfaces)
 	for _, port := range requirements.Ports {
-		if group := groups[port.Name]; group != nil {
+		group := groups[port.Name]
+		if group != nil {
 			health.Problems = append(health.Problems, listPortProblems(group, o.blockedPorts)...)
-		} else {
-			health.DetachedSlots = append(health.DetachedSlots, port.Slot)
+		}
+		if group == nil || group[0].explainDefect(o.blockedPorts) != "" {
+			health.UnusableSlots = append(health.UnusableSlots, port.Slot)
 		}
 	}
 	slices.SortStableFunc(health.Problems, func(a, b vswitch.Problem) int { return cmp.Compare(a.Scope, b.Scope) })

@@ -171,7 +171,7 @@ func TestFlushingSettingIsRepairedOnlyWithoutLoss(t *testing.T) {
 func TestUnrepairableDefectsAreReported(t *testing.T) {
 	t.Parallel()
 	f := newOwnedFixture(t, newRequirements(1, 1))
-	require.Equal(t, &vswitch.Health{DetachedSlots: []uint16{1, 2}}, f.GetHealth())
+	require.Equal(t, &vswitch.Health{UnusableSlots: []uint16{1, 2}}, f.GetHealth())
 	f.host.MustRun(t, "ovs-vsctl add-port br-int vif -- set Interface vif type=dummy external_ids:iface-id=port-1")
 	for _, defect := range []struct {
 		command, undo string

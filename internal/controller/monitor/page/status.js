@@ -24,7 +24,7 @@ function renderSummary({ status, samples }) {
   else setHealth("good", "Healthy");
 
   const { agents } = status;
-  const agentLists = { Unconnected: agents.unconnected, Stale: agents.stale, Held: agents.held, Duplicated: agents.duplicates };
+  const agentLists = { Unconnected: agents.unconnected, Stale: agents.stale, Degraded: agents.degraded, Held: agents.held, Duplicated: agents.duplicates };
   const details = Object.entries(agentLists)
     .filter(([, names]) => names.length > 0)
     .map(([label, names]) => `${label}: ${names.slice(0, maxListedHypervisors).join(", ")}${names.length > maxListedHypervisors ? ", …" : ""}`);

@@ -1,0 +1,101 @@
+package agent
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/reconcile"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// A Probe repeats the health twice a second, so its size is bounded.
+const (
+	maxReportedProblems = 16
+	maxProblemLength    = 300
+)
+
+func collectRequirements(input *reconcile.Input) (requirements vswitch.Requirements) {
+	tenants := map[uint16]uint32{}
+	for record := range input.All() {
+		switch record.Kind() {
+		case entry.KindHost:
+			requirements.TunnelIP = record.Host().TunnelIP
+		case entry.KindPortNetwork:
+			tenants[record.PortNetwork().Slot] = record.PortNetwork().Tenant
+		case entry.KindPortName:
+			requirements.Ports = append(requirements.Ports, vswitch.LocalPort{Slot: record.PortName().Slot, Name: record.PortName().Name})
+		}
+	}
+	for index, port := range requirements.Ports {
+		requirements.Ports[index].Tenant = tenants[port.Slot]
+	}
+	slices.SortFunc(requirements.Ports, func(a, b vswitch.LocalPort) int { return cmp.Compare(a.Slot, b.Slot) })
+	return requirements
+}
+
+func affectsRequirements(record entry.Record) bool {
+	kind := record.Kind()
+	return kind == entry.KindHost || kind == entry.KindPortNetwork || kind == entry.KindPortName
+}
+
+// updateRequirements precedes the write of change, so that the Probe that
+// reports its version also reports the problems that it causes. A nil change
+// stands for the whole input. The caller holds mutex.
+func (t *table) updateRequirements(change *reconcile.Change) {
+	if t.host != nil && (change == nil || slices.ContainsFunc(change.Removed, affectsRequirements) || slices.ContainsFunc(change.Added, affectsRequirements)) {
+		t.host.SetRequirements(collectRequirements(t.input))
+	}
+}
+
+// getHealth returns nil for a simulated switch.
+func (t *table) getHealth() *vswitch.Health {
+	if t.host == nil {
+		return nil
+	}
+	return t.host.GetHealth()
+}
+
+// inspectHost completes the reply to KIND_VERIFY. The caller does not hold mutex, so deltas continue meanwhile.
+func (t *table) inspectHost(reply *protocol.Reply) {
+	if t.host == nil {
+		return
+	}
+	t.mutex.Lock()
+	requirements := collectRequirements(t.getFollower())
+	t.mutex.Unlock()
+	inspection := t.host.Inspect(requirements)
+	reply.Health = convertHealth(&inspection.Health)
+	if reply.HoldReason != "" {
+		reply.SetupChanges, reply.UnknownInterfaces = inspection.SetupChanges, inspection.UnknownInterfaces
+	}
+}
+
+// convertHealth returns nil if there is nothing to report.
+func convertHealth(health *vswitch.Health) *protocol.Health {
+	if health == nil || len(health.Problems)+len(health.UnusableSlots) == 0 {
+		return nil
+	}
+	var slots big.Int
+	for _, slot := range health.UnusableSlots {
+		slots.SetBit(&slots, int(slot), 1)
+	}
+	converted := &protocol.Health{UnusableSlots: slots.Bytes()}
+	for _, problem := range health.Problems[:min(len(health.Problems), maxReportedProblems)] {
+		converted.Problems = append(converted.Problems, &protocol.Problem{
+			Scope: protocol.Problem_Scope(problem.Scope), Port: problem.Port,
+			Message: strings.ToValidUTF8(problem.Message[:min(len(problem.Message), maxProblemLength)], ""),
+		})
+	}
+	return converted
+}
+
+func listProblemMessages(health *vswitch.Health) (messages []string) {
+	for _, problem := range convertHealth(health).GetProblems() {
+		messages = append(messages, problem.Message)
+	}
+	return messages
+}

@@ -1,0 +1,162 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+// maxListedProblems bounds WaitForVersionResponse.problems.
+const maxListedProblems = 100
+
+func exportProblems(hypervisor string, health *protocol.Health) (problems []*holdfastv1.SwitchProblem) {
+	for _, problem := range health.GetProblems() {
+		problems = append(problems, &holdfastv1.SwitchProblem{
+			Hypervisor: hypervisor, Scope: strings.ToLower(strings.TrimPrefix(problem.Scope.String(), "SCOPE_")), Port: problem.Port, Message: problem.Message,
+		})
+	}
+	return problems
+}
+
+// findBlockingProblem returns a problem that stops the traffic of all ports, or nil.
+func findBlockingProblem(health *protocol.Health, needsTunnel bool) *protocol.Problem {
+	for _, problem := range health.GetProblems() {
+		if problem.Scope == protocol.Problem_SCOPE_SWITCH || needsTunnel && problem.Scope == protocol.Problem_SCOPE_TUNNEL {
+			return problem
+		}
+	}
+	return nil
+}
+
+// waitHealth collects the health of the switches that a WaitForVersion call asks.
+type waitHealth struct {
+	// needsTunnel is false in a cluster of one hypervisor.
+	needsTunnel bool
+	switches    map[string]*protocol.Health
+}
+
+// record replaces what is known about hypervisors by conditions.
+func (w waitHealth) record(hypervisors []string, conditions []*peerapi.SwitchCondition) {
+	for _, hypervisor := range hypervisors {
+		delete(w.switches, hypervisor)
+	}
+	for _, condition := range conditions {
+		if len(condition.Health.GetProblems()) > 0 {
+			w.switches[condition.Hypervisor] = condition.Health
+		}
+	}
+}
+
+func (w waitHealth) canForward(hypervisor string) bool {
+	return findBlockingProblem(w.switches[hypervisor], w.needsTunnel) == nil
+}
+
+// listProblems starts with the switches that cannot forward.
+func (w waitHealth) listProblems() []*holdfastv1.SwitchProblem {
+	groups := map[bool][]*holdfastv1.SwitchProblem{}
+	for _, hypervisor := range slices.Sorted(maps.Keys(w.switches)) {
+		if canForward := w.canForward(hypervisor); len(groups[canForward]) < maxListedProblems {
+			groups[canForward] = append(groups[canForward], exportProblems(hypervisor, w.switches[hypervisor])...)
+		}
+	}
+	problems := append(groups[false], groups[true]...)
+	return problems[:min(len(problems), maxListedProblems)]
+}
+
+// traceEndpoint is the source or the destination of a delivered packet.
+type traceEndpoint struct {
+	hypervisor, port string
+	slot             uint16
+}
+
+func newTraceEndpoint(snapshot *intent.Snapshot, portID string) traceEndpoint {
+	port := snapshot.FindResource(intent.KindPort, portID).(*intent.Port)
+	return traceEndpoint{snapshot.GetID(intent.KindHypervisor, port.Hypervisor), portID, port.Slot}
+}
+
+// judgeTrace corrects the verdict "delivered", which follows from the intent alone, by what the agents on the path report.
+func (c *controller) judgeTrace(ctx context.Context, response *holdfastv1.TraceResponse, source, destination traceEndpoint) {
+	hypervisors := slices.Compact([]string{source.hypervisor, destination.hypervisor})
+	reached, conditions := c.readConditions(ctx, response.Version, hypervisors)
+	for _, endpoint := range []traceEndpoint{source, destination} {
+		verdict, reason := judgeEndpoint(endpoint, conditions[endpoint.hypervisor], len(hypervisors) > 1)
+		if verdict != "" {
+			response.Verdict, response.Reason, response.DeliveredPort = verdict, "The intent delivers the packet, but "+reason+".", ""
+			return
+		}
+	}
+	for _, hypervisor := range hypervisors {
+		if !reached[hypervisor] {
+			response.Warnings = append(response.Warnings, fmt.Sprintf("%s: no agent confirms that the switch holds version %d", hypervisor, response.Version))
+		}
+		for _, problem := range conditions[hypervisor].GetHealth().GetProblems() {
+			if problem.Port == "" || problem.Port == source.port || problem.Port == destination.port {
+				response.Warnings = append(response.Warnings, hypervisor+": "+problem.Message)
+			}
+		}
+	}
+}
+
+// judgeEndpoint returns empty strings if the endpoint's agent reports no obstacle.
+func judgeEndpoint(endpoint traceEndpoint, condition *peerapi.SwitchCondition, needsTunnel bool) (verdict, reason string) {
+	health := condition.GetHealth()
+	blocking := findBlockingProblem(health, needsTunnel)
+	switch {
+	case condition.GetHoldReason() != "":
+		return "unknown", fmt.Sprintf("the agent of %s holds another table: %s", endpoint.hypervisor, condition.HoldReason)
+	case blocking != nil:
+		return "dropped", fmt.Sprintf("%s cannot forward it: %s", endpoint.hypervisor, blocking.Message)
+	case condition.GetSwitchError() != "":
+		return "unknown", fmt.Sprintf("the agent of %s cannot write its table: %s", endpoint.hypervisor, condition.SwitchError)
+	case new(big.Int).SetBytes(health.GetUnusableSlots()).Bit(int(endpoint.slot)) == 0:
+		return "", ""
+	}
+	var detail string
+	for _, problem := range health.GetProblems() {
+		if problem.Scope == protocol.Problem_SCOPE_PORT && problem.Port == endpoint.port {
+			detail = problem.Message
+		}
+	}
+	return "dropped", fmt.Sprintf("port %s has no usable interface on %s: %s", endpoint.port, endpoint.hypervisor,
+		cmp.Or(detail, "no live interface has external_ids:iface-id="+endpoint.port))
+}
+
+// readConditions gives the switches one round to reach version. It asks only their masters, not the agents.
+func (c *controller) readConditions(ctx context.Context, version uint64, hypervisors []string) (reached map[string]bool, conditions map[string]*peerapi.SwitchCondition) {
+	ctx, cancel := context.WithTimeout(ctx, waitRoundTimeout+reportTimeout)
+	defer cancel()
+	reached, conditions = map[string]bool{}, map[string]*peerapi.SwitchCondition{}
+	var mutex sync.Mutex
+	c.callMasters(hypervisors, func(master peerClient, group []string) {
+		if master == nil {
+			return
+		}
+		response, err := master.WaitForSwitches(ctx, connect.NewRequest(&peerapi.WaitForSwitchesRequest{
+			Version: version, Hypervisors: group, TimeoutMs: uint32(waitRoundTimeout.Milliseconds()),
+		}))
+		if err != nil {
+			return // These hypervisors count as not reached.
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, hypervisor := range response.Msg.Reached {
+			reached[hypervisor] = true
+		}
+		for _, condition := range response.Msg.Conditions {
+			conditions[condition.Hypervisor] = condition
+		}
+	})
+	return reached, conditions
+}
