@@ -43,7 +43,16 @@ type applier struct {
 	isWritingCheckpoint atomic.Bool
 }
 
-func (a *applier) run() error {
+func (a *applier) run() (err error) {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case ApplyError:
+			err = value.Cause
+		default:
+			panic(value)
+		}
+	}()
 	a.thresholdFactor = 1 + rand.Float64()/2
 	completeTask := a.replica.CompleteTask
 	for tasks := a.tasks.takeAll(a.ctx); tasks != nil; tasks = a.tasks.takeAll(a.ctx) {

@@ -49,6 +49,10 @@ type Entry struct {
 	Command []byte
 }
 
+// ApplyError is the value with which StateMachine.Apply panics at an entry that it
+// cannot interpret. The node then stops with Cause, and checkpoints nothing more.
+type ApplyError struct{ Cause error }
+
 // StateMachine is the replicated state. Its methods are called from one
 // goroutine, which is never the Raft loop.
 type StateMachine interface {

@@ -29,6 +29,8 @@ type entryGroup struct {
 	entries  []consensus.Entry
 	prepared [maxGroupSize]intent.Prepared
 	resolver intent.Resolver
+	// decodeErr describes the entry after entries. It is never cleared, because it stops the controller.
+	decodeErr error
 	// hub is nil if the entries were executed before attach.
 	hub          *session.Hub
 	changes      [maxGroupSize][]intent.Change
@@ -113,20 +115,21 @@ func splitGroups(entries []consensus.Entry) iter.Seq[[]consensus.Entry] {
 	}
 }
 
-// prepareEntries returns g. It panics on an entry that it cannot decode.
+// prepareEntries returns g, which ends before the first entry that cannot be decoded.
 func (g *entryGroup) prepareEntries(entries []consensus.Entry, targets *intent.Targets) *entryGroup {
 	g.entries = entries
 	for position, entry := range entries {
 		var command *intent.Command
 		if entry.Command != nil {
-			command = new(intent.Command)
-			if err := command.UnmarshalVT(entry.Command); err != nil {
-				panic(fmt.Errorf("decode log entry %d: %w", entry.Index, err))
+			var err error
+			if command, err = decodeCommand(entry.Command); err != nil {
+				g.entries, g.decodeErr = entries[:position], fmt.Errorf("log entry %d: %w", entry.Index, err)
+				break
 			}
 		}
 		g.prepared[position].Prepare(command)
 	}
-	g.resolver.Resolve(g.prepared[:len(entries)], targets)
+	g.resolver.Resolve(g.prepared[:len(g.entries)], targets)
 	return g
 }
 
@@ -154,15 +157,22 @@ func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byt
 		}
 		results = append(results, encoded)
 	}
+	if group.decodeErr != nil {
+		stopApplying(group.decodeErr)
+	}
 	return results
 }
 
-// executeCommand panics on a command that this release cannot execute. Skipping it
-// would make the replica diverge, and nothing may be served or checkpointed after it.
+// stopApplying stops the node at an entry that this release cannot execute. Skipping
+// it would make the replica diverge, and nothing may be served or checkpointed after it.
+func stopApplying(cause error) {
+	panic(consensus.ApplyError{Cause: fmt.Errorf("%w: upgrade this controller", cause)})
+}
+
 func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Prepared) intent.Outcome {
 	outcome := m.state.ApplyPrepared(entry.Index, entry.Time, prepared)
 	if outcome.Fatal != nil {
-		panic(fmt.Errorf("%w: upgrade this controller", outcome.Fatal))
+		stopApplying(outcome.Fatal)
 	}
 	m.advanceHistory(entry)
 	if prepared.IsTransaction() && outcome.Result.Error == nil && !outcome.Result.Duplicate {

@@ -75,7 +75,7 @@ func (s intentService) encodeTransaction(request *holdfastv1.ApplyRequest) ([]by
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	// The request is the command's only field.
-	if err := checkUnknownFields(command[len(command)-request.SizeVT():], request.ProtoReflect().Descriptor()); err != nil {
+	if err := checkUnknownFields(command[len(command)-request.SizeVT():]); err != nil {
 		return nil, err
 	}
 	if err := intent.CheckProposal(request, s.machine.settings.Load()); err != nil {
