@@ -14,8 +14,8 @@ import (
 const (
 	// maxListingCount bounds the copies of the table that the agent keeps.
 	maxListingCount = 4
-	// A listing that is not read for listingIdleTimeout gives way to a new one. After listingLifetime it ends anyway.
-	listingIdleTimeout = time.Second
+	// A listing that is not read for listingIdleTimeout gives way to a new one. One that is not read for listingLifetime ends anyway.
+	listingIdleTimeout = 2 * time.Second
 	listingLifetime    = time.Minute
 )
 
@@ -29,6 +29,7 @@ type listing struct {
 	flows    []string
 	version  uint64
 	lastRead time.Time
+	expiry   *time.Timer
 }
 
 // listingCache holds the listings in progress by Query.nonce. They outlive
@@ -43,8 +44,10 @@ func (c *listingCache) listFlows(target vswitch.Switch, query *protocol.Query) *
 	reply := &protocol.Reply{Id: query.Id}
 	current, err := c.takeListing(query)
 	if reply.IsOverloaded = err != nil; err == nil && current == nil {
+		started := time.Now()
 		current = &listing{}
 		current.flows, current.version, err = target.ListFlowsWithVersion()
+		c.extendListings(time.Since(started) + maxQueryPause)
 	}
 	if err != nil {
 		reply.Error = err.Error()
@@ -67,6 +70,7 @@ func (c *listingCache) takeListing(query *protocol.Query) (*listing, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if found := c.listings[query.Nonce]; found != nil {
+		found.expiry.Stop()
 		delete(c.listings, query.Nonce)
 		return found, nil
 	}
@@ -74,7 +78,7 @@ func (c *listingCache) takeListing(query *protocol.Query) (*listing, error) {
 		return nil, errListingExpired
 	}
 	if len(c.listings) >= maxListingCount {
-		c.removeIdle(listingIdleTimeout)
+		maps.DeleteFunc(c.listings, func(_ uint64, candidate *listing) bool { return time.Since(candidate.lastRead) >= listingIdleTimeout })
 	}
 	if len(c.listings) >= maxListingCount {
 		return nil, errTooManyListings
@@ -86,14 +90,18 @@ func (c *listingCache) storeListing(nonce uint64, stored *listing) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	stored.lastRead, c.listings[nonce] = time.Now(), stored
-	time.AfterFunc(listingLifetime, func() {
+	stored.expiry = time.AfterFunc(listingLifetime, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.removeIdle(listingLifetime)
+		delete(c.listings, nonce)
 	})
 }
 
-// removeIdle requires mutex.
-func (c *listingCache) removeIdle(timeout time.Duration) {
-	maps.DeleteFunc(c.listings, func(_ uint64, candidate *listing) bool { return time.Since(candidate.lastRead) >= timeout })
+// extendListings discounts a time in which the agent answered no query, because no reader was slow then.
+func (c *listingCache) extendListings(duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, waiting := range c.listings {
+		waiting.lastRead = waiting.lastRead.Add(duration)
+	}
 }

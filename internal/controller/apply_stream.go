@@ -41,7 +41,6 @@ func (s intentService) ApplyStream(ctx context.Context, stream *applyStream) err
 func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, queue *resultQueue) error {
 	caller := apiserver.GetCaller(ctx)
 	for {
-		apiserver.FinishDecoding(ctx)
 		queue.waitForRoom()
 		message, err := stream.Receive()
 		switch {
@@ -69,6 +68,7 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 				commits = append(commits, transaction)
 			}
 		}
+		apiserver.FinishDecoding(ctx)
 		s.startTransactions(commits...)
 	}
 }

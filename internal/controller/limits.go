@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
@@ -46,10 +47,10 @@ func newCallLimits(maxConcurrentWrites int64) *callLimits {
 	return &callLimits{
 		writePool:       apiserver.Pool{MaxCalls: maxConcurrentWrites, MaxBytes: 64 << 20},
 		streamPool:      apiserver.Pool{MaxCalls: maxApplyStreams, MaxBytes: 32 << 20},
-		readPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20},
-		waitPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 64 << 20},
-		statusPool:      apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20},
-		localStatusPool: apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20},
+		readPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20, Limiter: rate.NewLimiter(5000, 256)},
+		waitPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 64 << 20, Limiter: rate.NewLimiter(5000, 256)},
+		statusPool:      apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20, Limiter: rate.NewLimiter(1000, 256)},
+		localStatusPool: apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20, Limiter: rate.NewLimiter(2000, 256)},
 		maintenancePool: apiserver.Pool{MaxCalls: 256, MaxBytes: 32 << 20},
 		reportPool:      apiserver.Pool{MaxCalls: 1024, MaxBytes: 2 << 20},
 		peerWaitPool:    apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20},

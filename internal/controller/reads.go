@@ -18,6 +18,7 @@ func (c *controller) readSnapshot(ctx context.Context) (*intent.Snapshot, error)
 // call. The snapshot is valid, and gate is held, until the first response or
 // apiserver.ReleaseEarly, so the handler must not wait for anything before that.
 func (c *controller) readSnapshotThrough(ctx context.Context, gate *apiserver.Gate) (*intent.Snapshot, error) {
+	apiserver.FinishDecoding(ctx)
 	if err := c.waitForRead(ctx); err != nil {
 		return nil, err
 	}

@@ -60,7 +60,6 @@ func convertError(err error) error {
 
 // waitForRead returns when the local replica contains every write acknowledged before the call.
 func (c *controller) waitForRead(ctx context.Context) error {
-	apiserver.FinishDecoding(ctx)
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
 	if _, err := c.node.WaitForRead(ctx); err != nil {

@@ -38,7 +38,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 	verify := apiserver.Policy{Roles: readers, Pool: &limits.readPool, MaxRequestBytes: maxNameListBytes}
 	wait := apiserver.Policy{Roles: readers, Pool: &limits.waitPool, MaxRequestBytes: maxNameListBytes}
 	write := apiserver.Policy{Roles: writers, Pool: &limits.writePool, MaxRequestBytes: apiserver.MaxRequestBytes, HoldsDecodeGate: true, HasEffect: true}
-	stream := apiserver.Policy{Roles: writers, Pool: &limits.streamPool, MaxRequestBytes: apiserver.MaxStreamMessageBytes, Streaming: true}
+	stream := apiserver.Policy{Roles: writers, Pool: &limits.streamPool, MaxRequestBytes: apiserver.MaxStreamMessageBytes, HoldsDecodeGate: true, Streaming: true}
 	maintenance := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, HasEffect: true}
 	resume := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, HasEffect: true, Diagnostic: true}
 	adopt := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, MaxRequestBytes: maxNameListBytes, HasEffect: true}

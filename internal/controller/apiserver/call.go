@@ -41,13 +41,9 @@ func ReleaseOnResponse(ctx context.Context, release func()) {
 // ReleaseEarly runs the functions of ReleaseOnResponse now, for a handler that is about to wait.
 func ReleaseEarly(ctx context.Context) { getCall(ctx).runReleases() }
 
-// FinishDecoding lets the next large request be decoded. A handler whose policy
-// has HoldsDecodeGate, or that streams, must call it before it waits.
-func FinishDecoding(ctx context.Context) {
-	if c, isCall := ctx.Value(callKey{}).(*call); isCall {
-		c.finishDecoding()
-	}
-}
+// FinishDecoding lets the next request be decoded. A handler whose policy
+// has HoldsDecodeGate must call it before it waits.
+func FinishDecoding(ctx context.Context) { getCall(ctx).finishDecoding() }
 
 // ReserveMemory adds byteCount to the call's share of its Pool, or returns a refusal.
 func ReserveMemory(ctx context.Context, byteCount int) error {

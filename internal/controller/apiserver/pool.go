@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -31,6 +33,8 @@ func (u usage) add(other usage) usage {
 // for callers that hold little of it.
 type Pool struct {
 	MaxCalls, MaxBytes int64
+	// Limiter, if set, delays admitted calls. The delay is at most MaxCalls divided by its rate.
+	Limiter *rate.Limiter
 
 	mutex   sync.Mutex
 	total   usage
@@ -44,6 +48,12 @@ func (p *Pool) GetCallCount() int64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.total.callCount
+}
+
+func (p *Pool) paceCall() {
+	if p.Limiter != nil {
+		time.Sleep(p.Limiter.Reserve().Delay())
+	}
 }
 
 // Reservation is one call's share of a Pool. It is safe for concurrent use.

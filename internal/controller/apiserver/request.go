@@ -13,16 +13,14 @@ import (
 	"connectrpc.com/connect"
 )
 
-const (
-	// envelopeBytes is the size of the flags and the length before a message of gRPC or of a stream.
-	envelopeBytes = 5
-	// maxUngatedBytes is the size of a request that decodes in about 100 µs, whatever it holds.
-	maxUngatedBytes = 4 << 10
-)
+// envelopeBytes is the size of the flags and the length before a message of gRPC or of a stream.
+const envelopeBytes = 5
 
-// decodeGateBytes has the largest request of each of Server.decodeGates. Each
-// admits one request at a time, so a request never waits behind far larger ones.
-var decodeGateBytes = [...]int{64 << 10, MaxStreamMessageBytes, MaxRequestBytes + envelopeBytes}
+type decodeClass struct{ maxBytes, maxConcurrent int }
+
+// decodeClasses describes Server.decodeGates. Thousands of runnable decoders would delay
+// Raft's goroutines, however small each request. No request waits behind far larger ones.
+var decodeClasses = [...]decodeClass{{1 << 10, 2}, {8 << 10, 2}, {64 << 10, 2}, {MaxStreamMessageBytes, 1}, {MaxRequestBytes, 1}}
 
 // requestBody gives Connect a request only once it has arrived whole, is within
 // the limits and has its turn to be decoded. A stream's messages pass one by one.
@@ -58,9 +56,15 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		}
 		if failure, isRejected := errors.AsType[*connect.Error](b.err); isRejected {
 			b.call.server.config.OnRejected(b.call.caller, b.call.procedure, failure)
+			b.call.finishDecoding()
+			b.call.server.paceRejection()
 		}
 	}
 	if len(b.unread) == 0 {
+		// Connect looks for a second message after it has decoded the first. No interceptor runs before a stream of responses.
+		if b.isEnveloped && !b.call.route.HoldsDecodeGate {
+			b.call.finishDecoding()
+		}
 		return 0, b.err
 	}
 	count := copy(buffer, b.unread)
@@ -153,10 +157,11 @@ func (b *requestBody) receiveBytes(share *Reservation, data []byte, length int) 
 
 // admitMessage waits for the turn of an encoded message, checks its elements and reserves its decoded form.
 func (b *requestBody) admitMessage(share *Reservation, message []byte) (err error) {
-	if len(message) <= maxUngatedBytes {
+	gateIndex := slices.IndexFunc(decodeClasses[:], func(class decodeClass) bool { return len(message) <= class.maxBytes })
+	// A small read costs little, and its Pool paces it. It must not wait for a write that holds the gate.
+	if gateIndex == 0 && !b.call.route.HoldsDecodeGate {
 		return nil
 	}
-	gateIndex, _ := slices.BinarySearch(decodeGateBytes[:], len(message))
 	if b.call.leaveDecodeGate, err = b.call.server.decodeGates[gateIndex].Enter(b.ctx, 1); err != nil {
 		return err
 	}

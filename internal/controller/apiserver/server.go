@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
@@ -49,8 +50,13 @@ type route struct {
 	input protoreflect.MessageDescriptor
 }
 
-// maxPendingRejections bounds the rejections that wait for clients that do not read. Further streams are reset.
-const maxPendingRejections = 4096
+const (
+	// maxPendingRejections bounds the rejections that are being sent. Further streams are reset.
+	maxPendingRejections = 8192
+	// Above maxPromptRejectionRate per second, a rejection takes rejectionDelay.
+	maxPromptRejectionRate = 1000
+	rejectionDelay         = 250 * time.Millisecond
+)
 
 // Config configures a Server.
 type Config struct {
@@ -77,8 +83,9 @@ type Server struct {
 	revoked     atomic.Pointer[map[string]bool]
 
 	responsePool          Pool
-	decodeGates           [len(decodeGateBytes)]*Gate
+	decodeGates           [len(decodeClasses)]*Gate
 	pendingRejectionCount atomic.Int64
+	rejectionLimiter      *rate.Limiter
 
 	// streamContext ends at Shutdown.
 	streamContext context.Context
@@ -95,9 +102,10 @@ func New(config Config) *Server {
 		method, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(procedure[1:], "/", ".")))
 		s.routes[procedure] = route{policy, method.(protoreflect.MethodDescriptor).Input()}
 	}
-	for index := range s.decodeGates {
-		s.decodeGates[index] = NewGate("large requests", 1)
+	for index, class := range decodeClasses {
+		s.decodeGates[index] = NewGate("requests of its size", class.maxConcurrent)
 	}
+	s.rejectionLimiter = rate.NewLimiter(maxPromptRejectionRate, maxPromptRejectionRate)
 	s.connections.open, s.connections.onAuthenticated = map[*tls.Conn]*connection{}, config.OnAuthenticated
 	s.streamContext, s.endStreams = context.WithCancel(context.Background())
 	s.revoked.Store(&map[string]bool{})
@@ -176,6 +184,7 @@ func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) 
 		requestShare: share, responseShare: &Reservation{pool: &s.responsePool, caller: caller.Text},
 	}
 	defer c.finish()
+	route.Pool.paceCall()
 	request = request.WithContext(context.WithValue(request.Context(), callKey{}, c))
 	body, writer := newRequestBody(request.Context(), c, request), &responseWriter{ResponseWriter: response, call: c}
 	defer func() { body.messageShare.Release() }()
@@ -236,10 +245,18 @@ func (s *Server) writeError(response http.ResponseWriter, request *http.Request,
 	if s.pendingRejectionCount.Add(1) > maxPendingRejections {
 		panic(http.ErrAbortHandler)
 	}
+	s.paceRejection()
 	detector := &bodyDetector{ResponseWriter: response}
 	_ = s.errorWriter.Write(detector, request, err) // It fails only if the client is gone.
 	if detector.hasBody && request.ProtoMajor > 1 {
 		response.(http.Flusher).Flush()
+	}
+}
+
+// paceRejection keeps clients that retry at once from occupying every core with their rejections.
+func (s *Server) paceRejection() {
+	if !s.rejectionLimiter.Allow() {
+		time.Sleep(rejectionDelay)
 	}
 }
 

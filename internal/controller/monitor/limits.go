@@ -19,6 +19,7 @@ func limitRequests(next http.Handler, maxConcurrent, maxPerSecond int) http.Hand
 		ctx, cancel := context.WithTimeout(request.Context(), maxQueueDuration)
 		defer cancel()
 		if limiter.Wait(ctx) != nil || slots.Acquire(ctx, 1) != nil {
+			<-ctx.Done() // A client that retries at once would occupy a core with its rejections.
 			http.Error(response, "too many requests", http.StatusServiceUnavailable)
 			return
 		}

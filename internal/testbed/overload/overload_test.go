@@ -211,6 +211,16 @@ func (d *deployment) listFloods() []flood {
 	for index := range 10_000 {
 		networks = append(networks, intenttest.Put(&holdfastv1.Network{Id: fmt.Sprint("flood-", index), Tenant: fmt.Sprint("flood-", index%10), Cidrs: []string{"10.0.0.0/24"}}))
 	}
+	// Each router is valid by itself, so the request passes every check that needs no state.
+	var routers []*holdfastv1.Operation
+	for index := range 32 {
+		router := &holdfastv1.Router{Id: fmt.Sprint("flood-", index), Tenant: "flood"}
+		for route := range 16384 {
+			router.Routes = append(router.Routes, &holdfastv1.Route{Destination: fmt.Sprintf("1.1.%d.%d/32", route>>8, route&255), NextHop: "1.1.1.1"})
+		}
+		routers = append(routers, intenttest.Put(router))
+	}
+	emptyJSONRoutes := `{"put":{"router":{"routes":[` + strings.Repeat("{},", 16383) + "{}]}}}"
 	emptyRoutes := encodeMessage(intenttest.NewRequest(intenttest.Put(&holdfastv1.Router{Routes: slices.Repeat([]*holdfastv1.Route{{}}, 16384)})))
 	emptyCalls := addEnvelope(encodeMessage(&holdfastv1.ApplyStreamRequest{Calls: slices.Repeat([]*holdfastv1.ApplyCall{{}}, 1024)}))
 	return []flood{
@@ -229,6 +239,10 @@ func (d *deployment) listFloods() []flood {
 		newFlood("heap-profile", 200, "/debug/pprof/heap?gc=1", "", nil),
 		newFlood("empty-operations", 4, api.IntentServiceApplyProcedure, proto, bytes.Repeat([]byte{0x12, 0}, 8_000_000)),
 		newFlood("empty-routes", 16, api.IntentServiceApplyProcedure, proto, bytes.Repeat(emptyRoutes, 60)),
+		newFlood("empty-json-routes", 16, api.IntentServiceApplyProcedure, json, []byte(`{"operations":[`+strings.Repeat(emptyJSONRoutes+",", 59)+emptyJSONRoutes+"]}")),
+		newFlood("largest-transactions", 16, api.IntentServiceApplyProcedure, proto, encodeMessage(intenttest.NewRequest(routers...))),
+		newFlood("dry-runs", 100, api.IntentServiceApplyProcedure, proto, encodeMessage(&holdfastv1.ApplyRequest{Operations: networks, DryRun: true})),
+		newFlood("small-transactions", 9000, api.IntentServiceApplyProcedure, json, []byte(`{"operations": [{"put": {"security_group": {"id": "flood", "tenant": "flood"}}}]}`)),
 		newFlood("small-empty-operations", 4000, api.IntentServiceApplyProcedure, json, []byte(`{"operations":[`+strings.Repeat("{},", 1300)+"{}]}")),
 		newFlood("large-status", 100, api.ClusterServiceGetLocalStatusProcedure, json, []byte("{"+strings.Repeat(" ", 15<<20)+"}")),
 		newFlood("large-transactions", 100, api.IntentServiceApplyProcedure, proto, encodeMessage(intenttest.NewRequest(networks...))),
@@ -243,6 +257,33 @@ func BenchmarkFlood(b *testing.B) {
 	d := startDeployment(b)
 	for _, current := range d.listFloods() {
 		b.Run(current.name, func(b *testing.B) { d.runFlood(b, current) })
+	}
+	b.Run("59000-ports", func(b *testing.B) {
+		d.addManyPorts(b, 59_000)
+		for _, current := range d.listFloods() {
+			if strings.HasPrefix(current.procedure, "/"+api.SwitchServiceName) && len(current.body) > len("{}") {
+				b.Run(current.name, func(b *testing.B) { d.runFlood(b, current) })
+			}
+		}
+	})
+}
+
+// addManyPorts gives the target of the queries about ten flows for each of portCount ports.
+func (d *deployment) addManyPorts(b *testing.B, portCount int) {
+	const portsPerNetwork = 1000
+	leader, _ := d.waitForLeader(b)
+	service := api.NewIntentServiceClient(d.newHTTPClient(b, "probe"), leader.GetAPIURL())
+	for start := 0; start < portCount; start += portsPerNetwork {
+		network := fmt.Sprint("many-", start)
+		operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Network{Id: network, Tenant: network, Cidrs: []string{"10.1.0.0/16"}})}
+		for index := 1; index <= portsPerNetwork; index++ {
+			operations = append(operations, intenttest.Put(&holdfastv1.Port{
+				Id: fmt.Sprint("many-", start+index), Network: network, Hypervisor: d.hypervisor,
+				Mac: fmt.Sprintf("02:00:00:01:%02x:%02x", index>>8, index&255), Ips: []string{fmt.Sprintf("10.1.%d.%d", index>>8, index&255)},
+			}))
+		}
+		_, err := service.Apply(b.Context(), connect.NewRequest(intenttest.NewRequest(operations...)))
+		require.NoError(b, err)
 	}
 }
 
