@@ -84,6 +84,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
 
+      - alert: HoldfastSnapshotFallbacks
+        expr: increase(holdfast_snapshot_fallbacks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sent whole partitions instead of patches, which slows a failover. Its log has the reason."
+
       - alert: HoldfastLogRecordsDropped
         expr: increase(holdfast_log_records_dropped_total[10m]) > 0
         labels: {severity: warning}

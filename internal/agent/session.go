@@ -77,6 +77,7 @@ func (s *session) sendHello() error {
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
 	hello.SwitchVersion = a.table.getVersion()
+	hello.FollowsMismatch = a.needsFullSnapshot
 	if encoding != SnapshotFull && !a.needsFullSnapshot {
 		hello.Partitions, hello.Digests = a.table.getInventory()
 	}

@@ -89,5 +89,6 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddCounter("agent_messages_sent", "Messages sent to agents.", hub.MessagesSent)
 	scrape.AddCounter("agent_sent_bytes", "Bytes sent to agents.", hub.BytesSent)
 	scrape.AddCounter("snapshot_sent_bytes", "Bytes of snapshots sent to agents.", hub.SnapshotBytes)
+	scrape.AddCounter("snapshot_fallbacks", "Snapshots that should have been patches: the history lacked a change, or an agent rejected a digest.", hub.SnapshotFallbacks)
 	scrape.AddCounter("switch_writes", "Flow adds, modifies and deletes that mastered switches reported.", hub.SwitchWrites)
 }

@@ -724,8 +724,10 @@ type Hello struct {
 	BuildVersion string `protobuf:"bytes,10,opt,name=build_version,json=buildVersion,proto3" json:"build_version,omitempty"`
 	// Version 2. The version of the agent's table.
 	SwitchVersion uint64 `protobuf:"varint,11,opt,name=switch_version,json=switchVersion,proto3" json:"switch_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Version 2. The inventory is left out because the last snapshot or delta failed its digest.
+	FollowsMismatch bool `protobuf:"varint,12,opt,name=follows_mismatch,json=followsMismatch,proto3" json:"follows_mismatch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -833,6 +835,13 @@ func (x *Hello) GetSwitchVersion() uint64 {
 		return x.SwitchVersion
 	}
 	return 0
+}
+
+func (x *Hello) GetFollowsMismatch() bool {
+	if x != nil {
+		return x.FollowsMismatch
+	}
+	return false
 }
 
 // Refusal rejects a Hello or ends a session.
@@ -1539,7 +1548,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x0eaccepts_return\x18\x05 \x01(\bR\racceptsReturn\x12%\n" +
 	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\x12\x1a\n" +
 	"\bdiverged\x18\a \x01(\bR\bdiverged\x12\x18\n" +
-	"\areceipt\x18\b \x01(\fR\areceipt\"\xb7\x03\n" +
+	"\areceipt\x18\b \x01(\fR\areceipt\"\xe2\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -1557,7 +1566,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x19supported_feature_version\x18\t \x01(\rR\x17supportedFeatureVersion\x12#\n" +
 	"\rbuild_version\x18\n" +
 	" \x01(\tR\fbuildVersion\x12%\n" +
-	"\x0eswitch_version\x18\v \x01(\x04R\rswitchVersion\"\x87\x02\n" +
+	"\x0eswitch_version\x18\v \x01(\x04R\rswitchVersion\x12)\n" +
+	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\"\x87\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

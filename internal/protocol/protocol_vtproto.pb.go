@@ -177,6 +177,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.SupportedFeatureVersion = m.SupportedFeatureVersion
 	r.BuildVersion = m.BuildVersion
 	r.SwitchVersion = m.SwitchVersion
+	r.FollowsMismatch = m.FollowsMismatch
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -646,6 +647,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.SwitchVersion != that.SwitchVersion {
+		return false
+	}
+	if this.FollowsMismatch != that.FollowsMismatch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1402,6 +1406,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsMismatch {
+		i--
+		if m.FollowsMismatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.SwitchVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwitchVersion))
@@ -2254,6 +2268,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.SwitchVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SwitchVersion))
+	}
+	if m.FollowsMismatch {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3880,6 +3897,26 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsMismatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsMismatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,7 @@ type Acquisition struct {
 // handleHello queues an Acquire for c, or refuses at once and proposes nothing.
 func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	inventory := view.NewInventory(hello.Partitions, hello.Digests, hello.AcceptsPatches)
+	inventory.Version = hello.SwitchVersion
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if c.state != stateStandby {
@@ -56,6 +57,9 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	}
 	delete(h.outdated, c.hypervisor)
 	c.state, c.inventory, c.acquireNonce = stateAcquiring, inventory, rand.Uint64()|1
+	if hello.FollowsMismatch {
+		h.recordSnapshotFallback(c, "the agent rejected a snapshot or delta that did not match its digest")
+	}
 	c.lastStatus, c.switchVersion = time.Now(), hello.SwitchVersion
 	h.acquiring[c.acquireNonce] = c
 	h.acquireQueue = append(h.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})

@@ -40,6 +40,8 @@ type Statistics struct {
 	MessagesSent    uint64
 	BytesSent       uint64
 	SnapshotBytes   uint64
+	// SnapshotFallbacks counts the snapshots that should have been patches.
+	SnapshotFallbacks uint64
 	// SwitchWrites counts the adds, modifies and deletes that the agents' switches reported.
 	SwitchWrites uint64
 }

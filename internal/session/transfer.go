@@ -57,6 +57,20 @@ func (h *Hub) subscribe(c *connection) {
 	defer h.mutex.Unlock()
 	if (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil {
 		c.subscriber = h.store.Subscribe(c.hypervisor, c.inventory, c.schedule)
+		if c.inventory.HasMissedPatch() {
+			h.recordSnapshotFallback(c, "the history lacks a change of a version that it should cover")
+		}
+	}
+}
+
+// recordSnapshotFallback reports a snapshot that a defect makes longer than
+// necessary. The result is still right, so nothing else would show it before
+// a failover at peak load does. The caller holds Hub.mutex.
+func (h *Hub) recordSnapshotFallback(c *connection, reason string) {
+	h.statistics.SnapshotFallbacks++
+	// Powers of two keep a whole fleet's fallbacks from flooding the log.
+	if count := h.statistics.SnapshotFallbacks; count&(count-1) == 0 {
+		h.config.Logger.Warn("sending whole partitions instead of patches", "hypervisor", c.hypervisor, "reason", reason, "count", count)
 	}
 }
 

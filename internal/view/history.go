@@ -144,28 +144,47 @@ func (h *history) appendEntryChange(version uint64, p *partition, previousDigest
 	}
 }
 
+type patchOutcome uint8
+
+const (
+	patchEncoded patchOutcome = iota
+	// patchUnsuitable means that the changes are larger than the partition, or begin with its creation.
+	patchUnsuitable
+	// patchNotFound means that the history does not reach back to the digest.
+	patchNotFound
+)
+
 // encodePatch adds to encoder the changes of p since it last had digest, unless
 // they are larger than p. Matching by digest instead of by version makes a
 // patch apply to exactly the content that the agent has.
-func (h *history) encodePatch(p *partition, digest uint64, encoder *entry.Encoder) (found bool) {
+func (h *history) encodePatch(p *partition, digest uint64, encoder *entry.Encoder) patchOutcome {
+	outcome := patchNotFound
 	remainingSize := p.entries.Len() * entry.EncodedSize
-	for sequence := p.lastRecord; sequence >= h.firstSequence && !found; {
+	for sequence := p.lastRecord; sequence >= h.firstSequence && outcome != patchEncoded; {
 		index := int(sequence - h.firstSequence)
 		change := h.getRecord(index)
 		if remainingSize -= int(change.payloadSize); remainingSize < 0 {
+			outcome = patchUnsuitable
 			break
 		}
 		h.patch = append(h.patch, h.getPayload(index))
-		sequence, found = change.previousChunk, change.kind == recordFirstChunk && change.previous == digest
+		sequence = change.previousChunk
+		switch {
+		case change.kind != recordFirstChunk:
+		case change.previous == digest:
+			outcome = patchEncoded
+		case change.previous == 0 && sequence == 0:
+			outcome = patchUnsuitable
+		}
 	}
-	if found {
+	if outcome == patchEncoded {
 		encoder.Keep(p.getID())
 		for _, chunk := range slices.Backward(h.patch) {
 			encoder.CopyChunk(chunk)
 		}
 	}
 	h.patch = resetScratch(h.patch)
-	return found
+	return outcome
 }
 
 // GetAffectedHypervisors returns, sorted, the hypervisors whose view the

@@ -67,7 +67,14 @@ type Changes struct {
 type Inventory struct {
 	digests        hashtable.Table[[1]uint64, uint64]
 	acceptsPatches bool
+	// Version, unless 0, is the version of the agent's content.
+	Version        uint64
+	hasMissedPatch bool
 }
+
+// HasMissedPatch reports whether Subscribe replaced a partition because the history,
+// although it covers Version, did not lead to the agent's digest. That is a defect.
+func (i *Inventory) HasMissedPatch() bool { return i.hasMissedPatch }
 
 // NewInventory returns the inventory of partitions, whose digests have the low halves in digests.
 func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory {
@@ -94,16 +101,26 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 	snapshot := &subscriber.queue
 	entered := s.changeReferences(subscriber, s.roots[hypervisor], 1)
 	missing := entered[:0]
+	var hasKept, hasMissed bool
 	for _, index := range entered {
 		p := s.partitions.get(index)
 		subscriber.summary.Add(p.getSummary())
 		digest, known := inventory.digests.Get([1]uint64{uint64(p.getID())})
 		if known && digest == p.digestLow {
 			snapshot.Keep(p.getID())
-		} else if !known || !inventory.acceptsPatches || !s.history.encodePatch(p, digest, snapshot) {
-			missing = append(missing, index)
+			hasKept = true
+			continue
+		}
+		outcome := patchUnsuitable
+		if known && inventory.acceptsPatches {
+			outcome = s.history.encodePatch(p, digest, snapshot)
+		}
+		if outcome != patchEncoded {
+			missing, hasMissed = append(missing, index), hasMissed || outcome == patchNotFound
 		}
 	}
+	// An equal digest shows that the agent's content is from this cluster incarnation.
+	inventory.hasMissedPatch = hasMissed && hasKept && s.history.horizon < inventory.Version && inventory.Version <= s.version
 	s.encodePartitions(missing, snapshot)
 	return subscriber
 }

@@ -15,6 +15,8 @@ const usageInterval = 500 * time.Millisecond
 type Usage struct {
 	CPUSeconds  float64
 	MaxRSSBytes uint64
+	// HasSnapshotFallback says that holdfast_snapshot_fallbacks_total has been above 0.
+	HasSnapshotFallback bool
 }
 
 // GetUsage returns each controller's resource use since Start.
@@ -43,6 +45,7 @@ func (m *Monitor) pollUsage(ctx context.Context, index int, metricsAddress strin
 		usage := &m.controllers[index].usage
 		usage.CPUSeconds += current.CPUSeconds - lastCPUSeconds
 		usage.MaxRSSBytes = max(usage.MaxRSSBytes, current.MaxRSSBytes)
+		usage.HasSnapshotFallback = usage.HasSnapshotFallback || current.HasSnapshotFallback
 		lastCPUSeconds = current.CPUSeconds
 	})
 }
@@ -62,6 +65,9 @@ func scrapeUsage(ctx context.Context, metricsAddress string) (usage Usage, err e
 	families, err := parser.TextToMetricFamilies(response.Body)
 	for _, metric := range families["process_cpu_seconds_total"].GetMetric() {
 		usage.CPUSeconds = metric.GetCounter().GetValue()
+	}
+	for _, metric := range families["holdfast_snapshot_fallbacks_total"].GetMetric() {
+		usage.HasSnapshotFallback = metric.GetCounter().GetValue() > 0
 	}
 	for _, metric := range families["process_resident_memory_bytes"].GetMetric() {
 		usage.MaxRSSBytes = uint64(metric.GetGauge().GetValue())

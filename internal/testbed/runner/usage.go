@@ -75,6 +75,9 @@ func (r *run) recordUsage(before, after usage) {
 	for index, controller := range after.controllers {
 		cpuSeconds := controller.CPUSeconds - before.controllers[index].CPUSeconds
 		totalCPUSeconds += cpuSeconds
+		if controller.HasSnapshotFallback {
+			r.addWarning("snapshot fallback: " + r.topology.Controllers[index].Name + " sent whole partitions instead of patches; its log has the reason")
+		}
 		result.Controllers = append(result.Controllers, report.Controller{
 			Name: r.topology.Controllers[index].Name, CPUCores: toCores(cpuSeconds), RSSBytesMax: controller.MaxRSSBytes,
 		})
