@@ -72,6 +72,7 @@ type Switch struct {
 	// mutex serializes the use of link and the changes of state.
 	mutex sync.Mutex
 	link  *link
+	zones zoneLedger
 }
 
 // link is one OpenFlow connection and what is known only while it lasts.
@@ -106,6 +107,10 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 		logger.Warn("discarding the switch state; the bridge's pin and role generation still fence writes", "error", err)
 	}
 	s.state.Store(&state)
+	s.zones, err = loadZoneLedger(config)
+	if err != nil {
+		logger.Warn("discarding the owners of the conntrack zones; the entries of deleted ports stay until they expire", "error", err)
+	}
 
 	slowStart := time.AfterFunc(slowStartThreshold, func() {
 		logger.Warn("Open vSwitch has not set up the bridge yet; check that ovs-vswitchd runs and that its log shows no error about the datapath")
@@ -120,6 +125,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	}
 	s.maintainHost(false)
 	s.workers.Go(func() { s.maintainContinuously(lifetime) })
+	s.workers.Go(func() { s.guardMegaflows(lifetime) })
 	select {
 	case <-s.invalidated: // The caller's first Synchronize covers it.
 	default:

@@ -55,6 +55,8 @@ type tableChange struct {
 	deletes, puts   []openflow.Flow
 	difference      vswitch.Difference
 	identicalWrites uint64
+	// zones has the owners of all zones after the change. It is nil if they are known to stay.
+	zones zoneOwners
 }
 
 func (c *tableChange) isEmpty() bool { return len(c.deletes)+len(c.puts) == 0 }
@@ -102,6 +104,7 @@ func planBatch(installed tableDigest, batch *vswitch.Batch) (change tableChange)
 
 // planDifference returns the writes that turn current, whose digest is installed, into desired.
 func planDifference(installed tableDigest, current []openflow.Flow, desired []flow.Flow) (change tableChange) {
+	change.zones = collectZoneOwners(desired)
 	retained := make(map[openflow.FlowID]bool, len(desired))
 	for _, put := range desired {
 		encoded := encodeFlow(put)

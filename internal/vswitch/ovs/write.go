@@ -34,6 +34,7 @@ func (s *Switch) Apply(batch *vswitch.Batch) (err error) {
 		}
 	}
 	change := planBatch(s.link.installed, batch)
+	change.zones = s.zones.planBatch(batch)
 	return s.countRejection(s.writeChange(batch.Fence, vswitch.Fenced, &change))
 }
 
@@ -134,8 +135,7 @@ func (s *Switch) storeState(state storedState) error {
 	return s.file.saveState(state)
 }
 
-// writeChange saves the new fence before it commits, so that no crash leaves
-// the table ahead of its fence.
+// writeChange flushes conntrack zones only as the master, so that a fenced write has no effect at all.
 func (s *Switch) writeChange(fence vswitch.Fence, mode vswitch.SynchronizeMode, change *tableChange) error {
 	previous := *s.state.Load()
 	next := previous
@@ -143,6 +143,21 @@ func (s *Switch) writeChange(fence vswitch.Fence, mode vswitch.SynchronizeMode, 
 	if err := s.claimRole(&next, mode == vswitch.Adopt || !previous.Fence.IsPinned()); err != nil {
 		return err
 	}
+	if change.zones == nil {
+		return s.commitChange(previous, next, change)
+	}
+	if err := s.prepareZones(change.zones, mode); err != nil {
+		return err
+	}
+	if err := s.commitChange(previous, next, change); err != nil {
+		return err
+	}
+	return s.releaseZones(change.zones)
+}
+
+// commitChange saves the new fence before it commits, so that no crash leaves
+// the table ahead of its fence.
+func (s *Switch) commitChange(previous, next storedState, change *tableChange) error {
 	if change.isEmpty() {
 		if err := s.pinBridge(next.getPin()); err != nil {
 			return err

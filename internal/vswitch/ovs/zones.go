@@ -1,0 +1,132 @@
+package ovs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// zoneOwners maps a conntrack zone to the network and tenant of its port, as a flow.Flow.Value.
+type zoneOwners map[uint16]uint64
+
+// foreignOwner is the owner of entries that Holdfast did not create. No port has network 0.
+const foreignOwner = 0
+
+// zoneLedger says whose entries each conntrack zone may hold. It is a file of
+// its own, because the kernel's entries outlive both the agent and the flow table.
+// A zone's owner changes here only after its flush, so a crash repeats the flush.
+type zoneLedger struct {
+	path string
+	// owners is nil until the first write after a reboot or an upgrade.
+	owners zoneOwners
+}
+
+func loadZoneLedger(config Config) (zoneLedger, error) {
+	ledger := zoneLedger{path: filepath.Join(config.RuntimeDirectory, "zones-"+config.Bridge+".json")}
+	content, err := os.ReadFile(ledger.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return ledger, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(content, &ledger.owners)
+	}
+	if err != nil {
+		return zoneLedger{path: ledger.path}, fmt.Errorf("read %s: %w", ledger.path, err)
+	}
+	return ledger, nil
+}
+
+func (l *zoneLedger) saveOwners(owners zoneOwners) error {
+	if l.owners != nil && maps.Equal(l.owners, owners) {
+		return nil
+	}
+	content, err := json.Marshal(owners)
+	if err == nil {
+		err = os.WriteFile(l.path+".tmp", content, 0o600)
+	}
+	if err == nil {
+		err = os.Rename(l.path+".tmp", l.path)
+	}
+	if err == nil {
+		l.owners = owners
+	}
+	return err
+}
+
+// collectZoneOwners returns the owners that flows assign.
+func collectZoneOwners(flows []flow.Flow) zoneOwners {
+	owners := zoneOwners{}
+	for _, current := range flows {
+		if zone, found := current.Key.GetZone(); found {
+			owners[zone] = current.Value
+		}
+	}
+	return owners
+}
+
+// planBatch returns the owners after batch, or nil if it changes none.
+func (l *zoneLedger) planBatch(batch *vswitch.Batch) zoneOwners {
+	assigned := collectZoneOwners(batch.Puts)
+	var released []uint16
+	for _, key := range batch.Deletes {
+		if zone, found := key.GetZone(); found {
+			released = append(released, zone)
+		}
+	}
+	if len(assigned)+len(released) == 0 {
+		return nil
+	}
+	owners := zoneOwners{}
+	maps.Copy(owners, l.owners)
+	maps.Copy(owners, assigned)
+	for _, zone := range released {
+		delete(owners, zone)
+	}
+	return owners
+}
+
+// listDifferingZones returns the zones of owners that have another owner, or none, in other.
+func listDifferingZones(owners, other zoneOwners) (zones []uint16) {
+	for zone, owner := range owners {
+		if otherOwner, found := other[zone]; !found || otherOwner != owner {
+			zones = append(zones, zone)
+		}
+	}
+	return zones
+}
+
+// prepareZones empties the zones that get a new owner in next, before any flow leads that owner's packets there.
+func (s *Switch) prepareZones(next zoneOwners, mode vswitch.SynchronizeMode) error {
+	current := s.zones.owners
+	if current == nil {
+		// Without a ledger, the entries are those of the running ports, unless the bridge had another controller.
+		current = maps.Clone(next)
+		if mode == vswitch.Adopt && !s.state.Load().Fence.IsPinned() {
+			for zone := range current {
+				current[zone] = foreignOwner
+			}
+		}
+	}
+	if err := s.link.FlushZones(listDifferingZones(next, current)); err != nil {
+		return err
+	}
+	// A zone that is in use stays with its previous owner, who can create entries until the write.
+	prepared := maps.Clone(next)
+	maps.Copy(prepared, current)
+	return s.zones.saveOwners(prepared)
+}
+
+// releaseZones empties the zones whose owner the write of next has removed.
+func (s *Switch) releaseZones(next zoneOwners) error {
+	if err := s.link.FlushZones(listDifferingZones(s.zones.owners, next)); err != nil {
+		return err
+	}
+	return s.zones.saveOwners(next)
+}
