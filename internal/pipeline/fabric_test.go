@@ -7,6 +7,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/trace"
 )
 
@@ -15,14 +16,16 @@ const hypervisorCount = 2
 // fabric sends packets through traced switches and, if ovs is set, also through Open vSwitch.
 type fabric struct {
 	*testing.T
-	switches []*trace.Switch
-	ovs      []*ovsHypervisor
+	switches       []*trace.Switch
+	ovs            []*ovsHypervisor
+	featureVersion uint32
 }
 
 // installTopology replaces the tables and keeps the connections.
-func (f *fabric) installTopology(intent *topology) {
+func (f *fabric) installTopology(topology *topology) {
+	topology.featureVersion = f.featureVersion
 	for hypervisor := range hypervisorCount {
-		f.installTable(hypervisor, intent.compileTable(hypervisor))
+		f.installTable(hypervisor, topology.compileTable(hypervisor))
 	}
 }
 
@@ -90,6 +93,9 @@ func (f *fabric) requireConnected(source, destination *port, packet trace.Packet
 // requireDropped also checks that the table belongs to the hypervisor of location.
 func (f *fabric) requireDropped(source *port, packet trace.Packet, location *port, table flow.Table) {
 	f.Helper()
+	if table == flow.TableDirection && f.featureVersion >= intent.FeatureVersion2 {
+		table = flow.TableOwners // It is the first that needs a valid packet.
+	}
 	result, hypervisor := f.sendPacket(source, packet)
 	require.Equal(f, trace.Dropped, result.Verdict, "%s was %s", packet, result)
 	require.Equal(f, table, result.Table, "%s was %s", packet, result)

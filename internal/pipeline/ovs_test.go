@@ -33,6 +33,7 @@ type ovsHypervisor struct {
 func startOVSHypervisor(t *testing.T, index int) *ovsHypervisor {
 	h := &ovsHypervisor{Host: ovstest.NewHost(t, nil)}
 	tunnelIP, peerIP := getTunnelIP(index), getTunnelIP(1-index)
+	// Without options:local_ip=flow the route selects the source: a dummy address has no local route, which tun_src needs.
 	command := fmt.Sprintf(`ovs-vsctl add-br br-phy -- set bridge br-phy datapath_type=dummy other_config:hwaddr=%s
 		-- add-br br-int -- set bridge br-int datapath_type=dummy fail_mode=secure
 		-- add-port br-int tunnel -- set interface tunnel type=geneve ofport_request=%d options:remote_ip=flow options:key=flow`,
@@ -61,7 +62,7 @@ func (h *ovsHypervisor) replaceFlows(t *testing.T, flows []flow.Flow) {
 	file := filepath.Join(h.Directory, "flows.txt")
 	require.NoError(t, os.WriteFile(file, []byte(strings.Join(flow.FormatTable(flows), "\n")), 0o600))
 	h.MustRun(t, "ovs-ofctl -O OpenFlow14 --bundle replace-flows br-int %s", file)
-	h.MustRun(t, "ovs-appctl revalidator/purge")
+	h.MustRun(t, "ovs-appctl upcall/enable-megaflows") // It empties the datapath's cache.
 }
 
 // exchangeFrame injects frame into a port and returns the frames that each port sent.
@@ -86,15 +87,8 @@ func (h *ovsHypervisor) exchangeFrame(t *testing.T, number uint32, frame []byte)
 // TestPacketsOnOpenVSwitch repeats TestPackets with real frames, and requires
 // that Open vSwitch sends exactly the frames that the trace package predicts.
 func TestPacketsOnOpenVSwitch(t *testing.T) {
-	hypervisors := []*ovsHypervisor{startOVSHypervisor(t, 0), startOVSHypervisor(t, 1)}
-	for name, scenario := range scenarios {
-		t.Run(name, func(t *testing.T) {
-			for _, hypervisor := range hypervisors {
-				hypervisor.MustRun(t, "ovs-appctl dpctl/flush-conntrack")
-			}
-			scenario(&fabric{T: t, ovs: hypervisors})
-		})
-	}
+	t.Parallel()
+	runScenarios(t, []*ovsHypervisor{startOVSHypervisor(t, 0), startOVSHypervisor(t, 1)})
 }
 
 func TestTextEqualsDumpFlows(t *testing.T) {

@@ -1,6 +1,7 @@
 package pipeline_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/trace"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -38,11 +40,24 @@ var scenarios = map[string]func(*fabric){
 	"Bindings":              testBindings,
 }
 
-func TestPackets(t *testing.T) {
-	for name, scenario := range scenarios {
-		t.Run(name, func(t *testing.T) { scenario(&fabric{T: t}) })
+// runScenarios runs each scenario at each feature version that it applies to. hypervisors may be nil.
+func runScenarios(t *testing.T, hypervisors []*ovsHypervisor) {
+	run := func(featureVersion uint32, selected map[string]func(*fabric)) {
+		for name, scenario := range selected {
+			t.Run(fmt.Sprint(name, "/version=", featureVersion), func(t *testing.T) {
+				for _, hypervisor := range hypervisors {
+					hypervisor.MustRun(t, "ovs-appctl dpctl/flush-conntrack")
+				}
+				scenario(&fabric{T: t, ovs: hypervisors, featureVersion: featureVersion})
+			})
+		}
 	}
+	run(intent.FeatureVersion1, scenarios)
+	run(intent.FeatureVersion2, scenarios)
+	run(intent.FeatureVersion2, isolationScenarios)
 }
+
+func TestPackets(t *testing.T) { runScenarios(t, nil) }
 
 func testPortSecurity(f *fabric) {
 	source, peer := newPort(0, 1, 1, "10.0.1.10", open), newPort(0, 2, 1, "10.0.1.11", open)
@@ -314,7 +329,9 @@ func testUndeliverableFrames(f *fabric) {
 
 func testBindings(f *fabric) {
 	first, second, absent := newPort(0, 1, 1, "10.0.1.10", open), newPort(0, 2, 1, "10.0.1.11", open), newPort(0, 3, 1, "10.0.1.12", open)
-	records := newTopology(first, second, absent).getRecords(0)
+	topology := newTopology(first, second, absent)
+	topology.featureVersion = f.featureVersion
+	records := topology.getRecords(0)
 	compiler := pipeline.New()
 	compiler.SetBindings(vswitch.Bindings{{Low: 1}: 4, {Low: 2}: 1})
 	f.installTable(0, compiler.Compile(slices.Values(records)))

@@ -22,15 +22,17 @@ func TestGoldenTable(t *testing.T) {
 	intent := newTopology(newPort(0, 1, 1, "10.0.1.10", clients, servers), newPort(1, 1, 2, "10.0.2.10", servers))
 	intent.rules = map[group][]entry.Rule{clients: intent.rules[restricted], servers: intent.rules[servers]}
 	intent.routes = []entry.Route{{Destination: parsePrefix("0.0.0.0/0"), Network: 2, NextHop: parseIP("10.0.2.10")}}
-	actual := strings.Join(flow.FormatTable(intent.compileTable(0)), "\n") + "\n"
-
-	const file = "testdata/table.golden"
-	if *updateGolden {
-		require.NoError(t, os.WriteFile(file, []byte(actual), 0o644))
+	for featureVersion, file := range map[uint32]string{1: "testdata/table.golden", 2: "testdata/table-2.golden"} {
+		intent.featureVersion = featureVersion
+		actual := strings.Join(flow.FormatTable(intent.compileTable(0)), "\n") + "\n"
+		// The table of a released feature version never changes.
+		if *updateGolden && featureVersion > 1 {
+			require.NoError(t, os.WriteFile(file, []byte(actual), 0o644))
+		}
+		expected, err := os.ReadFile(file)
+		require.NoError(t, err)
+		require.Equal(t, string(expected), actual)
 	}
-	expected, err := os.ReadFile(file)
-	require.NoError(t, err)
-	require.Equal(t, string(expected), actual)
 }
 
 func newRecords(kind entry.PartitionKind, number uint32, value interface{ Encode() entry.Entry }) []entry.Record {

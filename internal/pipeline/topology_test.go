@@ -1,11 +1,13 @@
 package pipeline_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 )
 
@@ -43,10 +45,12 @@ type port struct {
 	network    uint32
 	ips        []entry.IP
 	groups     []group
+	// generation tells a port from earlier ones with its slot.
+	generation uint32
 }
 
 func newPort(hypervisor int, slot uint16, network uint32, ip string, groups ...group) *port {
-	return &port{hypervisor, slot, network, []entry.IP{parseIP(ip)}, groups}
+	return &port{hypervisor, slot, network, []entry.IP{parseIP(ip)}, groups, 0}
 }
 
 func (p *port) getMAC() entry.MAC { return getMAC(p.ips[0]) }
@@ -57,6 +61,8 @@ type topology struct {
 	ports  []*port
 	rules  map[group][]entry.Rule
 	routes []entry.Route
+	// featureVersion 0 means 1.
+	featureVersion uint32
 }
 
 func allowGroup(rule entry.Rule, remote group) entry.Rule {
@@ -72,7 +78,18 @@ func (t *topology) getRecords(hypervisor int) []entry.Record {
 			records = append(records, record)
 		}
 	}
+	hasIsolation := t.featureVersion >= intent.FeatureVersion2
+	if hasIsolation {
+		add(entry.PartitionLocalPorts, 1, entry.Host{TunnelIP: getTunnelIP(hypervisor)})
+		for peer := range hypervisorCount {
+			add(entry.PartitionTunnelPeers, 1, entry.TunnelPeers{Prefix: entry.Prefix{IP: getTunnelIP(peer), Length: 32}})
+		}
+	}
 	for network, ip := range gateways {
+		if hasIsolation {
+			add(entry.PartitionRouter, 1, entry.DomainNetwork{Network: network})
+			add(entry.PartitionRouter, 1, entry.DomainPrefix{Prefix: entry.Prefix{IP: ip &^ 0xff, Length: 24}, Network: network})
+		}
 		add(entry.PartitionNetwork, network, entry.Neighbor{IP: ip, MAC: getMAC(ip)})
 		add(entry.PartitionRouter, 1, entry.RouterInterface{Network: network, MAC: getMAC(ip)})
 		add(entry.PartitionRouter, 1, entry.Route{Destination: entry.Prefix{IP: ip &^ 0xff, Length: 24}, Connected: true, Network: network})
@@ -101,14 +118,21 @@ func (t *topology) getRecords(hypervisor int) []entry.Record {
 		}
 	}
 	for _, p := range t.ports {
+		var owner entry.Owner
+		if hasIsolation {
+			owner = entry.ComputeOwner(fmt.Sprint("port-", p.slot), p.generation, p.network, networkOwner[p.network])
+		}
 		for _, ip := range p.ips {
-			add(entry.PartitionNetwork, p.network, entry.Neighbor{IP: ip, MAC: p.getMAC()})
+			add(entry.PartitionNetwork, p.network, entry.Neighbor{IP: ip, MAC: p.getMAC(), Owner: owner})
 		}
 		if p.hypervisor >= 0 {
 			add(entry.PartitionNetwork, p.network, entry.MACLocation{MAC: p.getMAC(), TunnelIP: getTunnelIP(p.hypervisor)})
 		}
 		if p.hypervisor != hypervisor {
 			continue
+		}
+		if hasIsolation {
+			add(entry.PartitionLocalPorts, 1, entry.PortZone{Slot: p.slot})
 		}
 		add(entry.PartitionLocalPorts, 1, entry.PortName{Slot: p.slot, Name: entry.NameHash{Low: uint64(p.slot)}})
 		add(entry.PartitionLocalPorts, 1, entry.PortNetwork{Slot: p.slot, Network: p.network, Tenant: networkOwner[p.network]})

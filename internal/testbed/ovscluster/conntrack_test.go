@@ -69,6 +69,10 @@ func (s *site) recreatePort(t *testing.T, m *machine, groups ...string) {
 
 func TestConnectionsEndWithTheirOwners(t *testing.T) {
 	t.Parallel()
+	testConnectionsEndWithTheirOwners(t)
+}
+
+func testConnectionsEndWithTheirOwners(t *testing.T) {
 	s := newSite(t)
 	s.applyIntent(t, slices.Concat(newTenant("red"), newTenant("blue"),
 		newGroup("red", "red-clients", &holdfastv1.SecurityRule{Direction: "egress"}),

@@ -11,5 +11,7 @@ import (
 func TestKernelDatapath(t *testing.T) {
 	qemutest.Run(t, func(t *testing.T) {
 		t.Run("Connectivity", TestConnectivity)
+		t.Run("ConnectionsEndWithTheirOwners", testConnectionsEndWithTheirOwners)
+		t.Run("TunnelAdmitsOnlyRegisteredAddresses", testTunnelAdmitsOnlyRegisteredAddresses)
 	}, clustertest.GetBinaryVariable(t))
 }

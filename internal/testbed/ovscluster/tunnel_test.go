@@ -40,6 +40,10 @@ func encodeGeneve(t *testing.T, vni uint32, source, destination *machine) []byte
 
 func TestTunnelAdmitsOnlyRegisteredAddresses(t *testing.T) {
 	t.Parallel()
+	testTunnelAdmitsOnlyRegisteredAddresses(t)
+}
+
+func testTunnelAdmitsOnlyRegisteredAddresses(t *testing.T) {
 	s := newSite(t)
 	s.applyIntent(t, newTenant("red")...)
 	source, destination := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open")
