@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "{{ $value }} agents hold their tables and apply no changes until `holdfast adopt`."
 
+      - alert: HoldfastAgentsOutdated
+        expr: max(holdfast_outdated_agents) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Agents lack the active feature version and apply no changes until they are upgraded.
+
       - alert: HoldfastDuplicateAgents
         expr: sum(max_over_time(holdfast_duplicate_agents[5m])) > 0
         labels: {severity: critical}

@@ -62,7 +62,6 @@ func (s *scriptState) getCommands() map[string]scriptCommand {
 	for name, run := range map[string]func(context.Context, *testscript.TestScript, []string){
 		"expect_exit":        expectExit,
 		"wait_until":         waitUntil,
-		"build_release":      buildRelease,
 		"start_cluster":      s.startCluster,
 		"start_holdfast":     s.startHoldfast,
 		"reserve_addresses":  s.reserveAddresses,
@@ -111,15 +110,6 @@ func waitUntil(ctx context.Context, script *testscript.TestScript, arguments []s
 	}))
 }
 
-// buildRelease implements "build_release VERSION PATH".
-func buildRelease(_ context.Context, script *testscript.TestScript, arguments []string) {
-	const module = "github.com/nalora-cloud/holdfast"
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", script.MkAbs(arguments[1]),
-		"-ldflags", "-X "+module+"/internal/buildinfo.version="+arguments[0], module+"/cmd/holdfast").CombinedOutput()
-	script.Logf("%s", output)
-	script.Check(err)
-}
-
 // startCluster implements "start_cluster CONTROLLER_COUNT AGENT_COUNT". It sets
 // HOLDFAST_CONFIG, PKI, CLUSTER (the directory), and for each controller N,
 // API_N, PEER_N, AGENT_N, DATA_N, RUNTIME_N and MEMBER_N (a --member value).
@@ -165,15 +155,12 @@ func (s *scriptState) killControllers(_ context.Context, script *testscript.Test
 	}
 }
 
-// restartController implements "restart_controller INDEX [BINARY]". It stops a
+// restartController implements "restart_controller INDEX". It stops a
 // running controller with SIGTERM, and does not wait for readiness.
 func (s *scriptState) restartController(ctx context.Context, script *testscript.TestScript, arguments []string) {
 	controller := s.cluster.Controllers[parseInteger(script, arguments[0])]
 	if controller.IsRunning() {
 		script.Check(controller.Stop(ctx))
-	}
-	if len(arguments) > 1 {
-		controller.Command[0] = script.MkAbs(arguments[1])
 	}
 	script.Check(controller.Start())
 }
