@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
 	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
@@ -61,7 +62,7 @@ func (f *hostFilter) setDevices(devices []string) error {
 		table := &nftables.Table{Name: f.tableName, Family: family}
 		batch.DelTable(batch.AddTable(table)) // The deletion of an absent table would fail the batch.
 		batch.AddTable(table)
-		set := &nftables.Set{Table: table, Name: "interfaces", KeyType: nftables.TypeIFName}
+		set := &nftables.Set{Table: table, Name: "interfaces", KeyType: nftables.TypeIFName, KeyByteOrder: binaryutil.NativeEndian}
 		err = errors.Join(err, batch.AddSet(set, nil))
 		const elementsPerMessage = 1000 // A netlink attribute holds 64 KiB.
 		for chunk := range slices.Chunk(elements, elementsPerMessage) {

@@ -105,7 +105,8 @@ func (row attachedInterface) explainDefect(blockedPorts []uint32) string {
 // listPortProblems judges the interfaces of one port, as groupByPort orders them.
 func listPortProblems(group []attachedInterface, blockedPorts []uint32) (problems []vswitch.Problem) {
 	used := group[0]
-	if defect := used.explainDefect(blockedPorts); defect != "" {
+	// Every new interface lacks a number for a few milliseconds.
+	if defect := used.explainDefect(blockedPorts); defect != "" && used.Number != nil {
 		problems = append(problems, vswitch.Problem{Scope: vswitch.ScopePort, Port: used.getPortID(), Message: defect})
 	}
 	if len(group) > 1 {

@@ -1,0 +1,141 @@
+package ovscluster
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+)
+
+const exitCheckFailed = 7
+
+func (s *site) checkCommand(t require.TestingT, expectedCode int, expectedText, commandLine string) {
+	command := exec.CommandContext(s.ctx, s.Binary, strings.Fields(commandLine)...)
+	command.Env = append(os.Environ(), "HOLDFAST_CONFIG="+s.ClientConfigFile)
+	output, _ := command.CombinedOutput() // The exit code is checked below.
+	require.Contains(t, string(output), expectedText)
+	require.Equal(t, expectedCode, command.ProcessState.ExitCode(), "%s", output)
+}
+
+// requireCommand runs holdfast once, and checks its exit code and output.
+func (s *site) requireCommand(t *testing.T, expectedCode int, expectedText, format string, arguments ...any) {
+	t.Helper()
+	s.checkCommand(t, expectedCode, expectedText, fmt.Sprintf(format, arguments...))
+}
+
+// waitForCommand repeats holdfast until it has that exit code and output.
+func (s *site) waitForCommand(t *testing.T, expectedCode int, expectedText, format string, arguments ...any) {
+	t.Helper()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		s.checkCommand(t, expectedCode, expectedText, fmt.Sprintf(format, arguments...))
+	}, deliveryTimeout, 50*time.Millisecond)
+}
+
+func TestCommandsReportWhatCannotForward(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.applyIntent(t, newTenant("red")...)
+	source := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
+	local := s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+	remote := s.addMachine(t, 1, "red-1", "10.0.1.12", "red-open")
+	host := s.hosts[0]
+	traceRemote, traceLocal := "trace "+source.port.Id+" "+remote.port.Id, "trace "+source.port.Id+" "+local.port.Id
+	file := filepath.Join(t.TempDir(), "hypervisor.yaml")
+	writeHypervisor := func(tunnelIP string) {
+		require.NoError(t, os.WriteFile(file, fmt.Appendf(nil, "- hypervisor: {id: hv-0, tunnel_ip: %s}\n", tunnelIP), 0o600))
+	}
+	waitUntilHealthy := func(t *testing.T) {
+		source.waitForPing(t, remote)
+		s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
+		s.waitForCommand(t, 0, "delivered", "%s", traceRemote)
+	}
+	waitUntilHealthy(t)
+
+	t.Run("WrongTunnelIP", func(t *testing.T) {
+		const problem = "tunnel_ip 172.31.0.99 is not an address of this host"
+		writeHypervisor("172.31.0.99")
+		s.requireCommand(t, exitCheckFailed, problem, "apply --wait --wait-timeout 3s -f %s", file)
+		s.requireCommand(t, exitCheckFailed, problem, "verify")
+		s.requireCommand(t, exitCheckFailed, problem, "%s", traceRemote)
+		s.requireCommand(t, 0, "warning: hv-0: "+problem, "%s", traceLocal)
+		s.requireCommand(t, 0, "degraded (1): hv-0", "status")
+		s.requireCommand(t, 0, problem, "status --agents")
+		require.Equal(t, []string{problem}, s.getSwitch(t, 0).Problems)
+		master, _ := s.findMaster(t)
+		response, err := http.Get("http://" + master.MetricsAddress + "/metrics")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Contains(t, string(metrics), "\nholdfast_degraded_agents 1\n")
+		writeHypervisor(getTunnelIP(0))
+		s.requireCommand(t, 0, "live on", "apply --wait -f %s", file)
+		waitUntilHealthy(t)
+	})
+	t.Run("TunnelIPOutsideBridge", func(t *testing.T) {
+		host.Namespace.MustRun(t, "ip address add 172.31.9.1/32 dev underlay")
+		s.applyIntent(t, intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-0", TunnelIp: "172.31.9.1"}))
+		s.requireCommand(t, exitCheckFailed, "the netdev datapath needs it on one of its bridges", "verify")
+		s.applyIntent(t, intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-0", TunnelIp: getTunnelIP(0)}))
+		waitUntilHealthy(t)
+	})
+	t.Run("TunnelKey", func(t *testing.T) {
+		host.MustRun(t, "ovs-vsctl set Interface holdfast-geneve options:key=7")
+		host.MustRun(t, "ovs-vsctl --timeout=30 wait-until Interface holdfast-geneve options:key=flow")
+		waitUntilHealthy(t)
+	})
+	t.Run("InterfaceDown", func(t *testing.T) {
+		problem := "interface " + local.device + " is down"
+		local.MustRun(t, "ip link set eth0 down")
+		s.waitForCommand(t, exitCheckFailed, problem, "%s", traceLocal)
+		s.requireCommand(t, exitCheckFailed, problem, "verify")
+		s.requireCommand(t, 0, "delivered", "%s", traceRemote)
+		s.requireCommand(t, 0, "problem: hv-0: port "+local.port.Id+": "+problem, "apply --wait -f %s", file)
+		local.MustRun(t, "ip link set eth0 up")
+		waitUntilHealthy(t)
+	})
+	t.Run("PortWithoutInterface", func(t *testing.T) {
+		port := newPort("red-1", netip.MustParseAddr("10.0.1.13"), "hv-1", "red-open")
+		s.applyIntent(t, intenttest.Put(port))
+		s.requireCommand(t, exitCheckFailed, "port "+port.Id+" has no usable interface on hv-1", "trace %s %s", source.port.Id, port.Id)
+		s.requireCommand(t, exitCheckFailed, "port "+port.Id+" has no usable interface on hv-1", "trace %s %s", port.Id, source.port.Id)
+		s.requireCommand(t, 0, "2 of 2 switches match", "verify")
+		s.applyIntent(t, intenttest.Delete(intent.KindPort, port.Id))
+	})
+	t.Run("StaleInterfaceWithHigherNumber", func(t *testing.T) {
+		host.Namespace.MustRun(t, "ip link add stale up type veth peer name stale-peer")
+		host.MustRun(t, "ovs-vsctl add-port br-int stale -- set Interface stale ofport_request=500 external_ids:iface-id=%s", source.port.Id)
+		defer func() {
+			host.MustRun(t, "ovs-vsctl del-port stale")
+			waitUntilHealthy(t)
+		}()
+		s.waitForCommand(t, exitCheckFailed, fmt.Sprintf("interfaces %[1]s, stale have the same iface-id; only %[1]s is used", source.device), "verify")
+		source.requireConnection(t, remote, 80)
+	})
+	t.Run("SwitchDown", func(t *testing.T) {
+		const problem = "not connected to ovs-vswitchd"
+		s.hosts[1].KillSwitch()
+		s.waitForCommand(t, 0, problem, "status --agents")
+		s.requireCommand(t, exitCheckFailed, problem, "%s", traceRemote)
+		s.requireCommand(t, exitCheckFailed, problem, "verify")
+		require.NoError(t, s.hosts[1].StartSwitch())
+		s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
+	})
+	t.Run("AgentDown", func(t *testing.T) {
+		s.Agents[1].Kill()
+		s.waitForCommand(t, 0, "warning: hv-1: no agent confirms", "%s", traceRemote)
+	})
+}
