@@ -55,6 +55,7 @@ type Node struct {
 	leader                     atomic.Pointer[schema.Member]
 	lastStatus                 atomic.Pointer[replica.Status]
 	membersChanged             atomic.Pointer[chan struct{}]
+	suspects                   atomic.Pointer[suspectList]
 }
 
 // Start opens the data directory and runs the node. It waits neither for a
@@ -83,6 +84,7 @@ func Start(config Config) (*Node, error) {
 	n.currency.Store(&replica.Currency{})
 	n.clusterID.Store(new(n.directory.disk.State.ClusterId))
 	n.membersChanged.Store(new(make(chan struct{})))
+	n.suspects.Store(&suspectList{changed: make(chan struct{})})
 	n.transport = transport.New(transport.Config{
 		Listener:    config.Listener,
 		Credentials: config.Credentials,

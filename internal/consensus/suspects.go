@@ -1,0 +1,21 @@
+package consensus
+
+import "github.com/nalora-cloud/holdfast/internal/consensus/health"
+
+// Suspect is a member that a majority of voters considers silent or degraded.
+type Suspect = health.Suspect
+
+// suspectList is an immutable list with the channel that its replacement closes.
+type suspectList struct {
+	suspects []Suspect
+	changed  chan struct{}
+}
+
+// GetSuspects returns the suspected members sorted by name, which may include
+// this node, and a channel that is closed when the list changes. A member stays
+// listed until its hold-down has ended. The caller must not modify the list.
+// It is lock-free.
+func (n *Node) GetSuspects() (suspects []Suspect, changed <-chan struct{}) {
+	list := n.suspects.Load()
+	return list.suspects, list.changed
+}
