@@ -21,6 +21,7 @@ const (
 var (
 	matchTunnel    = matchExact(FieldInPort, PortTunnel)
 	matchUnmarked  = matchExact(FieldConntrackMark, 0)
+	matchRelated   = matchState(StateTracked|StateRelated, 0)
 	matchCommitted = matchExact(RegisterPhase, phaseCommitted)
 	// The userspace datapath appends queued fragments, of any zone, to the packets of
 	// any conntrack action. Every such action therefore continues in TableZone.
@@ -38,15 +39,10 @@ var isolationRules = append([]Rule{
 
 	// Only a fragment can arrive here without having passed the tables before the commit.
 	{TableOwners, priorityOverride, []Match{matchIPv4, matchCommitted, matchExact(FieldFragment, 0)}, []Action{Resubmit{TableAdmitted}}},
-	{TableOwners, priorityNormal, []Match{matchValid, matchIPv4}, []Action{
-		Push{RegisterNetwork}, Push{FieldEthDestination}, SetField{RegisterIsOwnerLookup, 1},
-		Move{FieldConntrackSourceIP, RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
-		MoveBits{RegisterOwner, RegisterMark, ownerWidth, ownerWidth},
-		Move{FieldConntrackDestinationIP, RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
-		MoveBits{RegisterOwner, RegisterMark, 0, ownerWidth},
-		SetField{RegisterIsOwnerLookup, 0}, Pop{FieldEthDestination}, Pop{RegisterNetwork},
-		SetField{RegisterGroupIndex, 0}, Resubmit{TableOwnerCheck},
-	}},
+	{TableOwners, priorityNormal, []Match{matchValid, matchIPv4}, newOwnerLookup(FieldConntrackSourceIP, FieldConntrackDestinationIP)},
+	// Open vSwitch skips a move from the original tuple for an ICMP error in the original direction.
+	{TableOwners, priorityNormal + 1, []Match{matchState(StateTracked|StateRelated, StateInvalid|StateReply), matchIPv4},
+		newOwnerLookup(FieldSourceIP, FieldDestinationIP)},
 	{Table: TableOwners},
 
 	{TableDomainRouter, priorityDefault, nil, []Action{Resubmit{TableNeighbors}}},
@@ -62,9 +58,12 @@ var isolationRules = append([]Rule{
 	{TableReplace, priorityNormal, []Match{matchIPv4, matchExact(RegisterPhase, phaseTracked)},
 		[]Action{SetField{RegisterMark, markOwnerless}, SetField{RegisterPhase, phaseReplaced}, CommitMark{RegisterSlot, RegisterMark, TableZone, true}}},
 	{TableReplace, priorityNormal, []Match{matchOriginal, matchExact(RegisterPhase, phaseReplaced)}, []Action{Resubmit{TableGroups}}},
+	// An ICMP error never changes the entry of the connection that it quotes.
+	{TableReplace, priorityOverride, []Match{matchRelated}, nil},
 	{Table: TableReplace},
 
 	{TableCommit, priorityOverride, []Match{matchCommitted}, []Action{Resubmit{TableAdmitted}}},
+	{TableCommit, priorityNormal + 1, []Match{matchRelated}, []Action{Resubmit{TableAdmitted}}},
 	{TableCommit, priorityNormal, []Match{matchUnmarked, matchIPv4}, commitActions},
 	{TableCommit, priorityNormal, []Match{matchExact(FieldConntrackMark, markOwnerless), matchIPv4}, commitActions},
 	{TableCommit, priorityDefault + 1, nil, []Action{Resubmit{TableAdmitted}}},
@@ -72,6 +71,19 @@ var isolationRules = append([]Rule{
 	{TableAdmitted, priorityNormal, []Match{matchReceiving}, []Action{Resubmit{TableOutput}}},
 	{Table: TableAdmitted},
 }, newMarkComparison()...)
+
+// newOwnerLookup returns the actions that load the owners of two addresses into RegisterMark.
+func newOwnerLookup(source, destination Field) []Action {
+	return []Action{
+		Push{RegisterNetwork}, Push{FieldEthDestination}, SetField{RegisterIsOwnerLookup, 1},
+		Move{source, RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
+		MoveBits{RegisterOwner, RegisterMark, ownerWidth, ownerWidth},
+		Move{destination, RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
+		MoveBits{RegisterOwner, RegisterMark, 0, ownerWidth},
+		SetField{RegisterIsOwnerLookup, 0}, Pop{FieldEthDestination}, Pop{RegisterNetwork},
+		SetField{RegisterGroupIndex, 0}, Resubmit{TableOwnerCheck},
+	}
+}
 
 // newMarkComparison returns a flow for each way in which a bit of ct_mark can
 // differ from RegisterMark. OpenFlow cannot match one field against another.

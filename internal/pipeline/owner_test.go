@@ -34,12 +34,19 @@ func testRemoteOwner(f *fabric, server *port) {
 
 	server.generation++
 	f.installTopology(newTopology(client, server))
-	f.requireDropped(server, echo.NewReply(), server, flow.TableDirection)
+	f.requireDropped(server, echo.NewReply(), server, flow.TableOwners)
 	for range 2 {
 		f.requireDropped(server, received.NewReply(), client, flow.TableGroups)
 	}
 	f.requireDelivered(client, server, query)
 	f.requireDelivered(server, client, received.NewReply())
+
+	// An ICMP error neither passes on a former owner's entry nor takes it over.
+	server.generation++
+	f.installTopology(newTopology(client, server))
+	f.requireDropped(client, newICMPError(query.NewReply()), client, flow.TableReplace)
+	f.requireDropped(server, newICMPError(received), server, flow.TableReplace)
+	f.requireDropped(server, received.NewReply(), client, flow.TableGroups)
 }
 
 func testFormerMember(f *fabric, serverHypervisor int) {

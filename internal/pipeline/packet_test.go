@@ -150,6 +150,7 @@ func testConnections(f *fabric, serverHypervisor int) {
 	}
 	f.requireDelivered(server, client, newICMPError(query))
 	f.requireDelivered(client, server, newICMPError(query.NewReply()))
+	f.requireDelivered(server, client, query.NewReply())
 
 	otherPort := query.NewReply()
 	otherPort.DestinationPort++

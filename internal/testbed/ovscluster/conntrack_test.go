@@ -89,7 +89,7 @@ func testConnectionsEndWithTheirOwners(t *testing.T) {
 			clientEndpoint.requireExchange(t, redEndpoint)
 			client.port.Network, client.port.SecurityGroups = "blue-1", []string{"blue-clients"}
 			if index == 1 {
-				s.Agents[0].Process.Kill()
+				s.Agents[0].Kill()
 				_, err := s.Commit(s.ctx, intenttest.Put(client.port))
 				require.NoError(t, err)
 				require.NoError(t, s.Agents[0].Start())
