@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func raiseFeatureVersion(t testing.TB, state *intent.State) {
 }
 
 // requireExhausted checks that a dry run, a trial and the transaction itself are refused alike, and change no resource.
-func requireExhausted(t *testing.T, state *intent.State, message string, operations ...*holdfastv1.Operation) *intent.Error {
+func requireExhausted(t *testing.T, state *intent.State, message string, operations ...*holdfastv1.Operation) {
 	t.Helper()
 	request, before := intenttest.NewRequest(operations...), state.CountTableItems()
 	_, dryRunError := state.Snapshot().DryRun(request)
@@ -38,11 +39,11 @@ func requireExhausted(t *testing.T, state *intent.State, message string, operati
 	require.EqualError(t, trialError, err.Error())
 	require.True(t, isViolation)
 	require.Equal(t, before, state.CountTableItems())
-	return err
+	require.Equal(t, strings.HasPrefix(message, "transaction_"), intent.IsBudgetError(err))
 }
 
-func listDeletes(kind intent.Kind, format string, count int) []*holdfastv1.Operation {
-	return intenttest.Repeat(count, func(index int) any { return intenttest.Delete(kind, fmt.Sprintf(format, index)) })
+func deletePorts(count int) []*holdfastv1.Operation {
+	return intenttest.Repeat(count, func(index int) any { return intenttest.Delete(intent.KindPort, fmt.Sprint("t-port-", index)) })
 }
 
 func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
@@ -50,19 +51,17 @@ func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
 	tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}
 	state := intent.NewState()
 	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets()))
-	err := requireExhausted(t, state, `transaction_work "52371000": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
-	require.True(t, intent.IsBudgetError(err))
-	require.EqualError(t, intent.CheckProposal(intenttest.NewRequest(tenant.PutPorts(0, 1500)...), state.Peek().GetSettings()), err.Error())
+	requireExhausted(t, state, `transaction_work "52371000": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
+	require.True(t, intent.IsBudgetError(intent.CheckProposal(intenttest.NewRequest(tenant.PutPorts(0, 1500)...), state.Peek().GetSettings())))
 
 	applyInBatches(t, state, tenant.PutPorts(0, 20))
 	applyInBatches(t, state, tenant.PutPorts(20, 20))
 	applyInBatches(t, state, tenant.PutPorts(40, 19))
-	err = requireExhausted(t, state, `tenant "t": would have 1000448 entries, which exceeds its quota of 1000000`, tenant.PutPorts(59, 1)...)
-	require.False(t, intent.IsBudgetError(err))
+	requireExhausted(t, state, `tenant "t": would have 1000448 entries, which exceeds its quota of 1000000`, tenant.PutPorts(59, 1)...)
 
 	// These requests are small, and the state makes them expensive.
-	requireExhausted(t, state, intent.BudgetWork, listDeletes(intent.KindPort, "t-port-%d", 59)...)
-	requireExhausted(t, state, intent.BudgetWork, slices.Repeat(listDeletes(intent.KindPort, "t-port-%d", 1), intent.MaxOperations)...)
+	requireExhausted(t, state, intent.BudgetWork, deletePorts(59)...)
+	requireExhausted(t, state, intent.BudgetWork, slices.Repeat(deletePorts(1), intent.MaxOperations)...)
 	newTunnelIP := intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-0", TunnelIp: "192.0.2.99"})
 	requireExhausted(t, state, intent.BudgetWork, newTunnelIP)
 	setQuota(t, state, "", intent.BudgetWork, 5_000_000)
@@ -78,7 +77,7 @@ func TestStatedLimitsFitTheDefaults(t *testing.T) {
 		applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1000), tenant.PutTargets()))
 		applyInBatches(t, state, tenant.PutPorts(0, 50_000))
 		applyInBatches(t, state, tenant.PutPorts(0, 10_000))
-		applyInBatches(t, state, listDeletes(intent.KindPort, "t-port-%d", 50_000))
+		applyInBatches(t, state, deletePorts(50_000))
 	})
 	t.Run("operations", func(t *testing.T) {
 		t.Parallel()
@@ -125,7 +124,7 @@ func TestViewBudgetAdmitsEveryDeletion(t *testing.T) {
 	spread.HypervisorCount = 200
 	requireExhausted(t, state, intent.BudgetViewChanges, spread.PutPorts(100, 50)...)
 	applyInBatches(t, state, spread.PutPorts(100, 5))
-	requireExhausted(t, state, intent.BudgetViewChanges, listDeletes(intent.KindPort, "t-port-%d", 500)...)
+	requireExhausted(t, state, intent.BudgetViewChanges, deletePorts(500)...)
 	applyInBatches(t, state, tenant.PutPorts(200, 800)) // It changes no view.
 
 	setQuota(t, state, "", intent.BudgetViewChanges, 1)
@@ -202,5 +201,5 @@ func TestFeatureVersion1OnlyRefusesInTrials(t *testing.T) {
 	applyInBatches(t, state, request.Operations)
 	raiseFeatureVersion(t, state)
 	requireExhausted(t, state, "exceeds its quota", tenant.PutPorts(100, 1)...)
-	applyInBatches(t, state, listDeletes(intent.KindPort, "t-port-%d", 1))
+	applyInBatches(t, state, deletePorts(1))
 }

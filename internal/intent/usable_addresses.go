@@ -176,8 +176,8 @@ func checkRouterAddresses(router *Router, current *operation) *Error {
 	for element, err := range newRouterAddresses(router).scanDefects {
 		if old, _ := current.Old.(*Router); old != nil && oldDefects == nil {
 			oldDefects = map[any]bool{}
-			for oldElement := range newRouterAddresses(old).scanDefects {
-				oldDefects[oldElement] = true
+			for oldElement, defect := range newRouterAddresses(old).scanDefects {
+				oldDefects[oldElement] = defect != nil
 			}
 		}
 		if !oldDefects[element] {

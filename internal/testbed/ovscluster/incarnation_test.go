@@ -112,7 +112,7 @@ func TestStagedAdoptionAfterRestores(t *testing.T) {
 // requireTagCheck makes hv-1 send red's packets with blue's VNI, as a switch would that holds the same VNI from another incarnation.
 func (s *recoverySite) requireTagCheck(t *testing.T) {
 	sender, receiver := s.machines["red"][1], s.machines["blue"][0]
-	s.Agents[1].Process.Kill()
+	s.Agents[1].Kill()
 	// Both tenants' networks have the same tag, and red was created first, so blue's VNI follows red's two.
 	table := s.hosts[0].MustRun(t, "ovs-ofctl --no-stats --no-names dump-flows br-int table=%d,in_port=%d", flow.TableLocalSwitch, flow.PortTunnel)
 	matches := regexp.MustCompile(`metadata=(\w+).*dl_dst=(03:[\w:]+)`).FindAllStringSubmatch(table, -1)
