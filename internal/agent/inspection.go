@@ -50,7 +50,7 @@ func NewInspectionHandler(getAgents func() []*Agent) http.Handler {
 			http.Error(writer, fmt.Sprintf("hypervisor %q has no switch here", hypervisor), http.StatusNotFound)
 			return
 		}
-		flows, err := agents[index].config.Switch.ListFlows()
+		flows, err := agents[index].queries.readTable(request.Context())
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return

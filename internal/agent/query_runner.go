@@ -28,8 +28,8 @@ func newQueryRunner(table *table) *queryRunner {
 	return &queryRunner{table: table, listings: listingCache{listings: map[uint64]*listing{}}, slot: make(chan struct{}, 1)}
 }
 
-// runQuery returns nil if ctx ends first. It does not wait for a listing then, because the next session must not.
-func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *protocol.Reply {
+// acquireSlot waits for the turn of one query. It returns nil if ctx ends first.
+func (r *queryRunner) acquireSlot(ctx context.Context) (releaseSlot func()) {
 	select {
 	case r.slot <- struct{}{}:
 	case <-ctx.Done():
@@ -40,9 +40,27 @@ func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *prot
 		return nil
 	}
 	started := time.Now()
-	releaseSlot := func() {
+	return func() {
 		r.nextStart = time.Now().Add(min(time.Since(started), maxQueryPause))
 		<-r.slot
+	}
+}
+
+// readTable returns the whole table, for the inspection endpoint.
+func (r *queryRunner) readTable(ctx context.Context) ([]string, error) {
+	releaseSlot := r.acquireSlot(ctx)
+	if releaseSlot == nil {
+		return nil, ctx.Err()
+	}
+	defer releaseSlot()
+	return r.table.target.ListFlows()
+}
+
+// runQuery returns nil if ctx ends first. It does not wait for a listing then, because the next session must not.
+func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *protocol.Reply {
+	releaseSlot := r.acquireSlot(ctx)
+	if releaseSlot == nil {
+		return nil
 	}
 	// An adoption writes, so it must end before its session does.
 	if query.Kind != protocol.Query_KIND_LIST_FLOWS {

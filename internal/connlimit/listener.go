@@ -8,15 +8,20 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// Limits are the bounds of one Listener. Each is at least 1.
+// Limits are the bounds of one Listener. Each count is at least 1.
 type Limits struct {
 	MaxConnections int
 	// MaxUnprotected bounds the memory that clients without a certificate can occupy.
 	MaxUnprotected int
 	// MaxProtectedPerIdentity keeps one identity from filling the listener.
 	MaxProtectedPerIdentity int
+	// AcceptLimiter, if set, paces Accept, and so the TLS handshakes that anyone can cause.
+	AcceptLimiter *rate.Limiter
 }
 
 // Listener is a TCP listener with Limits.
@@ -48,6 +53,9 @@ func (l *Listener) GetDroppedCount() uint64 { return l.droppedCount.Load() }
 // listener are protected, it closes the new ones.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
+		if limiter := l.limits.AcceptLimiter; limiter != nil {
+			time.Sleep(limiter.Reserve().Delay())
+		}
 		socket, err := l.AcceptTCP()
 		if err != nil {
 			return nil, err

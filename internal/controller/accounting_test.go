@@ -151,6 +151,23 @@ func TestDuplicateIdentityIsNamedInsteadOfSucceeding(t *testing.T) {
 		require.Equal(t, []string{"hv-0"}, response.LaggingHypervisors)
 		require.Equal(t, []string{"hv-0"}, response.DuplicateHypervisors)
 	}
+	operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.SecurityGroup{Id: "open", Tenant: "acme"})}
+	for index, direction := range []string{"ingress", "egress"} {
+		port := putPort(index)
+		port.GetPut().GetPort().SecurityGroups = []string{"open"}
+		operations = append(operations, port, intenttest.Put(&holdfastv1.SecurityRule{
+			Id: direction, SecurityGroup: "open", Direction: direction, Protocol: "any", RemoteCidr: "0.0.0.0/0",
+		}))
+	}
+	f.apply(operations...)
+	// A trace asks once, and only warns if it finds neither agent in a session.
+	f.waitUntil(func() error {
+		traced := mustCall(f, f.client.Switches().Trace, &holdfastv1.TraceRequest{SourcePort: "port-1", Destination: "port-0"})
+		if traced.Verdict != "unknown" || !strings.Contains(traced.Reason, "two agents use the identity of hv-0") {
+			return fmt.Errorf("unexpected trace: %s: %s", traced.Verdict, traced.Reason)
+		}
+		return nil
+	})
 	for _, arguments := range [][]string{{"delete", "port", "extra", "--wait"}, {"verify"}, {"flows", "hv-0"}, {"adopt", "hv-0", "--yes"}} {
 		err := f.runHoldfast(append(arguments, "--config", f.ClientConfigFile)...)
 		require.ErrorContains(t, err, "two agents", arguments)

@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
@@ -25,10 +26,13 @@ func (f *fixture) applyManyPorts(portCount int) {
 	var version uint64
 	for start := 0; start < portCount; start += portsPerNetwork {
 		network := fmt.Sprint("many-", start)
-		operations := []*holdfastv1.Operation{putNetwork(network, "10.1.0.0/16")}
+		operations := []*holdfastv1.Operation{
+			putNetwork(network, "10.1.0.0/16"), intenttest.Put(&holdfastv1.SecurityGroup{Id: network, Tenant: "acme"}),
+			intenttest.Put(&holdfastv1.SecurityRule{Id: network, SecurityGroup: network, Direction: "ingress", Protocol: "any", RemoteGroup: network}),
+		}
 		for index := start + 1; index <= min(start+portsPerNetwork, portCount); index++ {
 			operations = append(operations, intenttest.Put(&holdfastv1.Port{
-				Id: fmt.Sprint("many-", index), Network: network, Hypervisor: "hv-0",
+				Id: fmt.Sprint("many-", index), Network: network, Hypervisor: "hv-0", SecurityGroups: []string{network},
 				Mac: fmt.Sprintf("02:00:00:01:%02x:%02x", index>>8, index&255), Ips: []string{fmt.Sprintf("10.1.%d.%d", index>>8, index&255)},
 			}))
 		}
@@ -77,7 +81,7 @@ func TestTableOf60000PortsIsListedWithinOneSession(t *testing.T) {
 		}))))
 	})
 	require.True(t, slices.Equal(desired, installed), "the installed table has %d flows and differs from the desired one", len(installed))
-	t.Logf("the table has %d flows and %d bytes", flowCount, len(strings.Join(installed, "")))
+	require.Greater(t, len(strings.Join(installed, "")), protocol.MaxAgentFrameSize)
 	f.requireNoError(f.runHoldfast("flows", "hv-0", "--config", f.ClientConfigFile, "--timeout=1m"))
 	laterEpoch, _ := f.getFirstSwitch()
 	require.Equal(t, epoch, laterEpoch, "the session has ended")

@@ -52,7 +52,7 @@ func newCallLimits(maxConcurrentWrites int64) *callLimits {
 		statusPool:      apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20, Limiter: rate.NewLimiter(1000, 256)},
 		localStatusPool: apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20, Limiter: rate.NewLimiter(2000, 256)},
 		maintenancePool: apiserver.Pool{MaxCalls: 256, MaxBytes: 32 << 20},
-		reportPool:      apiserver.Pool{MaxCalls: 1024, MaxBytes: 2 << 20},
+		reportPool:      apiserver.Pool{MaxCalls: 1024, MaxBytes: 2 << 20, Limiter: rate.NewLimiter(4000, 256)},
 		peerWaitPool:    apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20},
 		peerQueryPool:   apiserver.Pool{MaxCalls: 512, MaxBytes: 32 << 20},
 
@@ -118,9 +118,11 @@ func getConnectionLimits() (connectionLimits, error) {
 	available := total - min(total*3/8, 2048)
 	api, peer, metrics := min(available/4, 4096), min(available/8, 1024), min(available/16, 256)
 	agent := available - api - peer - metrics
+	// A handshake costs about a millisecond, so each listener gets a quarter of the cores. The hub paces its own.
+	newLimiter := func() *rate.Limiter { return rate.NewLimiter(rate.Limit(250*min(runtime.GOMAXPROCS(0), 8)), 64) }
 	return connectionLimits{
-		api:     connlimit.Limits{MaxConnections: api, MaxUnprotected: api, MaxProtectedPerIdentity: api / 2},
-		peer:    connlimit.Limits{MaxConnections: peer, MaxUnprotected: peer, MaxProtectedPerIdentity: 8},
+		api:     connlimit.Limits{MaxConnections: api, MaxUnprotected: api, MaxProtectedPerIdentity: api / 2, AcceptLimiter: newLimiter()},
+		peer:    connlimit.Limits{MaxConnections: peer, MaxUnprotected: peer, MaxProtectedPerIdentity: 8, AcceptLimiter: newLimiter()},
 		metrics: connlimit.Limits{MaxConnections: metrics, MaxUnprotected: metrics, MaxProtectedPerIdentity: 1},
 		agent:   connlimit.Limits{MaxConnections: agent, MaxUnprotected: 4096, MaxProtectedPerIdentity: 8},
 	}, nil

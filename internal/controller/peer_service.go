@@ -53,6 +53,9 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 }
 
 func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error) {
+	if call.Msg.Kind == protocol.Query_KIND_LIST_FLOWS && len(call.Msg.Hypervisors) > 1 {
+		return nil, newError(connect.CodeResourceExhausted, "hypervisors has %d elements, but a listing allows 1", len(call.Msg.Hypervisors))
+	}
 	replies := make([]*protocol.Reply, len(call.Msg.Hypervisors))
 	if call.Msg.MinVersion > 0 {
 		waitContext, cancel := context.WithTimeout(ctx, minVersionTimeout)

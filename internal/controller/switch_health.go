@@ -89,7 +89,12 @@ func newTraceEndpoint(snapshot *intent.Snapshot, portID string) traceEndpoint {
 // judgeTrace corrects the verdict "delivered", which follows from the intent alone, by what the agents on the path report.
 func (c *controller) judgeTrace(ctx context.Context, response *holdfastv1.TraceResponse, source, destination traceEndpoint) {
 	hypervisors := slices.Compact([]string{source.hypervisor, destination.hypervisor})
-	reached, conditions := c.readConditions(ctx, response.Version, hypervisors)
+	reached, conditions, duplicates := c.readConditions(ctx, response.Version, hypervisors)
+	if len(duplicates) > 0 {
+		response.Verdict, response.DeliveredPort = "unknown", ""
+		response.Reason = fmt.Sprintf("The intent delivers the packet, but two agents use the identity of %s.", slices.Min(duplicates))
+		return
+	}
 	for _, endpoint := range []traceEndpoint{source, destination} {
 		verdict, reason := judgeEndpoint(endpoint, conditions[endpoint.hypervisor], len(hypervisors) > 1)
 		if verdict != "" {
@@ -134,7 +139,7 @@ func judgeEndpoint(endpoint traceEndpoint, condition *peerapi.SwitchCondition, n
 }
 
 // readConditions gives the switches one round to reach version. It asks only their masters, not the agents.
-func (c *controller) readConditions(ctx context.Context, version uint64, hypervisors []string) (reached map[string]bool, conditions map[string]*peerapi.SwitchCondition) {
+func (c *controller) readConditions(ctx context.Context, version uint64, hypervisors []string) (reached map[string]bool, conditions map[string]*peerapi.SwitchCondition, duplicates []string) {
 	ctx, cancel := context.WithTimeout(ctx, waitRoundTimeout+reportTimeout)
 	defer cancel()
 	reached, conditions = map[string]bool{}, map[string]*peerapi.SwitchCondition{}
@@ -154,9 +159,10 @@ func (c *controller) readConditions(ctx context.Context, version uint64, hypervi
 		for _, hypervisor := range response.Msg.Reached {
 			reached[hypervisor] = true
 		}
+		duplicates = append(duplicates, response.Msg.Duplicates...)
 		for _, condition := range response.Msg.Conditions {
 			conditions[condition.Hypervisor] = condition
 		}
 	})
-	return reached, conditions
+	return reached, conditions, duplicates
 }
