@@ -163,20 +163,19 @@ func TestListPagesAndStalledReadersAreBounded(t *testing.T) {
 	// These readers get their headers and read no body.
 	transport := f.dial(f.Controllers[0]).httpClient.Transport.(*http.Transport)
 	transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
-	var stalled []*http.Response
+	var stalled []io.Reader
 	for len(stalled) < stalledCount {
 		response, err := transport.RoundTrip(f.newPost(api.IntentServiceListProcedure, "application/proto", http.NoBody))
 		f.requireNoError(err)
+		defer response.Body.Close()
 		if response.StatusCode == http.StatusOK {
-			stalled = append(stalled, response)
-		} else {
-			response.Body.Close()
+			stalled = append(stalled, response.Body)
 		}
 	}
 	completeCount := 0
 	for _, response := range stalled {
 		// An aborted response must fail, because its prefix could be a valid message.
-		if body, err := io.ReadAll(response.Body); err == nil {
+		if body, err := io.ReadAll(response); err == nil {
 			require.Greater(t, len(body), 2<<20)
 			completeCount++
 		}

@@ -188,12 +188,6 @@ func (s *Switch) CopyFlows() ([]flow.Flow, vswitch.State) {
 	return flows, s.state
 }
 
-// ListFlows implements vswitch.Switch.
-func (s *Switch) ListFlows() ([]string, error) {
-	flows, _ := s.CopyFlows()
-	return flow.FormatTable(flows), nil
-}
-
 // GetBindings returns nil: every port is bound, and its OpenFlow number is its slot.
 func (*Switch) GetBindings() vswitch.Bindings { return nil }
 

@@ -2,6 +2,12 @@ package ovs
 
 import "slices"
 
+// ListFlows implements vswitch.Switch.
+func (s *Switch) ListFlows() ([]string, error) {
+	flows, _, err := s.ListFlowsWithVersion()
+	return flows, err
+}
+
 // ListFlowsWithVersion implements vswitch.Switch.
 func (s *Switch) ListFlowsWithVersion() ([]string, uint64, error) {
 	s.mutex.Lock()

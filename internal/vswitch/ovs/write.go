@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -71,22 +70,6 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 		s.link.needsSynchronize = false
 	}
 	return change.difference, nil
-}
-
-// ListFlows implements vswitch.Switch.
-func (s *Switch) ListFlows() ([]string, error) {
-	s.mutex.Lock()
-	flows, err := s.readTable()
-	s.mutex.Unlock()
-	if err != nil {
-		return nil, err
-	}
-	lines := make([]string, len(flows))
-	for index, installed := range flows {
-		lines[index] = installed.String()
-	}
-	slices.Sort(lines)
-	return lines, nil
 }
 
 func (s *Switch) readTable() ([]openflow.Flow, error) {
