@@ -1,6 +1,8 @@
 package ovscluster
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,14 +25,7 @@ func TestHeldAgentChangesNothing(t *testing.T) {
 	s.applyIntent(t, newTenant("red")...)
 	source := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
 	destination := s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
-	host := s.hosts[0]
-	dumpSettings := func() string {
-		ruleset, err := host.Namespace.Run("nft list ruleset")
-		require.NoError(t, err)
-		return ruleset + host.MustRun(t, "ovs-vsctl show") + host.MustRun(t, "ovs-vsctl list Bridge br-int") +
-			host.MustRun(t, "ovs-ofctl --no-stats dump-flows br-int") + host.MustRun(t, "ovs-appctl dpctl/ct-get-limits") +
-			host.MustRun(t, "ovs-appctl dpctl/ipf-get-status")
-	}
+	dumpSettings := func() string { return s.dumpSettings(t) + s.hosts[0].MustRun(t, "ovs-appctl dpctl/ipf-get-status") }
 	before := dumpSettings()
 	s.startAgents(t)
 	s.waitForCommand(t, 0, "would adopt 1 switch", "adopt --dry-run")
@@ -83,4 +78,41 @@ func TestAdoptionThatCutsTrafficIsRefused(t *testing.T) {
 	s.requireCommand(t, 0, "adopted 1 switch", "adopt --yes --force")
 	s.applyIntent(t, newTenant("blue")...) // It waits for revalidation.
 	source.requireNoConnection(t, destination, 80)
+}
+
+// TestAdoptionCanBeRolledBack follows docs/open-vswitch.md.
+func TestAdoptionCanBeRolledBack(t *testing.T) {
+	t.Parallel()
+	s := newSiteWithoutAgents(t)
+	s.addForeignBridge(t, 0)
+	s.applyIntent(t, newTenant("red")...)
+	source, destination := s.addMachine(t, 0, "red-1", "10.0.1.10"), s.addMachine(t, 0, "red-1", "10.0.1.11")
+	host, flows := s.hosts[0], filepath.Join(t.TempDir(), "flows.txt")
+	require.NoError(t, os.WriteFile(flows, []byte(host.MustRun(t, "ovs-ofctl -O OpenFlow14 --no-stats --no-names dump-flows br-int")), 0o600))
+	before := s.dumpSettings(t)
+	s.startAgents(t)
+	s.waitForCommand(t, 0, "adopted 1 switch", "adopt --yes")
+	s.applyIntent(t, newTenant("blue")...) // It waits for revalidation.
+	source.requireNoConnection(t, destination, 80)
+
+	s.Agents[0].Kill()
+	require.NoError(t, os.RemoveAll(s.Agents[0].RuntimeDirectory))
+	host.MustRun(t, "ovs-vsctl del-port holdfast-geneve -- remove Bridge br-int external_ids holdfast-cluster holdfast-hypervisor holdfast-generation-offset")
+	host.MustRun(t, "ovs-ofctl -O OpenFlow14 --bundle replace-flows br-int %s", flows)
+	host.Namespace.MustRun(t, "nft delete table inet holdfast-br-int")
+	host.Namespace.MustRun(t, "nft delete table arp holdfast-br-int")
+	host.MustRun(t, "ovs-appctl dpctl/ct-del-limits zone=1,2")
+	require.Equal(t, before, s.dumpSettings(t))
+	source.requireConnection(t, destination, 80)
+	require.NoError(t, s.Agents[0].Start())
+	s.waitForCommand(t, 0, "held (1): hv-0", "status")
+}
+
+// dumpSettings describes the first host.
+func (s *site) dumpSettings(t *testing.T) string {
+	host := s.hosts[0]
+	ruleset, err := host.Namespace.Run("nft list ruleset")
+	require.NoError(t, err)
+	return ruleset + host.MustRun(t, "ovs-vsctl show") + host.MustRun(t, "ovs-vsctl list Bridge br-int") +
+		host.MustRun(t, "ovs-ofctl --no-stats dump-flows br-int") + host.MustRun(t, "ovs-appctl dpctl/ct-get-limits")
 }

@@ -138,4 +138,10 @@ func TestCommandsReportWhatCannotForward(t *testing.T) {
 		s.Agents[1].Kill()
 		s.waitForCommand(t, 0, "warning: hv-1: no agent confirms", "%s", traceRemote)
 	})
+	t.Run("SingleHypervisorNeedsNoTunnel", func(t *testing.T) {
+		_, err := s.Commit(s.ctx, intenttest.Delete(intent.KindPort, remote.port.Id), intenttest.Delete(intent.KindHypervisor, "hv-1"))
+		require.NoError(t, err)
+		writeHypervisor("192.0.2.20")
+		s.requireCommand(t, 0, "problem: hv-0: tunnel_ip 192.0.2.20", "apply --wait -f %s", file)
+	})
 }

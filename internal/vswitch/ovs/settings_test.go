@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -207,6 +208,15 @@ func TestUnrepairableDefectsAreReported(t *testing.T) {
 	f.waitUntilHealthy()
 	f.waitForOutput("ovs-appctl dpctl/ct-get-limits", "zone=2,limit=187500,")
 	f.waitForOutput("ovs-appctl dpctl/ipf-get-status", "min v4 frag size: 400")
+}
+
+func TestStalledSwitchIsReported(t *testing.T) {
+	t.Parallel()
+	f := newOwnedFixture(t, vswitch.Requirements{})
+	require.NoError(t, syscall.Kill(f.host.GetSwitchPID(), syscall.SIGSTOP))
+	f.waitForProblem(vswitch.ScopeSwitch, "ovs-vswitchd does not answer")
+	require.NoError(t, syscall.Kill(f.host.GetSwitchPID(), syscall.SIGCONT))
+	require.Empty(t, f.Inspect(vswitch.Requirements{}).Problems)
 }
 
 func TestZoneLimitsBoundEachTenant(t *testing.T) {
