@@ -22,7 +22,9 @@ func Initialize(dataDirectory string, options consensus.CreateOptions, featureVe
 		if _, err := intent.NewStateAt(featureVersion).Snapshot().WriteTo(&encoded); err != nil {
 			return err
 		}
-		options.Checkpoint = &encoded
+		// Raft takes checkpoints with equal index and term for equal, so founders at different
+		// feature versions would diverge. With different indexes, the conflict is detected.
+		options.Checkpoint, options.CheckpointIndex = &encoded, uint64(featureVersion)
 	}
 	return consensus.Create(dataDirectory, options)
 }
