@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
@@ -122,4 +123,19 @@ func BenchmarkDecodeCommand(b *testing.B) {
 			prepared.Prepare(command)
 		}
 	})
+}
+
+// A first-release replica ignores a field that it does not know. Before a new
+// field is counted here, the proposer must refuse it below its feature version.
+func TestTransactionsHaveOnlyGatedFields(t *testing.T) {
+	layouts, fieldCount := map[protoreflect.FullName]*messageLayout{}, 0
+	buildMessageLayout((&holdfastv1.ApplyRequest{}).ProtoReflect().Descriptor(), layouts)
+	for _, layout := range layouts {
+		for _, field := range layout.fields {
+			if field.descriptor != nil {
+				fieldCount++
+			}
+		}
+	}
+	require.Equal(t, 48, fieldCount)
 }
