@@ -23,14 +23,16 @@ func newStatusCommand() *cobra.Command {
 	stopCandidate := command.Flags().String("safe-to-stop", "", "exit with code 7 unless this `controller` is safe to stop")
 	command.MarkFlagsMutuallyExclusive("agents", "safe-to-stop")
 	return defineOperatorCommand(command, operatorOptions{}, func(o *operator, _ []string) error {
-		if *listAgents {
-			return o.printAgents()
-		}
 		status, err := o.getClusterStatus()
 		if err != nil {
 			return err
 		}
-		if err := o.printResult(status, func(output io.Writer) { printClusterStatus(output, status) }); err != nil {
+		if *listAgents {
+			err = o.printAgents()
+		} else {
+			err = o.printResult(status, func(output io.Writer) { printClusterStatus(output, status) })
+		}
+		if err != nil {
 			return err
 		}
 		if !status.GetHasQuorum() {

@@ -71,7 +71,7 @@ func (o *operator) runTransaction(content intentfile.Content, options transactio
 	}
 	result.OperationCount, result.DryRun = len(content.Items), request.DryRun
 	if !request.DryRun {
-		return o.finishWrite(result, options.wait, &holdfastv1.WaitForVersionRequest{Resources: getReferences(content.Items)})
+		return o.finishWrite(result, options.wait, &holdfastv1.WaitForVersionRequest{Resources: getReferences(content.Items), OnlyResources: result.Unchanged})
 	}
 	result.Changes = append([]*holdfastv1.ResourceChange{}, result.Changes...)
 	return o.printResult(result, func(output io.Writer) {

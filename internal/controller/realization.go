@@ -36,6 +36,9 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	if request.TimeoutMs > maxWaitMilliseconds {
 		return nil, newError(connect.CodeInvalidArgument, "timeout_ms is %d, expected at most %d", request.TimeoutMs, maxWaitMilliseconds)
 	}
+	if request.OnlyResources && len(request.Resources) == 0 {
+		return nil, newError(connect.CodeInvalidArgument, "only_resources is set, but resources is empty")
+	}
 	deadline := time.Now().Add(time.Duration(cmp.Or(request.TimeoutMs, defaultWaitMilliseconds)) * time.Millisecond)
 	if err := s.waitForRead(ctx); err != nil {
 		return nil, err
@@ -78,6 +81,9 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 // that is older than the hub's history. The result includes the registered holders.
 func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, request *holdfastv1.WaitForVersionRequest, holders map[string]bool) map[string]bool {
 	hypervisors, known := s.hub.GetAffectedHypervisors(request.Version)
+	if request.OnlyResources {
+		hypervisors, known = nil, true
+	}
 	if !known || request.AllHypervisors {
 		hypervisors = listHypervisors(snapshot)
 	}

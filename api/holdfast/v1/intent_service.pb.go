@@ -730,7 +730,9 @@ type WaitForVersionRequest struct {
 	AllHypervisors bool `protobuf:"varint,3,opt,name=all_hypervisors,json=allHypervisors,proto3" json:"all_hypervisors,omitempty"`
 	// Also wait for the hypervisors that need these resources or held an earlier
 	// form of them, even if this version alters nothing there. At most 20,000.
-	Resources     []*ResourceReference `protobuf:"bytes,4,rep,name=resources,proto3" json:"resources,omitempty"`
+	Resources []*ResourceReference `protobuf:"bytes,4,rep,name=resources,proto3" json:"resources,omitempty"`
+	// Leave out the hypervisors that only the transaction at version affects, because it is someone else's.
+	OnlyResources bool `protobuf:"varint,5,opt,name=only_resources,json=onlyResources,proto3" json:"only_resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +793,13 @@ func (x *WaitForVersionRequest) GetResources() []*ResourceReference {
 		return x.Resources
 	}
 	return nil
+}
+
+func (x *WaitForVersionRequest) GetOnlyResources() bool {
+	if x != nil {
+		return x.OnlyResources
+	}
+	return false
 }
 
 type WaitForVersionResponse struct {
@@ -927,13 +936,14 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\fListResponse\x123\n" +
 	"\tresources\x18\x01 \x03(\v2\x15.holdfast.v1.ResourceR\tresources\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb7\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xde\x01\n" +
 	"\x15WaitForVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12'\n" +
 	"\x0fall_hypervisors\x18\x03 \x01(\bR\x0eallHypervisors\x12<\n" +
-	"\tresources\x18\x04 \x03(\v2\x1e.holdfast.v1.ResourceReferenceR\tresources\"\xf7\x01\n" +
+	"\tresources\x18\x04 \x03(\v2\x1e.holdfast.v1.ResourceReferenceR\tresources\x12%\n" +
+	"\x0eonly_resources\x18\x05 \x01(\bR\ronlyResources\"\xf7\x01\n" +
 	"\x16WaitForVersionResponse\x12\x18\n" +
 	"\areached\x18\x01 \x01(\bR\areached\x12%\n" +
 	"\x0eaffected_count\x18\x02 \x01(\rR\raffectedCount\x12/\n" +

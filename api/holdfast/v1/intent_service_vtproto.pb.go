@@ -274,6 +274,7 @@ func (m *WaitForVersionRequest) CloneVT() *WaitForVersionRequest {
 	r.Version = m.Version
 	r.TimeoutMs = m.TimeoutMs
 	r.AllHypervisors = m.AllHypervisors
+	r.OnlyResources = m.OnlyResources
 	if rhs := m.Resources; rhs != nil {
 		tmpContainer := make([]*ResourceReference, len(rhs))
 		for k, v := range rhs {
@@ -699,6 +700,9 @@ func (this *WaitForVersionRequest) EqualVT(that *WaitForVersionRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.OnlyResources != that.OnlyResources {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1426,6 +1430,16 @@ func (m *WaitForVersionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyResources {
+		i--
+		if m.OnlyResources {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Resources) > 0 {
 		for iNdEx := len(m.Resources) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Resources[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1803,6 +1817,9 @@ func (m *WaitForVersionRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OnlyResources {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3487,6 +3504,26 @@ func (m *WaitForVersionRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyResources", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyResources = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
