@@ -47,6 +47,7 @@ type benchmarkLog struct {
 
 func newBenchmarkMachine(b *testing.B) *stateMachine {
 	machine := newStateMachine()
+	machine.state = intent.NewState()
 	if *benchmarkPublish {
 		machine.attach(newTestHub(b), func(*intent.Settings) {})
 	}

@@ -30,7 +30,7 @@ func TestBudgetsAndQuotasHoldAtEveryFeatureVersion(t *testing.T) {
 				_, err := f.client.Apply(f.ctx, client.NewApplyRequest(operations...)) // The client streams small requests.
 				require.ErrorContains(t, err, message)
 			}
-			requireRejection("resource_exhausted", `transaction_work "52371000": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
+			requireRejection("resource_exhausted", `transaction_work "78520500": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
 			port := &holdfastv1.Port{Id: "p", Network: "t-network", Mac: "06:00:00:00:00:01", Ips: []string{"10.255.255.255"}}
 			requireRejection("failed_precondition", "is the broadcast address", intenttest.Put(port))
 

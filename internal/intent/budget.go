@@ -33,8 +33,9 @@ func countWork(form Resource) int {
 	if port, isPort := form.(*Port); isPort {
 		work += 4 + 3*len(port.IPs) + len(port.Groups) // The flows of its hypervisor.
 	}
-	// The entries of a large resource cost twice as much, because they make long runs to sort and large tables to grow.
-	return work + max(0, work-smallResourceWork)
+	// The entries of a large resource count three times, so that the budget admits
+	// MaxOperations ordinary ports but far fewer entries in any other form.
+	return work + 2*max(0, work-smallResourceWork)
 }
 
 // EstimateWork returns the work of a put that replaces an equal resource, or of the deletion of a typical port.

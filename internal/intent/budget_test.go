@@ -51,12 +51,12 @@ func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
 	tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}
 	state := intent.NewState()
 	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets()))
-	requireExhausted(t, state, `transaction_work "52371000": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
+	requireExhausted(t, state, `transaction_work "78520500": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
 	require.True(t, intent.IsBudgetError(intent.CheckProposal(intenttest.NewRequest(tenant.PutPorts(0, 1500)...), state.Peek().GetSettings())))
 
-	applyInBatches(t, state, tenant.PutPorts(0, 20))
-	applyInBatches(t, state, tenant.PutPorts(20, 20))
-	applyInBatches(t, state, tenant.PutPorts(40, 19))
+	for batch := range slices.Chunk(tenant.PutPorts(0, 59), 10) {
+		applyInBatches(t, state, batch)
+	}
 	requireExhausted(t, state, `tenant "t": would have 1000448 entries, which exceeds its quota of 1000000`, tenant.PutPorts(59, 1)...)
 
 	// These requests are small, and the state makes them expensive.
@@ -64,7 +64,7 @@ func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
 	requireExhausted(t, state, intent.BudgetWork, slices.Repeat(deletePorts(1), intent.MaxOperations)...)
 	newTunnelIP := intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-0", TunnelIp: "192.0.2.99"})
 	requireExhausted(t, state, intent.BudgetWork, newTunnelIP)
-	setQuota(t, state, "", intent.BudgetWork, 5_000_000)
+	setQuota(t, state, "", intent.BudgetWork, 7_000_000)
 	applyInBatches(t, state, []*holdfastv1.Operation{newTunnelIP})
 }
 
@@ -118,7 +118,7 @@ func TestViewBudgetAdmitsEveryDeletion(t *testing.T) {
 
 	// One operation would add 1,000 members to 100 views.
 	egress := parseRequest(t, "security_rule: {id: out, security_group: t-group-0, direction: egress, remote_group: t-group-0}")
-	requireExhausted(t, state, `transaction_view_changes "101000": exceeds the budget of 50000`, egress.Operations...)
+	requireExhausted(t, state, `transaction_view_changes "103400": exceeds the budget of 50000`, egress.Operations...)
 	// Each port would add the tenant's 3,000 entries to a view.
 	spread := tenant
 	spread.HypervisorCount = 200

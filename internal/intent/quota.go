@@ -39,7 +39,7 @@ type quotaDefinition struct {
 var (
 	quotaResources = &quotaDefinition{QuotaResources, 0, 200_000, func(usage Usage) int { return usage.Resources }}
 	quotaEntries   = &quotaDefinition{QuotaEntries, 0, 1_000_000, func(usage Usage) int { return usage.Entries }}
-	// The minimum admits the replacement or deletion of the largest resource.
+	// The minimum admits the deletion of the largest resource.
 	budgetWork              = &quotaDefinition{BudgetWork, 300_000, 750_000, nil}
 	budgetViewChanges       = &quotaDefinition{BudgetViewChanges, 1, 64_000_000, nil}
 	budgetHypervisorEntries = &quotaDefinition{BudgetHypervisorEntries, 1, 1_000_000, nil}

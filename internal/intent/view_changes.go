@@ -14,7 +14,7 @@ import (
 
 const (
 	// partitionCost is what a partition that enters or leaves a view counts for, beside its entries.
-	partitionCost = 8
+	partitionCost = 32
 	// referrerWork is the work of reading one resource that the transaction does not change.
 	referrerWork = 2
 )

@@ -45,6 +45,6 @@ func TestViewChangesCoverTheDifferenceOfAllViews(t *testing.T) {
 			actualTotal, measuredTotal = actualTotal+added+removed, measuredTotal+measuredAdded+measuredRemoved
 		}
 		// These partitions are so small that their fixed cost exceeds their entries.
-		require.Less(t, measuredTotal, 4*actualTotal)
+		require.Less(t, measuredTotal, 12*actualTotal)
 	})
 }

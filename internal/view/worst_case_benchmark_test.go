@@ -30,12 +30,12 @@ func listDeletions(kind intent.Kind, format string, count int) []*holdfastv1.Ope
 }
 
 // newRoutedTenant returns 4,000 networks with one port each, and their router.
-func newRoutedTenant() (setup []*holdfastv1.Operation, router *holdfastv1.Router) {
+func newRoutedTenant(hypervisorCount int) (setup []*holdfastv1.Operation, router *holdfastv1.Router) {
 	router = &holdfastv1.Router{Id: "x-router", Tenant: "x"}
 	for index := range 4000 {
 		id, base := fmt.Sprint("x-", index), entry.IP(10<<24+index<<8)
 		setup = append(setup, intenttest.Put(&holdfastv1.Network{Id: id, Tenant: "x", Cidrs: []string{base.String() + "/24"}}),
-			intenttest.Put(&holdfastv1.Port{Id: id, Network: id, Mac: "02:00:00:00:00:01", Hypervisor: fmt.Sprint("hv-", index%1000)}))
+			intenttest.Put(&holdfastv1.Port{Id: id, Network: id, Mac: "02:00:00:00:00:01", Hypervisor: fmt.Sprint("hv-", index%hypervisorCount)}))
 		router.Interfaces = append(router.Interfaces, &holdfastv1.RouterInterface{Network: id, Ip: (base + 1).String(), Mac: "06:00:00:00:00:01"})
 	}
 	return setup, router
@@ -49,7 +49,12 @@ func listWorstCases() []worstCase {
 	longNames := newTenant(4, 32, 0)
 	longNames.Name = strings.Repeat("x", 240)
 	moved := newTenant(3999, 1, 1)
-	routedSetup, router := newRoutedTenant()
+	routedSetup, router := newRoutedTenant(400)
+	// Such a router can be built in steps, and its deletion is exempt from the budget of view changes.
+	spreadSetup, _ := newRoutedTenant(4000)
+	for count := 100; count <= len(router.Interfaces); count += 50 {
+		spreadSetup = append(spreadSetup, intenttest.Put(&holdfastv1.Router{Id: router.Id, Tenant: "x", Interfaces: router.Interfaces[:count]}))
+	}
 	largeTenant := slices.Concat(wide.PutTargets(), wide.PutPorts(0, 50_000))
 	rules := intenttest.Repeat(intent.MaxOperations, func(index int) any {
 		return &holdfastv1.SecurityRule{Id: fmt.Sprint("x-", index), SecurityGroup: "x-group-0", Direction: "ingress", Protocol: "tcp",
@@ -59,17 +64,17 @@ func listWorstCases() []worstCase {
 		{"ports of 256 IPs and 32 groups", heavy.PutTargets(), heavy.PutPorts(0, 100)},
 		{"deletion of those", slices.Concat(heavy.PutTargets(), heavy.PutPorts(0, 59)), listDeletions(intent.KindPort, "x-port-%d", 59)},
 		{"ports of 256 IPs", dense.PutTargets(), dense.PutPorts(0, 1000)},
-		{"32 groups and long names", longNames.PutTargets(), longNames.PutPorts(0, 1800)},
+		{"32 groups and long names", longNames.PutTargets(), longNames.PutPorts(0, 3000)},
 		{"routers of 16,384 routes", nil, intenttest.PutRouters("x", 45, intent.MaxRoutesPerRouter)},
 		{"rules of 30 blocks", slices.Concat(narrow.PutTargets(), narrow.PutPorts(0, 1)), rules},
-		{"new tunnel IP", slices.Concat(narrow.PutTargets(), narrow.PutPorts(0, 22_000)),
+		{"new tunnel IP", slices.Concat(narrow.PutTargets(), narrow.PutPorts(0, 21_000)),
 			[]*holdfastv1.Operation{intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-0", TunnelIp: "192.0.2.1"})}},
 		{"first port of a full tenant", slices.Concat(dense.PutTargets(), dense.PutPorts(0, 1290)), newTenant(2, 1, 1).PutPorts(1_000_001, 1)},
 		{"new ports on all hypervisors", wide.PutTargets(), wide.PutPorts(0, intent.MaxOperations)},
 		{"migrations among 50,000 ports", largeTenant, moved.PutPorts(4000, intent.MaxOperations)},
 		{"deletion of the rule of 50,000", largeTenant, []*holdfastv1.Operation{intenttest.Delete(intent.KindSecurityRule, "x-self")}},
 		{"router of 4,000 networks", routedSetup, []*holdfastv1.Operation{intenttest.Put(router)}},
-		{"deletion of that router", append(routedSetup, intenttest.Put(router)), []*holdfastv1.Operation{intenttest.Delete(intent.KindRouter, router.Id)}},
+		{"deletion of one on all hypervisors", spreadSetup, []*holdfastv1.Operation{intenttest.Delete(intent.KindRouter, router.Id)}},
 	}
 }
 
@@ -104,7 +109,7 @@ func BenchmarkWorstTransactions(b *testing.B) {
 			return err != nil
 		})
 		if count == 0 {
-			fmt.Printf("%-32s %v\n", worst.name, refusal)
+			fmt.Printf("%-36s %v\n", worst.name, refusal)
 			continue
 		}
 		store := view.NewStore(entry.NewSeed("cluster"), state.GetVersion(), view.DeriveState(snapshot))
@@ -128,7 +133,7 @@ func BenchmarkWorstTransactions(b *testing.B) {
 		for _, subscriber := range subscribers {
 			queuedBytes += store.TakeChanges(subscriber, nil).Size
 		}
-		fmt.Printf("%-32s %5d operations, execute %4d ms, publish %4d ms, allocate %4d MiB, send %4d MiB\n", worst.name, count,
+		fmt.Printf("%-36s %5d operations, execute %4d ms, publish %4d ms, allocate %4d MiB, send %4d MiB\n", worst.name, count,
 			executedAt.Sub(startedAt).Milliseconds(), publishDuration.Milliseconds(), (after.TotalAlloc-before.TotalAlloc)>>20, queuedBytes>>20)
 	}
 }

@@ -4,8 +4,8 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
@@ -59,16 +60,20 @@ func (g *Generator) GetCounts() (sentCount, settledCount int64) {
 	return g.sentCount.Load(), settledCount
 }
 
-// Import applies operations in order, in large transactions.
+// Import applies operations in order, in large transactions. It halves one that exceeds a budget.
 func (g *Generator) Import(ctx context.Context, operations []*holdfastv1.Operation) (calls []history.Call, err error) {
-	for chunk := range slices.Chunk(operations, importOperationCount) {
-		call := history.Call{Operations: chunk, Setup: true, Scheduled: history.Now()}
+	for start, count := 0, importOperationCount; start < len(operations); {
+		call := history.Call{Operations: operations[start:min(start+count, len(operations))], Setup: true, Scheduled: history.Now()}
 		g.sentCount.Add(1)
 		g.sendCall(ctx, &call)
-		if call.Outcome != history.Acknowledged {
-			return nil, fmt.Errorf("the transaction that starts at initial operation %d is %s: %s", len(calls)*importOperationCount+1, call.Outcome, call.Error)
+		switch {
+		case call.Outcome == history.Acknowledged:
+			calls, start, count = append(calls, call), start+len(call.Operations), min(2*count, importOperationCount)
+		case len(call.Operations) > 1 && intent.IsBudgetError(errors.New(call.Error)):
+			count = len(call.Operations) / 2
+		default:
+			return nil, fmt.Errorf("the transaction that starts at initial operation %d is %s: %s", start+1, call.Outcome, call.Error)
 		}
-		calls = append(calls, call)
 	}
 	return calls, nil
 }
