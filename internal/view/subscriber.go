@@ -113,7 +113,7 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 		}
 		outcome := patchUnsuitable
 		if known && inventory.acceptsPatches {
-			outcome = s.history.encodePatch(p, digest, snapshot)
+			outcome = s.history.encodePatch(p, digest, inventory.Version, snapshot)
 		}
 		if outcome != patchEncoded {
 			missing, hasMissed = append(missing, index), hasMissed || outcome == patchNotFound

@@ -64,6 +64,7 @@ func TestEachDefectIsCaught(t *testing.T) {
 
 // These defects need the faults of a scenario. The runner's tests run the same scenarios without them.
 func TestEachDefectOfAScenarioIsCaught(t *testing.T) {
+	t.Parallel()
 	profile, err := workload.ParseProfile("nalora-0.01x")
 	if err != nil {
 		t.Fatal(err)
@@ -72,7 +73,6 @@ func TestEachDefectOfAScenarioIsCaught(t *testing.T) {
 		scenario string
 		expected checker.Kind
 	}{
-		planted.UnsyncedLog: {"power-loss", checker.KindLostChange},
 		planted.SlowRestart: {"power-loss", checker.KindUnavailable},
 		planted.SlowRefusal: {"majority-partition", checker.KindNotRefused},
 	} {

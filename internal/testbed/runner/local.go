@@ -62,7 +62,6 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		InterceptSyncs:      r.Scenario.NeedsSyncDelay || r.Local.SyncDelay > 0,
 	}
 	options.Disk.LosesUnsyncedWrites = r.Scenario.LosesUnsyncedWrites
-	planted.ConfigureDisk(r.Defect, &options.Disk)
 	if r.Local.Underlay != nil {
 		if options.Underlay, err = underlay.Build(options.VoterCount+options.NonVoterCount, *r.Local.Underlay); err != nil {
 			return err

@@ -42,6 +42,11 @@ func runAndCheck(t *testing.T, options runner.Options) *report.Report {
 		t.Fatal(err)
 	}
 	t.Logf("\n%s", &table)
+	for _, warning := range result.Warnings {
+		if strings.HasPrefix(warning, "snapshot fallback") {
+			t.Error(warning)
+		}
+	}
 	if len(result.Violations) > 0 || result.RedundantWrites > 0 {
 		t.Errorf("%d violations and %d redundant writes, expected none", result.CountViolations(), result.RedundantWrites)
 	}
