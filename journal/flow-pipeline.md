@@ -4,6 +4,8 @@
 
 One process holds 120 million flows and applies about 300,000 small batches a second. The same flows must forward packets on Open vSwitch 3.1. A batch must be the exact difference between two tables, because any other write counts as redundant.
 
+Feature version 2 extends this design: see [connection-owners.md](connection-owners.md), [tunnel-peers.md](tunnel-peers.md) and [megaflow-bug.md](megaflow-bug.md).
+
 ## Representation
 
 A flow is 24 bytes: a shape number, match operands and action operands. `Expand` produces the OpenFlow form, and text, the wire codec and packet lookup use only that. The switch stores 38 B per flow (24 B at a load of 5/8).

@@ -24,6 +24,9 @@ func DeriveUpdate(changes []intent.Change, update *Update) {
 		removedBefore, addedBefore := removed, added
 		removed.addResource(change.Old)
 		added.addResource(change.New)
+		if change.OldFeatureVersion != change.NewFeatureVersion {
+			cancelEqualPairs(&removed.records, len(removedBefore.records), &added.records, len(addedBefore.records))
+		}
 		cancelEqualEnds(&removed.records, len(removedBefore.records), &added.records, len(addedBefore.records))
 		cancelEqualEnds(&removed.dependencies, len(removedBefore.dependencies), &added.dependencies, len(addedBefore.dependencies))
 		cancelEqualEnds(&removed.roots, len(removedBefore.roots), &added.roots, len(addedBefore.roots))
@@ -70,6 +73,21 @@ func cancelEqualEnds[T comparable](removed *[]T, removedStart int, added *[]T, a
 		before, after = before[:len(before)-1], after[:len(after)-1]
 	}
 	*removed, *added = append((*removed)[:removedStart], before...), append((*added)[:addedStart], after...)
+}
+
+// cancelEqualPairs drops the records that are equal at equal offsets from removedStart
+// and addedStart. A raise changes both ends of a port's records, and nothing between them.
+func cancelEqualPairs(removed *[]entry.Record, removedStart int, added *[]entry.Record, addedStart int) {
+	before, after := (*removed)[removedStart:], (*added)[addedStart:]
+	pairCount, keptCount := min(len(before), len(after)), 0
+	for index := range pairCount {
+		if before[index] != after[index] {
+			before[keptCount], after[keptCount] = before[index], after[index]
+			keptCount++
+		}
+	}
+	*removed = slices.Delete(*removed, removedStart+keptCount, removedStart+pairCount)
+	*added = slices.Delete(*added, addedStart+keptCount, addedStart+pairCount)
 }
 
 // derivation collects what some resources add to the views.
