@@ -1,0 +1,31 @@
+# A deleted rule that stays in the datapath cache
+
+## Problem
+
+On the userspace datapath of Open vSwitch 3.1.0, a rule for UDP port 1000 was widened to all UDP and then deleted. The stream still passed 15 s later, while the table was right.
+
+## Cause
+
+Upstream commit `9c600710b`, "dpif-netdev: Fix dpif_netdev_flow_put", is in 3.0.5, 3.1.3 and 3.2.1. After the widening, the stream's narrow megaflow is still correct and stays. Another port then gets a wide one that overlaps it. After the deletion the revalidator modifies both, but the datapath finds the megaflow to modify by looking up its packet. It can find the wide one twice. The revalidator believes that the narrow one drops, and traffic keeps it alive.
+
+My first test passed on the faulty release. The lookup takes masks in the order of their creation, so the wide mask must be older than the narrow one. The test now starts a stream to another port first. It fails on the first release and on this one without the remedy.
+
+## Options
+
+| Option | Cost or defect |
+|---|---|
+| Require 3.1.3 | Debian 12 ships 3.1.0. |
+| Make every megaflow match the same fields, so that none overlap | Every datapath and version pays, and every field that any action reads must be listed for it to be sound. |
+| Disable megaflows | An upcall for every connection |
+| Empty the cache after each write | A switch takes about 90 writes a second at peak load, nearly all unrelated to its traffic. |
+| **Empty the cache after a megaflow was modified** | Chosen |
+
+The userspace datapath installs megaflows without `dpif_flow_put`, so that coverage counter counts exactly the operation that can go wrong. The agent reads it every 100 ms, only on a userspace datapath of an affected version. This needs no hook in the write path, and covers a crash of the agent: a new agent empties the cache once. Threads publish counters about once a second, which bounds the delay. In two runs, the stream had stopped 0.14 s and 0.22 s after the revalidation.
+
+Three commands empty the cache. I chose among them by reading the 3.1.0 source:
+
+- `revalidator/purge` runs beside the revalidators, and skips a megaflow that one of them has locked. Upstream later made it pause them (`f330d7a31`).
+- `dpctl/del-flows` leaves the revalidators' keys, which keep the same megaflows from being installed again.
+- `upcall/enable-megaflows` stops the revalidators first. Its side effect is to undo `disable-megaflows`.
+
+With a packet every millisecond across a tunnel, 100 calls of the last lost none of 1,890 packets. The longest gap was 12 ms, against 8 ms for 100 calls of `version`. I did not measure a cache of many thousand megaflows, nor DPDK, where upcalls fail while the threads restart.
