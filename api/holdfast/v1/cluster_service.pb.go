@@ -177,8 +177,10 @@ type LocalStatus struct {
 	Members      []*Member              `protobuf:"bytes,17,rep,name=members,proto3" json:"members,omitempty"`
 	// The highest feature version that the binary supports.
 	SupportedFeatureVersion uint32 `protobuf:"varint,18,opt,name=supported_feature_version,json=supportedFeatureVersion,proto3" json:"supported_feature_version,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The controllers that a majority of voters suspects, sorted by name. It may include this one.
+	Suspects      []*Suspect `protobuf:"bytes,19,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocalStatus) Reset() {
@@ -337,6 +339,76 @@ func (x *LocalStatus) GetSupportedFeatureVersion() uint32 {
 	return 0
 }
 
+func (x *LocalStatus) GetSuspects() []*Suspect {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+// Suspect is a controller that leadership, agents and clients avoid.
+type Suspect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// One of silent, bulk_stalled, slow_disk, starved, lossy_link, slow_link, slow_apply and flapping.
+	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The controller appears healthy again, and its hold-down has not ended.
+	Recovering    bool `protobuf:"varint,3,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspect) Reset() {
+	*x = Suspect{}
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspect) ProtoMessage() {}
+
+func (x *Suspect) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
+func (*Suspect) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Suspect) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Suspect) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Suspect) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -345,7 +417,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +429,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +442,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{3}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{4}
 }
 
 type GetStatusResponse struct {
@@ -402,7 +474,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +486,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +499,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{4}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -534,14 +606,16 @@ type ControllerStatus struct {
 	// Whether the cluster keeps its quorum and its agents keep a master without this controller.
 	SafeToStop bool `protobuf:"varint,7,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
 	// Why it is not safe to stop.
-	UnsafeReason  string `protobuf:"bytes,8,opt,name=unsafe_reason,json=unsafeReason,proto3" json:"unsafe_reason,omitempty"`
+	UnsafeReason string `protobuf:"bytes,8,opt,name=unsafe_reason,json=unsafeReason,proto3" json:"unsafe_reason,omitempty"`
+	// Set while a majority of voters suspects the controller.
+	Suspect       *Suspect `protobuf:"bytes,9,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +627,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +640,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{5}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ControllerStatus) GetMember() *Member {
@@ -625,6 +699,13 @@ func (x *ControllerStatus) GetUnsafeReason() string {
 	return ""
 }
 
+func (x *ControllerStatus) GetSuspect() *Suspect {
+	if x != nil {
+		return x.Suspect
+	}
+	return nil
+}
+
 // AgentSummary counts agents by state; AgentStatus defines the states. Each
 // list holds at most 100 hypervisors; SwitchService.ListAgents returns all.
 type AgentSummary struct {
@@ -651,7 +732,7 @@ type AgentSummary struct {
 
 func (x *AgentSummary) Reset() {
 	*x = AgentSummary{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +744,7 @@ func (x *AgentSummary) String() string {
 func (*AgentSummary) ProtoMessage() {}
 
 func (x *AgentSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +757,7 @@ func (x *AgentSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentSummary.ProtoReflect.Descriptor instead.
 func (*AgentSummary) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{6}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AgentSummary) GetRegisteredCount() uint32 {
@@ -788,7 +869,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +881,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +894,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{7}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrainRequest) GetController() string {
@@ -839,7 +920,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +932,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +945,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{8}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrainResponse) GetVersion() uint64 {
@@ -885,7 +966,7 @@ type SetWeightRequest struct {
 
 func (x *SetWeightRequest) Reset() {
 	*x = SetWeightRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +978,7 @@ func (x *SetWeightRequest) String() string {
 func (*SetWeightRequest) ProtoMessage() {}
 
 func (x *SetWeightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +991,7 @@ func (x *SetWeightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWeightRequest.ProtoReflect.Descriptor instead.
 func (*SetWeightRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{9}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetWeightRequest) GetController() string {
@@ -936,7 +1017,7 @@ type SetWeightResponse struct {
 
 func (x *SetWeightResponse) Reset() {
 	*x = SetWeightResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1029,7 @@ func (x *SetWeightResponse) String() string {
 func (*SetWeightResponse) ProtoMessage() {}
 
 func (x *SetWeightResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1042,7 @@ func (x *SetWeightResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWeightResponse.ProtoReflect.Descriptor instead.
 func (*SetWeightResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{10}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetWeightResponse) GetVersion() uint64 {
@@ -980,7 +1061,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1073,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1086,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddMemberRequest) GetMember() *Member {
@@ -1024,7 +1105,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1117,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1130,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -1068,7 +1149,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1161,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1174,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{13}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1115,7 +1196,7 @@ type ReplaceMemberRequest struct {
 
 func (x *ReplaceMemberRequest) Reset() {
 	*x = ReplaceMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1208,7 @@ func (x *ReplaceMemberRequest) String() string {
 func (*ReplaceMemberRequest) ProtoMessage() {}
 
 func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1221,7 @@ func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{14}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplaceMemberRequest) GetName() string {
@@ -1167,7 +1248,7 @@ type MemberChangeResponse struct {
 
 func (x *MemberChangeResponse) Reset() {
 	*x = MemberChangeResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1260,7 @@ func (x *MemberChangeResponse) String() string {
 func (*MemberChangeResponse) ProtoMessage() {}
 
 func (x *MemberChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1273,7 @@ func (x *MemberChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChangeResponse.ProtoReflect.Descriptor instead.
 func (*MemberChangeResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{15}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberChangeResponse) GetMembers() []*Member {
@@ -1210,7 +1291,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1303,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1316,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{16}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{17}
 }
 
 type BackupChunk struct {
@@ -1249,7 +1330,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1342,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1355,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{17}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1304,7 +1385,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1397,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1410,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{18}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeRequest) GetRole() string {
@@ -1368,7 +1449,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1461,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1474,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{19}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeResponse) GetVersion() uint64 {
@@ -1436,7 +1517,7 @@ type RaiseFeatureVersionRequest struct {
 
 func (x *RaiseFeatureVersionRequest) Reset() {
 	*x = RaiseFeatureVersionRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1529,7 @@ func (x *RaiseFeatureVersionRequest) String() string {
 func (*RaiseFeatureVersionRequest) ProtoMessage() {}
 
 func (x *RaiseFeatureVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1542,7 @@ func (x *RaiseFeatureVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFeatureVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFeatureVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{20}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaiseFeatureVersionRequest) GetFeatureVersion() uint32 {
@@ -1493,7 +1574,7 @@ type RaiseFeatureVersionResponse struct {
 
 func (x *RaiseFeatureVersionResponse) Reset() {
 	*x = RaiseFeatureVersionResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1586,7 @@ func (x *RaiseFeatureVersionResponse) String() string {
 func (*RaiseFeatureVersionResponse) ProtoMessage() {}
 
 func (x *RaiseFeatureVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1599,7 @@ func (x *RaiseFeatureVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFeatureVersionResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFeatureVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{21}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaiseFeatureVersionResponse) GetVersion() uint64 {
@@ -1560,7 +1641,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1653,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1666,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{22}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ResumeRequest) GetDisksNotRestored() bool {
@@ -1604,7 +1685,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1697,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1710,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{23}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ResumeResponse) GetLeader() string {
@@ -1652,7 +1733,7 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\ragent_address\x18\x04 \x01(\tR\fagentAddress\x12\x14\n" +
 	"\x05voter\x18\x05 \x01(\bR\x05voter\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\"\x17\n" +
-	"\x15GetLocalStatusRequest\"\xf4\x04\n" +
+	"\x15GetLocalStatusRequest\"\xa6\x05\n" +
 	"\vLocalStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1674,7 +1755,14 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12-\n" +
 	"\amembers\x18\x11 \x03(\v2\x13.holdfast.v1.MemberR\amembers\x12:\n" +
-	"\x19supported_feature_version\x18\x12 \x01(\rR\x17supportedFeatureVersion\"\x12\n" +
+	"\x19supported_feature_version\x18\x12 \x01(\rR\x17supportedFeatureVersion\x120\n" +
+	"\bsuspects\x18\x13 \x03(\v2\x14.holdfast.v1.SuspectR\bsuspects\"S\n" +
+	"\aSuspect\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\x03 \x01(\bR\n" +
+	"recovering\"\x12\n" +
 	"\x10GetStatusRequest\"\x96\x04\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -1693,7 +1781,7 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	" \x03(\tR\x11revokedIdentities\x12'\n" +
 	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\x12:\n" +
 	"\x19supported_feature_version\x18\f \x01(\rR\x17supportedFeatureVersion\x128\n" +
-	"\x18feature_version_blockers\x18\r \x03(\tR\x16featureVersionBlockers\"\x92\x02\n" +
+	"\x18feature_version_blockers\x18\r \x03(\tR\x16featureVersionBlockers\"\xc2\x02\n" +
 	"\x10ControllerStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.holdfast.v1.MemberR\x06member\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x12\x14\n" +
@@ -1703,7 +1791,8 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\x03lag\x18\x06 \x01(\x04R\x03lag\x12 \n" +
 	"\fsafe_to_stop\x18\a \x01(\bR\n" +
 	"safeToStop\x12#\n" +
-	"\runsafe_reason\x18\b \x01(\tR\funsafeReason\"\xea\x03\n" +
+	"\runsafe_reason\x18\b \x01(\tR\funsafeReason\x12.\n" +
+	"\asuspect\x18\t \x01(\v2\x14.holdfast.v1.SuspectR\asuspect\"\xea\x03\n" +
 	"\fAgentSummary\x12)\n" +
 	"\x10registered_count\x18\x01 \x01(\rR\x0fregisteredCount\x12'\n" +
 	"\x0fconnected_count\x18\x02 \x01(\rR\x0econnectedCount\x12\x1f\n" +
@@ -1801,73 +1890,76 @@ func file_api_holdfast_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_cluster_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_holdfast_v1_cluster_service_proto_goTypes = []any{
 	(*Member)(nil),                      // 0: holdfast.v1.Member
 	(*GetLocalStatusRequest)(nil),       // 1: holdfast.v1.GetLocalStatusRequest
 	(*LocalStatus)(nil),                 // 2: holdfast.v1.LocalStatus
-	(*GetStatusRequest)(nil),            // 3: holdfast.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),           // 4: holdfast.v1.GetStatusResponse
-	(*ControllerStatus)(nil),            // 5: holdfast.v1.ControllerStatus
-	(*AgentSummary)(nil),                // 6: holdfast.v1.AgentSummary
-	(*DrainRequest)(nil),                // 7: holdfast.v1.DrainRequest
-	(*DrainResponse)(nil),               // 8: holdfast.v1.DrainResponse
-	(*SetWeightRequest)(nil),            // 9: holdfast.v1.SetWeightRequest
-	(*SetWeightResponse)(nil),           // 10: holdfast.v1.SetWeightResponse
-	(*AddMemberRequest)(nil),            // 11: holdfast.v1.AddMemberRequest
-	(*PromoteMemberRequest)(nil),        // 12: holdfast.v1.PromoteMemberRequest
-	(*RemoveMemberRequest)(nil),         // 13: holdfast.v1.RemoveMemberRequest
-	(*ReplaceMemberRequest)(nil),        // 14: holdfast.v1.ReplaceMemberRequest
-	(*MemberChangeResponse)(nil),        // 15: holdfast.v1.MemberChangeResponse
-	(*BackupRequest)(nil),               // 16: holdfast.v1.BackupRequest
-	(*BackupChunk)(nil),                 // 17: holdfast.v1.BackupChunk
-	(*RevokeRequest)(nil),               // 18: holdfast.v1.RevokeRequest
-	(*RevokeResponse)(nil),              // 19: holdfast.v1.RevokeResponse
-	(*RaiseFeatureVersionRequest)(nil),  // 20: holdfast.v1.RaiseFeatureVersionRequest
-	(*RaiseFeatureVersionResponse)(nil), // 21: holdfast.v1.RaiseFeatureVersionResponse
-	(*ResumeRequest)(nil),               // 22: holdfast.v1.ResumeRequest
-	(*ResumeResponse)(nil),              // 23: holdfast.v1.ResumeResponse
-	(*timestamppb.Timestamp)(nil),       // 24: google.protobuf.Timestamp
+	(*Suspect)(nil),                     // 3: holdfast.v1.Suspect
+	(*GetStatusRequest)(nil),            // 4: holdfast.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),           // 5: holdfast.v1.GetStatusResponse
+	(*ControllerStatus)(nil),            // 6: holdfast.v1.ControllerStatus
+	(*AgentSummary)(nil),                // 7: holdfast.v1.AgentSummary
+	(*DrainRequest)(nil),                // 8: holdfast.v1.DrainRequest
+	(*DrainResponse)(nil),               // 9: holdfast.v1.DrainResponse
+	(*SetWeightRequest)(nil),            // 10: holdfast.v1.SetWeightRequest
+	(*SetWeightResponse)(nil),           // 11: holdfast.v1.SetWeightResponse
+	(*AddMemberRequest)(nil),            // 12: holdfast.v1.AddMemberRequest
+	(*PromoteMemberRequest)(nil),        // 13: holdfast.v1.PromoteMemberRequest
+	(*RemoveMemberRequest)(nil),         // 14: holdfast.v1.RemoveMemberRequest
+	(*ReplaceMemberRequest)(nil),        // 15: holdfast.v1.ReplaceMemberRequest
+	(*MemberChangeResponse)(nil),        // 16: holdfast.v1.MemberChangeResponse
+	(*BackupRequest)(nil),               // 17: holdfast.v1.BackupRequest
+	(*BackupChunk)(nil),                 // 18: holdfast.v1.BackupChunk
+	(*RevokeRequest)(nil),               // 19: holdfast.v1.RevokeRequest
+	(*RevokeResponse)(nil),              // 20: holdfast.v1.RevokeResponse
+	(*RaiseFeatureVersionRequest)(nil),  // 21: holdfast.v1.RaiseFeatureVersionRequest
+	(*RaiseFeatureVersionResponse)(nil), // 22: holdfast.v1.RaiseFeatureVersionResponse
+	(*ResumeRequest)(nil),               // 23: holdfast.v1.ResumeRequest
+	(*ResumeResponse)(nil),              // 24: holdfast.v1.ResumeResponse
+	(*timestamppb.Timestamp)(nil),       // 25: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_cluster_service_proto_depIdxs = []int32{
-	24, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
+	25, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: holdfast.v1.LocalStatus.members:type_name -> holdfast.v1.Member
-	5,  // 2: holdfast.v1.GetStatusResponse.controllers:type_name -> holdfast.v1.ControllerStatus
-	6,  // 3: holdfast.v1.GetStatusResponse.agents:type_name -> holdfast.v1.AgentSummary
-	0,  // 4: holdfast.v1.ControllerStatus.member:type_name -> holdfast.v1.Member
-	2,  // 5: holdfast.v1.ControllerStatus.status:type_name -> holdfast.v1.LocalStatus
-	0,  // 6: holdfast.v1.AddMemberRequest.member:type_name -> holdfast.v1.Member
-	0,  // 7: holdfast.v1.ReplaceMemberRequest.replacement:type_name -> holdfast.v1.Member
-	0,  // 8: holdfast.v1.MemberChangeResponse.members:type_name -> holdfast.v1.Member
-	3,  // 9: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	1,  // 10: holdfast.v1.ClusterService.GetLocalStatus:input_type -> holdfast.v1.GetLocalStatusRequest
-	7,  // 11: holdfast.v1.ClusterService.Drain:input_type -> holdfast.v1.DrainRequest
-	9,  // 12: holdfast.v1.ClusterService.SetWeight:input_type -> holdfast.v1.SetWeightRequest
-	11, // 13: holdfast.v1.ClusterService.AddMember:input_type -> holdfast.v1.AddMemberRequest
-	12, // 14: holdfast.v1.ClusterService.PromoteMember:input_type -> holdfast.v1.PromoteMemberRequest
-	13, // 15: holdfast.v1.ClusterService.RemoveMember:input_type -> holdfast.v1.RemoveMemberRequest
-	14, // 16: holdfast.v1.ClusterService.ReplaceMember:input_type -> holdfast.v1.ReplaceMemberRequest
-	16, // 17: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	18, // 18: holdfast.v1.ClusterService.Revoke:input_type -> holdfast.v1.RevokeRequest
-	20, // 19: holdfast.v1.ClusterService.RaiseFeatureVersion:input_type -> holdfast.v1.RaiseFeatureVersionRequest
-	22, // 20: holdfast.v1.ClusterService.Resume:input_type -> holdfast.v1.ResumeRequest
-	4,  // 21: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
-	2,  // 22: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
-	8,  // 23: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
-	10, // 24: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
-	15, // 25: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
-	15, // 26: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
-	15, // 27: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
-	15, // 28: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
-	17, // 29: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	19, // 30: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
-	21, // 31: holdfast.v1.ClusterService.RaiseFeatureVersion:output_type -> holdfast.v1.RaiseFeatureVersionResponse
-	23, // 32: holdfast.v1.ClusterService.Resume:output_type -> holdfast.v1.ResumeResponse
-	21, // [21:33] is the sub-list for method output_type
-	9,  // [9:21] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 2: holdfast.v1.LocalStatus.suspects:type_name -> holdfast.v1.Suspect
+	6,  // 3: holdfast.v1.GetStatusResponse.controllers:type_name -> holdfast.v1.ControllerStatus
+	7,  // 4: holdfast.v1.GetStatusResponse.agents:type_name -> holdfast.v1.AgentSummary
+	0,  // 5: holdfast.v1.ControllerStatus.member:type_name -> holdfast.v1.Member
+	2,  // 6: holdfast.v1.ControllerStatus.status:type_name -> holdfast.v1.LocalStatus
+	3,  // 7: holdfast.v1.ControllerStatus.suspect:type_name -> holdfast.v1.Suspect
+	0,  // 8: holdfast.v1.AddMemberRequest.member:type_name -> holdfast.v1.Member
+	0,  // 9: holdfast.v1.ReplaceMemberRequest.replacement:type_name -> holdfast.v1.Member
+	0,  // 10: holdfast.v1.MemberChangeResponse.members:type_name -> holdfast.v1.Member
+	4,  // 11: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	1,  // 12: holdfast.v1.ClusterService.GetLocalStatus:input_type -> holdfast.v1.GetLocalStatusRequest
+	8,  // 13: holdfast.v1.ClusterService.Drain:input_type -> holdfast.v1.DrainRequest
+	10, // 14: holdfast.v1.ClusterService.SetWeight:input_type -> holdfast.v1.SetWeightRequest
+	12, // 15: holdfast.v1.ClusterService.AddMember:input_type -> holdfast.v1.AddMemberRequest
+	13, // 16: holdfast.v1.ClusterService.PromoteMember:input_type -> holdfast.v1.PromoteMemberRequest
+	14, // 17: holdfast.v1.ClusterService.RemoveMember:input_type -> holdfast.v1.RemoveMemberRequest
+	15, // 18: holdfast.v1.ClusterService.ReplaceMember:input_type -> holdfast.v1.ReplaceMemberRequest
+	17, // 19: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	19, // 20: holdfast.v1.ClusterService.Revoke:input_type -> holdfast.v1.RevokeRequest
+	21, // 21: holdfast.v1.ClusterService.RaiseFeatureVersion:input_type -> holdfast.v1.RaiseFeatureVersionRequest
+	23, // 22: holdfast.v1.ClusterService.Resume:input_type -> holdfast.v1.ResumeRequest
+	5,  // 23: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
+	2,  // 24: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
+	9,  // 25: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
+	11, // 26: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
+	16, // 27: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
+	16, // 28: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
+	16, // 29: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
+	16, // 30: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
+	18, // 31: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	20, // 32: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
+	22, // 33: holdfast.v1.ClusterService.RaiseFeatureVersion:output_type -> holdfast.v1.RaiseFeatureVersionResponse
+	24, // 34: holdfast.v1.ClusterService.Resume:output_type -> holdfast.v1.ResumeResponse
+	23, // [23:35] is the sub-list for method output_type
+	11, // [11:23] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_cluster_service_proto_init() }
@@ -1881,7 +1973,7 @@ func file_api_holdfast_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_cluster_service_proto_rawDesc), len(file_api_holdfast_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -616,6 +616,8 @@ type Control struct {
 	//	*Control_Probe
 	//	*Control_Report
 	//	*Control_JoinRequest
+	//	*Control_HealthProbe
+	//	*Control_PaddedProbe
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -748,6 +750,24 @@ func (x *Control) GetJoinRequest() *JoinRequest {
 	return nil
 }
 
+func (x *Control) GetHealthProbe() *HealthProbe {
+	if x != nil {
+		if x, ok := x.Body.(*Control_HealthProbe); ok {
+			return x.HealthProbe
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetPaddedProbe() *PaddedProbe {
+	if x != nil {
+		if x, ok := x.Body.(*Control_PaddedProbe); ok {
+			return x.PaddedProbe
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -792,6 +812,14 @@ type Control_JoinRequest struct {
 	JoinRequest *JoinRequest `protobuf:"bytes,10,opt,name=join_request,json=joinRequest,proto3,oneof"`
 }
 
+type Control_HealthProbe struct {
+	HealthProbe *HealthProbe `protobuf:"bytes,11,opt,name=health_probe,json=healthProbe,proto3,oneof"`
+}
+
+type Control_PaddedProbe struct {
+	PaddedProbe *PaddedProbe `protobuf:"bytes,12,opt,name=padded_probe,json=paddedProbe,proto3,oneof"`
+}
+
 func (*Control_Hello) isControl_Body() {}
 
 func (*Control_Relay) isControl_Body() {}
@@ -812,6 +840,10 @@ func (*Control_Report) isControl_Body() {}
 
 func (*Control_JoinRequest) isControl_Body() {}
 
+func (*Control_HealthProbe) isControl_Body() {}
+
+func (*Control_PaddedProbe) isControl_Body() {}
+
 // Hello opens a connection, and is repeated when cluster_id changes.
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -822,9 +854,11 @@ type Hello struct {
 	// The sender's peer address, for a receiver whose membership is older.
 	PeerAddress string `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// Distinguishes the streams of one sender.
-	Lane          uint32 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lane uint32 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"`
+	// The sender accepts HealthProbe and PaddedProbe, at which the first release closes the connection.
+	AcceptsHealthProbes bool `protobuf:"varint,6,opt,name=accepts_health_probes,json=acceptsHealthProbes,proto3" json:"accepts_health_probes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -890,6 +924,13 @@ func (x *Hello) GetLane() uint32 {
 		return x.Lane
 	}
 	return 0
+}
+
+func (x *Hello) GetAcceptsHealthProbes() bool {
+	if x != nil {
+		return x.AcceptsHealthProbes
+	}
+	return false
 }
 
 // Change is an operator's membership change.
@@ -1708,6 +1749,263 @@ func (x *JoinRequest) GetExpectedJoiningId() uint64 {
 	return 0
 }
 
+// HealthProbe is sent periodically between every voter and every other member.
+// Durations are in nanoseconds. Timestamps mean something only to the process that made them.
+type HealthProbe struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The timestamp of the receiver's last HealthProbe, and the time since it arrived.
+	EchoedTimestamp uint64 `protobuf:"fixed64,2,opt,name=echoed_timestamp,json=echoedTimestamp,proto3" json:"echoed_timestamp,omitempty"`
+	EchoDelay       int64  `protobuf:"varint,3,opt,name=echo_delay,json=echoDelay,proto3" json:"echo_delay,omitempty"`
+	// The timestamp of the receiver's last PaddedProbe.
+	EchoedPaddedTimestamp uint64 `protobuf:"fixed64,4,opt,name=echoed_padded_timestamp,json=echoedPaddedTimestamp,proto3" json:"echoed_padded_timestamp,omitempty"`
+	// Moving averages of the sender's waits for its disk, its state machine and a CPU.
+	SyncDelay       int64 `protobuf:"varint,5,opt,name=sync_delay,json=syncDelay,proto3" json:"sync_delay,omitempty"`
+	ApplyDelay      int64 `protobuf:"varint,6,opt,name=apply_delay,json=applyDelay,proto3" json:"apply_delay,omitempty"`
+	SchedulingDelay int64 `protobuf:"varint,7,opt,name=scheduling_delay,json=schedulingDelay,proto3" json:"scheduling_delay,omitempty"`
+	// The least increase of the round trip among the sender's links to voters.
+	LinkDelay int64 `protobuf:"varint,8,opt,name=link_delay,json=linkDelay,proto3" json:"link_delay,omitempty"`
+	// The sender's retransmissions to voters, beyond the tolerated rate.
+	LossScore float32 `protobuf:"fixed32,9,opt,name=loss_score,json=lossScore,proto3" json:"loss_score,omitempty"`
+	CpuCores  float32 `protobuf:"fixed32,10,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"`
+	// The sender has recently sent or received a large entry or a checkpoint.
+	IsTransferring bool `protobuf:"varint,11,opt,name=is_transferring,json=isTransferring,proto3" json:"is_transferring,omitempty"`
+	// Sorted by name. Only voters have opinions.
+	Opinions      []*Opinion `protobuf:"bytes,12,rep,name=opinions,proto3" json:"opinions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HealthProbe) Reset() {
+	*x = HealthProbe{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthProbe) ProtoMessage() {}
+
+func (x *HealthProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthProbe.ProtoReflect.Descriptor instead.
+func (*HealthProbe) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *HealthProbe) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetEchoedTimestamp() uint64 {
+	if x != nil {
+		return x.EchoedTimestamp
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetEchoDelay() int64 {
+	if x != nil {
+		return x.EchoDelay
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetEchoedPaddedTimestamp() uint64 {
+	if x != nil {
+		return x.EchoedPaddedTimestamp
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetSyncDelay() int64 {
+	if x != nil {
+		return x.SyncDelay
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetApplyDelay() int64 {
+	if x != nil {
+		return x.ApplyDelay
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetSchedulingDelay() int64 {
+	if x != nil {
+		return x.SchedulingDelay
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetLinkDelay() int64 {
+	if x != nil {
+		return x.LinkDelay
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetLossScore() float32 {
+	if x != nil {
+		return x.LossScore
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetCpuCores() float32 {
+	if x != nil {
+		return x.CpuCores
+	}
+	return 0
+}
+
+func (x *HealthProbe) GetIsTransferring() bool {
+	if x != nil {
+		return x.IsTransferring
+	}
+	return false
+}
+
+func (x *HealthProbe) GetOpinions() []*Opinion {
+	if x != nil {
+		return x.Opinions
+	}
+	return nil
+}
+
+// Opinion is one voter's vote to suspect a member.
+type Opinion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cause string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The voter sees a symptom now. Otherwise the member's hold-down has not ended.
+	HasSymptom    bool `protobuf:"varint,3,opt,name=has_symptom,json=hasSymptom,proto3" json:"has_symptom,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Opinion) Reset() {
+	*x = Opinion{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Opinion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Opinion) ProtoMessage() {}
+
+func (x *Opinion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Opinion.ProtoReflect.Descriptor instead.
+func (*Opinion) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Opinion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Opinion) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Opinion) GetHasSymptom() bool {
+	if x != nil {
+		return x.HasSymptom
+	}
+	return false
+}
+
+// PaddedProbe fills a whole packet, which a path with a too small MTU drops.
+type PaddedProbe struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The transport sets it.
+	Padding       []byte `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaddedProbe) Reset() {
+	*x = PaddedProbe{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaddedProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaddedProbe) ProtoMessage() {}
+
+func (x *PaddedProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaddedProbe.ProtoReflect.Descriptor instead.
+func (*PaddedProbe) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PaddedProbe) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *PaddedProbe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 var File_internal_consensus_schema_schema_proto protoreflect.FileDescriptor
 
 const file_internal_consensus_schema_schema_proto_rawDesc = "" +
@@ -1757,7 +2055,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa3\x05\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb5\x06\n" +
 	"\aControl\x124\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1c.holdfast.consensus.v1.HelloH\x00R\x05hello\x124\n" +
 	"\x05relay\x18\x02 \x01(\v2\x1c.holdfast.consensus.v1.RelayH\x00R\x05relay\x12:\n" +
@@ -1769,15 +2067,18 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x05probe\x18\b \x01(\v2\x1c.holdfast.consensus.v1.ProbeH\x00R\x05probe\x127\n" +
 	"\x06report\x18\t \x01(\v2\x1d.holdfast.consensus.v1.ReportH\x00R\x06report\x12G\n" +
 	"\fjoin_request\x18\n" +
-	" \x01(\v2\".holdfast.consensus.v1.JoinRequestH\x00R\vjoinRequestB\x06\n" +
-	"\x04body\"\xb1\x01\n" +
+	" \x01(\v2\".holdfast.consensus.v1.JoinRequestH\x00R\vjoinRequest\x12G\n" +
+	"\fhealth_probe\x18\v \x01(\v2\".holdfast.consensus.v1.HealthProbeH\x00R\vhealthProbe\x12G\n" +
+	"\fpadded_probe\x18\f \x01(\v2\".holdfast.consensus.v1.PaddedProbeH\x00R\vpaddedProbeB\x06\n" +
+	"\x04body\"\xe5\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x128\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x1e.holdfast.consensus.v1.PurposeR\apurpose\x12!\n" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x12\n" +
-	"\x04lane\x18\x05 \x01(\rR\x04lane\"{\n" +
+	"\x04lane\x18\x05 \x01(\rR\x04lane\x122\n" +
+	"\x15accepts_health_probes\x18\x06 \x01(\bR\x13acceptsHealthProbes\"{\n" +
 	"\x06Change\x121\n" +
 	"\x03add\x18\x01 \x01(\v2\x1d.holdfast.consensus.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\x02 \x01(\tH\x00R\apromote\x12\x18\n" +
@@ -1846,7 +2147,34 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\x04R\n" +
 	"expectedId\x12.\n" +
-	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId*O\n" +
+	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId\"\xd8\x03\n" +
+	"\vHealthProbe\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12)\n" +
+	"\x10echoed_timestamp\x18\x02 \x01(\x06R\x0fechoedTimestamp\x12\x1d\n" +
+	"\n" +
+	"echo_delay\x18\x03 \x01(\x03R\techoDelay\x126\n" +
+	"\x17echoed_padded_timestamp\x18\x04 \x01(\x06R\x15echoedPaddedTimestamp\x12\x1d\n" +
+	"\n" +
+	"sync_delay\x18\x05 \x01(\x03R\tsyncDelay\x12\x1f\n" +
+	"\vapply_delay\x18\x06 \x01(\x03R\n" +
+	"applyDelay\x12)\n" +
+	"\x10scheduling_delay\x18\a \x01(\x03R\x0fschedulingDelay\x12\x1d\n" +
+	"\n" +
+	"link_delay\x18\b \x01(\x03R\tlinkDelay\x12\x1d\n" +
+	"\n" +
+	"loss_score\x18\t \x01(\x02R\tlossScore\x12\x1b\n" +
+	"\tcpu_cores\x18\n" +
+	" \x01(\x02R\bcpuCores\x12'\n" +
+	"\x0fis_transferring\x18\v \x01(\bR\x0eisTransferring\x12:\n" +
+	"\bopinions\x18\f \x03(\v2\x1e.holdfast.consensus.v1.OpinionR\bopinions\"T\n" +
+	"\aOpinion\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1f\n" +
+	"\vhas_symptom\x18\x03 \x01(\bR\n" +
+	"hasSymptom\"E\n" +
+	"\vPaddedProbe\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x18\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding*O\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_LOST\x10\x00\x12\x18\n" +
 	"\x14CONDITION_UNVERIFIED\x10\x01\x12\x14\n" +
@@ -1873,7 +2201,7 @@ func file_internal_consensus_schema_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_schema_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(Condition)(0),          // 0: holdfast.consensus.v1.Condition
 	(Purpose)(0),            // 1: holdfast.consensus.v1.Purpose
@@ -1895,6 +2223,9 @@ var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(*Probe)(nil),           // 17: holdfast.consensus.v1.Probe
 	(*Report)(nil),          // 18: holdfast.consensus.v1.Report
 	(*JoinRequest)(nil),     // 19: holdfast.consensus.v1.JoinRequest
+	(*HealthProbe)(nil),     // 20: holdfast.consensus.v1.HealthProbe
+	(*Opinion)(nil),         // 21: holdfast.consensus.v1.Opinion
+	(*PaddedProbe)(nil),     // 22: holdfast.consensus.v1.PaddedProbe
 }
 var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	3,  // 0: holdfast.consensus.v1.Membership.members:type_name -> holdfast.consensus.v1.Member
@@ -1911,18 +2242,21 @@ var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	17, // 11: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
 	18, // 12: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
 	19, // 13: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
-	1,  // 14: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
-	3,  // 15: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
-	9,  // 16: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
-	10, // 17: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
-	2,  // 18: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
-	4,  // 19: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
-	4,  // 20: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 14: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
+	22, // 15: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
+	1,  // 16: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
+	3,  // 17: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
+	9,  // 18: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
+	10, // 19: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
+	2,  // 20: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
+	4,  // 21: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
+	4,  // 22: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
+	21, // 23: holdfast.consensus.v1.HealthProbe.opinions:type_name -> holdfast.consensus.v1.Opinion
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_schema_schema_proto_init() }
@@ -1941,6 +2275,8 @@ func file_internal_consensus_schema_schema_proto_init() {
 		(*Control_Probe)(nil),
 		(*Control_Report)(nil),
 		(*Control_JoinRequest)(nil),
+		(*Control_HealthProbe)(nil),
+		(*Control_PaddedProbe)(nil),
 	}
 	file_internal_consensus_schema_schema_proto_msgTypes[6].OneofWrappers = []any{
 		(*Change_Add)(nil),
@@ -1953,7 +2289,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_schema_schema_proto_rawDesc), len(file_internal_consensus_schema_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
