@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/durable"
 )
 
 type backupResult struct {
@@ -51,7 +53,7 @@ replaced only by a complete backup. "-" writes to standard output.`,
 		if err := file.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
-		if err := syncDirectory(filepath.Dir(path)); err != nil {
+		if err := durable.SyncDirectory(vfs.Default, filepath.Dir(path)); err != nil {
 			return err
 		}
 		result.File = path
@@ -75,14 +77,4 @@ func (o *operator) streamBackup(destination io.Writer) (result backupResult, err
 		result.ByteCount += len(stream.Msg().GetData())
 	}
 	return result, stream.Err()
-}
-
-// syncDirectory makes a rename in path durable.
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
 }
