@@ -32,7 +32,7 @@ Zones are still flushed, to return their capacity and to cover feature version 1
 
 ## Fragments
 
-`ipf.c` queues the fragments of a reassembled datagram, and appends them to whichever batch passes conntrack next. Matching `ct_zone` after the lookup was the known fix. The source shows that a commit does the same, and the old commit did not recirculate, so foreign fragments went straight to its output. A commit now recirculates too, and a fragment passes the rules again after it. That costs one recirculation for the first packet of a connection. Later packets of a one-way stream, which used to commit each time, no longer do.
+`ipf.c` queues the fragments of a reassembled datagram, and appends them to whichever batch passes conntrack next. Matching `ct_zone` after the lookup was the known fix. The source shows that a commit does the same, and the old commit did not recirculate, so foreign fragments went straight to its output: with only the lookup checked, a test sent 27 of them into the other tenant's tunnel. A commit now recirculates too, and a fragment passes the rules again after it. That costs one recirculation for the first packet of a connection. Later packets of a one-way stream, which used to commit each time, no longer do.
 
 ## What remains, and why
 
