@@ -29,3 +29,7 @@ vtprotobuf keeps unknown fields, but finding them takes reflection over the mess
 ## The tests
 
 Under a load that only adds ports, each switch's counters must equal the difference between its first and last table, so any rewrite shows. That alone would miss a new flow that the upgrade adds. The test therefore restores a backup of the upgraded cluster with the first release, and compares every table with that cluster's. On Open vSwitch, batches are counted from the `vconn` debug log, and writes by `ovs-ofctl monitor`.
+
+## Cost of a raise
+
+At `nalora`, without agents, the raise entry occupies the apply loop for 1.45 and 1.62 s and allocates 778 MB (`BenchmarkRaise`, two runs at load average 40 on 32 cores). It derives the entries of every port at both versions. It was not measured with 4,000 sessions.
