@@ -20,5 +20,6 @@ mkdir /host/run/upper /host/run/work
 mount -t overlay -o lowerdir=/host/tmp,upperdir=/host/run/upper,workdir=/host/run/work overlay /host/tmp
 
 status=0
-chroot /host /bin/sh -c "$(cat /job)" >/output/log 2>&1 || status=$?
+# In the first 10 s of the monotonic clock, ovs-vswitchd 3.1.0 counts 0 CPUs and then loses every upcall.
+chroot /host /usr/bin/unshare --time --monotonic 60 --fork /bin/sh -c "$(cat /job)" >/output/log 2>&1 || status=$?
 echo "$status" >/output/status
