@@ -54,4 +54,34 @@ My first weights were linear in the entries. At 750,000 units, on a machine with
 | Rules of 30 blocks | 20,000 | 349 | 206 |
 | Migrations among 50,000 ports | 16,000 | 318 | 74 |
 
-Through `holdfast bench`, the 724 ports delayed other tenants by 2.5 s: they are about a million flows on one switch. A lower budget would have refused 20,000 ordinary migrations, which the first release documents. Instead a port's IP now counts its three local flows, and a resource counts double above 48 units. docs/intent.md has the resulting figures.
+Through `holdfast bench`, the 724 ports delayed other tenants by 2.5 s: they are about a million flows on one switch. A lower budget would have refused 20,000 ordinary migrations, which the first release documents. Instead a port's IP now counts its three local flows, and a resource counts extra above 48 units.
+
+Five of these transactions ran through `holdfast bench` at `nalora`, beside 2,000 changes/s, with 400 agents in one process. The table gives the worst delay of any other change, in ms. Each column is one run on a shared machine of 32 cores, whose load moved the figures by a factor of three.
+
+| Load average | about 50 | about 100 | 40 to 80 | 54 to 88 |
+|---|---|---|---|---|
+| Weight above 48 units; of a partition | 1; 8 | 2; 8 | 2; 8 | 3; 32 |
+| Ports of 256 IPs and 32 groups | 1,223 | 1,239 | 355 | 73 |
+| Ports of 256 IPs | 2,451 | 490 | 462 | 274 |
+| Routers of 16,384 routes | above 16 MiB | 1,335 | 970 | 236 |
+| A router of 4,000 networks | 2,221 | 2,084 | 1,614 | 622 |
+| New ports on all hypervisors | 1,018 | 711 | 368 | 201 |
+| Largest controller, MiB | 921 | 901 | 1,028 | 865 |
+
+The last column has the chosen weights. I had guessed that a partition costs as much as 8 entries; the router showed that it costs far more. With 32, that router may reach 400 hypervisors in one operation instead of 1,000. docs/intent.md has the in-process figures.
+
+The worst case that remains is the deletion of such a router after it has grown onto all hypervisors: 750 to 875 ms in `view.Store`, which walks 3.2 million subscriptions. It is exempt because it cannot be split. Only a faster removal or a lower limit of interfaces would shorten it.
+
+## Cost for ordinary changes
+
+`BenchmarkApply -publish=false` at feature version 2, before and after the first commit of the budgets, three alternating runs. The figures are CPU time: the median and the range.
+
+| | Before | After |
+|---|---|---|
+| One change, alone, µs | 13.7 (12.6–16.4) | 14.4 (12.0–16.1) |
+| In a batch of 20, µs | 11.3 (10.4–13.8) | 11.8 (10.1–12.5) |
+| In a batch of 500, µs | 16.0 (14.7–17.4) | 17.3 (14.7–18.0) |
+| 10,000 migrations, which are scanned, ms | 63 (52–77) | 69 (68–76) |
+| Decode a checkpoint, wall time, ms | 94 (93–118) | 237 (173–269) |
+
+An ordinary change gains one lookup in the usage table, which is prefetched, and a write if its size changes. My first comparison showed no cost for the migrations: the benchmark's state machine was at feature version 1 and checked nothing.

@@ -67,7 +67,7 @@ func listWorstCases() []worstCase {
 		{"32 groups and long names", longNames.PutTargets(), longNames.PutPorts(0, 3000)},
 		{"routers of 16,384 routes", nil, intenttest.PutRouters("x", 45, intent.MaxRoutesPerRouter)},
 		{"rules of 30 blocks", slices.Concat(narrow.PutTargets(), narrow.PutPorts(0, 1)), rules},
-		{"new tunnel IP", slices.Concat(narrow.PutTargets(), narrow.PutPorts(0, 21_000)),
+		{"new tunnel IP", slices.Concat(narrow.PutTargets(), narrow.PutPorts(0, 19_000)),
 			[]*holdfastv1.Operation{intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-0", TunnelIp: "192.0.2.1"})}},
 		{"first port of a full tenant", slices.Concat(dense.PutTargets(), dense.PutPorts(0, 1290)), newTenant(2, 1, 1).PutPorts(1_000_001, 1)},
 		{"new ports on all hypervisors", wide.PutTargets(), wide.PutPorts(0, intent.MaxOperations)},
