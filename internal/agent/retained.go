@@ -22,7 +22,7 @@ const (
 )
 
 // retainedInput keeps the input in the runtime directory, as the frames of one
-// snapshot and the deltas after it. Loading replays them, so their digests
+// full snapshot and of the changes after it. Loading replays them, so their digests
 // protect the file. It needs no fsync: a reboot empties the switch as well.
 type retainedInput struct {
 	directory    string
@@ -64,6 +64,9 @@ func (r *retainedInput) load() (*reconcile.Input, error) {
 		if errors.Is(err, io.EOF) {
 			return input, nil
 		}
+		if frame.Type == protocol.TypeSnapshotBegin {
+			input.Detach()
+		}
 		if err == nil {
 			_, err = input.Receive(frame, func(*reconcile.Change) {})
 		}
@@ -73,16 +76,20 @@ func (r *retainedInput) load() (*reconcile.Input, error) {
 	}
 }
 
-// save appends change, or rewrites the file if change is nil or a snapshot.
+// save appends change, or rewrites the file if change is nil or the file has grown.
 // After a failure no older input remains. It returns only the first of
 // consecutive failures.
 func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) error {
 	var err error
-	if r.file == nil || change == nil || change.IsSnapshot || r.appendedSize > maxAppendedSize {
+	if r.file == nil || change == nil || r.appendedSize > maxAppendedSize {
 		err = r.rewrite(input)
 	} else {
 		fence := input.GetFence()
 		frames := protocol.AppendDelta(encodeChange(change), change.BaseVersion, fence.Version, fence.History, input.GetSummary())
+		// An unchanged snapshot records the new epoch, so that a failover does not wait for all entries to be saved.
+		if change.IsSnapshot {
+			frames = appendSnapshot(frames, input, encodeUnchanged(input))
+		}
 		r.appendedSize += len(frames)
 		_, err = r.file.Write(frames)
 	}
@@ -104,13 +111,26 @@ func (r *retainedInput) rewrite(input *reconcile.Input) error {
 		return err
 	}
 	r.file, r.appendedSize = file, 0
-	fence := input.GetFence()
-	begin := &protocol.SnapshotBegin{Cluster: fence.Cluster, Hypervisor: fence.Hypervisor, Epoch: fence.Epoch}
-	frames := appendAllBlocks(protocol.AppendMessage(nil, begin), input.Encode())
-	if _, err := file.Write(protocol.AppendSnapshotEnd(frames, begin, fence.Version, fence.History, input.GetSummary())); err != nil {
+	if _, err := file.Write(appendSnapshot(nil, input, input.Encode())); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), r.getPath())
+}
+
+func appendSnapshot(frames []byte, input *reconcile.Input, chunks []entry.Chunk) []byte {
+	fence := input.GetFence()
+	begin := &protocol.SnapshotBegin{Cluster: fence.Cluster, Hypervisor: fence.Hypervisor, Epoch: fence.Epoch}
+	frames = appendAllBlocks(protocol.AppendMessage(frames, begin), chunks)
+	return protocol.AppendSnapshotEnd(frames, begin, fence.Version, fence.History, input.GetSummary())
+}
+
+func encodeUnchanged(input *reconcile.Input) []entry.Chunk {
+	var encoder entry.Encoder
+	partitions, _ := input.GetInventory()
+	for _, partition := range partitions {
+		encoder.Keep(entry.PartitionID(partition))
+	}
+	return encoder.Finish()
 }
 
 func encodeChange(change *reconcile.Change) []byte {
