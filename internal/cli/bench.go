@@ -107,6 +107,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.StringVar(&f.workloadDirectory, "workload-directory", "", "replay the JSON Lines files in `directory` instead of a profile and a scenario")
 	flags.StringVar(&f.baseline, "baseline", "", "flush: agents flush and reinstall their tables on failover")
 	flags.Float64Var(&f.AgentFraction, "agent-fraction", 1, "share of the hypervisors that get an agent; the intent stays whole")
+	flags.IntVar(&f.OpenVSwitchCount, "open-vswitch-agents", 0, "number of agents that write to a real Open vSwitch, and are timed apart")
 
 	flags.IntVar(&f.Local.VoterCount, "controllers", 5, "number of voting controllers")
 	flags.IntVar(&f.Local.NonVoterCount, "non-voters", 0, "number of non-voting controllers")

@@ -30,8 +30,10 @@ type Settings struct {
 	// Partitionable lists the hypervisors whose agents may get
 	// fault.PartitionAgents. Only their connections pay for a relay.
 	Partitionable []string
-	Tuning        agent.Tuning
-	Defect        planted.Defect
+	// OpenVSwitch lists the hypervisors whose agents also write to a real Open vSwitch.
+	OpenVSwitch []string
+	Tuning      agent.Tuning
+	Defect      planted.Defect
 }
 
 // Progress sums up the agents and the processes of one fleet or of all.

@@ -10,7 +10,10 @@ import (
 	"math"
 	"net/http"
 	"net/http/pprof"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +37,9 @@ type server struct {
 	topology *topology.Topology
 	lifetime context.Context
 	fail     func(error)
+	// runtimeDirectory holds each agent's saved input. It is on tmpfs, like /run on a hypervisor.
+	runtimeDirectory string
+	cleanups         sync.WaitGroup
 
 	mutex sync.Mutex
 	hosts map[string]*host // nil until configured, then constant.
@@ -56,9 +62,15 @@ func Serve(ctx context.Context, cluster *topology.Topology, index int) error {
 	}
 	agent.ConfigureFleetRuntime()
 
+	runtimeDirectory := fmt.Sprintf("/dev/shm/holdfast-%s-fleet-%d", cluster.ClusterID, index)
+	if err := os.RemoveAll(runtimeDirectory); err != nil { // A killed fleet may have left it.
+		return err
+	}
+	defer os.RemoveAll(runtimeDirectory)
 	lifetime, fail := context.WithCancelCause(ctx)
+	s := &server{topology: cluster, lifetime: lifetime, fail: fail, runtimeDirectory: runtimeDirectory, undos: make(map[uint64][]func())}
+	defer s.cleanups.Wait()
 	defer fail(nil)
-	s := &server{topology: cluster, lifetime: lifetime, fail: fail, undos: make(map[uint64][]func())}
 	httpServer := &http.Server{Handler: s.newHandler(), ReadHeaderTimeout: time.Minute}
 	defer httpServer.Close()
 	go func() { fail(httpServer.Serve(listener)) }()
@@ -157,12 +169,21 @@ func (s *server) configureHost(h *host, hypervisor string, settings Settings, au
 	h.recorder = history.NewRecorder(hypervisor, memory.New())
 	h.config = agent.Config{
 		Hypervisor: hypervisor, Credentials: credentials, Switch: h.recorder,
-		Dial: h.dialController, Tuning: settings.Tuning,
+		Dial: h.dialController, Tuning: settings.Tuning, RuntimeDirectory: filepath.Join(s.runtimeDirectory, hypervisor),
 	}
 	for _, controller := range s.topology.Controllers {
 		h.config.Controllers = append(h.config.Controllers, agent.Controller{Name: controller.Name, Address: controller.AgentAddress})
 	}
-	return planted.ConfigureAgent(settings.Defect, &h.config)
+	if err := planted.ConfigureAgent(settings.Defect, &h.config); err != nil || !slices.Contains(settings.OpenVSwitch, hypervisor) {
+		return err
+	}
+	mirrored, stop, err := mirrorToOpenVSwitch(s.lifetime, h.config.Switch)
+	if err != nil {
+		return fmt.Errorf("start Open vSwitch for %s: %w", hypervisor, err)
+	}
+	h.config.Switch = mirrored
+	s.cleanups.Go(func() { <-s.lifetime.Done(); stop() })
+	return nil
 }
 
 func (s *server) startAgents(struct{}) (none struct{}, err error) {

@@ -14,20 +14,25 @@ const deliveryBound = 5 * time.Second
 
 // deliveryTally accumulates one transaction's Delivery over all switches.
 type deliveryTally struct {
-	arrived     atomic.Int64
-	fanOut      atomic.Int32
-	undelivered atomic.Bool
+	arrived, arrivedApart atomic.Int64
+	fanOut                atomic.Int32
+	undelivered           atomic.Bool
 }
 
-func (t *deliveryTally) recordArrival(at history.Time) {
-	for latest := t.arrived.Load(); int64(at) > latest && !t.arrived.CompareAndSwap(latest, int64(at)); {
-		latest = t.arrived.Load()
+func (t *deliveryTally) recordArrival(at history.Time, isTimedApart bool) {
+	arrived := &t.arrived
+	if isTimedApart {
+		arrived = &t.arrivedApart
+	}
+	for latest := arrived.Load(); int64(at) > latest && !arrived.CompareAndSwap(latest, int64(at)); {
+		latest = arrived.Load()
 	}
 }
 
 // checkDeliveries checks that one switch applied each transaction that affects it, in time.
 func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, expected *timeline) {
 	report := c.violations.newFirstOnlyReporter()
+	isTimedApart := slices.Contains(c.options.TimedApart, hypervisor)
 	var outages []history.Outage
 	for _, state := range expected.states[1:] {
 		for len(batches) > 0 && batches[0].Version < state.version {
@@ -39,7 +44,7 @@ func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, ex
 			continue
 		}
 		call, arrived := c.getCall(state.step), batches[0].Time
-		c.tallies[state.step].recordArrival(arrived)
+		c.tallies[state.step].recordArrival(arrived, isTimedApart)
 		if arrived.Add(c.options.ClockUncertainty+time.Microsecond) < call.Sent {
 			report(KindMissingEvidence, "%s applied version %d %s before it was sent: the clocks or the versions are wrong",
 				hypervisor, state.version, call.Sent.Sub(arrived))
@@ -91,7 +96,7 @@ func (c *checker) summarizeDeliveries() {
 		tally := &c.tallies[position+1]
 		delivery := Delivery{FanOut: int(tally.fanOut.Load()), Undelivered: tally.undelivered.Load()}
 		if !delivery.Undelivered {
-			delivery.Arrived = history.Time(tally.arrived.Load())
+			delivery.Arrived, delivery.ArrivedApart = history.Time(tally.arrived.Load()), history.Time(tally.arrivedApart.Load())
 		}
 		c.result.Deliveries[index] = delivery
 		if !c.run.Calls[index].Setup {

@@ -17,6 +17,8 @@ type Options struct {
 	// ClockUncertainty bounds the error between the clocks of the client and
 	// the switches, after history.SwitchLog.ClockOffset is applied.
 	ClockUncertainty time.Duration
+	// TimedApart lists the hypervisors that count for Delivery.ArrivedApart instead of Arrived.
+	TimedApart []string
 }
 
 // Kind names the check that found a violation.
@@ -75,6 +77,8 @@ type Delivery struct {
 	// Arrived is when the last of those that have an agent applied it. It is 0
 	// if there are none, if the call was not acknowledged, or if it is Undelivered.
 	Arrived history.Time
+	// ArrivedApart is the same for Options.TimedApart.
+	ArrivedApart history.Time
 	// Undelivered says that an affected switch never applied the call.
 	Undelivered bool
 }

@@ -68,12 +68,13 @@ type Report struct {
 	StallMs Distribution `json:"stall_ms,omitzero"`
 
 	// SendDelayMs runs from a change's scheduled time to its first attempt, and AcknowledgementMs to its acknowledgement.
-	SendDelayMs       Distribution `json:"send_delay_ms"`
-	AcknowledgementMs Distribution `json:"acknowledgement_ms"`
-	BulkLatencyMs     Distribution `json:"bulk_latency_ms,omitzero"`
-	WideLatencyMs     Windows      `json:"wide_latency_ms"`
-	LatencyMs         Windows      `json:"latency_ms"`
-	FaultSummary      FaultSummary `json:"fault_summary,omitzero"`
+	SendDelayMs          Distribution `json:"send_delay_ms"`
+	AcknowledgementMs    Distribution `json:"acknowledgement_ms"`
+	BulkLatencyMs        Distribution `json:"bulk_latency_ms,omitzero"`
+	OpenVSwitchLatencyMs Windows      `json:"open_vswitch_latency_ms,omitzero"`
+	WideLatencyMs        Windows      `json:"wide_latency_ms"`
+	LatencyMs            Windows      `json:"latency_ms"`
+	FaultSummary         FaultSummary `json:"fault_summary,omitzero"`
 
 	RedundantWrites uint64               `json:"redundant_writes"`
 	ViolationCounts map[checker.Kind]int `json:"violation_counts"`

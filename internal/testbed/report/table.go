@@ -62,6 +62,8 @@ func (r *Report) WriteTable(output io.Writer) error {
 		{"steady", r.LatencyMs.Steady}, {"fault", r.LatencyMs.Fault}, {"recovery", r.LatencyMs.Recovery},
 		{"steady, fan-out > 1,000", r.WideLatencyMs.Steady}, {"fault, fan-out > 1,000", r.WideLatencyMs.Fault},
 		{"recovery, fan-out > 1,000", r.WideLatencyMs.Recovery}, {"bulk changes", r.BulkLatencyMs},
+		{"steady, on Open vSwitch", r.OpenVSwitchLatencyMs.Steady}, {"fault, on Open vSwitch", r.OpenVSwitchLatencyMs.Fault},
+		{"recovery, on Open vSwitch", r.OpenVSwitchLatencyMs.Recovery},
 		{"all, to the acknowledgement only", r.AcknowledgementMs},
 	} {
 		if row.Count > 0 {

@@ -34,6 +34,8 @@ type Timeline struct {
 	Events    []fault.Event
 	Snapshots []Snapshot
 	Elections []time.Time
+	// OpenVSwitchChanges end at the last real Open vSwitch, and Changes at the last other switch.
+	OpenVSwitchChanges []Change
 	// Stalls are too short and too many to have windows. Only that of a controller explains a failover.
 	Stalls []fault.Event
 }
@@ -71,8 +73,9 @@ func (r *Report) AddTimeline(t *Timeline) {
 		r.Faults = append(r.Faults, described)
 		r.ResyncMsMax = max(r.ResyncMsMax, described.ResyncMs)
 	}
-	r.LatencyMs = t.splitWindows(faultWindows, recoveryWindows, -1)
-	r.WideLatencyMs = t.splitWindows(faultWindows, recoveryWindows, wideFanOut)
+	r.LatencyMs = splitWindows(t.Changes, faultWindows, recoveryWindows, -1)
+	r.OpenVSwitchLatencyMs = splitWindows(t.OpenVSwitchChanges, faultWindows, recoveryWindows, -1)
+	r.WideLatencyMs = splitWindows(t.Changes, faultWindows, recoveryWindows, wideFanOut)
 	r.LatencySeries = t.buildSeries()
 	r.FaultSummary = FaultSummary{
 		Count:                 len(r.Faults),
@@ -216,9 +219,9 @@ func (t *Timeline) summarizeChanges(accept func(Change) bool) Distribution {
 }
 
 // splitWindows covers the changes whose fan-out is above fanOutLimit. A fault window takes precedence over a recovery window.
-func (t *Timeline) splitWindows(faultWindows, recoveryWindows []fault.Interval, fanOutLimit int) Windows {
+func splitWindows(changes []Change, faultWindows, recoveryWindows []fault.Interval, fanOutLimit int) Windows {
 	var steady, faulty, recovery []time.Duration
-	for _, change := range t.Changes {
+	for _, change := range changes {
 		switch {
 		case change.FanOut <= fanOutLimit:
 		case isInAny(faultWindows, change.Scheduled):

@@ -116,7 +116,7 @@ func (r *run) checkEvidence() {
 	for _, offset := range r.clockOffsets {
 		clockUncertainty = max(clockUncertainty, offset.Uncertainty)
 	}
-	verdict := checker.Check(&r.evidence, checker.Options{Seed: r.Seed, ClockUncertainty: clockUncertainty})
+	verdict := checker.Check(&r.evidence, checker.Options{Seed: r.Seed, ClockUncertainty: clockUncertainty, TimedApart: r.listOpenVSwitchHypervisors()})
 
 	result := &r.report
 	result.Violations = append(result.Violations, verdict.Violations...)
@@ -133,7 +133,7 @@ func (r *run) checkEvidence() {
 	}
 	result.AddTimeline(&report.Timeline{
 		Load: r.loadInterval, VoterCount: r.topology.GetVoterCount(), Events: r.events, Stalls: r.stalls, Elections: r.monitor.GetElections(),
-		Changes: r.measureChanges(verdict.Deliveries), Snapshots: r.measureSnapshots(),
+		Changes: r.measureChanges(verdict.Deliveries), OpenVSwitchChanges: r.measureOpenVSwitchChanges(verdict.Deliveries), Snapshots: r.measureSnapshots(),
 	})
 }
 
@@ -171,6 +171,16 @@ func (r *run) measureChanges(deliveries []checker.Delivery) (changes []report.Ch
 	result.DurationMs = report.ToMilliseconds(r.loadInterval.End.Sub(r.loadInterval.Start))
 	if result.ChangesAcknowledged = len(acknowledgements); result.ChangesAcknowledged > 0 {
 		result.ChangesPerSecond = roundToHundredths(float64(result.ChangesAcknowledged) / lastReturn.Sub(start).Seconds())
+	}
+	return changes
+}
+
+// measureOpenVSwitchChanges returns the latency samples of the changes that affect a real Open vSwitch.
+func (r *run) measureOpenVSwitchChanges(deliveries []checker.Delivery) (changes []report.Change) {
+	for index, call := range r.evidence.Calls[r.setupCount:] {
+		if delivery := deliveries[r.setupCount+index]; delivery.ArrivedApart != 0 && !r.workload.Changes[index].Bulk {
+			changes = append(changes, report.Change{Scheduled: r.fromRecordTime(call.Scheduled), Latency: delivery.ArrivedApart.Sub(call.Scheduled), FanOut: delivery.FanOut})
+		}
 	}
 	return changes
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
@@ -20,6 +21,8 @@ import (
 // agentsPerFleet keeps a fleet far below the descriptor limit, and spreads the
 // agents' wake-ups over several network pollers.
 const agentsPerFleet = 1000
+
+const fleetStopTimeout = 30 * time.Second
 
 // createDirectory sets Local.Directory if it is empty.
 func (r *run) createDirectory() (cleanUp func(failed bool), err error) {
@@ -94,6 +97,14 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		}
 		r.fleetProcesses = append(r.fleetProcesses, child)
 	}
+	// A fleet removes its agents' files and its Open vSwitch instances only if it is not killed.
+	defer func() {
+		var stops sync.WaitGroup
+		for _, fleet := range r.fleetProcesses {
+			stops.Go(func() { _ = fleet.Stop(context.Background(), fleetStopTimeout) }) // findCrash has reported its failures.
+		}
+		stops.Wait()
+	}()
 
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)

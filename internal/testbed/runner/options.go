@@ -37,6 +37,8 @@ type Options struct {
 	BulkLoad workload.BulkLoad
 	// AgentFraction is the share of the hypervisors that get an agent. Default: 1.
 	AgentFraction float64
+	// OpenVSwitchCount is the number of agents that write to a real Open vSwitch.
+	OpenVSwitchCount int
 	// VoterWeight, if set, is each voter's share of the agents, where a non-voter's is 100.
 	VoterWeight *uint32
 
@@ -93,7 +95,7 @@ func (o *Options) applyDefaults() error {
 		voterCount = o.Topology.GetVoterCount()
 	}
 	switch {
-	case min(o.Rate, o.ClientCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
+	case min(o.Rate, o.ClientCount, o.OpenVSwitchCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
 		return errors.New("the rate, the counts and the durations must not be negative")
 	case o.BulkLoad != "" && (!o.Fairness || !slices.Contains(workload.BulkLoads, o.BulkLoad)):
 		return fmt.Errorf("bulk load %q needs fairness, and must be one of %q", o.BulkLoad, workload.BulkLoads)

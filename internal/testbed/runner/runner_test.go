@@ -2,7 +2,11 @@ package runner_test
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"log/slog"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
@@ -37,6 +42,29 @@ func runAndCheck(t *testing.T, options runner.Options) *report.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return checkReport(t, result)
+}
+
+// runOnUnderlay uses the command, because an underlay needs a process of its own.
+func runOnUnderlay(t *testing.T, flags ...string) *report.Report {
+	t.Helper()
+	if err := underlay.CheckAvailable(); err != nil && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	directory := t.TempDir()
+	t.Cleanup(func() { clustertest.PrintLogsOnFailure(t, directory) })
+	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), append([]string{"bench", "--underlay", "--output", "json", "--keep-directory", directory}, flags...)...)
+	command.Stderr = t.Output()
+	output, runErr := command.Output()
+	result := new(report.Report)
+	if err := json.Unmarshal(output, result); err != nil {
+		t.Fatal(errors.Join(runErr, err))
+	}
+	return checkReport(t, result)
+}
+
+func checkReport(t *testing.T, result *report.Report) *report.Report {
+	t.Helper()
 	var table bytes.Buffer
 	if err := result.WriteTable(&table); err != nil {
 		t.Fatal(err)
@@ -65,7 +93,12 @@ func TestScenarios(t *testing.T) {
 			if tested.Name == "site-loss" {
 				options.Local.NonVoterCount = 2
 			}
-			result := runAndCheck(t, options)
+			var result *report.Report
+			if tested.NeedsUnderlay || tested.PrefersUnderlay && underlay.CheckAvailable() == nil {
+				result = runOnUnderlay(t, "--scenario", tested.Name, "--duration", "8s")
+			} else {
+				result = runAndCheck(t, options)
+			}
 
 			if isLoaded := result.ChangesAcknowledged > 0 && result.SwitchWrites > 0; isLoaded == tested.Idle {
 				t.Errorf("%d changes and %d switch writes with Idle=%v", result.ChangesAcknowledged, result.SwitchWrites, tested.Idle)
@@ -89,6 +122,18 @@ func TestScenarios(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestLeaderCrashWithPacketLossAndOpenVSwitch(t *testing.T) {
+	clustertest.RunInParallel(t)
+	if _, err := exec.LookPath("ovs-vswitchd"); err != nil && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	result := runOnUnderlay(t, "--packet-loss", "0.5", "--open-vswitch-agents", "2")
+	if result.OpenVSwitchLatencyMs.Fault.Count == 0 || result.PacketsPerSecondByCause["api"] == 0 || result.MoveReasons["returning"] == 0 {
+		t.Errorf("the report has Open vSwitch latencies %+v, packets %v and moves %v, expected some of each",
+			result.OpenVSwitchLatencyMs, result.PacketsPerSecondByCause, result.MoveReasons)
 	}
 }
 

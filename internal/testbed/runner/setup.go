@@ -139,8 +139,12 @@ func (r *run) importIntent(ctx context.Context) error {
 }
 
 // startAgents returns when the cold start is over and the cluster is at rest.
+func (r *run) listOpenVSwitchHypervisors() []string {
+	return r.hypervisors[:min(r.OpenVSwitchCount, len(r.hypervisors))]
+}
+
 func (r *run) startAgents(ctx context.Context) (err error) {
-	settings := benchfleet.Settings{Hypervisors: r.hypervisors, Tuning: r.AgentTuning, Defect: r.Defect}
+	settings := benchfleet.Settings{Hypervisors: r.hypervisors, OpenVSwitch: r.listOpenVSwitchHypervisors(), Tuning: r.AgentTuning, Defect: r.Defect}
 	if r.Scenario.SelectPartitionable != nil {
 		settings.Partitionable = r.Scenario.SelectPartitionable(r.hypervisors)
 	}
