@@ -58,6 +58,9 @@ func (r *queryRunner) readTable(ctx context.Context) ([]string, error) {
 
 // runQuery returns nil if ctx ends first. It does not wait for a listing then, because the next session must not.
 func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *protocol.Reply {
+	if query.Kind == protocol.Query_KIND_LIST_FLOWS && query.Offset > 0 {
+		return r.listFlows(query) // A later page does not read the switch.
+	}
 	releaseSlot := r.acquireSlot(ctx)
 	if releaseSlot == nil {
 		return nil
@@ -70,9 +73,7 @@ func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *prot
 	replies := make(chan *protocol.Reply, 1)
 	r.background.Go(func() {
 		defer releaseSlot()
-		reply := r.listings.listFlows(r.table.target, query)
-		reply.HoldReason, _ = r.table.getAlarms()
-		replies <- reply
+		replies <- r.listFlows(query)
 	})
 	select {
 	case reply := <-replies:
@@ -80,4 +81,10 @@ func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *prot
 	case <-ctx.Done():
 		return nil
 	}
+}
+
+func (r *queryRunner) listFlows(query *protocol.Query) *protocol.Reply {
+	reply := r.listings.listFlows(r.table.target, query)
+	reply.HoldReason, _ = r.table.getAlarms()
+	return reply
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 const (
@@ -82,7 +81,11 @@ func (s switchService) compileDesiredFlows(ctx context.Context, query *peerapi.Q
 	if err != nil {
 		return nil, err
 	}
-	flows := pipeline.New().Compile(slices.Values(view.Compute(snapshot, query.Hypervisors[0])))
+	records, err := newBoundedViewFunc(ctx)(snapshot, query.Hypervisors[0])
+	if err != nil {
+		return nil, err
+	}
+	flows := pipeline.New().Compile(slices.Values(records))
 	return &protocol.Reply{Flows: flow.FormatTable(flows), Version: snapshot.GetVersion()}, nil
 }
 

@@ -94,15 +94,21 @@ func TestStalledUploadsDoNotHoldTheWritePool(t *testing.T) {
 	const maxWriteCount = 16
 	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{fmt.Sprint("--max-concurrent-writes=", maxWriteCount)}})
 	service := f.dial(f.Controllers[0])
+	outcomes := make(chan string, 2*maxWriteCount)
 	startUpload := func(sentBytes int) {
 		reader, writer := io.Pipe()
 		t.Cleanup(func() { writer.Close() })
 		request := f.newPost(api.IntentServiceApplyProcedure, "application/proto", reader)
 		request.ContentLength = apiserver.MaxRequestBytes
 		go func() {
-			if response, err := service.httpClient.Do(request); err == nil {
-				response.Body.Close()
+			response, err := service.httpClient.Do(request)
+			if err != nil {
+				outcomes <- err.Error()
+				return
 			}
+			defer response.Body.Close()
+			body, _ := io.ReadAll(response.Body)
+			outcomes <- string(body)
 		}()
 		_, _ = writer.Write(make([]byte, sentBytes)) // It fails if the upload is refused.
 	}
@@ -125,13 +131,15 @@ func TestStalledUploadsDoNotHoldTheWritePool(t *testing.T) {
 	waitForWriteCount(4)
 	mustCall(f, service.Apply, intenttest.NewRequest(putNetwork("small", "10.0.0.0/24")))
 
-	padded := `{"operations": [{"put": {"network": {"id": "padded", "tenant": "acme", "cidrs": ["10.0.0.0/24"]}}}]` + strings.Repeat(" ", 16e6) + "}"
+	padded := `{"operations": [{"put": {"network": {"id": "padded", "tenant": "acme", "cidrs": ["10.0.0.0/24"]}}}]}`
+	padded += strings.Repeat(" ", apiserver.MaxRequestBytes-len(padded))
 	f.waitUntil(func() error {
 		if status, body := f.postJSON(service.httpClient, f.Controllers[0], api.IntentServiceApplyProcedure, padded); status != http.StatusOK {
 			return fmt.Errorf("HTTP status %d: %s", status, body)
 		}
 		return nil
 	})
+	f.requireContains(<-outcomes, "the transfer was slower", "holdfast.v1.Refused")
 	for range maxWriteCount {
 		startUpload(1)
 	}

@@ -5,8 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/packettrace"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 // readSnapshot is readSnapshotThrough for a call that scans the intent.
@@ -50,6 +55,20 @@ func (c *controller) inspectReplica(ctx context.Context, read func(*intent.Snaps
 	defer leave()
 	c.machine.inspect(read)
 	return nil
+}
+
+// newBoundedViewFunc returns a view.Compute that reserves the memory of each view's table for the call of ctx.
+func newBoundedViewFunc(ctx context.Context) packettrace.ViewFunc {
+	// A trace or a formatted table takes about bytesPerEntry. At maxEntryCount that is 400 MB, and only one such call runs.
+	const bytesPerEntry, maxEntryCount = 256, 1_500_000
+	entryCount := 0
+	return func(snapshot *intent.Snapshot, hypervisor string) ([]entry.Record, error) {
+		records := view.Compute(snapshot, hypervisor)
+		if entryCount += len(records); entryCount > maxEntryCount {
+			return nil, newError(connect.CodeResourceExhausted, "with hypervisor %q the call would compile %d entries, but at most %d are allowed", hypervisor, entryCount, maxEntryCount)
+		}
+		return records, apiserver.ReserveResponse(ctx, len(records)*bytesPerEntry)
+	}
 }
 
 // sharedRoundInterval is the least time between the starts of two rounds of a sharedComputation.

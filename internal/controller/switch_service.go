@@ -40,7 +40,7 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 	if err != nil {
 		return nil, err
 	}
-	response, err := packettrace.TracePacket(snapshot, call.Msg)
+	response, err := packettrace.TracePacket(snapshot, call.Msg, newBoundedViewFunc(ctx))
 	if err != nil {
 		return nil, err
 	}

@@ -140,14 +140,15 @@ func (p *Pool) evictStalledTransfer() bool {
 }
 
 // startTransfer announces that the call waits for its client. Until endTransfer,
-// a full pool may call abort and release the share.
-func (r *Reservation) startTransfer(abort func()) {
+// a full pool may call abort and release the share. It returns false if that has happened before.
+func (r *Reservation) startTransfer(abort func()) bool {
 	r.pool.mutex.Lock()
 	defer r.pool.mutex.Unlock()
 	if !r.isReleased {
 		r.transferredBytes.Store(0)
 		r.transfer, r.transferStart, r.abortTransfer = r.pool.transfers.PushBack(r), time.Now(), abort
 	}
+	return !r.isReleased
 }
 
 // endTransfer returns a refusal if the transfer was evicted.

@@ -21,6 +21,8 @@ const (
 	writeChunkBytes    = 64 << 10
 	// writeTimeout ends a call whose client has not read one chunk, even if no other call needs its memory.
 	writeTimeout = time.Minute
+	// evictedWriteTimeout is the time in which an evicted upload, which no Pool counts any more, may read its refusal.
+	evictedWriteTimeout = time.Second
 )
 
 // boundUnaryCall is the interceptor that ends a request's decoding and reserves its response.
@@ -91,13 +93,15 @@ func (w *responseWriter) runTransfer(write func(recordProgress func(byteCount in
 	} else {
 		c.runReleases()
 	}
-	for _, share := range shares {
-		share.startTransfer(c.abortResponse)
+	shareCount, duration := len(shares), writeTimeout
+	shares = slices.DeleteFunc(shares, func(share *Reservation) bool { return !share.startTransfer(c.abortResponse) })
+	if len(shares) < shareCount {
+		duration = evictedWriteTimeout
 	}
-	timeout := time.AfterFunc(writeTimeout, c.abortResponse)
+	timeout := time.AfterFunc(duration, c.abortResponse)
 	defer timeout.Stop()
 	write(func(byteCount int) {
-		timeout.Reset(writeTimeout)
+		timeout.Reset(duration)
 		for _, share := range shares {
 			share.transferredBytes.Add(int64(byteCount))
 		}

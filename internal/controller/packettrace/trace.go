@@ -5,7 +5,9 @@ package packettrace
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -20,9 +22,12 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
+// ViewFunc is view.Compute. It fails with a *connect.Error if the caller has no memory for the view's table.
+type ViewFunc func(snapshot *intent.Snapshot, hypervisor string) ([]entry.Record, error)
+
 // TracePacket follows the first packet of the connection that request
 // describes. Its error is a *connect.Error.
-func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest) (*holdfastv1.TraceResponse, error) {
+func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, computeView ViewFunc) (*holdfastv1.TraceResponse, error) {
 	source, found := snapshot.FindResource(intent.KindPort, request.SourcePort).(*intent.Port)
 	if !found {
 		return nil, newError(connect.CodeNotFound, "source_port: port %q does not exist", request.SourcePort)
@@ -35,16 +40,29 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest) (*
 	if packet.DestinationMAC, response.Reason = resolveFirstHop(snapshot, source, packet.DestinationIP); response.Reason != "" {
 		return response, nil
 	}
-	hops := []*hop{newHop(snapshot, snapshot.GetID(intent.KindHypervisor, source.Hypervisor))}
-	path, err := trace.FollowPacket(hops[0].table, uint32(source.Slot), packet, func(tunnelIP entry.IP) (*trace.Switch, error) {
+	var hops []*hop
+	addHop := func(hypervisor string) (*trace.Switch, error) {
+		records, err := computeView(snapshot, hypervisor)
+		if err != nil {
+			return nil, err
+		}
+		hops = append(hops, newHop(snapshot, hypervisor, slices.Values(records)))
+		return hops[len(hops)-1].table, nil
+	}
+	first, err := addHop(snapshot.GetID(intent.KindHypervisor, source.Hypervisor))
+	if err != nil {
+		return nil, err
+	}
+	path, err := trace.FollowPacket(first, uint32(source.Slot), packet, func(tunnelIP entry.IP) (*trace.Switch, error) {
 		hypervisor := snapshot.GetHypervisorIDByTunnelIP(tunnelIP)
 		if hypervisor == "" {
 			return nil, fmt.Errorf("no hypervisor has the tunnel IP %s", tunnelIP)
 		}
-		hops = append(hops, newHop(snapshot, hypervisor))
-		return hops[len(hops)-1].table, nil
+		return addHop(hypervisor)
 	})
-	if err != nil {
+	if failure, isViewError := errors.AsType[*connect.Error](err); isViewError {
+		return nil, failure
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	for position, result := range path {
@@ -86,9 +104,9 @@ type hop struct {
 	resources []string
 }
 
-func newHop(snapshot *intent.Snapshot, hypervisor string) *hop {
+func newHop(snapshot *intent.Snapshot, hypervisor string, records iter.Seq[entry.Record]) *hop {
 	h := &hop{snapshot: snapshot, hypervisor: snapshot.FindResource(intent.KindHypervisor, hypervisor).GetMetadata()}
-	compiler, records := pipeline.New(), slices.Values(view.Compute(snapshot, hypervisor))
+	compiler := pipeline.New()
 	h.table = trace.NewSwitch(compiler.Compile(records))
 	h.explainer = trace.NewExplainer(compiler, records, h.lookUpName)
 	return h

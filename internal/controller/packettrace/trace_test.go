@@ -6,9 +6,13 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 func newSnapshot(t *testing.T) *intent.Snapshot {
@@ -50,7 +54,7 @@ func newRequest(source, destination string, portNumber uint32) *holdfastv1.Trace
 }
 
 func TestDeliveredPacketNamesTheIntentBehindItsPath(t *testing.T) {
-	response, err := TracePacket(newSnapshot(t), newRequest("web-1", "db-1", 5433))
+	response, err := TracePacket(newSnapshot(t), newRequest("web-1", "db-1", 5433), computeView)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,9 +97,28 @@ func TestVerdictsAndErrors(t *testing.T) {
 		newRequest("web-1", "2001:db8::1", 80):                                  "invalid_argument: destination",
 		newRequest("absent", "db-1", 80):                                        "not_found",
 	} {
-		response, err := TracePacket(snapshot, request)
+		response, err := TracePacket(snapshot, request, computeView)
 		if actual := fmt.Sprintf("%s: %s %v", response.GetVerdict(), response.GetReason(), err); !strings.Contains(actual, expected) {
 			t.Errorf("trace of %v gives %q, expected %q", request, actual, expected)
+		}
+	}
+}
+
+func computeView(snapshot *intent.Snapshot, hypervisor string) ([]entry.Record, error) {
+	return view.Compute(snapshot, hypervisor), nil
+}
+
+func TestRefusedViewFailsTheTraceWithItsOwnError(t *testing.T) {
+	refusal := connect.NewError(connect.CodeResourceExhausted, nil)
+	for admittedCount := range 2 {
+		_, err := TracePacket(newSnapshot(t), newRequest("web-1", "db-1", 5432), func(snapshot *intent.Snapshot, hypervisor string) ([]entry.Record, error) {
+			if admittedCount--; admittedCount < 0 {
+				return nil, refusal
+			}
+			return computeView(snapshot, hypervisor)
+		})
+		if connect.CodeOf(err) != refusal.Code() {
+			t.Errorf("the error is %v, expected %v", err, refusal)
 		}
 	}
 }

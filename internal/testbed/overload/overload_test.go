@@ -226,6 +226,7 @@ func (d *deployment) listFloods() []flood {
 	return []flood{
 		{name: "none"},
 		newFlood("installed-flows", 300, api.SwitchServiceListFlowsProcedure, json, installed),
+		newFlood("streamed-flows", 300, api.SwitchServiceStreamFlowsProcedure, "application/connect+json", addEnvelope(installed)),
 		newFlood("trace", 500, api.SwitchServiceTraceProcedure, json, []byte(`{"source_port": "overload", "destination": "overload"}`)),
 		newFlood("desired-flows", 500, api.SwitchServiceListFlowsProcedure, json, fmt.Appendf(nil, `{"hypervisor": %q, "desired": true}`, d.hypervisor)),
 		newFlood("list", 500, api.IntentServiceListProcedure, json, list),
