@@ -90,7 +90,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Query_Kind int32
@@ -145,7 +145,7 @@ func (x Query_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Query_Kind.Descriptor instead.
 func (Query_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Problem_Scope int32
@@ -200,7 +200,7 @@ func (x Problem_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Scope.Descriptor instead.
 func (Problem_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Welcome opens a connection, and is repeated when the placement changes.
@@ -353,9 +353,14 @@ type Probe struct {
 	// Version 2. The last Status.receipt.
 	Receipt []byte `protobuf:"bytes,12,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// Absent if there is nothing to report.
-	Health        *Health `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Health *Health `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
+	// Version 2. On a standby connection: the agent's master. The controller
+	// sends a Status at once when that master starts or stops failing.
+	Master string `protobuf:"bytes,14,opt,name=master,proto3" json:"master,omitempty"`
+	// Version 2. In a session: the master should send a Status at once.
+	RequestsStatus bool `protobuf:"varint,15,opt,name=requests_status,json=requestsStatus,proto3" json:"requests_status,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -477,6 +482,20 @@ func (x *Probe) GetHealth() *Health {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *Probe) GetMaster() string {
+	if x != nil {
+		return x.Master
+	}
+	return ""
+}
+
+func (x *Probe) GetRequestsStatus() bool {
+	if x != nil {
+		return x.RequestsStatus
+	}
+	return false
 }
 
 // WriteReport assigns a part of a switch's writes to one controller process.
@@ -612,9 +631,14 @@ type Status struct {
 	// Version 2. The controller's log does not extend the history in the Probe.
 	Diverged bool `protobuf:"varint,7,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// Version 2. Proves that the master's version was committed. Absent if unchanged.
-	Receipt       []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Receipt []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Version 2. The controllers that a majority of voters suspects, possibly including the sender.
+	Suspects []*Suspect `protobuf:"bytes,9,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// Version 2. Every controller is monitored by the others and reports suspects.
+	// Heartbeats are then rare, if the Hello accepts that.
+	DetectsFailures bool `protobuf:"varint,10,opt,name=detects_failures,json=detectsFailures,proto3" json:"detects_failures,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -703,6 +727,75 @@ func (x *Status) GetReceipt() []byte {
 	return nil
 }
 
+func (x *Status) GetSuspects() []*Suspect {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *Status) GetDetectsFailures() bool {
+	if x != nil {
+		return x.DetectsFailures
+	}
+	return false
+}
+
+// Suspect is a hint. It may be wrong or late.
+type Suspect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The controller appears healthy, but its hold-down has not ended. Agents
+	// do not move to it, and do not leave it. If this is false, it is failing.
+	IsRecovering  bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspect) Reset() {
+	*x = Suspect{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspect) ProtoMessage() {}
+
+func (x *Suspect) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
+func (*Suspect) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Suspect) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Suspect) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
+}
+
 // Hello asks for a new epoch. The agent has left all earlier ones.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -726,13 +819,15 @@ type Hello struct {
 	SwitchVersion uint64 `protobuf:"varint,11,opt,name=switch_version,json=switchVersion,proto3" json:"switch_version,omitempty"`
 	// Version 2. The inventory is left out because the last snapshot or delta failed its digest.
 	FollowsMismatch bool `protobuf:"varint,12,opt,name=follows_mismatch,json=followsMismatch,proto3" json:"follows_mismatch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Version 2. The agent learns of its master's failure from a standby.
+	AcceptsRareHeartbeats bool `protobuf:"varint,13,opt,name=accepts_rare_heartbeats,json=acceptsRareHeartbeats,proto3" json:"accepts_rare_heartbeats,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +839,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +852,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hello) GetProtocolVersion() uint32 {
@@ -844,6 +939,13 @@ func (x *Hello) GetFollowsMismatch() bool {
 	return false
 }
 
+func (x *Hello) GetAcceptsRareHeartbeats() bool {
+	if x != nil {
+		return x.AcceptsRareHeartbeats
+	}
+	return false
+}
+
 // Refusal rejects a Hello or ends a session.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -856,7 +958,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +970,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +983,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -919,7 +1021,7 @@ type SnapshotBegin struct {
 
 func (x *SnapshotBegin) Reset() {
 	*x = SnapshotBegin{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1033,7 @@ func (x *SnapshotBegin) String() string {
 func (*SnapshotBegin) ProtoMessage() {}
 
 func (x *SnapshotBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1046,7 @@ func (x *SnapshotBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBegin.ProtoReflect.Descriptor instead.
 func (*SnapshotBegin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotBegin) GetCluster() string {
@@ -992,7 +1094,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1106,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1119,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotEnd) GetCluster() string {
@@ -1086,7 +1188,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1200,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1213,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delta) GetBaseVersion() uint64 {
@@ -1174,7 +1276,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1288,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1301,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Query) GetId() uint64 {
@@ -1265,7 +1367,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1379,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1392,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1397,7 +1499,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1511,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1524,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Health) GetProblems() []*Problem {
@@ -1451,7 +1553,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1565,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1578,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Problem) GetScope() Problem_Scope {
@@ -1513,7 +1615,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\tPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\x8c\x04\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\xcd\x04\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -1530,7 +1632,9 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\x04R\rswitchVersion\x12%\n" +
 	"\x0eswitch_history\x18\v \x01(\x06R\rswitchHistory\x12\x18\n" +
 	"\areceipt\x18\f \x01(\fR\areceipt\x124\n" +
-	"\x06health\x18\r \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\"K\n" +
+	"\x06health\x18\r \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\x12\x16\n" +
+	"\x06master\x18\x0e \x01(\tR\x06master\x12'\n" +
+	"\x0frequests_status\x18\x0f \x01(\bR\x0erequestsStatus\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1538,7 +1642,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xfe\x01\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xe4\x02\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -1548,7 +1652,13 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x0eaccepts_return\x18\x05 \x01(\bR\racceptsReturn\x12%\n" +
 	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\x12\x1a\n" +
 	"\bdiverged\x18\a \x01(\bR\bdiverged\x12\x18\n" +
-	"\areceipt\x18\b \x01(\fR\areceipt\"\xe2\x03\n" +
+	"\areceipt\x18\b \x01(\fR\areceipt\x129\n" +
+	"\bsuspects\x18\t \x03(\v2\x1d.holdfast.protocol.v1.SuspectR\bsuspects\x12)\n" +
+	"\x10detects_failures\x18\n" +
+	" \x01(\bR\x0fdetectsFailures\"B\n" +
+	"\aSuspect\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x9a\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -1567,7 +1677,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\rbuild_version\x18\n" +
 	" \x01(\tR\fbuildVersion\x12%\n" +
 	"\x0eswitch_version\x18\v \x01(\x04R\rswitchVersion\x12)\n" +
-	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\"\x87\x02\n" +
+	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\x126\n" +
+	"\x17accepts_rare_heartbeats\x18\r \x01(\bR\x15acceptsRareHeartbeats\"\x87\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1665,7 +1776,7 @@ func file_internal_protocol_protocol_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_protocol_proto_goTypes = []any{
 	(Refusal_Reason)(0),   // 0: holdfast.protocol.v1.Refusal.Reason
 	(Query_Kind)(0),       // 1: holdfast.protocol.v1.Query.Kind
@@ -1676,32 +1787,34 @@ var file_internal_protocol_protocol_proto_goTypes = []any{
 	(*WriteReport)(nil),   // 6: holdfast.protocol.v1.WriteReport
 	(*Writes)(nil),        // 7: holdfast.protocol.v1.Writes
 	(*Status)(nil),        // 8: holdfast.protocol.v1.Status
-	(*Hello)(nil),         // 9: holdfast.protocol.v1.Hello
-	(*Refusal)(nil),       // 10: holdfast.protocol.v1.Refusal
-	(*SnapshotBegin)(nil), // 11: holdfast.protocol.v1.SnapshotBegin
-	(*SnapshotEnd)(nil),   // 12: holdfast.protocol.v1.SnapshotEnd
-	(*Delta)(nil),         // 13: holdfast.protocol.v1.Delta
-	(*Query)(nil),         // 14: holdfast.protocol.v1.Query
-	(*Reply)(nil),         // 15: holdfast.protocol.v1.Reply
-	(*Health)(nil),        // 16: holdfast.protocol.v1.Health
-	(*Problem)(nil),       // 17: holdfast.protocol.v1.Problem
+	(*Suspect)(nil),       // 9: holdfast.protocol.v1.Suspect
+	(*Hello)(nil),         // 10: holdfast.protocol.v1.Hello
+	(*Refusal)(nil),       // 11: holdfast.protocol.v1.Refusal
+	(*SnapshotBegin)(nil), // 12: holdfast.protocol.v1.SnapshotBegin
+	(*SnapshotEnd)(nil),   // 13: holdfast.protocol.v1.SnapshotEnd
+	(*Delta)(nil),         // 14: holdfast.protocol.v1.Delta
+	(*Query)(nil),         // 15: holdfast.protocol.v1.Query
+	(*Reply)(nil),         // 16: holdfast.protocol.v1.Reply
+	(*Health)(nil),        // 17: holdfast.protocol.v1.Health
+	(*Problem)(nil),       // 18: holdfast.protocol.v1.Problem
 }
 var file_internal_protocol_protocol_proto_depIdxs = []int32{
 	4,  // 0: holdfast.protocol.v1.Welcome.controllers:type_name -> holdfast.protocol.v1.Placement
 	7,  // 1: holdfast.protocol.v1.Probe.writes:type_name -> holdfast.protocol.v1.Writes
 	6,  // 2: holdfast.protocol.v1.Probe.write_report:type_name -> holdfast.protocol.v1.WriteReport
-	16, // 3: holdfast.protocol.v1.Probe.health:type_name -> holdfast.protocol.v1.Health
-	0,  // 4: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
-	1,  // 5: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	7,  // 6: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
-	16, // 7: holdfast.protocol.v1.Reply.health:type_name -> holdfast.protocol.v1.Health
-	17, // 8: holdfast.protocol.v1.Health.problems:type_name -> holdfast.protocol.v1.Problem
-	2,  // 9: holdfast.protocol.v1.Problem.scope:type_name -> holdfast.protocol.v1.Problem.Scope
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 3: holdfast.protocol.v1.Probe.health:type_name -> holdfast.protocol.v1.Health
+	9,  // 4: holdfast.protocol.v1.Status.suspects:type_name -> holdfast.protocol.v1.Suspect
+	0,  // 5: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
+	1,  // 6: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	7,  // 7: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
+	17, // 8: holdfast.protocol.v1.Reply.health:type_name -> holdfast.protocol.v1.Health
+	18, // 9: holdfast.protocol.v1.Health.problems:type_name -> holdfast.protocol.v1.Problem
+	2,  // 10: holdfast.protocol.v1.Problem.scope:type_name -> holdfast.protocol.v1.Problem.Scope
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_protocol_proto_init() }
@@ -1715,7 +1828,7 @@ func file_internal_protocol_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_protocol_proto_rawDesc), len(file_internal_protocol_protocol_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
