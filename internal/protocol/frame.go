@@ -38,6 +38,9 @@ const (
 	TypeDelta
 	TypeQuery
 	TypeReply
+	// TypeSegment follows a snapshot if Hello.accepts_datagrams is set, and is from
+	// then on the controller's only frame type. Package datagram defines its payload.
+	TypeSegment
 )
 
 // Message is a message that can be framed.
@@ -58,14 +61,15 @@ func (*Delta) getFrameType() FrameType         { return TypeDelta }
 func (*Query) getFrameType() FrameType         { return TypeQuery }
 func (*Reply) getFrameType() FrameType         { return TypeReply }
 
-func appendHeader(buffer []byte, frameType FrameType, size int) []byte {
+// AppendHeader starts a frame with a payload of size bytes.
+func AppendHeader(buffer []byte, frameType FrameType, size int) []byte {
 	buffer = slices.Grow(buffer, headerSize+size)
 	return binary.BigEndian.AppendUint32(append(buffer, byte(frameType)), uint32(size))
 }
 
 // appendFrame appends a frame whose payload the caller fills in.
 func appendFrame(buffer []byte, frameType FrameType, size int) []byte {
-	buffer = appendHeader(buffer, frameType, size)
+	buffer = AppendHeader(buffer, frameType, size)
 	return buffer[:len(buffer)+size]
 }
 
@@ -105,7 +109,7 @@ func AppendBlocks(buffer []byte, chunks []entry.Chunk) ([]byte, []entry.Chunk) {
 		size += len(chunks[count])
 	}
 	if count > 0 {
-		buffer = appendHeader(buffer, TypeBlocks, size)
+		buffer = AppendHeader(buffer, TypeBlocks, size)
 	}
 	for _, chunk := range chunks[:count] {
 		buffer = append(buffer, chunk...)
@@ -124,7 +128,7 @@ func (f Frame) GetSize() int { return headerSize + len(f.Payload) }
 
 // AppendTo appends the frame to buffer.
 func (f Frame) AppendTo(buffer []byte) []byte {
-	return append(appendHeader(buffer, f.Type, len(f.Payload)), f.Payload...)
+	return append(AppendHeader(buffer, f.Type, len(f.Payload)), f.Payload...)
 }
 
 // ErrFrameTooLarge reports a frame above the reader's limit.

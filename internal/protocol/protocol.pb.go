@@ -821,8 +821,10 @@ type Hello struct {
 	FollowsMismatch bool `protobuf:"varint,12,opt,name=follows_mismatch,json=followsMismatch,proto3" json:"follows_mismatch,omitempty"`
 	// Version 2. The agent learns of its master's failure from a standby.
 	AcceptsRareHeartbeats bool `protobuf:"varint,13,opt,name=accepts_rare_heartbeats,json=acceptsRareHeartbeats,proto3" json:"accepts_rare_heartbeats,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Version 2. After the snapshot, the controller's frames may arrive over UDP: see package datagram.
+	AcceptsDatagrams bool `protobuf:"varint,14,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -942,6 +944,13 @@ func (x *Hello) GetFollowsMismatch() bool {
 func (x *Hello) GetAcceptsRareHeartbeats() bool {
 	if x != nil {
 		return x.AcceptsRareHeartbeats
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsDatagrams() bool {
+	if x != nil {
+		return x.AcceptsDatagrams
 	}
 	return false
 }
@@ -1658,7 +1667,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\bR\x0fdetectsFailures\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x9a\x04\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xc7\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -1678,7 +1687,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\tR\fbuildVersion\x12%\n" +
 	"\x0eswitch_version\x18\v \x01(\x04R\rswitchVersion\x12)\n" +
 	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\x126\n" +
-	"\x17accepts_rare_heartbeats\x18\r \x01(\bR\x15acceptsRareHeartbeats\"\x87\x02\n" +
+	"\x17accepts_rare_heartbeats\x18\r \x01(\bR\x15acceptsRareHeartbeats\x12+\n" +
+	"\x11accepts_datagrams\x18\x0e \x01(\bR\x10acceptsDatagrams\"\x87\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

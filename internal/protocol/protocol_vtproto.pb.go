@@ -207,6 +207,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.SwitchVersion = m.SwitchVersion
 	r.FollowsMismatch = m.FollowsMismatch
 	r.AcceptsRareHeartbeats = m.AcceptsRareHeartbeats
+	r.AcceptsDatagrams = m.AcceptsDatagrams
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -730,6 +731,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.AcceptsRareHeartbeats != that.AcceptsRareHeartbeats {
+		return false
+	}
+	if this.AcceptsDatagrams != that.AcceptsDatagrams {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1575,6 +1579,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsDatagrams {
+		i--
+		if m.AcceptsDatagrams {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.AcceptsRareHeartbeats {
 		i--
@@ -2485,6 +2499,9 @@ func (m *Hello) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AcceptsRareHeartbeats {
+		n += 2
+	}
+	if m.AcceptsDatagrams {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4361,6 +4378,26 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsRareHeartbeats = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDatagrams", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDatagrams = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
