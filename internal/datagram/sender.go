@@ -1,0 +1,292 @@
+package datagram
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+const (
+	// repeatedMessageCount is the number of earlier messages that a datagram repeats, as far as they fit.
+	repeatedMessageCount = 2
+	// An acknowledgement is requested this often while urgent messages are sent, and otherwise.
+	activeRequestInterval = 250 * time.Millisecond
+	idleRequestInterval   = 2 * time.Second
+	// requestRetryInterval is the least time between two requests for one acknowledgement.
+	requestRetryInterval = 15 * time.Millisecond
+	// The path has failed after minRequestCount requests without progress, over pathTimeout plus two round trips.
+	minRequestCount = 3
+	pathTimeout     = 100 * time.Millisecond
+	// After a failure the path is not probed for a time that doubles between these limits.
+	minHoldDown = 500 * time.Millisecond
+	maxHoldDown = 30 * time.Second
+
+	maxSegmentSize = 128 << 10
+)
+
+// Sender is the controller's end of the stream. It reads no clock and starts no
+// goroutine. Its methods append the datagrams to send to a Batch.
+type Sender struct {
+	// writeFrames writes to the TLS connection without blocking, and reports success.
+	writeFrames               func([]byte) bool
+	localAddress, peerAddress netip.Addr
+	// isActive means that the path is confirmed in both directions. It changes under mutex.
+	isActive atomic.Bool
+
+	mutex     sync.Mutex
+	isStarted bool
+	sealer    sealer
+	opener    opener
+	route     *Route
+	// unacknowledged holds the bytes from base on. The earlier ones have arrived, or are on the connection.
+	unacknowledged []byte
+	base           uint64
+	// messageOffsets are the starts of the last messages, oldest first.
+	messageOffsets [repeatedMessageCount]uint64
+	// Follow-ups are sent until base has reached urgentEnd.
+	urgentEnd     uint64
+	followUpCount int
+	lastSent      time.Time
+
+	request   request
+	roundTrip time.Duration
+	lostCount uint64
+	// repairNumber is the packet number of the last retransmission.
+	repairNumber uint64
+	// probeNumber is that of the first unanswered path probe to route, or 0.
+	probeNumber uint64
+	holdDown    time.Duration
+	lastFailure time.Time
+}
+
+// request is the last request for an acknowledgement. count is 0 once it is answered.
+type request struct {
+	number, offset      uint64
+	firstSent, lastSent time.Time
+	count               int
+}
+
+// Timing says when a follow-up repeats the last message.
+type Timing struct {
+	FollowUpDelay time.Duration
+	// IsLossy makes the first follow-up request no acknowledgement, since such follow-ups are then frequent.
+	IsLossy bool
+}
+
+// Feedback is what one acknowledgement says about the network.
+type Feedback struct {
+	// RoundTrip is 0 without a sample.
+	RoundTrip time.Duration
+	LostCount int
+}
+
+// NewSender returns a sender for the connection between localAddress and peerAddress.
+// It sends datagrams only between those, so an agent cannot direct them at another host.
+func NewSender(secrets Secrets, localAddress, peerAddress netip.Addr, writeFrames func([]byte) bool) *Sender {
+	return &Sender{
+		writeFrames: writeFrames, localAddress: localAddress.Unmap(), peerAddress: peerAddress.Unmap(),
+		sealer: sealer{sessionID: secrets.sessionID, secret: secrets.fromController}, opener: opener{secret: secrets.fromAgent},
+	}
+}
+
+// GetSessionID returns the ID in this session's datagrams.
+func (s *Sender) GetSessionID() uint64 { return s.sealer.sessionID }
+
+// IsActive reports whether messages are sent as datagrams.
+func (s *Sender) IsActive() bool { return s.isActive.Load() }
+
+// Start begins the stream with an empty segment. Until then, frames go to the connection unchanged.
+func (s *Sender) Start() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStarted = true
+	s.writeSegments(nil)
+}
+
+// WriteReliably sends frames on the connection, and reports success.
+func (s *Sender) WriteReliably(frames []byte) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writeSegments(frames)
+}
+
+var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// writeSegments sends the unacknowledged bytes and then frames on the connection.
+func (s *Sender) writeSegments(frames []byte) bool {
+	if !s.isStarted {
+		return s.writeFrames(frames)
+	}
+	buffer := segmentBuffers.Get().(*[]byte)
+	defer segmentBuffers.Put(buffer)
+	for {
+		part := frames[:min(len(frames), maxSegmentSize)]
+		*buffer = protocol.AppendHeader((*buffer)[:0], protocol.TypeSegment, offsetSize+len(s.unacknowledged)+len(part))
+		*buffer = append(append(binary.BigEndian.AppendUint64(*buffer, s.base), s.unacknowledged...), part...)
+		s.base, s.unacknowledged, frames = s.getEnd()+uint64(len(part)), s.unacknowledged[:0], frames[len(part):]
+		if isWritten := s.writeFrames(*buffer); !isWritten || len(frames) == 0 {
+			return isWritten
+		}
+	}
+}
+
+func (s *Sender) getEnd() uint64 { return s.base + uint64(len(s.unacknowledged)) }
+
+// Send sends message, which may be empty, or else a follow-up if one is due. If
+// isUrgent is false, only the next message repairs its loss. Send must be called
+// again at nextCall, unless that is zero.
+func (s *Sender) Send(now time.Time, message []byte, isUrgent bool, timing Timing, batch *Batch) (nextCall time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.request.count >= minRequestCount && now.Sub(s.request.firstSent) >= pathTimeout+2*s.roundTrip {
+		s.deactivatePath(now, batch)
+	}
+	switch {
+	case len(message) > 0 && (!s.IsActive() || len(s.unacknowledged)+len(message) > maxUnacknowledgedSize):
+		s.writeSegments(message)
+		batch.Counts.Segments++
+	case len(message) > 0:
+		s.sendMessage(now, message, isUrgent, batch)
+	case s.needsFollowUp() && now.Sub(s.lastSent) >= timing.FollowUpDelay:
+		s.followUpCount++
+		s.sendRange(now, s.getRepeatOffset(s.getEnd()), s.getEnd(), !timing.IsLossy || s.followUpCount > 1 || s.request.count > 0, batch)
+		batch.Counts.FollowUps++
+	}
+	if !s.needsFollowUp() {
+		return time.Time{}
+	}
+	return s.lastSent.Add(timing.FollowUpDelay)
+}
+
+func (s *Sender) needsFollowUp() bool {
+	return s.IsActive() && (s.base < s.urgentEnd || s.request.count > 0)
+}
+
+func (s *Sender) sendMessage(now time.Time, message []byte, isUrgent bool, batch *Batch) {
+	start := s.getEnd()
+	s.unacknowledged = append(s.unacknowledged, message...)
+	interval := idleRequestInterval
+	if isUrgent {
+		s.urgentEnd, s.followUpCount, interval = s.getEnd(), 0, activeRequestInterval
+	}
+	if s.request.count > 0 || len(s.unacknowledged) > maxUnacknowledgedSize/4 {
+		interval = requestRetryInterval
+	}
+	// The datagrams of a long message have room for earlier bytes in the first one.
+	firstEnd := start + uint64((len(message)-1)%maxPayloadSize+1)
+	s.sendRange(now, min(start, s.getRepeatOffset(firstEnd)), s.getEnd(), now.Sub(s.request.lastSent) >= interval, batch)
+	copy(s.messageOffsets[:], s.messageOffsets[1:])
+	s.messageOffsets[repeatedMessageCount-1] = start
+}
+
+// getRepeatOffset returns the start of the one datagram that ends at end.
+func (s *Sender) getRepeatOffset(end uint64) uint64 {
+	return max(s.base, s.messageOffsets[0], end-min(end, maxPayloadSize))
+}
+
+// sendRange sends the bytes from start to end, in at least one datagram.
+func (s *Sender) sendRange(now time.Time, start, end uint64, requestsAcknowledgement bool, batch *Batch) {
+	for ; end-start > maxPayloadSize; start += maxPayloadSize {
+		s.appendDatagram(0, start, s.unacknowledged[start-s.base:][:maxPayloadSize], batch)
+	}
+	var flags byte
+	if requestsAcknowledgement {
+		flags = flagRequestsAcknowledgement
+		if s.request.count++; s.request.count == 1 {
+			s.request.firstSent, s.request.offset = now, end
+		}
+		s.request.number, s.request.lastSent = s.sealer.lastNumber+1, now
+	}
+	s.appendDatagram(flags, start, s.unacknowledged[start-s.base:end-s.base], batch)
+	s.lastSent = now
+}
+
+func (s *Sender) appendDatagram(flags byte, offset uint64, payload []byte, batch *Batch) {
+	start := len(batch.buffer)
+	buffer := binary.BigEndian.AppendUint64(append(s.sealer.appendHeader(batch.buffer), flags), offset)
+	batch.buffer = s.sealer.sealPacket(append(buffer, payload...), start)
+	batch.Packets = append(batch.Packets, Packet{slices.Clip(batch.buffer[start:]), s.route})
+}
+
+// FallBack moves the stream to the connection, because the agent has reported silence.
+func (s *Sender) FallBack(now time.Time, batch *Batch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.IsActive() {
+		s.deactivatePath(now, batch)
+	}
+}
+
+func (s *Sender) deactivatePath(now time.Time, batch *Batch) {
+	if now.Sub(s.lastFailure) > 2*maxHoldDown {
+		s.holdDown = 0
+	}
+	s.isActive.Store(false)
+	s.request, s.lastFailure, s.holdDown = request{}, now, min(max(2*s.holdDown, minHoldDown), maxHoldDown)
+	s.writeSegments(nil)
+	batch.Counts.Fallbacks++
+}
+
+// HandleDatagram processes packet, which it overwrites. It ignores one that is not the agent's.
+func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrPort, batch *Batch) (feedback Feedback) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isStarted || source.Addr().Unmap() != s.peerAddress {
+		return feedback
+	}
+	previousNumber := s.opener.highestNumber
+	body, _ := s.opener.openPacket(packet)
+	received, isValid := parseAcknowledgement(body)
+	if !isValid || s.opener.highestNumber == previousNumber ||
+		max(received.offset, received.gapEnd) > s.getEnd() || received.highestNumber > s.sealer.lastNumber || received.lostCount > received.highestNumber {
+		return feedback
+	}
+	if !s.IsActive() {
+		s.validatePath(now, received, source, batch)
+		return feedback
+	}
+	feedback.LostCount = int(max(received.lostCount, s.lostCount) - s.lostCount)
+	s.lostCount = max(received.lostCount, s.lostCount)
+	if s.request.number != 0 && received.highestNumber == s.request.number {
+		s.roundTrip, s.request.number = now.Sub(s.request.lastSent), 0
+		feedback.RoundTrip = s.roundTrip
+	}
+	// An answer without progress leaves the request open, so a path that drops only large datagrams fails too.
+	// An offset below base waits for the connection.
+	if received.offset != s.base || received.offset >= s.request.offset {
+		s.request.count = 0
+	}
+	if received.offset > s.base {
+		s.unacknowledged, s.base = slices.Delete(s.unacknowledged, 0, int(received.offset-s.base)), received.offset
+	}
+	// A report that precedes the last retransmission says nothing about its fate.
+	if received.offset == s.base && received.gapEnd > s.base && received.highestNumber >= s.repairNumber {
+		s.sendRange(now, s.base, received.gapEnd, false, batch)
+		s.repairNumber = s.sealer.lastNumber
+		batch.Counts.Retransmissions++
+	}
+	return feedback
+}
+
+// validatePath activates the path once the agent has acknowledged a datagram of MaxSize.
+func (s *Sender) validatePath(now time.Time, received acknowledgement, source netip.AddrPort, batch *Batch) {
+	switch {
+	case s.probeNumber != 0 && received.highestNumber >= s.probeNumber && source == s.route.Remote:
+		s.roundTrip, s.probeNumber, s.lostCount = now.Sub(s.lastSent), 0, received.lostCount
+		s.request = request{lastSent: now}
+		s.isActive.Store(true)
+	case now.Sub(s.lastFailure) < s.holdDown:
+	default:
+		if s.probeNumber == 0 || source != s.route.Remote {
+			s.route, s.probeNumber = newRoute(s.localAddress, source), s.sealer.lastNumber+1
+		}
+		s.lastSent = now
+		s.appendDatagram(flagPathProbe|flagRequestsAcknowledgement, 0, make([]byte, maxPayloadSize), batch)
+		batch.Counts.PathProbes++
+	}
+}
