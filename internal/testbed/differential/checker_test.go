@@ -1,0 +1,155 @@
+package differential
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// maxWindowFrameCount frames fit in the receive buffer of any socket of ovs-vswitchd, so no queue overflows.
+	maxWindowFrameCount = 64
+	// lateDeliveryTimeout is how long a frame that idle switches have not delivered is awaited before it counts as lost.
+	lateDeliveryTimeout = 5 * time.Second
+)
+
+// statistics counts packets by their predicted outcome.
+type statistics struct {
+	deliveredCount, droppedCount, undeterminedCount int
+	// The next three are parts of deliveredCount.
+	statefulCount, fragmentedCount, duringChangeCount int
+}
+
+// checker sends probes and compares what all interfaces receive with the oracle's predictions.
+type checker struct {
+	*fabric
+	*oracle
+	statistics
+	// permitted counts the copies of each delivery that may still arrive. Entries
+	// outlive their window, because the userspace datapath releases fragments late.
+	permitted map[delivery]int
+	// sent describes the packets by IP identification.
+	sent   map[uint16]sentProbe
+	lastID uint16
+	// phase names what the test is doing, for a failure's message.
+	phase string
+}
+
+type sentProbe struct {
+	probe
+	phase   string
+	outcome string
+	worlds  []world
+}
+
+// checkProbes sends probes, whose order must not matter, and fails the test at the first window with a violation.
+func (c *checker) checkProbes(probes []probe) {
+	for len(probes) > 0 {
+		size, frameCount := 0, 0
+		for ; size < len(probes) && frameCount+probes[size].getFrameCount() <= maxWindowFrameCount; size++ {
+			frameCount += probes[size].getFrameCount()
+		}
+		c.checkWindow(probes[:size])
+		probes = probes[size:]
+	}
+}
+
+func (c *checker) checkWindow(probes []probe) {
+	missing := map[delivery]uint16{}
+	probes = slices.Clone(probes)
+	for index := range probes {
+		c.lastID = max(c.lastID+1, 1)
+		probes[index].id = c.lastID
+		expected := c.predict(probes[index].vif, probes[index].packet)
+		c.sent[c.lastID] = sentProbe{probes[index], c.phase, c.countPrediction(probes[index].packet, expected), c.worlds}
+		for _, frame := range expected.deliveries {
+			c.permitted[frame]++
+			if expected.isRequired {
+				missing[frame] = c.lastID
+			}
+		}
+	}
+	for _, next := range probes {
+		require.NoError(c.t, c.sendPacket(next.vif, next.packet))
+	}
+	violations := map[uint16]string{}
+	for deadline := time.Now().Add(lateDeliveryTimeout); ; time.Sleep(10 * time.Millisecond) {
+		c.waitUntilIdle()
+		for _, received := range c.receiveFrames() {
+			delete(missing, received)
+			if c.permitted[received] == 0 {
+				violations[decodePacketID([]byte(received.frame))] = fmt.Sprintf("UNEXPECTED at %s: %x", c.describeInterface(received.vif), received.frame[:min(len(received.frame), 60)])
+				continue
+			}
+			if c.permitted[received]--; c.permitted[received] == 0 {
+				delete(c.permitted, received)
+			}
+		}
+		if len(missing) == 0 || time.Now().After(deadline) {
+			break
+		}
+	}
+	for frame, id := range missing {
+		if _, exists := violations[id]; !exists {
+			violations[id] = "MISSING at " + c.describeInterface(frame.vif)
+		}
+	}
+	for id, violation := range violations {
+		c.t.Errorf("%s: %s\n%s", c.phase, violation, c.describeHistory(id))
+	}
+	if len(violations) > 0 {
+		c.t.FailNow()
+	}
+}
+
+func (c *checker) countPrediction(p packet, expected prediction) (outcome string) {
+	switch {
+	case len(expected.deliveries) == 0:
+		c.droppedCount++
+		return "must be dropped"
+	case !expected.isRequired:
+		c.undeterminedCount++
+		return fmt.Sprint("may reach ", expected.deliveries[0].vif)
+	}
+	c.deliveredCount++
+	if expected.needsState {
+		c.statefulCount++
+	}
+	if p.getFrameCount() > 1 {
+		c.fragmentedCount++
+	}
+	if len(c.worlds) > 1 {
+		c.duringChangeCount++
+	}
+	return fmt.Sprint("must reach ", expected.deliveries[0].vif)
+}
+
+func (c *checker) describeInterface(v vif) string {
+	w := c.worlds[len(c.worlds)-1]
+	return fmt.Sprintf("%s (iface-id %q: %v)", v, w.bindings[v], w.ports[w.bindings[v]])
+}
+
+// describeHistory lists the packet id and the earlier packets of its connection, in all tenants, without repetitions.
+func (c *checker) describeHistory(id uint16) string {
+	culprit, exists := c.sent[id]
+	if !exists {
+		return "no such IP packet was sent"
+	}
+	var lines []string
+	for earlierID := range id + 1 {
+		earlier := c.sent[earlierID]
+		if earlier.tuple != culprit.tuple && earlier.tuple != culprit.reverse() {
+			continue
+		}
+		w := earlier.worlds[0]
+		line := fmt.Sprintf("  %s: %s from %s (%s, %s) %s", earlier.phase, earlier.kind, earlier.client, earlier.vif,
+			w.bindings[earlier.vif]+" in "+w.ports[w.bindings[earlier.vif]].GetNetwork(), earlier.outcome)
+		if !slices.Contains(lines, line) {
+			lines = append(lines, line)
+		}
+	}
+	return fmt.Sprintf("packet from %s: %s, which %s\n%s", culprit.vif, culprit.packet, culprit.outcome, strings.Join(lines, "\n"))
+}
