@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller"
 	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
 	"github.com/nalora-cloud/holdfast/internal/fastexit"
@@ -86,6 +87,8 @@ func addDirectoryFlags(flags *pflag.FlagSet, dataDirectory, runtimeDirectory *st
 func addTuningFlags(flags *pflag.FlagSet, config *controller.Config) {
 	flags.Int64Var(&config.MaxConcurrentWrites, "max-concurrent-writes", controller.DefaultMaxConcurrentWrites, "refuse Apply calls above this `number` in progress")
 	flags.Int64Var(&config.CheckpointLogBytes, "checkpoint-log-bytes", 0, "least log growth between checkpoints, in `bytes` (default 32 MiB)")
+	flags.DurationVar(&config.FailureTimeout, "failure-timeout", health.DefaultFailureTimeout,
+		"the least silence after which another controller is suspected; 250ms tolerates stalls of 150ms")
 	flags.DurationVar(&config.Tuning.HoldDown, "hold-down", session.DefaultHoldDown, "how long the controller must be current before its agents return")
 	flags.IntVar(&config.Tuning.MessageRate, "message-rate", session.DefaultMessageRate, "`number` of deltas per second above which changes are coalesced")
 	flags.BoolVar(&config.DisableFastElection, "disable-fast-election", false, "for measurements: replace a lost leader only after Raft's election timeout")

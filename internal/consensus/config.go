@@ -31,6 +31,9 @@ type Config struct {
 	// DisableFastElection leaves leader failures to Raft's randomized election
 	// timeout. It exists to measure fast election by itself; see journal/fast-election.md.
 	DisableFastElection bool
+	// FailureTimeout is the silence after which a member is suspected, and HoldDown how long it must
+	// then be healthy after a first fault. Zero means the default of package health.
+	FailureTimeout, HoldDown time.Duration
 	// CheckpointLogBytes is the log growth that triggers a checkpoint, unless a
 	// quarter of the last checkpoint is more; 0 means 32 MiB.
 	CheckpointLogBytes int64

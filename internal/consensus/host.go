@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -23,6 +24,10 @@ const (
 type host struct{ *Node }
 
 func (h host) Send(name string, message schema.Message) bool { return h.transport.Send(name, message) }
+
+func (h host) TakeSegmentCounts(name string) health.SegmentCounts {
+	return h.transport.TakeSegmentCounts(name)
+}
 
 func (h host) Write(write *replica.Write) { h.writes.push(write) }
 

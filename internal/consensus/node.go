@@ -92,6 +92,8 @@ func Start(config Config) (*Node, error) {
 		Handler:     peerHandler{n},
 		Logger:      config.Logger,
 		GetReport:   n.buildReport,
+
+		OnProbesUnsupported: func(name string) { n.submit(func() { n.replica.ReportProbesUnsupported(name) }) },
 	})
 	n.transport.SetMembership(n.GetClusterID(), nil)
 	n.startedAt = time.Now()
@@ -101,6 +103,8 @@ func Start(config Config) (*Node, error) {
 		Random:              rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:              config.Logger,
 		DisableFastElection: config.DisableFastElection,
+		FailureTimeout:      config.FailureTimeout,
+		HoldDown:            config.HoldDown,
 		Seeds:               config.Seeds,
 	}, n.directory.disk, record)
 	n.directory.disk = replica.Disk{}
@@ -196,6 +200,7 @@ func (n *Node) runLoop() (err error) {
 		if leader := n.replica.GetLeader(); leader != n.leader.Load() {
 			n.leader.Store(leader)
 		}
+		n.publishSuspects(n.replica.GetSuspects())
 	}
 }
 

@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/nalora-cloud/holdfast/internal/consensus/health"
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+)
 
 // Suspect is a member that a majority of voters considers silent or degraded.
 type Suspect = health.Suspect
@@ -18,4 +22,12 @@ type suspectList struct {
 func (n *Node) GetSuspects() (suspects []Suspect, changed <-chan struct{}) {
 	list := n.suspects.Load()
 	return list.suspects, list.changed
+}
+
+// publishSuspects runs in the Raft loop.
+func (n *Node) publishSuspects(suspects []Suspect) {
+	if previous := n.suspects.Load(); !slices.Equal(previous.suspects, suspects) {
+		n.suspects.Store(&suspectList{suspects, make(chan struct{})})
+		close(previous.changed)
+	}
 }

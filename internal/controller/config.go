@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/connlimit"
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
@@ -34,7 +36,8 @@ type Config struct {
 
 	// MaxConcurrentWrites is the number of Apply calls in progress above which further ones are refused.
 	MaxConcurrentWrites int64
-	// CheckpointLogBytes and DisableFastElection are those of consensus.Config.
+	// FailureTimeout, CheckpointLogBytes and DisableFastElection are those of consensus.Config.
+	FailureTimeout      time.Duration
 	CheckpointLogBytes  int64
 	DisableFastElection bool
 	Tuning              session.Tuning
@@ -55,6 +58,9 @@ func (c *Config) validate() error {
 	}
 	if c.MaxConcurrentWrites < 1 {
 		return fmt.Errorf("the limit of concurrent writes is %d, expected at least 1", c.MaxConcurrentWrites)
+	}
+	if c.FailureTimeout != 0 && (c.FailureTimeout < health.MinFailureTimeout || c.FailureTimeout > health.MaxFailureTimeout) {
+		return fmt.Errorf("the failure timeout is %v, expected %v to %v", c.FailureTimeout, health.MinFailureTimeout, health.MaxFailureTimeout)
 	}
 	if c.Tuning.HoldDown < 0 || c.Tuning.MessageRate < 0 || c.CheckpointLogBytes < 0 {
 		return errors.New("the hold-down time, the message rate and the checkpoint size must not be negative")

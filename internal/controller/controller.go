@@ -80,6 +80,7 @@ func runOnce(ctx context.Context, config Config) error {
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
 		StateMachine: c.machine, Logger: config.Logger,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
+		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown,
 	})
 	if c.node == nil {
 		return err

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -80,24 +82,31 @@ func findMember(members []consensus.Member, name string) (member consensus.Membe
 // giveUpDrainedLeadership keeps a drained controller from leading while another voter can.
 func (c *controller) giveUpDrainedLeadership(ctx context.Context) {
 	if settings := c.machine.settings.Load(); settings.GetController(c.config.Name).Drained {
-		if successor := chooseSuccessor(c.node.GetStatus(), settings); successor != "" {
+		suspects, _ := c.node.GetSuspects()
+		if successor := chooseSuccessor(c.node.GetStatus(), suspects, settings); successor != "" {
 			c.transferLeadership(ctx, successor)
 		}
 	}
 }
 
-// chooseSuccessor returns the connected, undrained voter with the longest log.
+// chooseSuccessor returns the connected, undrained voter with the longest log. One in its
+// hold-down is the last choice, and one that is failing is none.
 // It returns "" if there is none, or if the node of status does not lead.
-func chooseSuccessor(status consensus.Status, settings *intent.Settings) string {
-	var best consensus.PeerStatus
+func chooseSuccessor(status consensus.Status, suspects []consensus.Suspect, settings *intent.Settings) string {
+	var best, bestSuspect consensus.PeerStatus
 	for _, peer := range status.Peers {
 		member, _ := findMember(status.Members, peer.Name)
-		if member.Voter && member.ID == peer.ID && peer.Connected && peer.Silence < reportTimeout &&
-			peer.MatchIndex > best.MatchIndex && !settings.GetController(peer.Name).Drained {
+		if !member.Voter || member.ID != peer.ID || !peer.Connected || peer.Silence >= reportTimeout || settings.GetController(peer.Name).Drained {
+			continue
+		}
+		suspect, isSuspected := health.FindSuspect(suspects, peer.Name)
+		if !isSuspected && peer.MatchIndex > best.MatchIndex {
 			best = peer
+		} else if suspect.IsRecovering && peer.MatchIndex > bestSuspect.MatchIndex {
+			bestSuspect = peer
 		}
 	}
-	return best.Name
+	return cmp.Or(best.Name, bestSuspect.Name)
 }
 
 func (c *controller) transferLeadership(ctx context.Context, successor string) {

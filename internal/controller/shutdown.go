@@ -28,8 +28,9 @@ func (c *controller) handOver(ctx context.Context) {
 
 func (c *controller) giveUpLeadership(ctx context.Context) {
 	status := c.node.GetStatus()
+	suspects, _ := c.node.GetSuspects()
 	// Without settings no voter counts as drained: a drained leader is better than an election.
-	for _, successor := range []string{chooseSuccessor(status, c.machine.settings.Load()), chooseSuccessor(status, nil)} {
+	for _, successor := range []string{chooseSuccessor(status, suspects, c.machine.settings.Load()), chooseSuccessor(status, suspects, nil)} {
 		if successor != "" {
 			c.transferLeadership(ctx, successor)
 			return

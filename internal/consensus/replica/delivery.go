@@ -51,7 +51,7 @@ func (r *Replica) handleCommittedEntries(message *raftpb.Message) {
 		r.committedIndex = entry.GetIndex()
 		if entry.GetTerm() > r.committedTerm {
 			r.committedTerm = entry.GetTerm()
-			r.requeueSupersededProposals()
+			r.requeueSupersededProposals(r.committedTerm)
 		}
 		decoded := schema.MustDecodeEntry(entry)
 		if decoded.Nonce == r.nonce {
@@ -74,7 +74,7 @@ func (r *Replica) getBacklogAge() time.Duration { return r.now - r.backlogSince 
 
 func (r *Replica) sampleBacklog() {
 	if r.appliedIndex >= r.backlogIndex {
-		r.backlogIndex, r.backlogSince = r.committedIndex, r.now
+		r.backlogIndex, r.backlogSince = max(r.committedIndex, r.deliveredIndex), r.now
 	}
 }
 
@@ -91,14 +91,25 @@ func (r *Replica) restoreCheckpoint(index uint64) {
 
 func (r *Replica) deliverEntries() {
 	// While a checkpoint is being installed, the entries before it may be gone.
-	for r.deliveredIndex >= r.state.CompactedIndex && r.deliveredIndex < r.committedIndex && len(r.taskEndIndexes) < maxTasksInFlight {
-		entries, err := r.readEntries(r.deliveredIndex+1, r.committedIndex+1, maxTaskBytes)
-		if err != nil {
-			panic(fmt.Errorf("read committed entry %d: %w", r.deliveredIndex+1, err))
+	for r.deliveredIndex >= r.state.CompactedIndex && len(r.taskEndIndexes) < maxTasksInFlight {
+		entries := r.takeNextEntries()
+		if len(entries) == 0 {
+			return
 		}
 		r.deliveredIndex += uint64(len(entries))
 		r.submitTask(Task{Entries: entries, Proposals: r.takeCommittedProposals(r.deliveredIndex), HasBacklog: r.getBacklogAge() > backlogThreshold})
 	}
+}
+
+func (r *Replica) takeNextEntries() []*raftpb.Entry {
+	if r.deliveredIndex >= r.committedIndex {
+		return r.takeUnsyncedEntries(r.deliveredIndex + 1)
+	}
+	entries, err := r.readEntries(r.deliveredIndex+1, r.committedIndex+1, maxTaskBytes)
+	if err != nil {
+		panic(fmt.Errorf("read committed entry %d: %w", r.deliveredIndex+1, err))
+	}
+	return entries
 }
 
 // CompleteTask reports that the oldest task in flight has finished.

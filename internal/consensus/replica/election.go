@@ -12,7 +12,8 @@ import (
 // Followers never tick Raft. The timers here replace its election timeout, whose
 // randomness cannot be seeded and whose resolution is one tick.
 const (
-	// leaderSilenceTimeout exceeds a 150 ms stall plus one heartbeat interval.
+	// leaderSilenceTimeout applies without a verdict of the detector, unless FailureTimeout
+	// is longer. It exceeds a 150 ms stall plus one heartbeat interval.
 	leaderSilenceTimeout = 220 * time.Millisecond
 	// slowElectionTimeout is Raft's rule: campaign after one to two such timeouts.
 	slowElectionTimeout = quorumCheckTicks * tickInterval
@@ -44,6 +45,9 @@ type electionState struct {
 	// roundTrip is a moving average of the duration of a ReadIndex round.
 	roundTrip         time.Duration
 	leaderChangeCount uint64
+	// lastCommit is this leader's term and commit index, which last advanced or was complete at lastCommitAt.
+	lastCommit   position
+	lastCommitAt time.Duration
 }
 
 // refreshRole copies Raft's term, role and leader, and reacts to their changes.
@@ -68,7 +72,7 @@ func (r *Replica) refreshRole() {
 
 func (r *Replica) setLeader(leader *peer) {
 	if r.leader != nil {
-		r.previousLeader, r.attemptCount = r.leader, 0
+		r.previousLeader, r.attemptCount, r.leaderLostAt = r.leader, 0, r.now
 		r.limitInflightProposals()
 	}
 	r.leader = leader
@@ -108,7 +112,7 @@ func (r *Replica) runElectionTimers() time.Duration {
 		return never
 	}
 	if r.leader != nil {
-		timeout := leaderSilenceTimeout
+		timeout := max(leaderSilenceTimeout, r.FailureTimeout)
 		if r.DisableFastElection {
 			timeout = slowElectionTimeout
 		}
@@ -132,7 +136,8 @@ func (r *Replica) runElectionTimers() time.Duration {
 // canCampaign is false until the previous attempt's sync has completed, which
 // adapts the rate of attempts to the disk.
 func (r *Replica) canCampaign() bool {
-	return r.isVotingMember() && r.durableState.Term == r.term && !r.isLogBelowFloor() && r.getWriteAge() < diskStallTimeout
+	return r.isVotingMember() && r.durableState.Term == r.term && !r.isLogBelowFloor() && r.getWriteAge() < diskStallTimeout &&
+		!r.isBarredFromElection(r.self)
 }
 
 func (r *Replica) isVotingMember() bool {
@@ -177,11 +182,11 @@ func (r *Replica) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(r.Random.Int64N(int64(limit) + 1))
 }
 
-// getRank counts the voters that campaign before candidate. The lost leader is last.
+// getRank counts the voters that campaign before candidate. The lost leader and the suspects are last.
 func (r *Replica) getRank(candidate *peer) (rank int) {
 	for _, p := range r.peers {
-		if p.isVoter && p != candidate && p != r.previousLeader && !p.isDisconnected &&
-			(p.name < candidate.name || candidate == r.previousLeader) {
+		if p.isVoter && p != candidate && p != r.previousLeader && !p.isDisconnected && !r.isSuspected(p) &&
+			(p.name < candidate.name || candidate == r.previousLeader || r.isSuspected(candidate)) {
 			rank++
 		}
 	}
@@ -239,7 +244,7 @@ func (r *Replica) admitPreVote(from *peer, message *raftpb.Message, candidateEnd
 		from.heldPreVote, from.heldPreVoteAt = message, r.now
 		return false
 	}
-	if candidateEnd.isBefore(r.voteFloor) {
+	if candidateEnd.isBefore(r.voteFloor) || r.isBarredFromElection(from) {
 		return false
 	}
 	// With this, a majority has persisted term t before anyone campaigns for t+1.

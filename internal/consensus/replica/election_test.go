@@ -62,10 +62,12 @@ func TestFailoverDuration(t *testing.T) {
 		sync, roundTrip        time.Duration
 		isSilent, isSlow       bool
 		medianLimit, worstCase time.Duration
+		// extraTrials narrows the sampling error of a median that is close to its limit.
+		extraTrials uint64
 	}{
 		{sync: ms / 2, roundTrip: ms / 5, medianLimit: 5 * ms, worstCase: 20 * ms},
 		{sync: 2 * ms, roundTrip: 2 * ms, medianLimit: 25 * ms, worstCase: 60 * ms},
-		{sync: 10 * ms, roundTrip: 2 * ms, medianLimit: 60 * ms, worstCase: 150 * ms},
+		{sync: 10 * ms, roundTrip: 2 * ms, medianLimit: 60 * ms, worstCase: 150 * ms, extraTrials: 4 * trialCount},
 		{sync: 20 * ms, roundTrip: 2 * ms, medianLimit: 110 * ms, worstCase: 250 * ms},
 		{sync: ms / 2, roundTrip: ms / 5, isSilent: true, medianLimit: 230 * ms, worstCase: 250 * ms},
 		{sync: 10 * ms, roundTrip: 2 * ms, isSilent: true, medianLimit: 280 * ms, worstCase: 380 * ms},
@@ -73,7 +75,7 @@ func TestFailoverDuration(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("sync=%v,round_trip=%v,silent=%t,slow=%t", c.sync, c.roundTrip, c.isSilent, c.isSlow), func(t *testing.T) {
 			var outages []time.Duration
-			for seed := range trialCount {
+			for seed := range trialCount + c.extraTrials {
 				s, leader, followers := startSimulation(t, seed, func(s *simulation) {
 					s.syncDuration, s.oneWayDelay, s.disableFastElection = c.sync, c.roundTrip/2, c.isSlow
 				})

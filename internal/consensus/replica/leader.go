@@ -18,6 +18,9 @@ const (
 	// writeTimePerByte, which is 33 MB/s, keeps a large entry from looking like a stall.
 	writeTimePerByte     = 30 * time.Nanosecond
 	leaderBacklogTimeout = time.Second
+	// A leader steps down once its oldest uncommitted append has waited for commitStallTimeout, plus its transfer at 1 MB/s.
+	commitStallTimeout = 2 * time.Second
+	commitTimePerByte  = time.Microsecond
 )
 
 func (r *Replica) tickLeader() {
@@ -32,6 +35,7 @@ func (r *Replica) tickLeader() {
 	r.processReady()
 	r.isTicking = false
 	r.checkDiskStall()
+	r.checkCommitStall()
 	r.checkBacklog()
 	r.reconcileMembership()
 }
@@ -69,6 +73,33 @@ func (r *Replica) checkDiskStall() {
 		return
 	}
 	r.Logger.Error("disk is stalled", "write_age", age)
+	r.stepDown()
+}
+
+// checkCommitStall steps down a leader whose heartbeats arrive and whose entries do not. It
+// keeps the cluster live without a verdict, as when too few voters run a release with probes.
+func (r *Replica) checkCommitStall() {
+	if r.role != raft.StateLeader {
+		return
+	}
+	commit := position{r.term, r.state.CommitIndex}
+	if commit != r.lastCommit || r.state.CommitIndex >= r.log.lastIndex {
+		r.lastCommit, r.lastCommitAt = commit, r.now
+		return
+	}
+	age := r.now - r.lastCommitAt
+	if age < commitStallTimeout || r.chooseSuccessor() == nil {
+		return
+	}
+	entries, _ := r.readEntries(r.state.CommitIndex+1, r.log.lastIndex+1, maxAppendBytes)
+	size := schema.Message{Raft: &raftpb.Message{Entries: entries}}.GetPayloadSize()
+	if age > commitStallTimeout+time.Duration(size)*commitTimePerByte {
+		r.Logger.Error("entries do not reach a majority", "commit_age", age)
+		r.stepDown()
+	}
+}
+
+func (r *Replica) stepDown() {
 	// The first check marks every peer inactive, and the second finds no quorum.
 	for range 2 {
 		r.stepRaft(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
@@ -81,7 +112,7 @@ func (r *Replica) checkBacklog() {
 	if r.role != raft.StateLeader || r.getBacklogAge() < leaderBacklogTimeout {
 		return
 	}
-	if successor := r.chooseSuccessor(); successor != nil && !r.hasRecentBacklog(successor) {
+	if successor := r.chooseSuccessor(); successor != nil && !r.hasRecentBacklog(successor) && !r.isSuspected(successor) {
 		r.startTransfer(successor.name)
 	}
 }
@@ -90,17 +121,23 @@ func (r *Replica) checkBacklog() {
 // that is slow on every member must not move leadership to the first that finishes it.
 func (r *Replica) hasRecentBacklog(p *peer) bool { return r.now < p.backlogExpiresAt }
 
-// chooseSuccessor returns a responsive voter, or nil. It prefers one without a backlog, then the longest log.
+// chooseSuccessor returns a responsive voter, or nil. It prefers one that is neither suspected
+// nor has a backlog, then the longest log.
 func (r *Replica) chooseSuccessor() (successor *peer) {
-	successorHasBacklog, longestMatch := false, uint64(0)
+	bestPenalty, longestMatch := 0, uint64(0)
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == r.self.id || progress.IsLearner || !r.isResponsive(id) {
 			return
 		}
 		p := r.peersByID[id]
-		hasBacklog := r.hasRecentBacklog(p)
-		if successor == nil || (successorHasBacklog && !hasBacklog) || (successorHasBacklog == hasBacklog && progress.Match > longestMatch) {
-			successor, successorHasBacklog, longestMatch = p, hasBacklog, progress.Match
+		penalty := 0
+		if r.isSuspected(p) {
+			penalty = 2
+		} else if r.hasRecentBacklog(p) {
+			penalty = 1
+		}
+		if successor == nil || penalty < bestPenalty || (penalty == bestPenalty && progress.Match > longestMatch) {
+			successor, bestPenalty, longestMatch = p, penalty, progress.Match
 		}
 	})
 	return successor

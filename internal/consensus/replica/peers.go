@@ -29,6 +29,8 @@ type peer struct {
 	// respondedAt is the time of the last response to this leader in respondedTerm.
 	respondedAt   time.Duration
 	respondedTerm uint64
+	// Until burstEndsAt, a heartbeat response before nextHeartbeatResponseAt is dropped.
+	burstEndsAt, nextHeartbeatResponseAt time.Duration
 
 	// heldAppend and heldAcknowledgement absorb the messages that follow them.
 	heldAppend          *raftpb.Message
@@ -113,6 +115,7 @@ func (r *Replica) ReportConnected(name string) {
 func (r *Replica) ReportDisconnected(name string) {
 	p := r.getPeer(name)
 	p.isDisconnected, p.respondedTerm = true, 0
+	r.detector.ReportDisconnected(name)
 	if p == r.leader && p != r.self && !r.DisableFastElection {
 		r.forgetLeader("its connection closed")
 	}
@@ -129,6 +132,7 @@ func (r *Replica) ReportSendFailure(name string) {
 }
 
 func (r *Replica) sendControl(to *peer, control *schema.Control) bool {
+	r.recordTransfer(schema.Message{Control: control})
 	return r.Host.Send(to.name, schema.Message{Control: control})
 }
 
@@ -139,6 +143,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgSnap:
+		r.checkpointSendCount++
 		r.Host.SendCheckpoint(to.name, message)
 	case raftpb.MsgApp:
 		// A retired ID shares its name with the learner that replaces it. Its
@@ -159,6 +164,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 }
 
 func (r *Replica) transmit(to *peer, message *raftpb.Message) {
+	r.recordTransfer(schema.Message{Raft: message})
 	if !r.Host.Send(to.name, schema.Message{Raft: message}) && message.GetType() == raftpb.MsgApp && r.role == raft.StateLeader {
 		r.raft.ReportUnreachable(message.GetTo())
 	}

@@ -182,10 +182,10 @@ func (r *Replica) takeCommittedProposals(lastIndex uint64) []*Proposal {
 	return taken
 }
 
-// requeueSupersededProposals retries the attempts of terms before committedTerm.
+// requeueSupersededProposals retries the attempts of terms before that of a committed entry.
 // Terms never decrease along the log, so those attempts can no longer commit.
-func (r *Replica) requeueSupersededProposals() {
-	superseded := r.takeInflightProposals(func(p *Proposal) bool { return p.term < r.committedTerm })
+func (r *Replica) requeueSupersededProposals(committedTerm uint64) {
+	superseded := r.takeInflightProposals(func(p *Proposal) bool { return p.term < committedTerm })
 	r.queued = append(superseded, r.queued...)
 }
 

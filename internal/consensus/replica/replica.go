@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -37,6 +38,7 @@ const (
 
 // Host performs a replica's I/O. No method may block or call the replica.
 type Host interface {
+	health.Host
 	// Send queues message for the member called name, at most once. It returns
 	// false if the message was dropped and can never arrive.
 	Send(name string, message schema.Message) bool
@@ -64,6 +66,8 @@ type Config struct {
 	Random              *rand.Rand
 	Logger              *slog.Logger
 	DisableFastElection bool
+	// FailureTimeout and HoldDown are those of health.Config.
+	FailureTimeout, HoldDown time.Duration
 	// Seeds are the configured peer addresses. The host reports their answers with ReportDiscovery.
 	Seeds []string
 }
@@ -102,6 +106,7 @@ type Replica struct {
 	batchState
 	readState
 	recoveryState
+	suspicionState
 }
 
 // New returns a replica at time 0. It takes ownership of disk. record is nil
@@ -110,6 +115,9 @@ func New(config Config, disk Disk, record *Record) *Replica {
 	r := &Replica{Config: config, nonce: config.Random.Uint64() | 1}
 	r.peersByName, r.peersByID = map[string]*peer{}, map[uint64]*peer{}
 	r.self = r.getPeer(config.Name)
+	r.detector = health.New(health.Config{
+		Name: config.Name, Host: config.Host, Nonce: r.nonce, FailureTimeout: config.FailureTimeout, HoldDown: config.HoldDown,
+	})
 	r.state, r.log = disk.State, disk.Log
 	r.state.Name = config.Name
 	r.durableState = r.state.CloneVT()
@@ -156,7 +164,8 @@ func (r *Replica) Flush() (deadline time.Duration) {
 		r.expireReads()
 		r.tickRecovery()
 	}
-	wakeAt := min(r.nextTickAt, r.runElectionTimers())
+	wakeAt := min(r.nextTickAt, r.runDetector(), r.runElectionTimers())
+	r.deliverEntries() // It may requeue proposals.
 	r.dispatchProposals()
 	r.startReadRound(isTick)
 	wakeAt = min(wakeAt, r.appendBatch(), r.confirmReads())
@@ -249,6 +258,11 @@ func (r *Replica) processReady() {
 // Receive handles a validated message from the member called name. For a
 // snapshot message, the checkpoint must already be durable.
 func (r *Replica) Receive(name string, message schema.Message) {
+	if message.IsHealthProbe() {
+		r.detector.Receive(r.realNow, name, message.Control)
+		return
+	}
+	r.recordTransfer(message)
 	from := r.getPeer(name)
 	if from == r.self {
 		return
@@ -299,6 +313,9 @@ func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
 			if !r.isPlausibleResponse(message) {
 				return
 			}
+			if r.isSurplusResponse(from, message) {
+				return
+			}
 			from.respondedAt, from.respondedTerm = r.now, r.term
 		}
 	default:
@@ -324,6 +341,9 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 	if message.GetTerm() == r.resignedTerm {
 		return false // Overtaken by the resignation, which uses another connection.
 	}
+	if r.isDeposed(message.GetTerm()) {
+		return false
+	}
 	// A heartbeat's commit index never exceeds what this member acknowledged.
 	if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.log.lastIndex {
 		r.markDiskLost(fmt.Sprintf("it acknowledged index %d but its log ends at %d", message.GetCommit(), r.log.lastIndex))
@@ -334,6 +354,22 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 		return false
 	}
 	return true
+}
+
+// isSurplusResponse thins out the burst of heartbeat responses from a member that was paused.
+// Raft would answer each with an append of maxAppendBytes, which stalls the leader.
+func (r *Replica) isSurplusResponse(from *peer, message *raftpb.Message) bool {
+	if r.now-from.respondedAt > leaderSilenceTimeout && from.respondedAt != 0 {
+		from.burstEndsAt = r.now + leaderSilenceTimeout
+	}
+	if message.GetType() != raftpb.MsgHeartbeatResp || r.now >= from.burstEndsAt {
+		return false
+	}
+	if r.now < from.nextHeartbeatResponseAt {
+		return true
+	}
+	from.nextHeartbeatResponseAt = r.now + confirmationInterval
+	return false
 }
 
 // isPlausibleResponse rejects an acknowledgement of something never sent, on which Raft would panic.

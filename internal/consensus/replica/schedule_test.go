@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -244,6 +245,13 @@ func newSchedule(seed uint64, rule wrongRule) *schedule {
 	s.syncDuration = []time.Duration{500, 2000, 20000}[s.random.IntN(3)] * time.Microsecond
 	s.lossRate = []float64{0, 0, 0.02, 0.2}[s.random.IntN(4)]
 	s.disableFastElection = s.random.IntN(10) == 0
+	// Probes are most of a schedule's events, so only some schedules run the real detector.
+	switch seed / 8 % 4 {
+	case 1, 2:
+		s.startWrongVerdicts(seed)
+	case 3:
+		s.getVerdicts = func(*simulatedNode) []health.Suspect { return nil }
+	}
 	return s
 }
 

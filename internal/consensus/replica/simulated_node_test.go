@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -57,6 +58,8 @@ type simulatedNode struct {
 	startCount int
 	// isForked exempts the node from the comparison with the history.
 	isForked bool
+	// extraSyncDuration makes this node's disk slow.
+	extraSyncDuration time.Duration
 
 	process
 }
@@ -92,8 +95,11 @@ func (n *simulatedNode) start() {
 	n.replica = New(Config{
 		Name: n.name, Host: n, Logger: n.logger.With("node", n.name), DisableFastElection: n.disableFastElection,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)),
-		Seeds:  n.seeds,
+		Seeds:  n.seeds, FailureTimeout: n.failureTimeout,
 	}, disk, n.record)
+	if n.getVerdicts != nil {
+		n.replica.overrideSuspects = func() []health.Suspect { return n.getVerdicts(n) }
+	}
 	if n.hasBlindWitnesses {
 		n.replica.discoveryEndsAt = 0
 		n.replica.witnessState = witnessState{Witnesses{ExpectedCount: 1, PresentedCount: 1}, never}
@@ -186,7 +192,14 @@ func (n *simulatedNode) Send(name string, message schema.Message) bool {
 		return false
 	}
 	hasCluster := n.replica.state.ClusterId != ""
-	n.transmit(n, to, func() {
+	transmit := n.transmit
+	if message.IsHealthProbe() {
+		transmit = n.transmitProbe
+	}
+	if n.getLink(n, to).dropsLargePackets && (message.IsBulk() || message.Control.GetPaddedProbe() != nil) {
+		return true
+	}
+	transmit(n, to, func() {
 		if (hasCluster && to.replica.state.ClusterId != "") || message.Control.GetProbe() != nil || message.Control.GetReport() != nil {
 			to.replica.Receive(n.name, n.rule.alterMessage(n, to, message))
 		}
@@ -211,7 +224,7 @@ func (n *simulatedNode) startSync() {
 		return
 	}
 	n.isSyncing = true
-	n.scheduleStep(max(0, n.diskStalledUntil-n.now)+n.addJitter(n.syncDuration), func() {
+	n.scheduleStep(max(0, n.diskStalledUntil-n.now)+n.addJitter(n.syncDuration+n.extraSyncDuration), func() {
 		for _, write := range n.pendingWrites[:writeCount] {
 			n.disk = n.disk.withWrite(write)
 		}
@@ -276,6 +289,10 @@ func (n *simulatedNode) Load(load *Load) {
 		n.replica.CompleteLoad(load)
 	})
 }
+
+func (n *simulatedNode) TakeSegmentCounts(string) health.SegmentCounts { return health.SegmentCounts{} }
+
+func (n *simulatedNode) GetCPUTime() time.Duration { return 0 }
 
 func (n *simulatedNode) SetMembership(string, *schema.Membership) {}
 

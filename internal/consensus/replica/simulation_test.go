@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -26,9 +27,12 @@ type simulation struct {
 	oneWayDelay, syncDuration time.Duration
 	lossRate                  float64
 	disableFastElection       bool
+	failureTimeout            time.Duration
 	rule                      wrongRule
 	// hasBlindWitnesses lets every recovery proceed at once on receipts that miss every write.
 	hasBlindWitnesses bool
+	// getVerdicts, if set, replaces the detector of every node.
+	getVerdicts func(*simulatedNode) []health.Suspect
 
 	// history holds every entry that any state machine has applied.
 	history      map[uint64]appliedEntry
@@ -46,10 +50,12 @@ type appliedEntry struct {
 
 // link is one direction between two nodes. It keeps messages in order.
 type link struct {
-	isBlocked     bool
-	extraDelay    time.Duration
-	lastArrivalAt time.Duration
-	messageCount  int
+	isBlocked          bool
+	dropsLargePackets  bool
+	extraDelay         time.Duration
+	lastArrivalAt      time.Duration
+	lastProbeArrivalAt time.Duration
+	messageCount       int
 }
 
 type event struct {
@@ -146,6 +152,17 @@ func (s *simulation) transmit(from, to *simulatedNode, deliver func()) bool {
 	l.lastArrivalAt = max(l.lastArrivalAt, s.now+l.extraDelay+s.addJitter(s.oneWayDelay))
 	s.schedule(l.lastArrivalAt-s.now, func() { to.runStep(deliver) })
 	return true
+}
+
+// transmitProbe is transmit for health probes. It draws no random number, so the
+// rest of a schedule is the same with and without them. TCP would repeat a lost probe.
+func (s *simulation) transmitProbe(from, to *simulatedNode, deliver func()) bool {
+	l := s.getLink(from, to)
+	if !l.isBlocked {
+		l.lastProbeArrivalAt = max(l.lastProbeArrivalAt, s.now+l.extraDelay+s.oneWayDelay)
+		s.schedule(l.lastProbeArrivalAt-s.now, func() { to.runStep(deliver) })
+	}
+	return !l.isBlocked
 }
 
 // partition blocks both directions between side and the other nodes, and opens all other links.

@@ -56,7 +56,7 @@ func (r *Replica) GetStatus() Status {
 		Term:              r.term,
 		FirstIndex:        r.log.compactedIndex + 1,
 		LastIndex:         r.log.lastIndex,
-		CommitIndex:       r.committedIndex,
+		CommitIndex:       max(r.committedIndex, r.deliveredIndex),
 		AppliedIndex:      r.appliedIndex,
 		CheckpointIndex:   r.durableState.CheckpointIndex,
 		LeaderChangeCount: r.leaderChangeCount,

@@ -192,6 +192,7 @@ func (r *Replica) RecordCheckpoint(index, term uint64) {
 
 // ReportCheckpointSent reports the end of the SendCheckpoint call for member id.
 func (r *Replica) ReportCheckpointSent(id uint64, succeeded bool) {
+	r.checkpointSendCount--
 	if r.raft == nil {
 		return
 	}

@@ -20,6 +20,11 @@ func (m Message) IsBulk() bool {
 	return m.Raft.GetType() == raftpb.MsgApp || m.Control.GetRelay() != nil
 }
 
+// IsHealthProbe reports whether the message is for the failure detector.
+func (m Message) IsHealthProbe() bool {
+	return m.Control.GetHealthProbe() != nil || m.Control.GetPaddedProbe() != nil
+}
+
 // GetPayloadSize returns the bytes of entries and commands in the message.
 func (m Message) GetPayloadSize() (size int) {
 	for _, entry := range m.Raft.GetEntries() {

@@ -110,10 +110,15 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 		return err
 	}
 	key := streamKey{name, hello.Lane}
-	t.registerStream(key, conn.Conn, hello.PeerAddress)
-	t.Handler.ReportConnected(name)
+	t.registerStream(key, conn.Conn, hello)
+	if key.lane != paddedLane {
+		t.Handler.ReportConnected(name)
+	}
+	if !hello.AcceptsHealthProbes && t.OnProbesUnsupported != nil {
+		t.OnProbesUnsupported(name)
+	}
 	defer func() {
-		if t.unregisterStream(key, conn.Conn) {
+		if t.unregisterStream(key, conn.Conn) && key.lane != paddedLane {
 			t.Handler.ReportDisconnected(name)
 		}
 	}()
@@ -140,15 +145,18 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 	}
 }
 
-func (t *Transport) registerStream(key streamKey, conn *tls.Conn, peerAddress string) {
+func (t *Transport) registerStream(key streamKey, conn *tls.Conn, hello *schema.Hello) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if previous := t.inboundStreams[key]; previous != nil {
 		previous.Close()
 	}
 	t.inboundStreams[key] = conn.NetConn()
-	if key.lane == controlLane && peerAddress != "" {
-		t.advertisedAddresses[key.name] = peerAddress
+	if key.lane == controlLane {
+		t.acceptsProbes[key.name] = hello.AcceptsHealthProbes
+		if hello.PeerAddress != "" {
+			t.advertisedAddresses[key.name] = hello.PeerAddress
+		}
 	}
 	// The peer is up, so the reverse stream need not wait for its redial delay.
 	if s := t.getSender(key); s != nil {
@@ -166,6 +174,7 @@ func (t *Transport) unregisterStream(key streamKey, conn *tls.Conn) bool {
 	delete(t.inboundStreams, key)
 	if key.lane == controlLane {
 		delete(t.advertisedAddresses, key.name)
+		delete(t.acceptsProbes, key.name)
 	}
 	return true
 }

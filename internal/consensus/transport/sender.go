@@ -29,17 +29,17 @@ type sender struct {
 	isConnected bool
 	queue       []schema.Message
 	queuedBytes int
+	counter     segmentCounter
 }
 
 // Send queues message without blocking. It returns false if the message was
 // dropped, because there is no connection or its queue is full.
 func (t *Transport) Send(name string, message schema.Message) bool {
-	key := streamKey{name, controlLane}
-	if message.IsBulk() {
-		key.lane = bulkLane
-	}
+	var s *sender
 	t.mutex.Lock()
-	s := t.getSender(key)
+	if lane, isAccepted := t.chooseLane(name, message); isAccepted {
+		s = t.getSender(streamKey{name, lane})
+	}
 	t.mutex.Unlock()
 	return s != nil && s.enqueue(message)
 }
@@ -100,6 +100,9 @@ func (s *sender) findAddressOrStop() string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	address := t.findAddress(s.key.name)
+	if s.key.lane == paddedLane && !t.acceptsProbes[s.key.name] {
+		address = ""
+	}
 	if address == "" {
 		delete(t.senders, s.key)
 	}
@@ -115,7 +118,9 @@ func (s *sender) run() {
 		if err == nil {
 			connectedAt := time.Now()
 			err = s.stream(conn)
-			t.Handler.ReportSendFailure(s.key.name)
+			if s.key.lane != paddedLane {
+				t.Handler.ReportSendFailure(s.key.name)
+			}
 			if time.Since(connectedAt) > maxRedialDelay {
 				delay, lastError = minRedialDelay, ""
 			}
@@ -145,6 +150,7 @@ func (s *sender) stream(conn connection) error {
 		_, err := conn.Read(make([]byte, 1))
 		cancel(errors.Join(errors.New("peer closed the connection"), err))
 	})
+	segmentPadding := s.watchSocket(conn)
 	messages := s.swapQueue(nil, true)
 	defer s.swapQueue(nil, false)
 
@@ -160,6 +166,9 @@ func (s *sender) stream(conn connection) error {
 		}
 		var err error
 		for i, message := range messages {
+			if probe := message.Control.GetPaddedProbe(); probe != nil {
+				probe.Padding = segmentPadding
+			}
 			if buffer, err = appendFrame(buffer, message); err == nil && (len(buffer) >= bufferSize || i == len(messages)-1) {
 				_, err = conn.Write(buffer)
 				buffer = buffer[:0]

@@ -2,7 +2,8 @@
 //
 // A member dials two one-way streams to each peer: one for appends and relayed
 // proposals, and one for everything else, so that a large entry never delays a
-// heartbeat. A message is delivered at most once.
+// heartbeat. A third carries padded probes, which test the path's MTU and must not
+// wait behind an entry. A message is delivered at most once.
 package transport
 
 import (
@@ -53,6 +54,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// GetReport, if set, describes the replica in the answer to a discovery. It may block.
 	GetReport func() *schema.Report
+	// OnProbesUnsupported, if set, is called when a peer that lacks health probes connects. It may block.
+	OnProbesUnsupported func(name string)
 }
 
 // Transport is one member's connections. It is safe for concurrent use.
@@ -73,6 +76,8 @@ type Transport struct {
 	// inboundNames has the peer of every accepted connection.
 	inboundNames map[net.Conn]string
 	revokedNames []string
+	// acceptsProbes has the connected peers that understand health probes.
+	acceptsProbes map[string]bool
 }
 
 type streamKey struct {
@@ -83,6 +88,7 @@ type streamKey struct {
 const (
 	controlLane = iota
 	bulkLane
+	paddedLane
 	laneCount
 )
 
@@ -95,6 +101,7 @@ func New(config Config) *Transport {
 		senders:             map[streamKey]*sender{},
 		inboundStreams:      map[streamKey]net.Conn{},
 		inboundNames:        map[net.Conn]string{},
+		acceptsProbes:       map[string]bool{},
 	}
 }
 
@@ -151,6 +158,8 @@ func (t *Transport) buildHello(purpose schema.Purpose, lane uint32) schema.Messa
 		Purpose:     purpose,
 		Lane:        lane,
 		PeerAddress: t.membership.FindMember(t.name).GetPeerAddress(),
+
+		AcceptsHealthProbes: true,
 	}}}}
 }
 

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// A verdict only makes a replica drop messages, delay its campaign or transfer its
+// leadership, each for a bounded time. Raft is safe under all three, and a wrong
+// verdict that persists costs two elections per depositionInterval.
+const (
+	// depositionTimeout is how long a follower ignores a suspected leader while no other is elected.
+	depositionTimeout = 250 * time.Millisecond
+	// Within depositionInterval a replica tries to replace at most two leaders, each of them once.
+	depositionInterval = 3 * time.Second
+	// suspectCampaignDelay is how long the other voters have to elect one of themselves.
+	suspectCampaignDelay = 300 * time.Millisecond
+
+	// A member is transferring for transferMemory after a message of largeMessageBytes.
+	largeMessageBytes = maxAppendBytes / 2
+	transferMemory    = 500 * time.Millisecond
+)
+
+type suspicionState struct {
+	detector *health.Detector
+	// watchedMembership is the one that detector has.
+	watchedMembership *schema.Membership
+	suspects          []health.Suspect
+	// overrideSuspects, which only simulations set, replaces the detector's verdicts.
+	overrideSuspects func() []health.Suspect
+
+	// The leader of deposedTerm is ignored for depositionTimeout from deposedAt.
+	deposedTerm  uint64
+	deposedAt    time.Duration
+	leaderLostAt time.Duration
+	// attempts are the last two attempts to replace a leader, oldest first.
+	attempts [2]replacementAttempt
+
+	transferringUntil   time.Duration
+	checkpointSendCount int
+}
+
+type replacementAttempt struct {
+	term      uint64
+	expiresAt time.Duration
+}
+
+// GetSuspects returns the suspected members, sorted by name. The slice is never modified.
+func (r *Replica) GetSuspects() []health.Suspect { return r.suspects }
+
+// ReportProbesUnsupported reports that the member called name runs a release without health probes.
+func (r *Replica) ReportProbesUnsupported(name string) { r.detector.Forget(name) }
+
+// runDetector acts on the current verdicts, and returns the time of its next deadline.
+func (r *Replica) runDetector() time.Duration {
+	if r.overrideSuspects != nil {
+		r.setSuspects(r.overrideSuspects())
+		r.replaceSuspectedLeader()
+		return never
+	}
+	if r.watchedMembership != r.newestMembership {
+		r.watchedMembership = r.newestMembership
+		r.detector.SetMembers(r.newestMembership.GetMembers())
+	}
+	deadline := r.detector.Advance(r.realNow, r.measureProgress)
+	r.setSuspects(r.detector.GetSuspects())
+	r.replaceSuspectedLeader()
+	return r.now + deadline - r.realNow
+}
+
+func (r *Replica) measureProgress() health.Progress {
+	r.sampleBacklog()
+	return health.Progress{
+		SyncDelay: r.getWriteAge(), ApplyDelay: r.getBacklogAge(),
+		IsTransferring: r.now < r.transferringUntil || r.checkpointSendCount > 0,
+		CanVote:        r.raft != nil && r.isVotingMember(),
+	}
+}
+
+// recordTransfer notes a message that was sent or received.
+func (r *Replica) recordTransfer(message schema.Message) {
+	if message.GetPayloadSize() >= largeMessageBytes {
+		r.transferringUntil = r.now + transferMemory
+	}
+}
+
+func (r *Replica) setSuspects(suspects []health.Suspect) {
+	for _, suspect := range suspects {
+		if previous, _ := health.FindSuspect(r.suspects, suspect.Name); previous.Cause != suspect.Cause {
+			r.Logger.Warn("member is suspected", "member", suspect.Name, "cause", suspect.Cause)
+		}
+	}
+	for _, previous := range r.suspects {
+		if _, found := health.FindSuspect(suspects, previous.Name); !found {
+			r.Logger.Info("member is no longer suspected", "member", previous.Name)
+		}
+	}
+	r.suspects = suspects
+}
+
+func (r *Replica) isSuspected(p *peer) bool {
+	_, found := health.FindSuspect(r.suspects, p.name)
+	return found
+}
+
+// replaceSuspectedLeader transfers the leadership if only the leader's disk or state machine
+// is at fault. A transfer would cross its link and wait for its CPU, so otherwise the followers elect.
+func (r *Replica) replaceSuspectedLeader() {
+	if r.leader == nil || len(r.suspects) == 0 || r.DisableFastElection {
+		return
+	}
+	suspect, found := health.FindSuspect(r.suspects, r.leader.name)
+	if !found || suspect.IsRecovering {
+		return
+	}
+	if r.now < r.attempts[0].expiresAt || (r.attempts[1].term == r.term && r.now < r.attempts[1].expiresAt) {
+		return
+	}
+	attempts := [2]replacementAttempt{r.attempts[1], {r.term, r.now + depositionInterval}}
+	canTransfer := suspect.Cause == health.CauseSlowDisk || suspect.Cause == health.CauseSlowApply
+	switch {
+	case r.leader == r.self && canTransfer:
+		if successor := r.chooseSuccessor(); successor != nil && !r.isSuspected(successor) {
+			r.attempts = attempts
+			r.startTransfer(successor.name)
+		}
+	case r.leader != r.self && r.self.isVoter && !canTransfer:
+		r.attempts, r.deposedTerm, r.deposedAt = attempts, r.term, r.now
+		r.forgetLeader("it is suspected: " + string(suspect.Cause))
+	}
+}
+
+// isDeposed reports whether the messages of the leader of term are ignored, so that this replica can vote.
+func (r *Replica) isDeposed(term uint64) bool {
+	return term == r.deposedTerm && r.now-r.deposedAt < depositionTimeout
+}
+
+// isBarredFromElection reports whether candidate must leave the election to the voters that are not suspected.
+func (r *Replica) isBarredFromElection(candidate *peer) bool {
+	if !r.isSuspected(candidate) || r.role == raft.StateLeader || r.now-r.leaderLostAt >= suspectCampaignDelay {
+		return false
+	}
+	return hasMajority(r.voterSets, func(id uint64) bool {
+		p := r.peersByID[id]
+		return p != nil && p != r.previousLeader && !p.isDisconnected && !r.isSuspected(p)
+	})
+}

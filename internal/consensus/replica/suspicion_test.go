@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+)
+
+// startWrongVerdicts replaces the detectors with verdicts that have nothing to do with the faults, and
+// never end. Each node learns of them late, by up to 300 ms, and one in four makes up its own.
+func (s *simulation) startWrongVerdicts(seed uint64) {
+	const period = 400 * time.Millisecond
+	causes := []health.Cause{health.CauseSilent, health.CauseSlowLink, health.CauseSlowDisk}
+	type key struct {
+		node  *simulatedNode
+		round time.Duration
+	}
+	verdicts := map[key][]health.Suspect{}
+	s.getVerdicts = func(n *simulatedNode) []health.Suspect {
+		index := uint64(slices.Index(s.nodes, n))
+		round := (s.now + time.Duration((seed+index)%4)*100*time.Millisecond) / period
+		suspects, exists := verdicts[key{n, round}]
+		if exists {
+			return suspects
+		}
+		random := rand.New(rand.NewPCG(seed, uint64(round)))
+		if (seed+index+uint64(round))%4 == 0 {
+			random = rand.New(rand.NewPCG(seed+index+1, uint64(round)))
+		}
+		for _, other := range s.nodes {
+			if random.IntN(4) == 0 {
+				suspects = append(suspects, health.Suspect{Name: other.name, Cause: causes[random.IntN(len(causes))], IsRecovering: random.IntN(3) == 0})
+			}
+		}
+		verdicts[key{n, round}] = suspects
+		return suspects
+	}
+}
+
+// startSettledSimulation is startSimulation under load, once the detectors have measured the jitter.
+func startSettledSimulation(t *testing.T, seed uint64, configure func(*simulation)) (s *simulation, leader *simulatedNode, followers []*simulatedNode) {
+	t.Helper()
+	s, leader, followers = startSimulation(t, seed, configure)
+	s.runFor(3 * time.Second)
+	s.startLoad(5 * time.Millisecond)
+	s.runFor(100 * time.Millisecond)
+	return s, leader, followers
+}
+
+// measureWorstOutage returns the longest wait of consecutive proposals through n.
+func (s *simulation) measureWorstOutage(n *simulatedNode, duration time.Duration) (worst time.Duration) {
+	for endsAt := s.now + duration; s.now < endsAt; s.runFor(5 * time.Millisecond) {
+		worst = max(worst, s.measureOutage(n))
+	}
+	return worst
+}
+
+func (s *simulation) dropLargePackets(n *simulatedNode) {
+	for _, other := range s.nodes {
+		s.getLink(n, other).dropsLargePackets, s.getLink(other, n).dropsLargePackets = true, true
+	}
+}
+
+func TestFaultyLeaderIsReplacedAndNamed(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		inject    func(*simulation, *simulatedNode)
+		cause     health.Cause
+		maxOutage time.Duration
+	}{
+		"pause":     {func(_ *simulation, n *simulatedNode) { n.pause(time.Hour) }, health.CauseSilent, 85 * ms},
+		"isolation": {func(s *simulation, n *simulatedNode) { s.partition(n) }, health.CauseSilent, 85 * ms},
+		"mtu":       {(*simulation).dropLargePackets, health.CauseBulkStalled, 140 * ms},
+		"slow_link": {func(s *simulation, n *simulatedNode) {
+			for _, other := range s.nodes {
+				s.getLink(n, other).extraDelay = 40 * ms
+			}
+		}, health.CauseSlowLink, 140 * ms},
+		"slow_disk":  {func(_ *simulation, n *simulatedNode) { n.extraSyncDuration = 100 * ms }, health.CauseSlowDisk, 15 * ms},
+		"slow_apply": {func(_ *simulation, n *simulatedNode) { n.applyStalledUntil = time.Hour }, health.CauseSlowApply, 15 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(4) {
+				s, leader, followers := startSettledSimulation(t, seed, nil)
+				term := leader.replica.term
+				c.inject(s, leader)
+				require.Less(t, s.measureWorstOutage(followers[seed], 2*time.Second), c.maxOutage)
+				require.Contains(t, followers, s.findLeader())
+				for _, n := range followers {
+					require.Equal(t, []health.Suspect{{Name: leader.name, Cause: c.cause}}, n.replica.GetSuspects())
+					require.Equal(t, term+1, n.replica.term)
+				}
+			}
+		})
+	}
+}
+
+func TestMemberDoesNotWaitForItsOwnDisk(t *testing.T) {
+	s, leader, followers := startSettledSimulation(t, 1, nil)
+	leader.extraSyncDuration, followers[0].extraSyncDuration = 100*time.Millisecond, 100*time.Millisecond
+	for _, n := range []*simulatedNode{leader, followers[0]} {
+		require.Less(t, s.measureWorstOutage(n, 300*time.Millisecond), 10*time.Millisecond)
+	}
+}
+
+func TestEntryIsNotAppliedBeforeAMajorityHasSyncedIt(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	for _, n := range []*simulatedNode{leader, followers[0], followers[1]} {
+		n.diskStalledUntil = s.now + 200*time.Millisecond
+	}
+	require.GreaterOrEqual(t, s.measureOutage(leader), 200*time.Millisecond)
+}
+
+func TestSuspectLeadsOnlyIfNobodyElseCan(t *testing.T) {
+	s, first, followers := startSettledSimulation(t, 1, nil)
+	first.pause(300 * time.Millisecond)
+	s.runFor(time.Second)
+	// The first leader ranks first, has the whole log, and is in its hold-down.
+	s.findLeader().crash(true)
+	require.Less(t, s.measureOutage(followers[3]), 20*time.Millisecond+suspectCampaignDelay)
+	require.NotSame(t, first, s.findLeader())
+
+	// Only it has the last entry, and all three remaining voters are needed.
+	third := s.findLeader()
+	for _, n := range followers {
+		s.getLink(third, n).isBlocked = true
+	}
+	s.propose(third, nil)
+	s.runFor(5 * time.Millisecond)
+	third.crash(true)
+	require.Less(t, s.measureOutage(first), 20*time.Millisecond+2*suspectCampaignDelay)
+	require.Same(t, first, s.findLeader())
+}
+
+func TestTolerantTimeoutOutlastsStalls(t *testing.T) {
+	s, leader, followers := startSettledSimulation(t, 1, func(s *simulation) { s.failureTimeout = health.MaxFailureTimeout })
+	term := leader.replica.term
+	for _, n := range []*simulatedNode{leader, followers[0], leader} {
+		n.pause(150 * time.Millisecond)
+		require.False(t, s.runUntil(2*time.Second, func() bool { return len(followers[1].replica.GetSuspects()) > 0 }))
+	}
+	requireSameLeadership(t, s, leader, term)
+}
+
+func TestPersistentWrongVerdictsLeaveTheClusterAvailable(t *testing.T) {
+	for name, isSuspected := range map[string]func(observer, other *simulatedNode) bool{
+		"all_suspect_all": func(_, _ *simulatedNode) bool { return true },
+		"two_suspect_all": func(observer, _ *simulatedNode) bool { return observer.name >= "node-03" },
+		"all_suspect_two": func(_, other *simulatedNode) bool { return other.name < "node-02" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(1, 5, 0)
+			s.getVerdicts = func(observer *simulatedNode) (suspects []health.Suspect) {
+				for _, other := range s.nodes {
+					if isSuspected(observer, other) {
+						suspects = append(suspects, health.Suspect{Name: other.name, Cause: health.CauseSlowLink})
+					}
+				}
+				return suspects
+			}
+			s.startAll()
+			s.runFor(time.Second)
+			require.Less(t, s.measureWorstOutage(s.nodes[4], 8*time.Second), time.Second)
+		})
+	}
+}
+
+func TestLeaderThatCannotCommitIsReplacedWithoutAVerdict(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, func(s *simulation) {
+		s.getVerdicts = func(*simulatedNode) []health.Suspect { return nil }
+	})
+	s.dropLargePackets(leader)
+	s.propose(leader, nil)
+	require.Less(t, s.measureOutage(followers[0]), 3*time.Second)
+}
+
+func TestResumedMemberDoesNotMakeTheLeaderRepeatAppends(t *testing.T) {
+	s, leader, followers := startSettledSimulation(t, 1, nil)
+	followers[0].pause(5 * time.Second)
+	s.runFor(time.Second)
+	leader.runStep(func() { leader.replica.ReportSendFailure(followers[0].name) })
+	s.runFor(4*time.Second - time.Millisecond)
+	toResumed := s.getLink(leader, followers[0])
+	toResumed.messageCount = 0
+	s.runFor(5 * time.Millisecond)
+	require.Less(t, toResumed.messageCount, 50)
+}

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// An entry is committed once a majority has synced it, whether or not this member
+// is among them. Raft hands over only what is also durable here, so a slow disk would
+// delay this member's clients and agents. The state machine therefore also reads
+// committed entries from the writes in flight. Nothing durable depends on them: a
+// checkpoint is recorded by a later write, and a crash replays them from the leader.
+
+// takeUnsyncedEntries returns committed entries from index low on, which follows
+// committedIndex, and marks this replica's proposals among them. It may return none.
+func (r *Replica) takeUnsyncedEntries(low uint64) (taken []*raftpb.Entry) {
+	if r.raft == nil || low > r.state.CommitIndex {
+		return nil
+	}
+	// A later write replaces the entries at and after its first index.
+	high := r.state.CommitIndex + 1
+	for _, write := range slices.Backward(r.writes) {
+		if write.installsCheckpoint {
+			return nil
+		}
+		if len(write.Entries) == 0 {
+			continue
+		}
+		first := write.Entries[0].GetIndex()
+		if first <= low {
+			taken = slices.Clip(write.Entries[low-first : high-first])
+			break
+		}
+		high = min(high, first)
+	}
+	for _, entry := range taken {
+		if decoded := schema.MustDecodeEntry(entry); decoded.Nonce == r.nonce {
+			r.markProposalCommitted(decoded.Sequence, entry.GetIndex())
+		}
+	}
+	if count := len(taken); count > 0 && taken[count-1].GetTerm() > r.committedTerm {
+		r.requeueSupersededProposals(taken[count-1].GetTerm())
+	}
+	return taken
+}
