@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lags, is cut off or is recovering its disk."
 
+      - alert: HoldfastControllerSuspected
+        expr: max by (controller, cause) (holdfast_suspected) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Leadership and agents avoid {{ $labels.controller }}: {{ $labels.cause }}. `holdfast status` explains the cause."
+
       - alert: HoldfastFrequentElections
         expr: max(increase(holdfast_leader_changes_total[15m])) > 6
         labels: {severity: warning}

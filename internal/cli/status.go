@@ -106,12 +106,16 @@ func getControllerState(controller *holdfastv1.ControllerStatus) string {
 	switch local := controller.GetStatus(); {
 	case local.GetRecoveryState() != "":
 		return "recovering"
+	case controller.GetSuspect() != nil && !controller.GetSuspect().GetRecovering():
+		return "suspected:" + controller.GetSuspect().GetCause()
 	case !local.GetCurrent():
 		return "lagging"
 	case controller.GetDrained():
 		return "drained"
 	case local.GetDraining():
 		return "stopping"
+	case controller.GetSuspect() != nil:
+		return "hold-down:" + controller.GetSuspect().GetCause()
 	}
 	return "current"
 }

@@ -57,6 +57,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddFlag("ready", "Whether the controller is proven, current and not shutting down.", c.checkReady(node) == nil)
 	scrape.AddFlag("is_leader", "Whether this controller leads.", node.Leader == node.Name)
 	scrape.AddFlag("recovering", "Whether the disk is unproven or the controller is rejoining.", node.State != consensus.StateProven)
+	c.collectSuspectMetrics(scrape, node.Members)
 	scrape.AddCounter("leader_changes", "Leaders that this process has seen.", node.LeaderChanges)
 	scrape.AddGauge("raft_term", "The Raft term.", float64(node.Term))
 	scrape.AddGauge("commit_index", "The last log index known to be committed.", float64(node.CommitIndex))

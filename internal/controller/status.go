@@ -44,6 +44,7 @@ func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
 		Draining:     c.stopping.Load() || c.machine.settings.Load().GetController(c.config.Name).Drained,
 		BuildVersion: buildinfo.GetVersion(), StartedAt: timestamppb.New(c.startedAt),
 		Members: exportMembers(node.Members), SupportedFeatureVersion: intent.SupportedFeatureVersion,
+		Suspects: c.exportSuspects(),
 	}
 	if node.State != consensus.StateProven {
 		status.RecoveryState = string(node.State)
@@ -122,6 +123,7 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport,
 			status.HasQuorum, status.Leader, status.Term = true, own.Leader, own.Term
 		}
 	}
+	markSuspects(status.Controllers)
 	for _, controller := range status.Controllers {
 		if controller.Status != nil {
 			controller.Lag = commitIndex - min(commitIndex, controller.Status.AppliedIndex)
@@ -224,6 +226,7 @@ func listWarnings(local *holdfastv1.LocalStatus, status *holdfastv1.GetStatusRes
 			warnIf(status.HasQuorum && !hasMajority(own), "%s has not been current for %.1f s.", name, own.StalenessMs/1000)
 		}
 	}
+	warnings = append(warnings, listSuspectWarnings(status.Controllers)...)
 	agents := status.Agents
 	warnIf(agents.UnconnectedCount > 0, "Registered hypervisors without an agent session: %d.", agents.UnconnectedCount)
 	warnIf(agents.StaleCount > 0, "Switches that may lack changes older than %s: %d.", staleAfter, agents.StaleCount)

@@ -43,7 +43,7 @@ func getConfirmationTime(cause Cause) time.Duration {
 // diagnoseMembers adapts the timeout and updates this voter's view of every member.
 func (d *Detector) diagnoseMembers() {
 	jitter := getMedian(d, d.self, func(m *member) time.Duration { return m.getJitter(d.now) })
-	d.timeout = max(d.FailureTimeout, min(jitterFactor*jitter+2*probeInterval, maxAdaptedTimeout))
+	d.timeout = max(d.FailureTimeout, min(jitterFactor*jitter+2*probeInterval, maxAdaptedTimeout).Round(time.Millisecond))
 
 	// A voter that is cut off from a majority is itself the likelier fault.
 	reachedCount, paddedReachedCount := 0, 0
@@ -77,7 +77,11 @@ func (d *Detector) diagnoseMembers() {
 
 // isSilent is false for a member without probes, which may well be up.
 func (d *Detector) isSilent(m *member) bool {
-	return m.report != nil && (m.isDisconnected || d.getSilence(m) > d.timeout)
+	timeout := d.timeout
+	if m.report.GetIsTransferring() || d.self.report.IsTransferring {
+		timeout = max(timeout, maxAdaptedTimeout) // Copying a large entry may stall a process.
+	}
+	return m.report != nil && (m.isDisconnected || d.getSilence(m) > timeout)
 }
 
 func (d *Detector) isBulkStalled(m *member) bool {

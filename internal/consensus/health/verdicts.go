@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
 
 type verdictState struct {
@@ -13,6 +14,9 @@ type verdictState struct {
 
 // GetSuspects returns the suspects, sorted by name. The slice is never modified.
 func (d *Detector) GetSuspects() []Suspect { return d.suspects }
+
+// GetTimeout returns the failure timeout, as adapted to the jitter.
+func (d *Detector) GetTimeout() time.Duration { return d.timeout }
 
 func (d *Detector) hasValidOpinions(m *member) bool {
 	return m.isVoter && m.report != nil && !d.isLongSilent(m)

@@ -91,7 +91,7 @@ func (r *Replica) recordTransfer(message schema.Message) {
 func (r *Replica) setSuspects(suspects []health.Suspect) {
 	for _, suspect := range suspects {
 		if previous, _ := health.FindSuspect(r.suspects, suspect.Name); previous.Cause != suspect.Cause {
-			r.Logger.Warn("member is suspected", "member", suspect.Name, "cause", suspect.Cause)
+			r.Logger.Warn("member is suspected", "member", suspect.Name, "cause", suspect.Cause, "failure_timeout", r.detector.GetTimeout())
 		}
 	}
 	for _, previous := range r.suspects {

@@ -76,7 +76,13 @@ func (m *Metrics) GetApplyLatencyCounts() []uint64 {
 }
 
 // Scrape receives the values that are read at scrape time.
-type Scrape struct{ output chan<- prometheus.Metric }
+type Scrape struct {
+	output chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+// WithLabels returns a Scrape whose values have labels.
+func (s Scrape) WithLabels(labels map[string]string) Scrape { return Scrape{s.output, labels} }
 
 // AddGauge reports the gauge holdfast_NAME.
 func (s Scrape) AddGauge(name, help string, value float64) {
@@ -98,7 +104,7 @@ func (s Scrape) AddCounter(name, help string, value uint64) {
 }
 
 func (s Scrape) addMetric(name, help string, kind prometheus.ValueType, value float64) {
-	s.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(namespace+"_"+name, help, nil, nil), kind, value)
+	s.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(namespace+"_"+name, help, nil, s.labels), kind, value)
 }
 
 // scrapeCollector describes nothing, which makes it an unchecked collector.
@@ -106,4 +112,6 @@ type scrapeCollector func(Scrape)
 
 func (scrapeCollector) Describe(chan<- *prometheus.Desc) {}
 
-func (collect scrapeCollector) Collect(output chan<- prometheus.Metric) { collect(Scrape{output}) }
+func (collect scrapeCollector) Collect(output chan<- prometheus.Metric) {
+	collect(Scrape{output: output})
+}

@@ -43,11 +43,13 @@ function renderSummary({ status, samples }) {
     createElement("div", "", createElement("dt", "", label), createElement("dd", "", value))));
 }
 
-function describeState({ status, drained }) {
+function describeState({ status, drained, suspect }) {
   if (!status) return ["bad", "unreachable"];
   if (status.recovery_state) return ["warning", "recovering"];
+  if (suspect && !suspect.recovering) return ["bad", `suspected: ${suspect.cause}`];
   if (!status.current && !status.ready) return ["bad", "not current"];
   if (status.draining) return ["warning", drained ? "drained" : "stopping"];
+  if (suspect) return ["warning", `hold-down: ${suspect.cause}`];
   return ["good", "current"];
 }
 

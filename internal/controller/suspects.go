@@ -1,0 +1,65 @@
+package controller
+
+import (
+	"fmt"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
+)
+
+var causeDescriptions = map[health.Cause]string{
+	health.CauseSilent:      "the other controllers do not hear from it",
+	health.CauseBulkStalled: "its small packets arrive and its full-size packets do not; check the MTU of its path",
+	health.CauseSlowDisk:    "its disk syncs far slower than the others'",
+	health.CauseStarved:     "it waits for a CPU far longer than the others",
+	health.CauseLossyLink:   "its link loses packets",
+	health.CauseSlowLink:    "its round trips have become far longer than the others'",
+	health.CauseSlowApply:   "it applies the log far later than the others",
+	health.CauseFlapping:    "it falls silent repeatedly",
+}
+
+func (c *controller) exportSuspects() (exported []*holdfastv1.Suspect) {
+	suspects, _ := c.node.GetSuspects()
+	for _, suspect := range suspects {
+		exported = append(exported, &holdfastv1.Suspect{Name: suspect.Name, Cause: string(suspect.Cause), Recovering: suspect.IsRecovering})
+	}
+	return exported
+}
+
+// markSuspects takes the verdicts from every controller that is current, because
+// the reporting one may be cut off, or run a release that has none.
+func markSuspects(controllers []*holdfastv1.ControllerStatus) {
+	suspects := map[string]*holdfastv1.Suspect{}
+	for _, controller := range controllers {
+		for _, suspect := range controller.Status.GetSuspects() {
+			if hasMajority(controller.Status) && (suspects[suspect.Name] == nil || !suspect.Recovering) {
+				suspects[suspect.Name] = suspect
+			}
+		}
+	}
+	for _, controller := range controllers {
+		controller.Suspect = suspects[controller.Member.Name]
+	}
+}
+
+// listSuspectWarnings omits a hold-down, which needs no action, and a silence that another warning explains.
+func listSuspectWarnings(controllers []*holdfastv1.ControllerStatus) (warnings []string) {
+	for _, controller := range controllers {
+		cause := health.Cause(controller.Suspect.GetCause())
+		if controller.Suspect != nil && !controller.Suspect.Recovering && (cause != health.CauseSilent || hasMajority(controller.Status)) {
+			warnings = append(warnings, fmt.Sprintf("%s is suspected (%s): %s.", controller.Member.Name, cause, causeDescriptions[cause]))
+		}
+	}
+	return warnings
+}
+
+func (c *controller) collectSuspectMetrics(scrape monitor.Scrape, members []consensus.Member) {
+	suspects, _ := c.node.GetSuspects()
+	for _, member := range members {
+		suspect, isSuspected := health.FindSuspect(suspects, member.Name)
+		scrape.WithLabels(map[string]string{"controller": member.Name, "cause": string(suspect.Cause)}).
+			AddFlag("suspected", "Whether a majority of voters suspects the controller, its hold-down included.", isSuspected)
+	}
+}
