@@ -19,17 +19,13 @@ const (
 	// While the stream arrives over the connection, the agent offers the datagram path again, with exponential backoff.
 	minOfferInterval = 20 * time.Millisecond
 	maxOfferInterval = 4 * time.Second
-	// SilenceLimit is the time without data after which a read timeout asks the controller to use the connection.
-	SilenceLimit = 3 * protocol.HeartbeatInterval
 )
 
 // Receiver is the agent's end of the stream. The goroutine that calls Read
 // reads the socket itself, so a delta costs one wake-up.
 type Receiver struct {
 	socket net.Conn
-	// reportSilence sends protocol.TypeDatagramTimeout on the connection.
-	reportSilence func()
-	packet        [MaxSize]byte
+	packet [MaxSize]byte
 
 	mutex sync.Mutex
 	// drained is signaled when stream.ready has become empty, and by Close.
@@ -39,38 +35,36 @@ type Receiver struct {
 	stream   reassembly
 	deadline time.Time
 	// err ends the stream after the ready bytes.
-	err error
-	// lastDatagram is zero unless data has arrived in a datagram since the last report of silence.
-	lastDatagram  time.Time
+	err           error
 	nextOffer     time.Time
 	offerInterval time.Duration
 	output        []byte
 }
 
 // NewReceiver returns a receiver that owns socket, which is connected to the controller's UDP port.
-func NewReceiver(secrets Secrets, socket net.Conn, reportSilence func()) *Receiver {
+func NewReceiver(secrets Secrets, socket net.Conn) *Receiver {
 	r := &Receiver{
-		socket: socket, reportSilence: reportSilence,
+		socket: socket,
 		opener: opener{secret: secrets.fromController}, sealer: sealer{sessionID: secrets.sessionID, secret: secrets.fromAgent},
 	}
 	r.drained.L = &r.mutex
 	return r
 }
 
-// ReadSegments adds the connection's frames to the stream. It returns when
+// ReadSegments adds first and the connection's later frames to the stream. It returns when
 // reader fails or r is closed, and the reason is then the error of Read.
-func (r *Receiver) ReadSegments(reader *protocol.Reader) {
-	err := r.insertSegment(protocol.Frame{Type: protocol.TypeSegment, Payload: make([]byte, offsetSize)})
+func (r *Receiver) ReadSegments(first protocol.Frame, reader *protocol.Reader) {
+	err := r.insertSegment(first, time.Now())
 	for err == nil {
 		var frame protocol.Frame
 		if frame, err = reader.ReadFrame(); err == nil {
-			err = r.insertSegment(frame)
+			err = r.insertSegment(frame, time.Now())
 		}
 	}
 	r.endStream(err)
 }
 
-func (r *Receiver) insertSegment(frame protocol.Frame) error {
+func (r *Receiver) insertSegment(frame protocol.Frame, now time.Time) error {
 	if frame.Type != protocol.TypeSegment || len(frame.Payload) < offsetSize {
 		return fmt.Errorf("received frame type %d with %d bytes, expected a segment", frame.Type, len(frame.Payload))
 	}
@@ -84,7 +78,7 @@ func (r *Receiver) insertSegment(frame protocol.Frame) error {
 		return fmt.Errorf("received a segment at offset %d, expected at most %d", offset, r.stream.offset)
 	}
 	r.stream.insertBytes(offset, frame.Payload[offsetSize:])
-	if now := time.Now(); !now.Before(r.nextOffer) {
+	if !now.Before(r.nextOffer) {
 		r.offerInterval = min(max(2*r.offerInterval, minOfferInterval), maxOfferInterval)
 		r.nextOffer = now.Add(r.offerInterval)
 		r.sendAcknowledgement()
@@ -163,12 +157,6 @@ func (r *Receiver) readDatagram() error {
 	case r.deadline.IsZero() || time.Now().Before(r.deadline):
 		_ = r.socket.SetReadDeadline(r.deadline) // The interruption is over.
 	default:
-		if !r.lastDatagram.IsZero() && time.Since(r.lastDatagram) >= SilenceLimit {
-			r.lastDatagram = time.Time{}
-			r.mutex.Unlock()
-			r.reportSilence()
-			r.mutex.Lock()
-		}
 		return err
 	}
 	return nil
@@ -184,7 +172,7 @@ func (r *Receiver) handleDatagram(packet []byte) {
 	flags := body[0]
 	if flags&flagPathProbe == 0 {
 		r.stream.insertBytes(binary.BigEndian.Uint64(body[1:]), body[1+offsetSize:])
-		r.lastDatagram, r.offerInterval = time.Now(), 0
+		r.offerInterval = 0
 	}
 	// A loss is reported even if the repeated bytes have repaired it, because congestion control needs it.
 	if flags&flagRequestsAcknowledgement != 0 || len(r.stream.fragments) > 0 || r.opener.getLostCount() > lostCount {

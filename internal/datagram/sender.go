@@ -137,21 +137,32 @@ func (s *Sender) writeSegments(frames []byte) bool {
 
 func (s *Sender) getEnd() uint64 { return s.base + uint64(len(s.unacknowledged)) }
 
-// Send sends message, which may be empty, or else a follow-up if one is due. If
-// isUrgent is false, only the next message repairs its loss. Send must be called
-// again at nextCall, unless that is zero.
-func (s *Sender) Send(now time.Time, message []byte, isUrgent bool, timing Timing, batch *Batch) (nextCall time.Time) {
+// Delivery says how the loss of a message is repaired.
+type Delivery uint8
+
+const (
+	// DeliveryDeferred leaves the repair to the next message.
+	DeliveryDeferred Delivery = iota
+	// DeliveryUrgent adds follow-ups until the message is acknowledged.
+	DeliveryUrgent
+	// DeliveryReliable uses the connection, for this message and all unacknowledged ones.
+	DeliveryReliable
+)
+
+// Send sends message, or a follow-up if message is empty and one is due.
+// It must be called again at nextCall, unless that is zero.
+func (s *Sender) Send(now time.Time, message []byte, delivery Delivery, timing Timing, batch *Batch) (nextCall time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.request.count >= minRequestCount && now.Sub(s.request.firstSent) >= pathTimeout+2*s.roundTrip {
 		s.deactivatePath(now, batch)
 	}
 	switch {
-	case len(message) > 0 && (!s.IsActive() || len(s.unacknowledged)+len(message) > maxUnacknowledgedSize):
+	case len(message) > 0 && (!s.IsActive() || delivery == DeliveryReliable || len(s.unacknowledged)+len(message) > maxUnacknowledgedSize):
 		s.writeSegments(message)
 		batch.Counts.Segments++
 	case len(message) > 0:
-		s.sendMessage(now, message, isUrgent, batch)
+		s.sendMessage(now, message, delivery == DeliveryUrgent, batch)
 	case s.needsFollowUp() && now.Sub(s.lastSent) >= timing.FollowUpDelay:
 		s.followUpCount++
 		s.sendRange(now, s.getRepeatOffset(s.getEnd()), s.getEnd(), !timing.IsLossy || s.followUpCount > 1 || s.request.count > 0, batch)
@@ -211,15 +222,6 @@ func (s *Sender) appendDatagram(flags byte, offset uint64, payload []byte, batch
 	buffer := binary.BigEndian.AppendUint64(append(s.sealer.appendHeader(batch.buffer), flags), offset)
 	batch.buffer = s.sealer.sealPacket(append(buffer, payload...), start)
 	batch.Packets = append(batch.Packets, Packet{slices.Clip(batch.buffer[start:]), s.route})
-}
-
-// FallBack moves the stream to the connection, because the agent has reported silence.
-func (s *Sender) FallBack(now time.Time, batch *Batch) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.IsActive() {
-		s.deactivatePath(now, batch)
-	}
 }
 
 func (s *Sender) deactivatePath(now time.Time, batch *Batch) {

@@ -108,7 +108,7 @@ func (s *udpSocket) WritePackets(packets []Packet) {
 	s.messages, s.buffers = s.messages[:0], s.buffers[:0]
 	for index, packet := range packets {
 		s.buffers = append(s.buffers, packet.Data)
-		s.messages = append(s.messages, ipv4.Message{Buffers: s.buffers[index:], OOB: packet.Route.control, Addr: packet.Route.address})
+		s.messages = append(s.messages, ipv4.Message{Buffers: s.buffers[index : index+1], OOB: packet.Route.control, Addr: packet.Route.address})
 	}
 	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed socket.
 	for remaining := s.messages; len(remaining) > 0; {

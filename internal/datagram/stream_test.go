@@ -1,0 +1,291 @@
+package datagram
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+var (
+	testSecrets       = Secrets{7, bytes.Repeat([]byte{1}, secretSize), bytes.Repeat([]byte{2}, secretSize)}
+	controllerAddress = netip.MustParseAddr("192.0.2.1")
+	agentAddress      = netip.MustParseAddrPort("192.0.2.2:40000")
+	testTiming        = Timing{FollowUpDelay: 20 * time.Millisecond, IsLossy: true}
+)
+
+// pair is a sender and a receiver on a network with steps of 1 ms.
+type pair struct {
+	net.Conn // The receiver's socket. Only Write and SetReadDeadline are called.
+	t        testing.TB
+	now      time.Time
+	sender   *Sender
+	receiver *Receiver
+	nextCall time.Time
+	// getDelays returns the delay of each copy of a datagram.
+	getDelays func(packet []byte, isDownstream bool) []time.Duration
+	// segmentDelay is that of the connection.
+	segmentDelay       time.Duration
+	datagrams, frames  []delivery
+	sent, received     []byte
+	counts             Counts
+	datagramCount      int
+	acknowledgedLosses int
+}
+
+type delivery struct {
+	due     time.Time
+	deliver func()
+}
+
+func deliverOnce([]byte, bool) []time.Duration { return []time.Duration{time.Millisecond} }
+
+func newPair(t testing.TB) *pair {
+	p := &pair{t: t, now: time.Unix(1e9, 0), getDelays: deliverOnce}
+	p.receiver = NewReceiver(testSecrets, p)
+	p.sender = NewSender(testSecrets, controllerAddress, agentAddress.Addr(), func(frames []byte) bool {
+		frame, err := protocol.NewReader(bytes.NewReader(frames), protocol.MaxControllerFrameSize).ReadFrame()
+		require.NoError(t, err)
+		p.frames = append(p.frames, delivery{p.now.Add(p.segmentDelay), func() { require.NoError(t, p.receiver.insertSegment(frame, p.now)) }})
+		return true
+	})
+	p.sender.Start()
+	return p
+}
+
+func newActivePair(t testing.TB) *pair {
+	p := newPair(t)
+	p.advance(10 * time.Millisecond)
+	require.True(t, p.sender.IsActive())
+	p.datagramCount = 0
+	return p
+}
+
+func (p *pair) SetReadDeadline(time.Time) error { return nil }
+
+func (p *pair) Write(packet []byte) (int, error) {
+	p.transmit(packet, false, func(packet []byte) {
+		var batch Batch
+		p.acknowledgedLosses += p.sender.HandleDatagram(p.now, packet, agentAddress, &batch).LostCount
+		p.transmitBatch(&batch)
+	})
+	return len(packet), nil
+}
+
+func (p *pair) transmit(packet []byte, isDownstream bool, handle func([]byte)) {
+	require.LessOrEqual(p.t, len(packet), MaxSize)
+	p.datagramCount++
+	for _, delay := range p.getDelays(packet, isDownstream) {
+		packet := slices.Clone(packet)
+		p.datagrams = append(p.datagrams, delivery{p.now.Add(delay), func() { handle(packet) }})
+	}
+}
+
+func (p *pair) transmitBatch(batch *Batch) {
+	p.counts.Segments += batch.Counts.Segments
+	p.counts.Fallbacks += batch.Counts.Fallbacks
+	for _, packet := range batch.Packets {
+		p.transmit(packet.Data, true, p.receiver.handleDatagram)
+	}
+}
+
+func (p *pair) send(size int, mode Delivery) {
+	message := make([]byte, size)
+	for index := range message {
+		message[index] = byte((len(p.sent) + index) * 2654435761 >> 16)
+	}
+	var batch Batch
+	p.sent, p.nextCall = append(p.sent, message...), p.sender.Send(p.now, message, mode, testTiming, &batch)
+	p.transmitBatch(&batch)
+}
+
+func (p *pair) advance(duration time.Duration) {
+	read := func() { p.received = append(p.received, p.receiver.stream.ready.Next(1<<30)...) }
+	for end := p.now.Add(duration); p.now.Before(end); {
+		p.now = p.now.Add(time.Millisecond)
+		for len(p.frames) > 0 && !p.frames[0].due.After(p.now) {
+			p.frames[0].deliver()
+			p.frames = p.frames[1:]
+			read()
+		}
+		inFlight := p.datagrams
+		p.datagrams = nil
+		for _, next := range inFlight {
+			if next.due.After(p.now) {
+				p.datagrams = append(p.datagrams, next)
+			} else {
+				next.deliver()
+			}
+		}
+		if read(); !p.nextCall.IsZero() && !p.nextCall.After(p.now) {
+			p.send(0, DeliveryDeferred)
+		}
+	}
+}
+
+func (p *pair) requireDelivered() {
+	p.t.Helper()
+	require.True(p.t, bytes.Equal(p.sent, p.received), "sent %d bytes, received %d", len(p.sent), len(p.received))
+}
+
+// dropNext drops the next count datagrams to the agent.
+func (p *pair) dropNext(count int) {
+	p.getDelays = func(packet []byte, isDownstream bool) []time.Duration {
+		if isDownstream && count > 0 {
+			count--
+			return nil
+		}
+		return deliverOnce(packet, isDownstream)
+	}
+}
+
+func TestStreamSurvivesLossDuplicationAndReordering(t *testing.T) {
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			random, p := rand.New(rand.NewPCG(seed, 1)), newPair(t)
+			loss, maxDelay := []float64{0.005, 0.1, 0.5}[seed%3], 1+random.IntN(60)
+			p.segmentDelay = time.Duration(random.IntN(50)) * time.Millisecond
+			p.getDelays = func([]byte, bool) (delays []time.Duration) {
+				for range 1 + random.IntN(10)/9 {
+					if random.Float64() >= loss {
+						delays = append(delays, time.Duration(random.IntN(maxDelay))*time.Millisecond)
+					}
+				}
+				return delays
+			}
+			for range 300 {
+				p.send(1+random.IntN([]int{100, 100, 100, 2000, 2000, 20_000}[random.IntN(6)]), Delivery(random.IntN(21)/10))
+				p.advance(time.Duration(random.IntN(30)) * time.Millisecond)
+				require.LessOrEqual(t, len(p.sender.unacknowledged), maxUnacknowledgedSize)
+			}
+			p.send(1, DeliveryUrgent)
+			p.advance(2 * time.Second)
+			p.requireDelivered()
+			require.True(t, p.nextCall.IsZero(), "follow-ups continue")
+		})
+	}
+}
+
+func TestSteadyDeltasCostOnePacketEach(t *testing.T) {
+	p := newActivePair(t)
+	for range 1000 {
+		p.send(130, DeliveryUrgent)
+		p.advance(15 * time.Millisecond)
+	}
+	p.requireDelivered()
+	require.Zero(t, p.counts.Segments)
+	require.InDelta(t, 1000+15*time.Second/activeRequestInterval, p.datagramCount, 5)
+}
+
+func TestNextMessageRepairsLossesWithoutRoundTrip(t *testing.T) {
+	p := newActivePair(t)
+	p.dropNext(repeatedMessageCount)
+	for range repeatedMessageCount + 1 {
+		p.send(130, DeliveryUrgent)
+	}
+	p.advance(time.Millisecond)
+	p.requireDelivered()
+	p.advance(time.Millisecond)
+	require.Equal(t, repeatedMessageCount, p.acknowledgedLosses)
+}
+
+func TestFollowUpRepairsTailLoss(t *testing.T) {
+	p := newActivePair(t)
+	p.dropNext(1)
+	p.send(130, DeliveryUrgent)
+	p.advance(testTiming.FollowUpDelay)
+	require.Empty(t, p.received)
+	p.advance(time.Millisecond)
+	p.requireDelivered()
+}
+
+func TestGapIsRepairedInOneRoundTrip(t *testing.T) {
+	p := newActivePair(t)
+	p.dropNext(1)
+	p.send(10_000, DeliveryUrgent)
+	p.advance(3 * time.Millisecond)
+	p.requireDelivered()
+	require.LessOrEqual(t, p.sender.sealer.lastNumber, uint64(1+9+1), "expected one path probe and one retransmission")
+}
+
+func TestStreamFallsBackAndReturns(t *testing.T) {
+	filters := map[string]func(packet []byte, isDownstream bool) (isDropped bool){
+		"downstream": func(_ []byte, isDownstream bool) bool { return isDownstream },
+		"upstream":   func(_ []byte, isDownstream bool) bool { return !isDownstream },
+		"large":      func(packet []byte, _ bool) bool { return len(packet) > 1000 },
+	}
+	for name, isDropped := range filters {
+		for when, create := range map[string]func(testing.TB) *pair{"at the start": newPair, "later": newActivePair} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				p := create(t)
+				p.getDelays = func(packet []byte, isDownstream bool) []time.Duration {
+					if isDropped(packet, isDownstream) {
+						return nil
+					}
+					return deliverOnce(packet, isDownstream)
+				}
+				p.send(2000, DeliveryUrgent)
+				p.advance(200 * time.Millisecond)
+				p.requireDelivered()
+				sendHeartbeats := func(isActive bool) {
+					for range 100 {
+						p.send(20, DeliveryDeferred)
+						p.advance(50 * time.Millisecond)
+						p.requireDelivered()
+					}
+					require.Equal(t, isActive, p.sender.IsActive())
+				}
+				sendHeartbeats(false)
+				require.LessOrEqual(t, p.counts.Fallbacks, uint64(1))
+				p.getDelays = deliverOnce
+				sendHeartbeats(true)
+			})
+		}
+	}
+}
+
+func TestSenderAnswersOnlyTheConnectionsPeer(t *testing.T) {
+	p := newPair(t)
+	offer := func(source netip.AddrPort) []Packet {
+		var batch Batch
+		agent := &p.receiver.sealer
+		p.sender.HandleDatagram(p.now, agent.sealPacket(acknowledgement{}.appendTo(agent.appendHeader(nil)), 0), source, &batch)
+		return batch.Packets
+	}
+	require.Empty(t, offer(netip.MustParseAddrPort("192.0.2.3:40000")))
+	require.Len(t, offer(agentAddress), 1)
+	require.False(t, p.sender.IsActive())
+}
+
+// FuzzDatagrams passes body to both ends: as it is, and sealed as by a peer that has the keys.
+func FuzzDatagrams(f *testing.F) {
+	f.Add([]byte{})
+	f.Add(acknowledgement{100, 2000, 3, 1}.appendTo(nil))
+	f.Add(acknowledgement{0, 1 << 63, 3, 1 << 63}.appendTo(nil))
+	f.Add(append(bytes.Repeat([]byte{0xfc}, 1+offsetSize), "data"...))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		p := newActivePair(t)
+		p.send(3000, DeliveryUrgent)
+		var batch Batch
+		p.receiver.handleDatagram(slices.Clone(body))
+		p.sender.HandleDatagram(p.now, slices.Clone(body), agentAddress, &batch)
+		require.Empty(t, batch.Packets)
+		require.Equal(t, acknowledgement{}, acknowledgement{offset: p.receiver.stream.offset, gapEnd: p.receiver.stream.getGapEnd()})
+
+		seal := func(s *sealer) []byte { return s.sealPacket(append(s.appendHeader(nil), body...), 0) }
+		p.receiver.handleDatagram(seal(&p.sender.sealer))
+		p.sender.HandleDatagram(p.now, seal(&p.receiver.sealer), agentAddress, &batch)
+		require.LessOrEqual(t, p.receiver.stream.offset, uint64(len(body)))
+		require.Equal(t, uint64(3000), p.sender.getEnd())
+		require.LessOrEqual(t, len(batch.Packets), 3)
+	})
+}
