@@ -32,6 +32,7 @@ type benchFlags struct {
 	runner.Options
 	profile, scenario, baseline          string
 	workloadDirectory, topologyDirectory string
+	faultLogFile                         string
 	plotFile                             string
 	scale                                float64
 	voterWeight                          uint32
@@ -123,6 +124,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	addAgentTuningFlags(flags, &f.AgentTuning)
 	flags.BoolVar(&f.DisableHedging, "disable-hedging", false, "send each change to one controller at a time")
 	flags.StringVar(&f.topologyDirectory, "topology", "", "use the running controllers and fleets of the `directory` that bench prepare wrote")
+	flags.StringVar(&f.faultLogFile, "fault-log", "", "with --topology: `file` to which you append each degradation that you inject")
 
 	flags.StringVar(&f.plotFile, "plot", "", "write latency over time to an SVG `file`")
 	flags.StringVar(&f.Local.Directory, "keep-directory", "", "run in `directory` and keep its logs and data")
@@ -148,6 +150,14 @@ func (f *benchFlags) resolveOptions(flags *pflag.FlagSet) (err error) {
 		}
 		if !flags.Changed("scenario") {
 			f.scenario = "external"
+		}
+	}
+	if f.faultLogFile != "" {
+		if f.Topology == nil {
+			return errors.New("--fault-log needs --topology")
+		}
+		if f.FaultLog, err = os.Open(f.faultLogFile); err != nil {
+			return err
 		}
 	}
 	if f.workloadDirectory != "" {

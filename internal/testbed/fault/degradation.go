@@ -43,7 +43,9 @@ var LinkActions = []Action{SlowLink, LossyLink, BlackHole, FlapLink, PartitionPa
 func (a Action) NeedsUnderlay() bool { return slices.Contains(LinkActions, a) }
 
 // IsDegradation reports whether the controller can still take part in a majority during the action.
-func (a Action) IsDegradation() bool { return a == SlowDisk || a == Starve || a.NeedsUnderlay() }
+func (a Action) IsDegradation() bool {
+	return a == SlowDisk || a == Starve || a == Declared || a.NeedsUnderlay()
+}
 
 // prepareDegradation does what must precede the start of the fault, and returns the function that starts it.
 func prepareDegradation(ctx context.Context, action Action, controller *cluster.Controller) (start func() (undo func() error, err error), err error) {

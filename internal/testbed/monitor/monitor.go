@@ -67,6 +67,7 @@ type Monitor struct {
 	controllers []controllerState
 	leaderTerm  uint64
 	elections   []time.Time
+	leaders     []string // The winner of each of elections.
 }
 
 type controllerState struct {
@@ -157,7 +158,7 @@ func (m *Monitor) recordSample(index int, sample Sample) {
 		state.ledUntil = sample.SentAt
 		if sample.Status.Term > m.leaderTerm {
 			m.leaderTerm = sample.Status.Term
-			m.elections = append(m.elections, time.Now())
+			m.elections, m.leaders = append(m.elections, time.Now()), append(m.leaders, sample.Status.Name)
 		}
 	}
 }
@@ -185,6 +186,16 @@ func (m *Monitor) GetElections() []time.Time {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.Clone(m.elections)
+}
+
+// GetLeaderAt returns the name of the last leader that was seen before instant, or "".
+func (m *Monitor) GetLeaderAt(instant time.Time) string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if count, _ := slices.BinarySearchFunc(m.elections, instant, time.Time.Compare); count > 0 {
+		return m.leaders[count-1]
+	}
+	return ""
 }
 
 // Close stops the polling. The recorded observations stay readable.

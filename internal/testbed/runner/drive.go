@@ -97,16 +97,30 @@ func (r *run) driveLoad(ctx context.Context) error {
 		r.addWarning(fmt.Sprintf("the driver itself did not run for %v: the machine is overloaded, and the latencies include that", longestStall.Round(time.Millisecond)))
 	}
 	if r.cluster == nil {
-		for index, controller := range r.topology.Controllers {
-			r.events = append(r.events, fault.DetectEvents(controller, r.monitor.GetTransitions(index), r.loadInterval)...)
+		if err := r.addExternalEvents(); err != nil {
+			return err
 		}
-		slices.SortFunc(r.events, func(a, b fault.Event) int { return a.Start.Compare(b.Start) })
 	}
 	if r.Scenario.Idle && r.report.SwitchWrites > 0 {
 		message := fmt.Sprintf("the switches were written %d times while the intent did not change", r.report.SwitchWrites)
 		r.report.AddViolation(checker.Violation{Promise: "P2", Kind: kindIdleWrite, Message: message})
 	}
 	return context.Cause(ctx)
+}
+
+// addExternalEvents adds the faults that the polls detected, and those in FaultLog.
+func (r *run) addExternalEvents() error {
+	for index, controller := range r.topology.Controllers {
+		r.events = append(r.events, fault.DetectEvents(controller, r.monitor.GetTransitions(index), r.loadInterval)...)
+	}
+	if r.FaultLog != nil {
+		var err error
+		if r.events, err = fault.AddDeclaredEvents(r.events, r.FaultLog, r.topology.Controllers, r.monitor.GetLeaderAt); err != nil {
+			return fmt.Errorf("read the fault log: %w", err)
+		}
+	}
+	slices.SortFunc(r.events, func(a, b fault.Event) int { return a.Start.Compare(b.Start) })
+	return nil
 }
 
 func (r *run) runScenario(ctx context.Context) {

@@ -5,6 +5,7 @@ package runner
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"time"
@@ -50,6 +51,8 @@ type Options struct {
 	// Topology, if set, describes running controllers and fleets, and Local must be zero.
 	Topology *topology.Topology
 	Local    LocalOptions
+	// FaultLog, if set, is read after the load of a run with a Topology. See fault.AddDeclaredEvents.
+	FaultLog io.Reader
 
 	// ProfileDirectory, if set, receives a CPU profile of every process, of the
 	// first ProfileDuration of the load.
