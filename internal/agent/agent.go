@@ -42,8 +42,8 @@ const (
 // DefaultSnapshotEncoding is the shortest one.
 const DefaultSnapshotEncoding = SnapshotPatch
 
-// DefaultMasterTimeout is the silence after which an agent leaves its master:
-// one heartbeat interval, a stall of 150 ms, and a margin.
+// DefaultMasterTimeout is the silence after which an agent leaves a master that no
+// failure detector monitors: one heartbeat interval, a stall of 150 ms, and a margin.
 const DefaultMasterTimeout = 250 * time.Millisecond
 
 // Config configures an Agent.
@@ -67,7 +67,8 @@ type Config struct {
 type Tuning struct {
 	// SnapshotEncoding is DefaultSnapshotEncoding if empty.
 	SnapshotEncoding SnapshotEncoding
-	// MasterTimeout is DefaultMasterTimeout if zero.
+	// MasterTimeout, unless zero, makes the agent ignore the controllers' verdicts and
+	// leave a master after this much silence. That needs frequent heartbeats.
 	MasterTimeout time.Duration
 	// DisableStandby halves the number of connections, but puts a TLS handshake
 	// into every failover. Turn it on only if controllers lack descriptors or
@@ -118,7 +119,6 @@ type Agent struct {
 // New returns an agent. It loads the retained input but writes nothing.
 func New(config Config) (*Agent, error) {
 	config.Tuning.SnapshotEncoding = cmp.Or(config.Tuning.SnapshotEncoding, DefaultSnapshotEncoding)
-	config.Tuning.MasterTimeout = cmp.Or(config.Tuning.MasterTimeout, DefaultMasterTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("hypervisor", config.Hypervisor)
 	if err := validateConfig(config); err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ func validateConfig(config Config) error {
 		return errors.New("no controller address is configured")
 	case encoding != SnapshotFull && encoding != SnapshotDigest && encoding != SnapshotPatch:
 		return fmt.Errorf("snapshot encoding %q is not full, digest or patch", encoding)
-	case config.Tuning.MasterTimeout < 3*protocol.HeartbeatInterval:
+	case config.Tuning.MasterTimeout != 0 && config.Tuning.MasterTimeout < 3*protocol.HeartbeatInterval:
 		return fmt.Errorf("master timeout %s is below the minimum of %s", config.Tuning.MasterTimeout, 3*protocol.HeartbeatInterval)
 	}
 	return nil
@@ -210,6 +210,9 @@ func (a *Agent) Run(ctx context.Context) error {
 				failureCount = maxFailureCount
 			}
 			a.lastSuperseded = time.Now()
+		case errors.Is(err, errSuspected):
+			a.selector.suspects.recordMove()
+			failureCount = -1
 		case duration > time.Second:
 			failureCount = -1
 		}

@@ -8,15 +8,16 @@ import (
 )
 
 const (
-	// silentReadTimeout is the read timeout while the master is silent.
-	silentReadTimeout = 10 * time.Millisecond
-	// minSuspicion lets a master that was stalled together with the agent resume.
-	minSuspicion = 40 * time.Millisecond
-	// abandonTimeout is the silence after which the agent reconnects although no other controller answers.
-	abandonTimeout = 3 * time.Second
+	// probeInterval is the mean time between two probes of a master, and rareProbeInterval that of a monitored, current one.
+	probeInterval     = 500 * time.Millisecond
+	rareProbeInterval = time.Second
+	// suspectFallbackDelay is how long an agent with an unhealthy master searches for a controller that is not suspected.
+	suspectFallbackDelay = time.Second
 	// maxToleratedLag leaves time to find another master within the 5 s delivery bound.
 	maxToleratedLag = 2 * time.Second
+	// echoTimeout limits the wait for a probe's nonce, and rareEchoTimeout the wait for a rare heartbeat with it.
 	echoTimeout     = time.Second
+	rareEchoTimeout = 2 * time.Second
 	// A snapshot must arrive within snapshotTimeout plus its size at minSnapshotRate
 	// bytes per second. An agent's first one may queue behind a whole fleet's.
 	snapshotTimeout      = 2500 * time.Millisecond
@@ -34,6 +35,7 @@ type offer struct {
 	status *protocol.Status
 	// requested precedes the probe and answered follows its answer.
 	requested, answered time.Time
+	isSuspected         bool
 }
 
 // health decides when to leave a master. It performs no I/O and reads no clock.
@@ -42,7 +44,11 @@ type offer struct {
 // moves once one has answered, so that a stall or an overload of the agent's
 // own host, or an election, moves nobody.
 type health struct {
-	masterTimeout   time.Duration
+	masterTimeout time.Duration
+	// isMonitored means that heartbeats are rare, because a standby would report the master's failure.
+	isMonitored, acceptsRareHeartbeats bool
+	// isFailing means that the master reports a verdict against itself.
+	isFailing       bool
 	helloSent       time.Time
 	snapshotTimeout time.Duration
 	snapshotSize    int
@@ -50,12 +56,7 @@ type health struct {
 	// diverged means that the master's log is a fork of the one that the switch followed.
 	diverged bool
 
-	lastHeard time.Time
-	// timedOut is set while reads time out. silence is then the time from
-	// lastHeard to the start of the last read. Only a read that starts late
-	// proves silence: one that ends late may have been stalled.
-	timedOut bool
-	silence  time.Duration
+	silenceState
 
 	staleness time.Duration
 	leaving   bool
@@ -70,48 +71,42 @@ type health struct {
 	unhealthySince time.Time
 }
 
-// getSuspicionTimeout returns the silence after which the master is suspected.
-func (h *health) getSuspicionTimeout() time.Duration { return h.masterTimeout - minSuspicion }
-
-func (h *health) getReadDeadline(now time.Time) time.Time {
-	deadline, earliest := h.lastHeard.Add(h.getSuspicionTimeout()), now.Add(silentReadTimeout)
-	if deadline.Before(earliest) {
-		return earliest
-	}
-	return deadline
-}
-
-func (h *health) recordRead(start, end time.Time, timedOut bool) {
-	if h.echoPending {
-		h.echoWait += min(end.Sub(start), h.masterTimeout)
-	}
-	if !timedOut {
-		h.lastHeard, h.timedOut, h.silence = end, false, 0
-		return
-	}
-	h.silence = start.Sub(h.lastHeard)
-	h.timedOut = end.Sub(h.lastHeard) >= h.getSuspicionTimeout()
-}
-
 func (h *health) recordStatus(status *protocol.Status, isEcho bool) {
 	h.staleness, h.leaving, h.lastStatus = status.GetStaleness(), status.Leaving, h.lastHeard
+	h.isMonitored = h.acceptsRareHeartbeats && status.DetectsFailures
 	if isEcho {
 		h.echoPending, h.echoWait = false, 0
 	}
 }
 
-func (h *health) findSymptom(now time.Time) error {
+func (h *health) getProbeInterval() time.Duration {
+	if h.isMonitored && h.swept && h.unhealthySince.IsZero() {
+		return rareProbeInterval
+	}
+	return probeInterval
+}
+
+func (h *health) getEchoTimeout() time.Duration {
+	if h.isMonitored {
+		return rareEchoTimeout
+	}
+	return echoTimeout
+}
+
+func (h *health) detectMasterFailure(now time.Time) error {
 	switch {
-	case h.timedOut:
+	case h.isSilent():
 		return errSilent
 	case h.leaving:
 		return errLeaving
-	case h.echoWait > echoTimeout:
+	case h.echoWait > h.getEchoTimeout():
 		return errLate
 	case !h.swept && now.Sub(h.helloSent) > h.snapshotTimeout+time.Duration(h.snapshotSize)*time.Second/minSnapshotRate:
 		return errStalled
 	case h.staleness > h.masterTimeout:
 		return errStale
+	case h.isFailing:
+		return errSuspected
 	}
 	return nil
 }
@@ -119,13 +114,13 @@ func (h *health) findSymptom(now time.Time) error {
 // decide returns how the agent should search for another controller, and the
 // reason to leave now, if any. alternative is the latest offer, or nil.
 func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, reason error) {
-	symptom := h.findSymptom(now)
+	symptom := h.detectMasterFailure(now)
 	if symptom == nil {
 		h.unhealthySince = time.Time{}
 		if h.diverged && alternative != nil && !alternative.status.Diverged {
 			return searchRoutine, errDiverged
 		}
-		if h.swept && alternative != nil && alternative.status.AcceptsReturn {
+		if h.swept && alternative != nil && alternative.status.AcceptsReturn && !alternative.isSuspected {
 			return searchRoutine, errReturning
 		}
 		return searchRoutine, nil
@@ -133,17 +128,21 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 	if h.unhealthySince.IsZero() {
 		h.unhealthySince = now
 	}
-	shouldLeave := alternative != nil && !alternative.requested.Before(h.unhealthySince)
+	// No promise may depend on a verdict, so a suspect is better than a master that does not serve.
+	acceptsSuspect := now.Sub(h.unhealthySince) >= suspectFallbackDelay && !errors.Is(symptom, errSuspected)
+	shouldLeave := alternative != nil && !alternative.requested.Before(h.unhealthySince) && (!alternative.isSuspected || acceptsSuspect)
 	mode = searchStandbyFirst
 	switch {
 	case errors.Is(symptom, errSilent):
 		mode = searchUrgent
-		shouldLeave = (shouldLeave && h.silence >= h.masterTimeout || h.silence >= abandonTimeout) && now.Sub(h.unhealthySince) >= minSuspicion
+		shouldLeave = (shouldLeave && h.hasSilenceExpired() || h.silence >= abandonTimeout) && now.Sub(h.unhealthySince) >= minSilenceTimeout
+	case errors.Is(symptom, errSuspected):
+		mode = searchUrgent
 	case errors.Is(symptom, errStale):
 		// A master that is behind but advancing is probably overloaded, like all
 		// the others. Handshakes and moves would make that worse.
 		requiredCurrentMs := uint32(minCurrentMs)
-		if now.Sub(h.lastAdvance) < h.getSuspicionTimeout() && h.staleness < maxToleratedLag {
+		if now.Sub(h.lastAdvance) < h.masterTimeout-minSilenceTimeout && h.staleness < maxToleratedLag {
 			mode, requiredCurrentMs = searchStandbyOnly, minSteadyCurrentMs
 		}
 		shouldLeave = shouldLeave && alternative.status.CurrentMs >= requiredCurrentMs && h.lastStatus.After(alternative.answered)

@@ -13,6 +13,7 @@ func (r *leaveReason) Error() string { return r.message }
 
 var (
 	errSilent     error = &leaveReason{"silent", "the master is silent"}
+	errSuspected  error = &leaveReason{"suspected", "a majority of the voters suspects the master"}
 	errStale      error = &leaveReason{"stale", "the master's replica is not current"}
 	errLate       error = &leaveReason{"late", "the master's stream is late"}
 	errStalled    error = &leaveReason{"stalled", "the snapshot is making no progress"}

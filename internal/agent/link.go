@@ -29,6 +29,8 @@ type link struct {
 	protocolVersion uint32
 	// processID is Welcome.process_id, and 0 for protocol version 1.
 	processID uint64
+	// detectsFailures is from the last Status.
+	detectsFailures bool
 
 	writeMutex sync.Mutex
 }
@@ -95,6 +97,7 @@ func (l *link) decodeStatus(payload []byte, status *protocol.Status) error {
 	if err := status.UnmarshalVT(payload); err != nil {
 		return err
 	}
+	l.detectsFailures = status.DetectsFailures
 	if l.pendingWelcome != nil && status.GetStaleness() <= protocol.LagLimit {
 		l.onWelcome(l.pendingWelcome)
 		l.pendingWelcome = nil
@@ -109,7 +112,13 @@ func (l *link) probe(ctx context.Context, probe *protocol.Probe) (*protocol.Stat
 	if err := l.send(protocol.AppendMessage(nil, probe)); err != nil {
 		return nil, err
 	}
-	if err := l.tls.SetReadDeadline(time.Now().Add(linkTimeout)); err != nil {
+	return l.readStatus(ctx, time.Now().Add(linkTimeout), func(status *protocol.Status) bool { return status.Nonce == l.nonce })
+}
+
+// readStatus reads a standby until a Status satisfies isExpected. If ctx ends
+// or deadline passes first, the error is os.ErrDeadlineExceeded and the link stays usable.
+func (l *link) readStatus(ctx context.Context, deadline time.Time, isExpected func(*protocol.Status) bool) (*protocol.Status, error) {
+	if err := l.tls.SetReadDeadline(deadline); err != nil {
 		return nil, err
 	}
 	interrupted := make(chan struct{})
@@ -136,7 +145,7 @@ func (l *link) probe(ctx context.Context, probe *protocol.Probe) (*protocol.Stat
 		default:
 			err = fmt.Errorf("unexpected frame type %d on a standby connection", frame.Type)
 		}
-		if err != nil || status.Nonce == l.nonce {
+		if err != nil || frame.Type == protocol.TypeStatus && isExpected(status) {
 			return status, err
 		}
 	}

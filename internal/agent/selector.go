@@ -47,13 +47,14 @@ func (m searchMode) getStagger() time.Duration {
 }
 
 // selector ranks the controllers and keeps a standby connection to the best
-// one besides the master. One goroutine at a time uses it, except for setPlacement.
+// one besides the master. One goroutine at a time uses it, except for setPlacement and suspects.
 type selector struct {
-	config  Config
-	witness *witness
-	ledger  *writeLedger
-	learned *learnedControllers
-	standby *link
+	config   Config
+	witness  *witness
+	ledger   *writeLedger
+	learned  *learnedControllers
+	suspects *suspectTable
+	standby  *link
 	// penalties gives the end of a penalty, by address.
 	penalties       map[string]time.Time
 	hadMaster       bool
@@ -72,6 +73,7 @@ func newSelector(config Config, witness *witness, ledger *writeLedger) *selector
 	protocol.RankControllers(config.Hypervisor, ranked)
 	return &selector{
 		config: config, witness: witness, ledger: ledger, learned: learned, penalties: map[string]time.Time{}, ranked: ranked,
+		suspects:    newSuspectTable(config.Tuning.MasterTimeout == 0),
 		dialLimiter: rate.NewLimiter(rate.Every(dialInterval), dialBurst), jitter: newJitter(config.Hypervisor, 1),
 	}
 }
@@ -116,8 +118,18 @@ func (s *selector) penalize(controller Controller) {
 	s.penalties[controller.Address] = time.Now().Add(penaltyDuration)
 }
 
+// getPenalty returns the remaining penalty. A suspect always has one, but the
+// shortest, so that a wrong verdict cannot hide the only controller that serves.
+func (s *selector) getPenalty(controller Controller, now time.Time) time.Duration {
+	penalty := max(0, s.penalties[controller.Address].Sub(now))
+	if s.suspects.isSuspected(controller.Name) {
+		return max(1, penalty)
+	}
+	return penalty
+}
+
 func (s *selector) isPenalized(controller Controller) bool {
-	return time.Now().Before(s.penalties[controller.Address])
+	return s.getPenalty(controller, time.Now()) > 0
 }
 
 func (s *selector) closeStandby() {
@@ -132,7 +144,7 @@ func (s *selector) closeStandby() {
 // answers, or if the first one cannot serve and isLastResort is false.
 func (s *selector) takeLink(ctx context.Context, isLastResort bool) *link {
 	switch {
-	case s.standby != nil && !s.isPenalized(s.standby.controller):
+	case s.hasUsableStandby():
 	case s.hadMaster:
 		s.search(ctx, "", searchUrgent)
 	// The first answer brings the placement, which may name a better first choice than the seeds did.
@@ -149,7 +161,7 @@ func (s *selector) takeLink(ctx context.Context, isLastResort bool) *link {
 
 // getCandidates orders the controllers other than master for a search.
 func (s *selector) getCandidates(master string, mode searchMode) []Controller {
-	if mode == searchStandbyOnly && s.standby != nil {
+	if mode == searchStandbyOnly && s.standby != nil && !s.suspects.isSuspected(s.standby.controller.Name) {
 		return []Controller{s.standby.controller}
 	}
 	candidates := slices.DeleteFunc(slices.Clone(s.getRanked()), func(controller Controller) bool {
@@ -157,7 +169,7 @@ func (s *selector) getCandidates(master string, mode searchMode) []Controller {
 	})
 	now := time.Now()
 	getPriority := func(controller Controller) time.Duration {
-		penalty := max(0, s.penalties[controller.Address].Sub(now))
+		penalty := s.getPenalty(controller, now)
 		if penalty == 0 && mode != searchRoutine && s.isStandby(controller) {
 			return -1
 		}
@@ -183,9 +195,9 @@ var errIsMaster = errors.New("the address leads to the master")
 
 // search contacts the candidates in order, each when the previous ones have
 // failed or been silent for a while, until one answers. If that one can serve,
-// it becomes the standby and search returns its status.
-func (s *selector) search(ctx context.Context, master string, mode searchMode) *protocol.Status {
-	candidates := s.getCandidates(master, mode)
+// it becomes the standby and search returns its offer.
+func (s *selector) search(ctx context.Context, master string, mode searchMode) *offer {
+	candidates, requested := s.getCandidates(master, mode), time.Now()
 	searchCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan answer)
@@ -228,7 +240,7 @@ func (s *selector) search(ctx context.Context, master string, mode searchMode) *
 		}
 		return nil
 	}
-	return s.accept(*first)
+	return s.accept(*first, requested)
 }
 
 // mayDial reports whether an agent that has a master may dial in mode.
@@ -254,7 +266,7 @@ func (s *selector) contact(ctx context.Context, contacted answer, master string)
 		contacted.err = errIsMaster
 	}
 	if contacted.err == nil {
-		probe := &protocol.Probe{RequestsReturn: master != "" && s.isPreferred(contacted.link.controller.Name, master)}
+		probe := &protocol.Probe{Master: master, RequestsReturn: master != "" && s.isPreferred(contacted.link.controller.Name, master)}
 		s.witness.fillProbe(probe)
 		probe.WriteReport = s.ledger.getReport(contacted.link)
 		contacted.status, contacted.err = contacted.link.probe(ctx, probe)
@@ -273,19 +285,31 @@ func (s *selector) discard(received answer, penalize bool) {
 	}
 }
 
-// accept makes the first answer the standby, unless it cannot serve and there is another.
-func (s *selector) accept(first answer) *protocol.Status {
-	canServe := first.status.GetStaleness() <= protocol.LagLimit && !first.status.Leaving
-	if first.link != s.standby && (canServe || s.standby == nil) {
+// accept makes the first answer the standby, unless the present one is better. It returns nil unless that controller can serve.
+func (s *selector) accept(first answer, requested time.Time) *offer {
+	s.suspects.recordStatus(sourceStandby, first.status)
+	isServing, isSuspected := canServe(first.status), s.suspects.isSuspected(first.link.controller.Name)
+	switch {
+	case first.link == s.standby:
+	case s.standby == nil, isServing && (!isSuspected || !s.hasUsableStandby()):
 		s.closeStandby()
 		s.standby = first.link
-	} else if first.link != s.standby {
+	default:
 		first.link.close()
 	}
-	if !canServe {
+	if !isServing {
 		s.penalize(first.candidate)
 		return nil
 	}
 	delete(s.penalties, first.candidate.Address)
-	return first.status
+	return &offer{status: first.status, requested: requested, answered: time.Now(), isSuspected: isSuspected}
+}
+
+func canServe(status *protocol.Status) bool {
+	return status.GetStaleness() <= protocol.LagLimit && !status.Leaving
+}
+
+// hasUsableStandby reports whether the standby can take a Hello without a search.
+func (s *selector) hasUsableStandby() bool {
+	return s.standby != nil && !s.isPenalized(s.standby.controller)
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 )
 
 const (
-	probeInterval = 500 * time.Millisecond
 	// duplicateAlarmDuration is how long an agent reports that it was superseded.
 	duplicateAlarmDuration = time.Minute
 )
@@ -46,13 +46,15 @@ type session struct {
 	escalationSignal chan struct{}
 	cancelSearch     atomic.Pointer[context.CancelFunc]
 	alternative      atomic.Pointer[offer]
+	// end ends the session from any goroutine.
+	end context.CancelCauseFunc
 }
 
 // runSession returns why the session ended, and for how long it streamed. By
 // then the link is closed and nothing that it delivered can be applied any more.
 func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (time.Duration, error) {
 	s := &session{agent: a, link: link, isLastResort: isLastResort, escalationSignal: make(chan struct{}, 1)}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, s.end = context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, link.close)
 	err := s.sendHello()
 	if err == nil {
@@ -60,7 +62,8 @@ func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (
 		err = s.readFrames(ctx)
 	}
 	link.close()
-	cancel()
+	s.end(err)
+	err = context.Cause(ctx)
 	s.background.Wait()
 	a.table.detach()
 	if !s.health.swept {
@@ -81,8 +84,12 @@ func (s *session) sendHello() error {
 	if encoding != SnapshotFull && !a.needsFullSnapshot {
 		hello.Partitions, hello.Digests = a.table.getInventory()
 	}
-	now := time.Now()
-	s.health = health{masterTimeout: a.config.Tuning.MasterTimeout, helloSent: now, lastHeard: now, snapshotTimeout: snapshotTimeout}
+	now, acceptsRareHeartbeats := time.Now(), a.selector.suspects.isEnabled && !a.config.Tuning.DisableStandby
+	s.health = health{
+		masterTimeout: cmp.Or(a.config.Tuning.MasterTimeout, DefaultMasterTimeout), helloSent: now, snapshotTimeout: snapshotTimeout,
+		silenceState:          silenceState{lastHeard: now},
+		acceptsRareHeartbeats: acceptsRareHeartbeats, isMonitored: acceptsRareHeartbeats && s.link.detectsFailures,
+	}
 	if a.lastMaster == "" {
 		s.health.snapshotTimeout = firstSnapshotTimeout
 	}
@@ -99,9 +106,10 @@ func (s *session) appendProbe(frames []byte, now time.Time) []byte {
 		s.echoedWriteCount = countWrites(state) // That master counts Probe.writes itself.
 	}
 	s.agent.ledger.assignWrites(s.link, s.echoedWriteCount)
-	s.nextProbe = now.Add(s.agent.jitter.apply(probeInterval))
+	s.nextProbe = now.Add(s.agent.jitter.apply(s.health.getProbeInterval()))
 	probe := &protocol.Probe{
 		Nonce: s.link.nonce, Writes: convertWrites(state.Writes), FlowCount: state.FlowCount,
+		RequestsStatus: s.health.startStatusRequest(now), AcceptsRareHeartbeats: s.health.isMonitored,
 		DuplicateIdentity: s.agent.hasDuplicate(now), WriteReport: s.agent.ledger.getReport(s.link),
 	}
 	s.agent.witness.fillProbe(probe)
@@ -126,7 +134,7 @@ func (s *session) readFrames(ctx context.Context) error {
 			return reason
 		}
 		s.setSearchMode(mode)
-		if !now.Before(s.nextProbe) || s.agent.table.getHealth() != s.reportedHealth {
+		if !now.Before(s.nextProbe) || s.health.isStatusRequestDue(now) || s.agent.table.getHealth() != s.reportedHealth {
 			if err := s.link.send(s.appendProbe(nil, now)); err != nil {
 				return err
 			}
@@ -173,6 +181,9 @@ func (s *session) handleStatus(payload []byte) error {
 		return err
 	}
 	s.health.recordStatus(&status, status.Nonce == s.link.nonce)
+	suspects := s.agent.selector.suspects
+	suspects.recordStatus(sourceMaster, &status)
+	s.health.isFailing = suspects.shouldLeave(&status, s.link.controller.Name)
 	if len(status.Receipt) > 0 && s.health.swept && !s.agent.table.isHeld() {
 		s.agent.witness.setReceipt(status.Receipt)
 	}

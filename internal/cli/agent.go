@@ -35,7 +35,8 @@ func addAgentFlags(flags *pflag.FlagSet) *agentOptions {
 }
 
 func addAgentTuningFlags(flags *pflag.FlagSet, tuning *agent.Tuning) {
-	flags.DurationVar(&tuning.MasterTimeout, "master-timeout", agent.DefaultMasterTimeout, "silence after which an agent moves to another controller")
+	flags.DurationVar(&tuning.MasterTimeout, "master-timeout", 0,
+		"move to another controller after this `duration` of silence, such as 250ms, and ignore the controllers' failure detector")
 	flags.StringVar((*string)(&tuning.SnapshotEncoding), "snapshot-encoding", string(agent.DefaultSnapshotEncoding), "shortest snapshot `form` to ask for: full, digest or patch")
 	flags.BoolVar(&tuning.DisableStandby, "disable-standby", false, "keep no second connection; a failover then includes a TLS handshake")
 }

@@ -12,6 +12,10 @@ import (
 // HeartbeatInterval is the longest time between two Status frames of a master.
 const HeartbeatInterval = 50 * time.Millisecond
 
+// RareHeartbeatInterval replaces HeartbeatInterval after the snapshot if both
+// Probe.accepts_rare_heartbeats and Status.detects_failures are set.
+const RareHeartbeatInterval = 500 * time.Millisecond
+
 // LagLimit is the staleness above which a controller refuses a Hello. It is
 // longer than an election, during which every controller is stale.
 const LagLimit = 500 * time.Millisecond

@@ -359,8 +359,11 @@ type Probe struct {
 	Master string `protobuf:"bytes,14,opt,name=master,proto3" json:"master,omitempty"`
 	// Version 2. In a session: the master should send a Status at once.
 	RequestsStatus bool `protobuf:"varint,15,opt,name=requests_status,json=requestsStatus,proto3" json:"requests_status,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Version 2. In a session: the agent has seen Status.detects_failures, and
+	// relies on its standby to report the master's failure.
+	AcceptsRareHeartbeats bool `protobuf:"varint,16,opt,name=accepts_rare_heartbeats,json=acceptsRareHeartbeats,proto3" json:"accepts_rare_heartbeats,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -494,6 +497,13 @@ func (x *Probe) GetMaster() string {
 func (x *Probe) GetRequestsStatus() bool {
 	if x != nil {
 		return x.RequestsStatus
+	}
+	return false
+}
+
+func (x *Probe) GetAcceptsRareHeartbeats() bool {
+	if x != nil {
+		return x.AcceptsRareHeartbeats
 	}
 	return false
 }
@@ -635,7 +645,7 @@ type Status struct {
 	// Version 2. The controllers that a majority of voters suspects, possibly including the sender.
 	Suspects []*Suspect `protobuf:"bytes,9,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	// Version 2. Every controller is monitored by the others and reports suspects.
-	// Heartbeats are then rare, if the Hello accepts that.
+	// Heartbeats are then rare, if the last Probe accepts that.
 	DetectsFailures bool `protobuf:"varint,10,opt,name=detects_failures,json=detectsFailures,proto3" json:"detects_failures,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -819,8 +829,6 @@ type Hello struct {
 	SwitchVersion uint64 `protobuf:"varint,11,opt,name=switch_version,json=switchVersion,proto3" json:"switch_version,omitempty"`
 	// Version 2. The inventory is left out because the last snapshot or delta failed its digest.
 	FollowsMismatch bool `protobuf:"varint,12,opt,name=follows_mismatch,json=followsMismatch,proto3" json:"follows_mismatch,omitempty"`
-	// Version 2. The agent learns of its master's failure from a standby.
-	AcceptsRareHeartbeats bool `protobuf:"varint,13,opt,name=accepts_rare_heartbeats,json=acceptsRareHeartbeats,proto3" json:"accepts_rare_heartbeats,omitempty"`
 	// Version 2. After the snapshot, the controller's frames may arrive over UDP: see package datagram.
 	AcceptsDatagrams bool `protobuf:"varint,14,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -937,13 +945,6 @@ func (x *Hello) GetSwitchVersion() uint64 {
 func (x *Hello) GetFollowsMismatch() bool {
 	if x != nil {
 		return x.FollowsMismatch
-	}
-	return false
-}
-
-func (x *Hello) GetAcceptsRareHeartbeats() bool {
-	if x != nil {
-		return x.AcceptsRareHeartbeats
 	}
 	return false
 }
@@ -1624,7 +1625,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\tPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\xcd\x04\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\x85\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -1643,7 +1644,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\areceipt\x18\f \x01(\fR\areceipt\x124\n" +
 	"\x06health\x18\r \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\x12\x16\n" +
 	"\x06master\x18\x0e \x01(\tR\x06master\x12'\n" +
-	"\x0frequests_status\x18\x0f \x01(\bR\x0erequestsStatus\"K\n" +
+	"\x0frequests_status\x18\x0f \x01(\bR\x0erequestsStatus\x126\n" +
+	"\x17accepts_rare_heartbeats\x18\x10 \x01(\bR\x15acceptsRareHeartbeats\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -1667,7 +1669,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\bR\x0fdetectsFailures\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xc7\x04\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x8f\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -1686,8 +1688,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\rbuild_version\x18\n" +
 	" \x01(\tR\fbuildVersion\x12%\n" +
 	"\x0eswitch_version\x18\v \x01(\x04R\rswitchVersion\x12)\n" +
-	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\x126\n" +
-	"\x17accepts_rare_heartbeats\x18\r \x01(\bR\x15acceptsRareHeartbeats\x12+\n" +
+	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\x12+\n" +
 	"\x11accepts_datagrams\x18\x0e \x01(\bR\x10acceptsDatagrams\"\x87\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +

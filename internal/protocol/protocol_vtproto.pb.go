@@ -84,6 +84,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.Health = m.Health.CloneVT()
 	r.Master = m.Master
 	r.RequestsStatus = m.RequestsStatus
+	r.AcceptsRareHeartbeats = m.AcceptsRareHeartbeats
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -206,7 +207,6 @@ func (m *Hello) CloneVT() *Hello {
 	r.BuildVersion = m.BuildVersion
 	r.SwitchVersion = m.SwitchVersion
 	r.FollowsMismatch = m.FollowsMismatch
-	r.AcceptsRareHeartbeats = m.AcceptsRareHeartbeats
 	r.AcceptsDatagrams = m.AcceptsDatagrams
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -537,6 +537,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 	if this.RequestsStatus != that.RequestsStatus {
 		return false
 	}
+	if this.AcceptsRareHeartbeats != that.AcceptsRareHeartbeats {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -728,9 +731,6 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.FollowsMismatch != that.FollowsMismatch {
-		return false
-	}
-	if this.AcceptsRareHeartbeats != that.AcceptsRareHeartbeats {
 		return false
 	}
 	if this.AcceptsDatagrams != that.AcceptsDatagrams {
@@ -1174,6 +1174,18 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsRareHeartbeats {
+		i--
+		if m.AcceptsRareHeartbeats {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RequestsStatus {
 		i--
 		if m.RequestsStatus {
@@ -1589,16 +1601,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x70
-	}
-	if m.AcceptsRareHeartbeats {
-		i--
-		if m.AcceptsRareHeartbeats {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x68
 	}
 	if m.FollowsMismatch {
 		i--
@@ -2350,6 +2352,9 @@ func (m *Probe) SizeVT() (n int) {
 	if m.RequestsStatus {
 		n += 2
 	}
+	if m.AcceptsRareHeartbeats {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2496,9 +2501,6 @@ func (m *Hello) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SwitchVersion))
 	}
 	if m.FollowsMismatch {
-		n += 2
-	}
-	if m.AcceptsRareHeartbeats {
 		n += 2
 	}
 	if m.AcceptsDatagrams {
@@ -3393,6 +3395,26 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestsStatus = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRareHeartbeats", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRareHeartbeats = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4358,26 +4380,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsMismatch = bool(v != 0)
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRareHeartbeats", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AcceptsRareHeartbeats = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDatagrams", wireType)

@@ -43,6 +43,7 @@ type connection struct {
 	querySlot  *semaphore.Weighted
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
+	standby      standbyState
 
 	// Hub.mutex guards the following fields.
 	state        state
@@ -51,6 +52,8 @@ type connection struct {
 	scheduled    bool // The connection is in sender.scheduled.
 	transferring bool // A goroutine is sending a snapshot or a large delta.
 	leaving      bool
+	// hasPendingStatus makes a heartbeat due.
+	hasPendingStatus bool
 	// frames holds the encoded control frames that the sender has yet to send.
 	frames     []byte
 	lastStatus time.Time
@@ -166,6 +169,7 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 			return err
 		}
 		c.hasSentHello = true
+		c.endStandby()
 		return c.hub.handleHello(c, hello)
 	case protocol.TypeReply:
 		reply := &protocol.Reply{}
@@ -179,29 +183,18 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 	return nil
 }
 
-// answerProbe serves a standby connection. It takes no lock: when a master is
-// unhealthy, all its agents probe at once, and must not delay the apply loop.
-func (c *connection) answerProbe(probe *protocol.Probe) error {
-	h := c.hub
-	status := h.getStatus()
-	status.Nonce, status.Leaving = probe.Nonce, h.isLeaving()
-	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(h.getHistoryID(probe.SwitchVersion))
-	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.Diverged && status.CurrentMs > 0 &&
-		h.holdDown.getStableDuration(time.Now()) >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
-	_, err := c.tls.Write(protocol.AppendMessage(nil, status))
-	c.transport.waitUntilDrained()
-	return err
-}
-
 // getStatus returns the fields of a Status that are the same for all agents.
 func (h *Hub) getStatus() *protocol.Status {
 	staleness, currentFor := h.config.GetCurrency()
 	if !h.hasState.Load() {
 		staleness, currentFor = time.Hour, 0
 	}
+	verdicts := h.verdicts.Load()
 	return &protocol.Status{
-		StalenessMs: uint32(min(staleness, time.Hour).Milliseconds()),
-		CurrentMs:   uint32(min(currentFor, time.Hour).Milliseconds()),
+		Suspects:        verdicts.GetSuspects(),
+		DetectsFailures: verdicts.GetDetectsFailures(),
+		StalenessMs:     uint32(min(staleness, time.Hour).Milliseconds()),
+		CurrentMs:       uint32(min(currentFor, time.Hour).Milliseconds()),
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
-// holdDown measures for how long the controller has run without lagging. A
+// holdDown measures for how long the controller has run without lagging or failing. A
 // stall or an election that moves no agent away does not restart it.
 type holdDown struct {
 	mutex                  sync.Mutex
@@ -15,10 +15,10 @@ type holdDown struct {
 }
 
 // observe takes one sample. A gap between samples means that the process was paused, or has just started.
-func (d *holdDown) observe(now time.Time, staleness time.Duration) {
+func (d *holdDown) observe(now time.Time, staleness time.Duration, isFailing bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if max(staleness, now.Sub(d.lastSample)) > protocol.LagLimit {
+	if isFailing || max(staleness, now.Sub(d.lastSample)) > protocol.LagLimit {
 		d.lastLagged = now
 	}
 	d.lastSample = now

@@ -70,22 +70,25 @@ type Tuning struct {
 
 // Hub serves all agent connections of one controller.
 type Hub struct {
-	config        Config
-	tlsConfig     *tls.Config
-	senders       []*sender
-	transferGate  gate
-	holdDown      holdDown
-	witnesses     witnessTable
-	returnLimiter *rate.Limiter
-	leaveLimiter  *rate.Limiter
-	acquireSignal chan struct{}
-	unpagedFlows  *semaphore.Weighted
+	config         Config
+	tlsConfig      *tls.Config
+	senders        []*sender
+	transferGate   gate
+	holdDown       holdDown
+	witnesses      witnessTable
+	returnLimiter  *rate.Limiter
+	leaveLimiter   *rate.Limiter
+	receiptLimiter *rate.Limiter
+	acquireSignal  chan struct{}
+	unpagedFlows   *semaphore.Weighted
 	// processID is Welcome.process_id.
 	processID    uint64
 	switchWrites writeCounter
 	// Standby connections read these without mutex. drained means that the
 	// placement gives this controller no weight.
 	hasState, drained, stopping atomic.Bool
+	// verdicts holds the arguments of SetSuspects. It is nil before the first call.
+	verdicts atomic.Pointer[protocol.Status]
 	// subscriptionMutex admits one goroutine at a time to mutex for the longer
 	// operations on subscribers, so that Publish waits for at most one of them.
 	subscriptionMutex sync.Mutex
@@ -119,19 +122,20 @@ func NewHub(config Config) *Hub {
 		config.GetHistory = func() *loghistory.Table { return nil }
 	}
 	hub := &Hub{
-		witnesses:     witnessTable{byHypervisor: map[string]Witness{}},
-		config:        config,
-		tlsConfig:     config.Credentials.NewServerConfig(pki.RoleAgent),
-		transferGate:  make(gate, max(1, runtime.GOMAXPROCS(0)/2)),
-		returnLimiter: rate.NewLimiter(handoverRate, handoverRate/50),
-		leaveLimiter:  rate.NewLimiter(handoverRate, handoverRate/50),
-		unpagedFlows:  semaphore.NewWeighted(maxUnpagedFlowCount),
-		processID:     rand.Uint64() | 1,
-		switchWrites:  writeCounter{reports: map[string][]*protocol.WriteReport{}},
-		acquireSignal: make(chan struct{}, 1),
-		outdated:      map[string]OutdatedAgent{},
-		sessions:      map[string]*connection{},
-		acquiring:     map[uint64]*connection{},
+		witnesses:      witnessTable{byHypervisor: map[string]Witness{}},
+		config:         config,
+		tlsConfig:      config.Credentials.NewServerConfig(pki.RoleAgent),
+		transferGate:   make(gate, max(1, runtime.GOMAXPROCS(0)/2)),
+		returnLimiter:  rate.NewLimiter(handoverRate, handoverRate/50),
+		leaveLimiter:   rate.NewLimiter(handoverRate, handoverRate/50),
+		receiptLimiter: rate.NewLimiter(receiptRate, receiptBurst),
+		unpagedFlows:   semaphore.NewWeighted(maxUnpagedFlowCount),
+		processID:      rand.Uint64() | 1,
+		switchWrites:   writeCounter{reports: map[string][]*protocol.WriteReport{}},
+		acquireSignal:  make(chan struct{}, 1),
+		outdated:       map[string]OutdatedAgent{},
+		sessions:       map[string]*connection{},
+		acquiring:      map[uint64]*connection{},
 	}
 	for range min(maxSenderCount, max(1, runtime.GOMAXPROCS(0)/2)) {
 		hub.senders = append(hub.senders, newSender(hub))
@@ -246,7 +250,6 @@ func (h *Hub) SetPlacement(controllers []protocol.Controller) {
 	}))
 	welcome := h.encodeWelcome()
 	for c := range h.getConnections {
-		c.leaving = c.leaving && h.isLeaving()
 		c.queueFrames(welcome)
 	}
 }

@@ -18,7 +18,7 @@ type Info struct {
 	// SentVersion is the last version sent; Version is the last that the switch is known to hold.
 	SentVersion uint64
 	Version     uint64
-	// ReportAge is the time since the agent's last report. A healthy agent reports twice a second.
+	// ReportAge is the time since the agent's last report. A healthy agent reports about once a second.
 	ReportAge         time.Duration
 	FlowCount         uint64
 	HoldReason        string
@@ -90,6 +90,10 @@ func (c *connection) recordProbe(probe *protocol.Probe) {
 		h.statistics.SwitchWrites += after - before
 	}
 	c.probe, c.lastProbe = probe, time.Now()
+	if probe.RequestsStatus {
+		c.hasPendingStatus = true
+		c.schedule()
+	}
 	c.finishSample(c.lastProbe)
 	c.releaseWaiters()
 }

@@ -96,7 +96,7 @@ func (s *sender) prepareRound(now time.Time, scan bool) (messageCount, slowdown 
 	defer h.mutex.Unlock()
 	connections, status := s.scheduled, h.getStatus()
 	if scan {
-		h.holdDown.observe(now, status.GetStaleness())
+		h.holdDown.observe(now, status.GetStaleness(), status.IsFailing(h.config.Name))
 		connections = s.connections
 	}
 	for _, c := range connections {
@@ -135,8 +135,10 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	}
 	h := s.hub
 	statusAge := now.Sub(c.lastStatus)
-	statusDue := isHeartbeatDue(statusAge, s.roundInterval)
-	if h.isLeaving() && !c.leaving && h.leaveLimiter.AllowN(now, 1) {
+	statusDue := c.isHeartbeatDue(now, status, s.roundInterval)
+	if !c.shouldLeave(status) {
+		c.leaving = false
+	} else if !c.leaving && h.leaveLimiter.AllowN(now, 1) {
 		c.leaving, statusDue = true, true
 	}
 	status.RequestsProbe, status.Receipt = false, nil
@@ -150,20 +152,15 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 			c.probedVersion, status.RequestsProbe, statusDue = c.sentVersion, true, true
 		}
 	}
-	// A heartbeat that is nearly due joins a delta, to save a message.
+	// A heartbeat that joins a delta costs no packet, and keeps the agent's receipt current.
 	if statusDue || hasChanges && statusAge >= protocol.HeartbeatInterval/2 {
 		if c.state == stateStreaming && !c.transferring {
 			status.RequestsProbe, status.Receipt = c.startSample(now) || status.RequestsProbe, c.getReceipt()
 		}
-		c.lastStatus, status.Nonce, status.Leaving = now, c.probe.Nonce, c.leaving
+		c.lastStatus, c.hasPendingStatus, status.Nonce, status.Leaving = now, false, c.probe.Nonce, c.leaving
 		s.frames = protocol.AppendMessage(s.frames, status)
 	}
 	return hasChanges
-}
-
-// isHeartbeatDue reports whether a session whose last heartbeat has age cannot wait for the next round.
-func isHeartbeatDue(age, roundInterval time.Duration) bool {
-	return age >= protocol.HeartbeatInterval-tickInterval || age+roundInterval > maxCongestedRoundInterval
 }
 
 // appendDelta appends all of c's queued changes, or starts their transfer if they are large.

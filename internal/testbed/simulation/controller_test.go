@@ -123,6 +123,11 @@ type controller struct {
 	// proposalDelay holds each proposal back before it is committed.
 	proposalDelay             time.Duration
 	lastCurrent, currentSince time.Time
+	isKilled                  bool
+	// isDegraded is a fault that only the failure detector notices.
+	isDegraded bool
+	// distortVerdicts, unless nil, replaces the verdicts that this controller publishes.
+	distortVerdicts func([]*protocol.Suspect) []*protocol.Suspect
 }
 
 func (c *controller) configure(change func(*controller)) {
@@ -152,7 +157,7 @@ func (c *controller) start(log *replicatedLog) {
 	hub.SetPlacement(placement)
 	listener := newListener()
 	c.configure(func(c *controller) {
-		c.log, c.hub, c.listener, c.stop = log, hub, listener, stop
+		c.log, c.hub, c.listener, c.stop, c.isKilled = log, hub, listener, stop, false
 		c.lastCurrent, c.currentSince = time.Now(), time.Now()
 	})
 	checkpointIndex := (log.getLastIndex() + 1) / 2
@@ -166,7 +171,7 @@ func (c *controller) start(log *replicatedLog) {
 }
 
 func (c *controller) kill() {
-	c.configure(func(c *controller) { c.stop() })
+	c.configure(func(c *controller) { c.stop(); c.isKilled = true })
 }
 
 func (c *controller) applyLog(ctx context.Context, log *replicatedLog, hub *session.Hub, checkpointIndex uint64) {

@@ -30,6 +30,10 @@ func TestRandomSchedules(t *testing.T) {
 }
 
 func runRandomSchedule(w *world) {
+	runSchedule(w, drawFault)
+}
+
+func runSchedule(w *world, drawFault func(*world, *rand.Rand) (name string, begin, end func())) {
 	random, generator := rand.New(rand.NewPCG(w.seed, 100)), intenttest.NewGenerator(w.seed)
 	for range 30 {
 		w.log.append(intent.NewTransactionCommand(generator.GenerateRequest()))

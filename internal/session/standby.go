@@ -1,0 +1,74 @@
+package session
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+// standbyState is the part of a connection that serves an agent before its Hello. It does
+// not use Hub.mutex: when a master is unhealthy, all its agents probe at once, and must not delay the apply loop.
+type standbyState struct {
+	// mutex is held from computing a Status until it is written, so that an older list of suspects never follows a newer one.
+	mutex sync.Mutex
+	// master is from the last Probe. It is empty after a Hello.
+	master string
+}
+
+// SetSuspects publishes the failure detector's verdicts, and at once tells the standby
+// agents whose master has started or stopped failing. detectsFailures means that
+// every controller is monitored and publishes verdicts. Calls must not overlap.
+func (h *Hub) SetSuspects(suspects []*protocol.Suspect, detectsFailures bool) {
+	current := &protocol.Status{Suspects: suspects, DetectsFailures: detectsFailures}
+	previous := h.verdicts.Swap(current)
+	if slices.EqualFunc(suspects, previous.GetSuspects(), (*protocol.Suspect).EqualVT) {
+		return
+	}
+	var standbys []*connection
+	h.mutex.Lock()
+	for c := range h.getConnections {
+		if c.state == stateStandby {
+			standbys = append(standbys, c)
+		}
+	}
+	h.mutex.Unlock()
+	for _, c := range standbys {
+		c.standby.mutex.Lock()
+		// A congested connection's agent reads nothing, and its queue must stay bounded.
+		if master := c.standby.master; current.IsFailing(master) != previous.IsFailing(master) && !c.transport.isCongested() {
+			c.write(protocol.AppendMessage(nil, h.getStandbyStatus()))
+		}
+		c.standby.mutex.Unlock()
+	}
+}
+
+// answerProbe serves a standby connection.
+func (c *connection) answerProbe(probe *protocol.Probe) error {
+	h := c.hub
+	c.standby.mutex.Lock()
+	c.standby.master = probe.Master
+	status := h.getStandbyStatus()
+	status.Nonce = probe.Nonce
+	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(h.getHistoryID(probe.SwitchVersion))
+	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(h.config.Name) &&
+		h.holdDown.getStableDuration(time.Now()) >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
+	_, err := c.tls.Write(protocol.AppendMessage(nil, status))
+	c.standby.mutex.Unlock()
+	c.transport.waitUntilDrained()
+	return err
+}
+
+// endStandby returns once SetSuspects writes to c no more.
+func (c *connection) endStandby() {
+	c.standby.mutex.Lock()
+	defer c.standby.mutex.Unlock()
+	c.standby.master = ""
+}
+
+func (h *Hub) getStandbyStatus() *protocol.Status {
+	status := h.getStatus()
+	status.Leaving = h.isLeaving()
+	return status
+}
