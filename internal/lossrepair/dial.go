@@ -1,0 +1,47 @@
+package lossrepair
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// The kernel repeats a lost SYN after 1 s. Dial starts further attempts after 25, 125 and 525 ms.
+const (
+	firstRedialDelay  = 25 * time.Millisecond
+	redialDelayFactor = 4
+	maxDialCount      = 4
+)
+
+// Dial connects to a TCP address. It returns the result of the attempt that ends first.
+func Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type dialResult struct {
+		conn net.Conn
+		err  error
+	}
+	results, returned := make(chan dialResult), make(chan struct{})
+	defer close(returned)
+	for dialCount, delay := 1, firstRedialDelay; ; dialCount, delay = dialCount+1, redialDelayFactor*delay {
+		go func() {
+			conn, err := dialer.DialContext(ctx, "tcp", address)
+			select {
+			case results <- dialResult{conn, err}:
+			case <-returned:
+				if err == nil {
+					_ = conn.Close() // It carries no data.
+				}
+			}
+		}()
+		var redial <-chan time.Time
+		if dialCount < maxDialCount {
+			redial = time.After(delay)
+		}
+		select {
+		case result := <-results:
+			return result.conn, result.err
+		case <-redial:
+		}
+	}
+}

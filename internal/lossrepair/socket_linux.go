@@ -1,0 +1,55 @@
+package lossrepair
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Control fails only on a closed connection, which the next read or write reports.
+
+const (
+	// optionMinRetransmissionTimeout is TCP_RTO_MIN_US.
+	optionMinRetransmissionTimeout = 45
+	// congestionStateOpen is TCP_CA_Open.
+	congestionStateOpen = 0
+)
+
+// getSocketState returns the zero value unless socket is an open TCP socket.
+func getSocketState(socket syscall.RawConn) (state socketState) {
+	_ = socket.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)
+		state = socketState{
+			hasUnacknowledged: info.Unacked > 0 || info.Notsent_bytes > 0, hasUnsent: info.Notsent_bytes > 0,
+			hasLoss: info.Ca_state != congestionStateOpen, freeWindow: int(info.Snd_cwnd) - inFlight,
+			segmentSize: int(info.Snd_mss), minRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		}
+	})
+	return state
+}
+
+// holdSegment queues data as a segment of its own, which leaves together with the
+// next write. It does not block, and returns the number of bytes that it has queued.
+func holdSegment(socket syscall.RawConn, data []byte) (count int) {
+	_ = socket.Control(func(descriptor uintptr) {
+		count, _ = unix.SendmsgN(int(descriptor), data, nil, nil, unix.MSG_MORE|unix.MSG_EOR|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	})
+	return count
+}
+
+// sendAcknowledgement sends an acknowledgement that the kernel has delayed, if there is one.
+func sendAcknowledgement(socket syscall.RawConn) { setOption(socket, unix.TCP_QUICKACK, 1) }
+
+// setMinRetransmissionTimeout has no effect before Linux 6.15.
+func setMinRetransmissionTimeout(socket syscall.RawConn, timeout time.Duration) {
+	setOption(socket, optionMinRetransmissionTimeout, int(timeout.Microseconds()))
+}
+
+func setOption(socket syscall.RawConn, option, value int) {
+	_ = socket.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
+}
