@@ -138,7 +138,7 @@ func (d *Detector) Receive(now time.Duration, name string, control *schema.Contr
 	d.now = now
 	probe := control.GetHealthProbe()
 	if probe == nil {
-		m.paddedTimestamp = control.GetPaddedProbe().GetTimestamp()
+		m.paddedTimestamp, m.paddedReceivedAt = control.GetPaddedProbe().GetTimestamp(), now
 		return
 	}
 	d.needsCount = d.needsCount || !d.hasValidOpinions(m) || !areEqual(m.report.Opinions, probe.Opinions)

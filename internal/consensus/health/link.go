@@ -32,6 +32,7 @@ type link struct {
 	receivedAt, heardAt time.Duration
 	isDisconnected      bool
 	paddedTimestamp     uint64
+	paddedReceivedAt    time.Duration
 	// echoedAt and paddedEchoedAt are when the latest probes that the member has echoed were sent.
 	echoedAt, paddedEchoedAt time.Duration
 	// baseline is the link's normal round trip: distance is not a fault. It is 0 until measured.
@@ -46,14 +47,14 @@ type link struct {
 func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 	gap := d.now - m.receivedAt
 	if m.report == nil || m.isDisconnected || gap > maxJitterSample {
-		m.echoedAt, m.paddedEchoedAt = d.now, max(m.paddedEchoedAt, d.now)
+		m.echoedAt, m.paddedEchoedAt, m.paddedReceivedAt = d.now, max(m.paddedEchoedAt, d.now), d.now
 	} else {
 		m.addJitter(d.now, min(gap-d.getProbeInterval(m), maxJitter))
 	}
 	if m.report == nil {
 		// Until the jitter has been observed, it is assumed to be high.
 		m.jitter.add(d.now, maxJitter)
-		m.paddedEchoedAt = d.now + connectAllowance
+		m.paddedEchoedAt, m.paddedReceivedAt = d.now+connectAllowance, d.now+connectAllowance
 	}
 	m.receivedAt, m.heardAt, m.isDisconnected = d.now, d.now, false
 
@@ -85,7 +86,7 @@ func (l *link) getJitter(now time.Duration) time.Duration {
 
 // excuseStall keeps a stall of this process from making the member appear silent or slow.
 func (l *link) excuseStall(now, duration time.Duration) {
-	for _, at := range []*time.Duration{&l.heardAt, &l.echoedAt, &l.paddedEchoedAt} {
+	for _, at := range []*time.Duration{&l.heardAt, &l.echoedAt, &l.paddedEchoedAt, &l.paddedReceivedAt} {
 		*at = max(*at, min(*at+duration, now))
 	}
 }
@@ -101,9 +102,10 @@ func (d *Detector) getLinkDelay(m *member) time.Duration {
 	return max(0, max(m.roundTrip, d.now-m.echoedAt-2*d.getProbeInterval(m))-m.baseline)
 }
 
-// getPaddedDelay returns by how much the padded probes to m are later than the others.
+// getPaddedDelay returns by how much the padded probes to or from m are later than the others.
 func (d *Detector) getPaddedDelay(m *member) time.Duration {
-	return m.echoedAt - m.paddedEchoedAt - paddedProbeRatio*d.getProbeInterval(m)
+	delay := max(m.echoedAt-m.paddedEchoedAt, m.receivedAt-m.paddedReceivedAt)
+	return delay - paddedProbeRatio*d.getProbeInterval(m)
 }
 
 // getSilence returns the time since m was heard, as if it were probed as often as a voter.

@@ -50,7 +50,7 @@ func (d *Detector) diagnoseMembers() {
 	for _, m := range d.members {
 		if m.isVoter && (m == d.self || !d.isSilent(m)) {
 			reachedCount++
-			if m == d.self || !d.isBulkStalled(m) {
+			if m == d.self || !d.isBulkStalled(m, paddedProbeRatio*probeInterval+probeInterval) {
 				paddedReachedCount++
 			}
 		}
@@ -61,7 +61,7 @@ func (d *Detector) diagnoseMembers() {
 		case m == d.self || m.report == nil || !d.self.isVoter || reachedCount < d.getMajoritySize():
 		case d.isSilent(m):
 			symptom = CauseSilent
-		case paddedReachedCount >= d.getMajoritySize() && d.isBulkStalled(m):
+		case paddedReachedCount >= d.getMajoritySize() && d.isBulkStalled(m, 0):
 			symptom = CauseBulkStalled
 		default:
 			symptom = d.diagnoseDegradation(m)
@@ -84,8 +84,10 @@ func (d *Detector) isSilent(m *member) bool {
 	return m.report != nil && (m.isDisconnected || d.getSilence(m) > timeout)
 }
 
-func (d *Detector) isBulkStalled(m *member) bool {
-	limit := d.timeout + probeInterval
+// isBulkStalled reports whether the padded probes of m are overdue, or will be within margin.
+// A stall of all links appears on each at a slightly different time.
+func (d *Detector) isBulkStalled(m *member, margin time.Duration) bool {
+	limit := d.timeout + probeInterval - margin
 	if m.report.GetIsTransferring() || d.self.report.IsTransferring {
 		limit += time.Second // A full link loses packets, and retransmits them late.
 	}
