@@ -29,6 +29,8 @@ The first version also scanned the main thread on the kernel datapath, and kept 
 | With the new owner marks, an ICMP error from a connection's client overwrote the mark, and the server's next reply was dropped. Open vSwitch skips a `move` from `ct_nw_src` when the state is `+rel` without `new`, `est` or `rpl`. | Fixed in the pipeline |
 | On the kernel datapath the same packet has no original tuple at all: its megaflow has no `ct_tuple4`. It passes only rules without a protocol and a remote. | Documented. Admitting it without a rule would let a client whose rule was removed keep sending to the server. |
 | The userspace datapath's reassembly queue, 1,000 fragments for all tenants, filled with incomplete datagrams after 15 to 23 steps in about a third of the seeds. All fragments on that hypervisor were then lost. | Documented; the oracle counts the queue |
+| On the kernel datapath, 3 of the first 14 seeds lost a TCP ACK to an address's new owner. A SYN to the former owner had left a half-open entry, and conntrack rejects the ACK before the owners are compared. | The oracle was too strict: no handshake had completed. It now leaves that ACK open. |
+| One UDP packet was missing in a guest with one CPU, while `ovs-vswitchd` logged stalls of 2 to 3 s. | Cause unknown. The 5 s wait for late frames began before the switches were idle, so a stall could use it up; it is now a count of attempts. |
 
 ## Wrong guesses
 

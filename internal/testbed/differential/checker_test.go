@@ -12,8 +12,9 @@ import (
 const (
 	// maxWindowFrameCount frames fit in the receive buffer of any socket of ovs-vswitchd, so no queue overflows.
 	maxWindowFrameCount = 64
-	// lateDeliveryTimeout is how long a frame that idle switches have not delivered is awaited before it counts as lost.
-	lateDeliveryTimeout = 5 * time.Second
+	// maxReceiveAttemptCount is how often idle switches must lack a frame before it counts as lost. An
+	// overloaded kernel can hold a frame in ksoftirqd. A count, unlike a deadline, is not used up by a stall.
+	maxReceiveAttemptCount = 300
 )
 
 // statistics counts packets by their predicted outcome.
@@ -76,7 +77,7 @@ func (c *checker) checkWindow(probes []probe) {
 		require.NoError(c.t, c.sendPacket(next.vif, next.packet))
 	}
 	violations := map[uint16]string{}
-	for deadline := time.Now().Add(lateDeliveryTimeout); ; time.Sleep(10 * time.Millisecond) {
+	for attempt := 1; ; attempt++ {
 		c.waitUntilIdle()
 		for _, received := range c.receiveFrames() {
 			delete(missing, received)
@@ -88,9 +89,10 @@ func (c *checker) checkWindow(probes []probe) {
 				delete(c.permitted, received)
 			}
 		}
-		if len(missing) == 0 || time.Now().After(deadline) {
+		if len(missing) == 0 || attempt == maxReceiveAttemptCount {
 			break
 		}
+		time.Sleep(10 * time.Millisecond)
 	}
 	for frame, id := range missing {
 		if _, exists := violations[id]; !exists {
