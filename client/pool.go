@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 )
 
 const (
@@ -51,6 +53,7 @@ func newPool(seeds []string, tlsConfig *tls.Config) *pool {
 	protocols.SetHTTP2(true)
 	p := &pool{
 		transport: &http.Transport{
+			DialContext:        lossrepair.NewHTTPDialer(&net.Dialer{}),
 			TLSClientConfig:    tlsConfig.Clone(),
 			Protocols:          &protocols,
 			DisableCompression: true,

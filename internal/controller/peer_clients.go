@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi/peerapiconnect"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -56,7 +57,7 @@ func (p *peerClients) getClient(member consensus.Member) peerClient {
 	remote := p.remotes[member.Name]
 	if remote.address != member.APIAddress {
 		transport := &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
+			DialContext:         lossrepair.NewHTTPDialer(&net.Dialer{Timeout: connectionTimeout}),
 			TLSClientConfig:     p.credentials.NewClientConfig(member.Name),
 			TLSHandshakeTimeout: connectionTimeout,
 			ForceAttemptHTTP2:   true,

@@ -49,6 +49,12 @@ type socketState struct {
 	minRoundTrip time.Duration
 }
 
+// Queue is implemented by a wrapped connection that queues what its socket does not take.
+type Queue interface {
+	// HasQueuedBytes may change to true only during a Write.
+	HasQueuedBytes() bool
+}
+
 // Conn lies between a tls.Conn of version 1.3 and its socket. It sends no follow-up
 // until EnableRepair or ScheduleFollowUp is called.
 type Conn struct {
@@ -68,7 +74,8 @@ type Conn struct {
 	timerDeadline time.Time
 }
 
-// Wrap returns a Conn that writes to inner, which is a socket or wraps one through NetConn methods.
+// Wrap returns a Conn that writes to inner, which is a socket or wraps one through NetConn
+// methods. If inner defers writes, it must be a Queue.
 func Wrap(inner net.Conn) *Conn {
 	c := &Conn{Conn: inner}
 	if source, isFound := find[syscall.Conn](inner); isFound {
@@ -94,9 +101,11 @@ func find[Target any](connection net.Conn) (Target, bool) {
 // NetConn returns the wrapped connection.
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
+// GetSocket returns nil if the wrapped connection is not a socket.
+func (c *Conn) GetSocket() syscall.RawConn { return c.socket }
+
 // EnableRepair protects every later write, for one more system call per read and write.
 // It also acknowledges each read at once, so that the peer sends follow-ups only after a loss.
-// The wrapped connection must not buffer writes.
 func (c *Conn) EnableRepair() {
 	if c.socket != nil && !c.isEnabled.Swap(true) {
 		setMinRetransmissionTimeout(c.socket, minRetransmissionTimeout)
@@ -146,9 +155,17 @@ func (c *Conn) shouldSplit(now time.Time, size int) bool {
 	if c.minDelay == 0 { // The timer has seen everything acknowledged.
 		return false
 	}
-	state := getSocketState(c.socket)
+	state := c.getState()
 	return state.hasUnacknowledged && !state.hasUnsent && !state.hasLoss && state.freeWindow >= 2 &&
 		size > 1 && size <= state.segmentSize && now.Sub(c.lastWrite) > state.minRoundTrip/2
+}
+
+// getState counts queued bytes as unsent, so that holdSegment never overtakes them.
+func (c *Conn) getState() socketState {
+	if queue, isQueue := c.Conn.(Queue); isQueue && queue.HasQueuedBytes() {
+		return socketState{hasUnacknowledged: true, hasUnsent: true}
+	}
+	return getSocketState(c.socket)
 }
 
 func endsWithEncryptedRecord(records []byte) bool {
@@ -187,7 +204,7 @@ func (c *Conn) setTimer(deadline time.Time) {
 func (c *Conn) handleTimer() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	state := getSocketState(c.socket)
+	state := c.getState()
 	if c.minDelay == 0 || !c.canFollowUp || !state.hasUnacknowledged || c.sentPrefixSize == len(recordPrefix) {
 		c.minDelay = 0
 		return

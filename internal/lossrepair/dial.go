@@ -13,6 +13,19 @@ const (
 	maxDialCount      = 4
 )
 
+// NewHTTPDialer returns an http.Transport.DialContext for HTTPS, whose connections have repair enabled.
+func NewHTTPDialer(dialer *net.Dialer) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		socket, err := Dial(ctx, dialer, address)
+		if err != nil {
+			return nil, err
+		}
+		conn := Wrap(socket)
+		conn.EnableRepair()
+		return conn, nil
+	}
+}
+
 // Dial connects to a TCP address. It returns the result of the attempt that ends first.
 func Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)

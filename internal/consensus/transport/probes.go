@@ -5,6 +5,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 )
 
 const (
@@ -45,10 +46,7 @@ func (t *Transport) chooseLane(name string, message schema.Message) (lane uint32
 
 // watchSocket makes conn the subject of TakeSegmentCounts, and returns the padding that fills one of its segments.
 func (s *sender) watchSocket(conn connection) (segmentPadding []byte) {
-	socket, err := conn.NetConn().(syscall.Conn).SyscallConn()
-	if err != nil {
-		return nil // The connection is closed, which the next write reports.
-	}
+	socket := lossrepair.Find(conn).GetSocket()
 	info, _ := getSocketInfo(socket)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -150,6 +151,9 @@ func (s *sender) stream(conn connection) error {
 		_, err := conn.Read(make([]byte, 1))
 		cancel(errors.Join(errors.New("peer closed the connection"), err))
 	})
+	if s.key.lane != paddedLane { // Nothing waits for a padded probe.
+		lossrepair.Find(conn).EnableRepair()
+	}
 	segmentPadding := s.watchSocket(conn)
 	messages := s.swapQueue(nil, true)
 	defer s.swapQueue(nil, false)

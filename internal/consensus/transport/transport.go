@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -194,9 +195,9 @@ func (t *Transport) dial(name, address string) (connection, error) {
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3},
 		Control:         func(_, _ string, socket syscall.RawConn) error { return setUnacknowledgedTimeout(socket) },
 	}
-	raw, err := dialer.DialContext(t.ctx, "tcp", address)
+	raw, err := lossrepair.Dial(t.ctx, &dialer, address)
 	if err != nil {
 		return connection{}, err
 	}
-	return t.shakeHands(tls.Client(raw, t.Credentials.NewClientConfig(name)))
+	return t.shakeHands(tls.Client(lossrepair.Wrap(raw), t.Credentials.NewClientConfig(name)))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/connlimit"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -60,6 +61,10 @@ func (t *connectionTable) authenticateCaller(secured *tls.Conn) (*Caller, error)
 	identity, err := pki.GetPeerIdentity(state)
 	if err != nil {
 		return nil, err
+	}
+	// An HTTP/1 client takes any byte on an idle connection for its end.
+	if state.NegotiatedProtocol == "h2" {
+		lossrepair.Find(secured).EnableRepair()
 	}
 	caller := &Caller{Identity: identity, Text: identity.String(), Address: secured.RemoteAddr().String()}
 	if t.onAuthenticated != nil {

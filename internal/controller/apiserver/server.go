@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/nalora-cloud/holdfast/internal/batchconn"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -135,7 +136,7 @@ func New(config Config) *Server {
 
 // Serve accepts connections until Shutdown, after which it returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.server.ServeTLS(batchconn.WrapListener(listener), "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.server.ServeTLS(batchconn.WrapListener(lossrepair.WrapListener(listener)), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
