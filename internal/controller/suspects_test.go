@@ -14,9 +14,9 @@ import (
 
 func TestLeaderWithASlowDiskIsReplacedAndNamed(t *testing.T) {
 	clustertest.RunInParallel(t)
-	f := startFixture(t, cluster.Options{VoterCount: 3, AllowSyncDelay: true})
+	f := startFixture(t, cluster.Options{VoterCount: 3, InterceptSyncs: true})
 	slow, followers := f.findRoles()
-	f.startLoad()
+	defer f.startLoad()()
 	undo := slow.DelaySyncs(time.Second)
 	f.waitForStatus(followers[0], func(status *holdfastv1.GetStatusResponse) bool {
 		return status.Leader != "" && status.Leader != slow.Name && findController(status, slow.Name).Suspect.GetCause() == "slow_disk"

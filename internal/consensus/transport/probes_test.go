@@ -37,7 +37,7 @@ func TestProbesGoOnlyToAPeerThatAcceptsThem(t *testing.T) {
 	require.NotNil(t, receiveValue(t, receiver.messages).Control.GetHealthProbe())
 	sender.sendToB(t, padded)
 	frame := encodeFrames(t, receiveValue(t, receiver.messages).Message)
-	require.Len(t, frame, maxPaddedSegmentSize-tlsRecordOverhead, "the probe must fill one segment")
+	require.Len(t, frame, maxPaddedSegmentSize-22, "with the 22 bytes of its TLS record, the probe must fill one segment")
 	sentCount := 0
 	require.Eventually(t, func() bool {
 		sentCount += sender.TakeSegmentCounts("b").Sent
