@@ -192,12 +192,22 @@ func TestAtMostAMinorityIsSuspected(t *testing.T) {
 	s.runFor(2 * time.Second)
 	require.Equal(t, expected, s.observer.detector.GetSuspects())
 
+	s.nodes[2].pause(time.Hour)
+	require.Less(t, s.runUntil(time.Second, s.nodes[2].isSuspected), 300*ms, "a silent member displaces a slow one")
+
 	// A real failure displaces a member that only waits for its hold-down.
 	s.heal()
 	s.runFor(time.Second)
 	s.nodes[3].pause(time.Hour)
 	require.Less(t, s.runUntil(time.Second, s.nodes[3].isSuspected), 300*ms)
 	require.Len(t, s.observer.detector.GetSuspects(), 2)
+}
+
+func TestOldOpinionsAreIgnored(t *testing.T) {
+	s := newSimulation(1, 5, 0, nil)
+	s.nodes[0].changeInbound(func(p *path) { p.delay = 3 * time.Second })
+	s.nodes[1].pause(time.Second)
+	require.Equal(t, 5*time.Second, s.runUntil(5*time.Second, func() bool { return len(s.nodes[0].detector.GetSuspects()) > 0 }))
 }
 
 func TestHoldDownGrowsWithRepeats(t *testing.T) {

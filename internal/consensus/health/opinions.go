@@ -133,13 +133,17 @@ func (d *Detector) isPersistent(m *member) bool {
 }
 
 // getPriority orders the candidates for the limited number of opinions. A member
-// that is certainly failing displaces one that only waits for its hold-down.
+// that is certainly failing displaces one that only waits for its hold-down, and
+// one that makes no progress displaces one that is slow.
 func (d *Detector) getPriority(m *member) (priority int) {
 	if m.heldCause != "" {
 		priority++
 	}
 	if d.isPersistent(m) {
 		priority += 2
+		if m.symptom == CauseSilent || m.symptom == CauseBulkStalled {
+			priority += 2
+		}
 	}
 	return priority
 }

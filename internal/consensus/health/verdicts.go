@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const maxOpinionAge = 500 * time.Millisecond
+
 type verdictState struct {
 	needsCount bool
 	suspects   []Suspect
@@ -18,8 +20,9 @@ func (d *Detector) GetSuspects() []Suspect { return d.suspects }
 // GetTimeout returns the failure timeout, as adapted to the jitter.
 func (d *Detector) GetTimeout() time.Duration { return d.timeout }
 
+// hasValidOpinions is false for old probes, which a member reads after a pause or behind a delayed link.
 func (d *Detector) hasValidOpinions(m *member) bool {
-	return m.isVoter && m.report != nil && !d.isLongSilent(m)
+	return m.isVoter && m.report != nil && !d.isLongSilent(m) && m.roundTrip-m.baseline < maxOpinionAge
 }
 
 // tally holds the opinions on one member.
