@@ -58,9 +58,11 @@ type Config struct {
 	// StateDirectory, unless empty, keeps the learned controllers across restarts and reboots.
 	StateDirectory string
 	// Dial, unless nil, replaces the TCP dialer.
-	Dial   func(ctx context.Context, controller Controller) (net.Conn, error)
-	Tuning Tuning
-	Logger *slog.Logger
+	Dial func(ctx context.Context, controller Controller) (net.Conn, error)
+	// DialDatagram, unless nil, replaces the function of that name.
+	DialDatagram func(controller Controller, connection net.Conn) (net.Conn, error)
+	Tuning       Tuning
+	Logger       *slog.Logger
 }
 
 // Tuning holds the settings that trade speed. The zero value is the default.
@@ -120,6 +122,9 @@ type Agent struct {
 func New(config Config) (*Agent, error) {
 	config.Tuning.SnapshotEncoding = cmp.Or(config.Tuning.SnapshotEncoding, DefaultSnapshotEncoding)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("hypervisor", config.Hypervisor)
+	if config.DialDatagram == nil {
+		config.DialDatagram = DialDatagram
+	}
 	if err := validateConfig(config); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
@@ -29,6 +30,9 @@ type link struct {
 	protocolVersion uint32
 	// processID is Welcome.process_id, and 0 for protocol version 1.
 	processID uint64
+	// receiver is nil unless a session has offered datagrams. usesReceiver means that reader reads from it.
+	receiver     *datagram.Receiver
+	usesReceiver bool
 	// detectsFailures is from the last Status.
 	detectsFailures bool
 

@@ -55,6 +55,7 @@ type session struct {
 func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (time.Duration, error) {
 	s := &session{agent: a, link: link, isLastResort: isLastResort, escalationSignal: make(chan struct{}, 1)}
 	ctx, s.end = context.WithCancelCause(ctx)
+	link.openDatagrams(&a.config)
 	context.AfterFunc(ctx, link.close)
 	err := s.sendHello()
 	if err == nil {
@@ -62,6 +63,7 @@ func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (
 		err = s.readFrames(ctx)
 	}
 	link.close()
+	link.closeDatagrams()
 	s.end(err)
 	err = context.Cause(ctx)
 	s.background.Wait()
@@ -80,6 +82,7 @@ func (s *session) sendHello() error {
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
 	hello.SwitchVersion = a.table.getVersion()
+	hello.AcceptsDatagrams = s.link.receiver != nil
 	hello.FollowsMismatch = a.needsFullSnapshot
 	if encoding != SnapshotFull && !a.needsFullSnapshot {
 		hello.Partitions, hello.Digests = a.table.getInventory()
@@ -140,7 +143,7 @@ func (s *session) readFrames(ctx context.Context) error {
 			}
 			now = time.Now()
 		}
-		if err := s.link.tls.SetReadDeadline(s.health.getReadDeadline(now)); err != nil {
+		if err := s.link.setReadDeadline(s.health.getReadDeadline(now)); err != nil {
 			return err
 		}
 		err := s.link.reader.Fill()
@@ -164,6 +167,8 @@ func (s *session) handleBufferedFrames(ctx context.Context) error {
 			err = s.link.handleWelcome(frame.Payload)
 		case protocol.TypeRefusal:
 			err = s.handleRefusal(frame.Payload)
+		case protocol.TypeSegment:
+			err = s.startDatagrams(frame)
 		case protocol.TypeQuery:
 			err = s.handleQuery(ctx, frame.Payload)
 		default:

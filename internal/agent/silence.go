@@ -59,6 +59,10 @@ func (h *health) getGapTimeout() time.Duration {
 
 func (h *health) getReadDeadline(now time.Time) time.Time {
 	deadline, earliest := h.lastHeard.Add(h.getGapTimeout()), now.Add(silentReadTimeout)
+	// Neither the echo timeout nor the move after it waits for the next rare heartbeat.
+	if echoDeadline := now.Add(h.getEchoTimeout() - h.echoWait); h.isMonitored && h.echoPending && echoDeadline.Before(deadline) {
+		deadline = echoDeadline
+	}
 	if deadline.Before(earliest) {
 		return earliest
 	}
@@ -84,8 +88,9 @@ func (h *health) recordRead(start, end time.Time, timedOut bool) {
 	h.silenceState = silenceState{lastHeard: end, gapDeficit: gapDeficit}
 }
 
+// isStatusRequestDue also applies to an unmonitored master, whose answer over TCP shows that only UDP is blocked.
 func (h *health) isStatusRequestDue(now time.Time) bool {
-	return h.isMonitored && h.silence >= h.getGapTimeout() && now.Sub(h.lastRequest) >= statusRequestInterval
+	return (h.silence >= h.getGapTimeout() || !h.isMonitored && h.timedOut) && now.Sub(h.lastRequest) >= statusRequestInterval
 }
 
 // startStatusRequest reports whether the probe that is sent at now must request a Status.

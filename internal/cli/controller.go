@@ -93,5 +93,6 @@ func addTuningFlags(flags *pflag.FlagSet, config *controller.Config) {
 	flags.IntVar(&config.Tuning.MessageRate, "message-rate", session.DefaultMessageRate, "`number` of deltas per second above which changes are coalesced")
 	flags.BoolVar(&config.DisableFastElection, "disable-fast-election", false, "for measurements: replace a lost leader only after Raft's election timeout")
 	flags.BoolVar(&config.Tuning.DisableAcquireBatching, "disable-acquire-batching", false, "for measurements: commit each agent's epoch as its own log entry")
-	flags.BoolVar(&config.Tuning.DisableCoalescing, "disable-coalescing", false, "for measurements: send deltas without a rate limit")
+	flags.BoolVar(&config.Tuning.DisableDatagrams, "disable-datagrams", false, "send deltas only over TCP, and open no UDP port")
+	flags.BoolVar(&config.Tuning.DisableCoalescing, "disable-coalescing", false, "for measurements: send each change at once")
 }

@@ -87,7 +87,8 @@ func runOnce(ctx context.Context, config Config) error {
 	}
 	c.committer = newCommitter(c.node.StartProposals)
 	c.hub = session.NewHub(session.Config{
-		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
+		DatagramSocket: openDatagramSocket(&config, sockets.agent),
+		Name:           config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.history.Load, GetCurrency: c.getCurrency, ProposeAcquire: c.proposeAcquire,
 	})
 	c.metrics = monitor.NewMetrics(c.collectMetrics)

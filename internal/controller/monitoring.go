@@ -77,7 +77,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	agents, hub := summarizeAgents(c.listLocalAgents()), c.hub.GetStatistics()
 	scrape.AddGauge("agent_sessions", "Agents that this controller masters.", float64(hub.Sessions))
 	scrape.AddGauge("agent_connections", "Agent connections, standby connections included.", float64(hub.Connections))
-	scrape.AddGauge("congestion_slowdown", "The factor by which deltas are spaced out because most agents answer late.", hub.Slowdown)
+	scrape.AddGauge("congestion_slowdown", "The factor by which congestion has lowered the limit on packets to agents.", hub.Slowdown)
 	scrape.AddGauge("stale_agents", "Mastered agents whose switch may lack a change older than 5 s.", float64(agents.StaleCount))
 	scrape.AddGauge("degraded_agents", "Mastered agents that report a problem of their switch, its interfaces or its host.", float64(agents.DegradedCount))
 	scrape.AddGauge("held_agents", "Mastered agents that hold their table until they are adopted.", float64(agents.HeldCount))
@@ -88,6 +88,12 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddCounter("hellos_refused", "Agents' requests for an epoch that were refused.", hub.HellosRefused)
 	scrape.AddCounter("session_overflows", "Sessions that fell so far behind that they needed a new snapshot.", hub.QueueOverflows)
 	scrape.AddCounter("agent_messages_sent", "Messages sent to agents.", hub.MessagesSent)
+	for cause, count := range hub.MessagesByCause {
+		scrape.WithLabels(map[string]string{"cause": cause}).AddCounter("agent_messages_by_cause", "Messages sent to agents, by cause.", count)
+	}
+	scrape.AddGauge("datagram_sessions", "Mastered agents whose deltas are sent over UDP. The others use TCP.", float64(hub.DatagramSessions))
+	scrape.AddCounter("datagrams_sent", "UDP datagrams sent to agents.", hub.DatagramsSent)
+	scrape.AddCounter("datagram_fallbacks", "Times that a session has moved from UDP to TCP.", hub.DatagramFallbacks)
 	scrape.AddCounter("agent_sent_bytes", "Bytes sent to agents.", hub.BytesSent)
 	scrape.AddCounter("snapshot_sent_bytes", "Bytes of snapshots sent to agents.", hub.SnapshotBytes)
 	scrape.AddCounter("snapshot_fallbacks", "Snapshots that should have been patches: the history lacked a change, or an agent rejected a digest.", hub.SnapshotFallbacks)

@@ -26,7 +26,8 @@ const (
 	minHoldDown = 500 * time.Millisecond
 	maxHoldDown = 30 * time.Second
 
-	maxSegmentSize = 128 << 10
+	maxSegmentSize         = 128 << 10
+	maxRetainedSegmentSize = 16 << 10
 )
 
 // Sender is the controller's end of the stream. It reads no clock and starts no
@@ -46,6 +47,8 @@ type Sender struct {
 	// unacknowledged holds the bytes from base on. The earlier ones have arrived, or are on the connection.
 	unacknowledged []byte
 	base           uint64
+	// connectionOffset is the end of the last segment.
+	connectionOffset uint64
 	// messageOffsets are the starts of the last messages, oldest first.
 	messageOffsets [repeatedMessageCount]uint64
 	// Follow-ups are sent until base has reached urgentEnd.
@@ -117,7 +120,7 @@ func (s *Sender) WriteReliably(frames []byte) bool {
 
 var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// writeSegments sends the unacknowledged bytes and then frames on the connection.
+// writeSegments sends frames on the connection, after all bytes that only datagrams have carried.
 func (s *Sender) writeSegments(frames []byte) bool {
 	if !s.isStarted {
 		return s.writeFrames(frames)
@@ -125,10 +128,17 @@ func (s *Sender) writeSegments(frames []byte) bool {
 	buffer := segmentBuffers.Get().(*[]byte)
 	defer segmentBuffers.Put(buffer)
 	for {
-		part := frames[:min(len(frames), maxSegmentSize)]
-		*buffer = protocol.AppendHeader((*buffer)[:0], protocol.TypeSegment, offsetSize+len(s.unacknowledged)+len(part))
-		*buffer = append(append(binary.BigEndian.AppendUint64(*buffer, s.base), s.unacknowledged...), part...)
-		s.base, s.unacknowledged, frames = s.getEnd()+uint64(len(part)), s.unacknowledged[:0], frames[len(part):]
+		start, part := max(s.base, s.connectionOffset), frames[:min(len(frames), maxSegmentSize)]
+		pending := s.unacknowledged[start-s.base:]
+		*buffer = protocol.AppendHeader((*buffer)[:0], protocol.TypeSegment, offsetSize+len(pending)+len(part))
+		*buffer = append(append(binary.BigEndian.AppendUint64(*buffer, start), pending...), part...)
+		s.connectionOffset, frames = s.getEnd()+uint64(len(part)), frames[len(part):]
+		// Datagrams can repair a short segment long before TCP does, which would hold back all that follows.
+		if len(s.unacknowledged)+len(part) <= maxRetainedSegmentSize {
+			s.unacknowledged = append(s.unacknowledged, part...)
+		} else {
+			s.base, s.unacknowledged = s.connectionOffset, s.unacknowledged[:0]
+		}
 		if isWritten := s.writeFrames(*buffer); !isWritten || len(frames) == 0 {
 			return isWritten
 		}
@@ -160,6 +170,7 @@ func (s *Sender) Send(now time.Time, message []byte, delivery Delivery, timing T
 	switch {
 	case len(message) > 0 && (!s.IsActive() || delivery == DeliveryReliable || len(s.unacknowledged)+len(message) > maxUnacknowledgedSize):
 		s.writeSegments(message)
+		s.urgentEnd, s.followUpCount, s.lastSent = s.getEnd(), 0, now
 		batch.Counts.Segments++
 	case len(message) > 0:
 		s.sendMessage(now, message, delivery == DeliveryUrgent, batch)
@@ -263,9 +274,7 @@ func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrP
 	if received.offset != s.base || received.offset >= s.request.offset {
 		s.request.count = 0
 	}
-	if received.offset > s.base {
-		s.unacknowledged, s.base = slices.Delete(s.unacknowledged, 0, int(received.offset-s.base)), received.offset
-	}
+	s.discardAcknowledged(received.offset)
 	// A report that precedes the last retransmission says nothing about its fate.
 	if received.offset == s.base && received.gapEnd > s.base && received.highestNumber >= s.repairNumber {
 		s.sendRange(now, s.base, received.gapEnd, false, batch)
@@ -275,19 +284,25 @@ func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrP
 	return feedback
 }
 
+func (s *Sender) discardAcknowledged(offset uint64) {
+	if offset > s.base {
+		s.unacknowledged, s.base = slices.Delete(s.unacknowledged, 0, int(offset-s.base)), offset
+	}
+}
+
 // validatePath activates the path once the agent has acknowledged a datagram of MaxSize.
 func (s *Sender) validatePath(now time.Time, received acknowledgement, source netip.AddrPort, batch *Batch) {
 	switch {
 	case s.probeNumber != 0 && received.highestNumber >= s.probeNumber && source == s.route.Remote:
-		s.roundTrip, s.probeNumber, s.lostCount = now.Sub(s.lastSent), 0, received.lostCount
-		s.request = request{lastSent: now}
+		s.roundTrip, s.probeNumber, s.lostCount = now.Sub(s.request.lastSent), 0, received.lostCount
+		s.discardAcknowledged(received.offset)
 		s.isActive.Store(true)
 	case now.Sub(s.lastFailure) < s.holdDown:
 	default:
 		if s.probeNumber == 0 || source != s.route.Remote {
 			s.route, s.probeNumber = newRoute(s.localAddress, source), s.sealer.lastNumber+1
 		}
-		s.lastSent = now
+		s.request.lastSent = now
 		s.appendDatagram(flagPathProbe|flagRequestsAcknowledgement, 0, make([]byte, maxPayloadSize), batch)
 		batch.Counts.PathProbes++
 	}

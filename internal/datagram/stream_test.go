@@ -217,6 +217,14 @@ func TestGapIsRepairedInOneRoundTrip(t *testing.T) {
 	require.LessOrEqual(t, p.sender.sealer.lastNumber, uint64(1+9+1), "expected one path probe and one retransmission")
 }
 
+func TestDatagramsRepairADelayedSegment(t *testing.T) {
+	p := newActivePair(t)
+	p.segmentDelay = 200 * time.Millisecond
+	p.send(100, DeliveryReliable)
+	p.advance(testTiming.FollowUpDelay + time.Millisecond)
+	p.requireDelivered()
+}
+
 func TestStreamFallsBackAndReturns(t *testing.T) {
 	filters := map[string]func(packet []byte, isDownstream bool) (isDropped bool){
 		"downstream": func(_ []byte, isDownstream bool) bool { return isDownstream },

@@ -3,111 +3,176 @@ package session
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 )
 
-// Thousands of connections that each have one packet in flight do not back off
-// together: TCP's congestion control never limits any of them. If the
-// controller's network path takes fewer packets than it sends, the queue
-// overflows, retransmission timeouts look like silence, and agents move to the
-// other controllers and overload those. The senders therefore widen their rounds
-// while most agents answer probes late and packets are being lost. Without loss,
-// late answers mean busy agents, which wider rounds would only delay. See journal/separate-machines.md.
+// Thousands of sessions that each have one packet in flight do not back off
+// together, so the controller limits their sum. It lowers the packet rate while
+// nearly all round trips show a queue, or many packets are lost. A signal that
+// persists at the lowest rate is not caused by this controller, and becomes the
+// new baseline. See journal/datagrams.md.
 const (
-	// sampleInterval is the mean time between two round-trip samples of a session.
+	// An adjustment needs this much time and this many round-trip samples.
+	adjustmentInterval = 25 * time.Millisecond
+	minSampleCount     = 24
+	// maxQueueingDelay applies to the second percentile of the round trips: a standing
+	// queue delays all of them, and a slow agent or a burst does not.
+	maxQueueingDelay = 2 * time.Millisecond
+	// baseDrift lets the base round trip follow a path that has become longer.
+	baseDrift = 2 * time.Microsecond
+	// maxExcessLoss is the loss ratio, above the baseline, that counts as congestion.
+	maxExcessLoss = 0.03
+	// lossWeight is that of one interval in the mean loss ratio.
+	lossWeight     = 1.0 / 64
+	minPacketCount = 200
+
+	// The peak rate is left after onsetCount congested intervals in a row, since a stall of this host causes one or two.
+	onsetCount = 4
+	// A queue that shrinks by minDrain in an interval needs no further decrease.
+	minDrain     = time.Millisecond
+	rateDecrease = 0.85
+	rateIncrease = 1.02
+	// minPeakRate is the packet rate without congestion. It spreads the burst of one change.
+	minPeakRate = 100_000
+	// The rate is between one packet per session and maxQueueTime, and one per minQueueTime.
+	// maxQueueTime keeps a stall of 150 ms within the master timeout of agents with frequent heartbeats.
+	minQueueTime = 8 * time.Millisecond
+	maxQueueTime = 80 * time.Millisecond
+	// minPacketRate applies to few sessions, which cannot congest a link.
+	minPacketRate = 2_000
+	// floorAdjustmentCount is the number of adjustments for which the lowest rate is tried.
+	floorAdjustmentCount = 3
+
+	// After minLossCount losses with gaps of at most lossyDuration, the network counts as lossy for lossyDuration.
+	minLossCount  = 3
+	lossyDuration = 10 * time.Second
+
+	// sampleInterval is the mean time between two round-trip samples of a session on TCP.
 	// TCP's own estimate is of no use, because it includes delayed acknowledgements.
 	sampleInterval = time.Second
-	// An adjustment needs this much time and this many samples.
-	adjustmentInterval = 100 * time.Millisecond
-	minSampleCount     = 16
-	// maxQueueingDelay is above the delay that one round's own burst causes.
-	maxQueueingDelay = 6 * time.Millisecond
-	// baseDrift lets the base round trip follow a path that has become longer.
-	baseDrift = 5 * time.Microsecond
-
-	// After minLossCount losses with gaps of at most maxLossGap, the path counts as
-	// lossy for lossyDuration. Wider rounds end the losses, but not the path's limit.
-	minLossCount  = 8
-	maxLossGap    = 10 * time.Second
-	lossyDuration = 10 * time.Minute
-
-	slowdownIncrease = 1.15
-	slowdownDecrease = 0.98
-	maxSlowdown      = 6
-	// maxCongestedRoundInterval also bounds the gap between two heartbeats, so that a
-	// stall of 150 ms stays within an agent's master timeout.
-	maxCongestedRoundInterval = 80 * time.Millisecond
 )
 
-// congestionControl scales the senders' round intervals. The zero value leaves them unchanged.
+// congestionControl limits the packets per second to all agents. The zero value is ready for use.
 type congestionControl struct {
-	// excess is the slowdown factor minus 1.
-	excess         float64
-	baseRoundTrip  time.Duration
-	roundTrips     []time.Duration
-	nextAdjustment time.Time
-	lossCount      int
-	lastLoss       time.Time
-	lossyUntil     time.Time
+	mutex sync.Mutex
+	// packetRate is 0 at the peak rate.
+	packetRate   float64
+	sessionCount int
+	// congestedCount counts the congested intervals in a row, and floorCount those at the lowest rate.
+	congestedCount, floorCount int
+
+	baseRoundTrip, lastRoundTrip time.Duration
+	// floorLoss is the loss ratio that the lowest rate did not end.
+	floorLoss, meanLoss float64
+	// The observations since intervalStart.
+	intervalStart        time.Time
+	roundTrips           []time.Duration
+	sentCount, lostCount int
+
+	recentLossCount int
+	lastLoss        time.Time
 }
 
-func (c *congestionControl) addLoss(now time.Time) {
-	if now.Sub(c.lastLoss) > maxLossGap {
-		c.lossCount = 0
+// addSent records packetCount packets, and returns the current limit and whether packets are being lost.
+func (c *congestionControl) addSent(now time.Time, packetCount, sessionCount int) (packetRate float64, isLossy bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sentCount, c.sessionCount = c.sentCount+packetCount, sessionCount
+	return c.getRate(), c.recentLossCount >= minLossCount && now.Sub(c.lastLoss) < lossyDuration
+}
+
+func (c *congestionControl) getPeakRate() float64 {
+	return max(minPeakRate, float64(c.sessionCount)/minQueueTime.Seconds())
+}
+
+func (c *congestionControl) getFloorRate() float64 {
+	return max(minPacketRate, float64(c.sessionCount)/maxQueueTime.Seconds())
+}
+
+func (c *congestionControl) getRate() float64 {
+	if c.packetRate == 0 {
+		return c.getPeakRate()
 	}
-	c.lossCount, c.lastLoss = c.lossCount+1, now
-	if c.lossCount >= minLossCount {
-		c.lossyUntil = now.Add(lossyDuration)
+	return max(c.packetRate, c.getFloorRate())
+}
+
+// getSlowdown returns the ratio of the peak rate to the current limit.
+func (c *congestionControl) getSlowdown() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(1, c.getPeakRate()/c.getRate())
+}
+
+// addFeedback records lostCount losses, and roundTrip unless it is 0.
+func (c *congestionControl) addFeedback(now time.Time, roundTrip time.Duration, lostCount int) {
+	// maxLostCount keeps one agent, whose socket buffer may have overflowed, from slowing the others.
+	const maxLostCount = 2
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if lostCount > 0 {
+		if now.Sub(c.lastLoss) > lossyDuration {
+			c.recentLossCount = 0
+		}
+		c.recentLossCount, c.lastLoss, c.lostCount = c.recentLossCount+1, now, c.lostCount+min(lostCount, maxLostCount)
 	}
-}
-
-func (c *congestionControl) isLossy(now time.Time) bool {
-	return now.Before(c.lossyUntil)
-}
-
-func (c *congestionControl) getSlowdown() float64 { return 1 + c.excess }
-
-// addSample judges by the lower quartile, so that slow agents do not slow the others.
-func (c *congestionControl) addSample(now time.Time, roundTrip time.Duration) {
-	if c.roundTrips = append(c.roundTrips, roundTrip); len(c.roundTrips) < minSampleCount || now.Before(c.nextAdjustment) {
+	if roundTrip == 0 {
 		return
 	}
+	if c.roundTrips = append(c.roundTrips, roundTrip); len(c.roundTrips) >= minSampleCount && now.Sub(c.intervalStart) >= adjustmentInterval {
+		c.adjustRate(now.Sub(c.intervalStart))
+		c.intervalStart, c.roundTrips, c.sentCount, c.lostCount = now, c.roundTrips[:0], 0, 0
+	}
+}
+
+func (c *congestionControl) adjustRate(elapsed time.Duration) {
 	slices.Sort(c.roundTrips)
-	quartile := c.roundTrips[len(c.roundTrips)/4]
-	c.roundTrips, c.nextAdjustment = c.roundTrips[:0], now.Add(adjustmentInterval)
+	roundTrip, loss := c.roundTrips[len(c.roundTrips)/50], float64(c.lostCount)/float64(max(c.sentCount, minPacketCount))
 	if c.baseRoundTrip == 0 {
-		c.baseRoundTrip = quartile
+		c.baseRoundTrip = roundTrip
 	}
-	c.baseRoundTrip = min(c.baseRoundTrip+baseDrift, quartile)
-	factor := slowdownDecrease
-	if quartile-c.baseRoundTrip > maxQueueingDelay && c.isLossy(now) {
-		factor = slowdownIncrease
+	isDraining := c.lastRoundTrip-roundTrip >= minDrain
+	c.baseRoundTrip, c.lastRoundTrip = min(c.baseRoundTrip+baseDrift, roundTrip), roundTrip
+	c.meanLoss += lossWeight * (loss - c.meanLoss)
+	rate, floor := c.getRate(), c.getFloorRate()
+	c.congestedCount++
+	switch {
+	case roundTrip-c.baseRoundTrip <= maxQueueingDelay && loss <= 2*min(c.floorLoss, c.meanLoss)+maxExcessLoss:
+		c.packetRate, c.congestedCount, c.floorCount = rate*rateIncrease, 0, 0
+	case isDraining, c.packetRate == 0 && c.congestedCount < onsetCount:
+	case rate > floor:
+		sentRate := float64(c.sentCount) / elapsed.Seconds()
+		c.packetRate = max(floor, min(rate, max(sentRate, rate/2))*rateDecrease)
+	case c.floorCount < floorAdjustmentCount:
+		c.floorCount++
+	default:
+		c.baseRoundTrip, c.floorLoss, c.meanLoss = roundTrip, loss, loss
+		c.packetRate, c.congestedCount, c.floorCount = 0, 0, 0
 	}
-	c.excess = min(max(c.getSlowdown()*factor, 1), maxSlowdown) - 1
+	if c.packetRate >= c.getPeakRate() {
+		c.packetRate = 0
+	}
 }
 
-// computeRoundInterval returns the time from one round to the next, given the time that the message rate requires.
-func computeRoundInterval(required time.Duration, slowdown float64) time.Duration {
-	return min(time.Duration(float64(min(required, maxRoundInterval))*slowdown), maxCongestedRoundInterval)
-}
-
-// startSample reports whether c's round trip is to be measured from now. The caller holds Hub.mutex.
+// startSample reports whether c's round trip is to be measured from now, by a
+// probe. Datagrams have their own samples. The caller holds Hub.mutex.
 func (c *connection) startSample(now time.Time) bool {
 	if now.Before(c.nextSample) || !c.sampleStart.IsZero() {
 		return false
 	}
-	c.sampleStart, c.nextSample = now, now.Add(sampleInterval/2+rand.N(sampleInterval))
+	c.nextSample = now.Add(sampleInterval/2 + rand.N(sampleInterval))
+	if c.stream.IsActive() {
+		return false
+	}
+	c.sampleStart = now
 	return true
 }
 
 // finishSample is called for each probe. The caller holds Hub.mutex.
 func (c *connection) finishSample(now time.Time) {
 	if !c.sampleStart.IsZero() {
-		if lostCount := c.transport.getLostCount(); lostCount > c.lostCount {
-			c.lostCount = lostCount
-			c.hub.congestion.addLoss(now)
-		}
-		c.hub.congestion.addSample(now, now.Sub(c.sampleStart))
-		c.sampleStart = time.Time{}
+		lostCount := max(c.lostCount, c.transport.getLostCount())
+		c.hub.congestion.addFeedback(now, now.Sub(c.sampleStart), lostCount-c.lostCount)
+		c.sampleStart, c.lostCount = time.Time{}, lostCount
 	}
 }

@@ -1,78 +1,89 @@
 package session
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// congestionFixture feeds samples to a congestionControl on a simulated clock.
-type congestionFixture struct {
-	congestionControl
-	now        time.Time
-	isLossless bool
+// bottleneck is a link with a drop-tail queue, which 800 sessions offer 40,000 packets per second.
+type bottleneck struct {
+	packetRate, queueLimit float64
+	lossRatio              float64
+	baseRoundTrip          time.Duration
+	// slowShare of the agents answer 30 ms late.
+	slowShare float64
+
+	control     congestionControl
+	now         time.Time
+	queueLength float64
 }
 
-// runAdjustments simulates a path of baseRoundTrip, on which lateCount of each minSampleCount agents answer late.
-func (f *congestionFixture) runAdjustments(count, lateCount int, baseRoundTrip time.Duration) {
-	for range count {
-		f.now = f.now.Add(adjustmentInterval)
-		for index := range minSampleCount {
-			roundTrip := baseRoundTrip
-			if index < lateCount {
-				roundTrip += 5 * maxQueueingDelay
+const offeredRate = 40_000
+
+// run returns the packets per second that passed, the mean queueing delay and the share that the queue dropped.
+func (b *bottleneck) run(duration time.Duration) (throughput float64, delay time.Duration, dropRatio float64) {
+	random, stepCount := rand.New(rand.NewPCG(1, 2)), float64(duration/time.Millisecond)
+	var sent, dropped, totalDelay, sentCount float64
+	for range int(stepCount) {
+		b.now = b.now.Add(time.Millisecond)
+		rate, _ := b.control.addSent(b.now, int(sentCount), 800)
+		sentCount = float64(int(min(rate, offeredRate)/1000 + random.Float64()))
+		b.queueLength = max(0, b.queueLength+sentCount-b.packetRate/1000)
+		overflow := max(0, b.queueLength-b.queueLimit)
+		b.queueLength -= overflow
+		for range int(overflow + sentCount*b.lossRatio + random.Float64()) {
+			b.control.addFeedback(b.now, 0, 1)
+		}
+		for range 3 {
+			roundTrip := b.baseRoundTrip + time.Duration((b.queueLength/b.packetRate+random.Float64()/1000)*float64(time.Second))
+			if random.Float64() < b.slowShare {
+				roundTrip += 30 * time.Millisecond
 			}
-			if !f.isLossless {
-				f.addLoss(f.now)
-			}
-			f.addSample(f.now, roundTrip)
+			b.control.addFeedback(b.now, roundTrip, 0)
+		}
+		sent, dropped, totalDelay = sent+sentCount, dropped+overflow, totalDelay+b.queueLength/b.packetRate
+	}
+	return (sent - dropped) / duration.Seconds(), time.Duration(totalDelay / stepCount * float64(time.Second)), dropped / sent
+}
+
+func newBottleneck() *bottleneck {
+	b := &bottleneck{packetRate: 1e6, queueLimit: 500, baseRoundTrip: time.Millisecond, now: time.Unix(1e9, 0)}
+	b.run(time.Second)
+	return b
+}
+
+func TestLimitedLinkKeepsAShortQueue(t *testing.T) {
+	for _, queueLimit := range []float64{20, 500, 5000} {
+		for _, packetRate := range []float64{15_000, 30_000} {
+			b := newBottleneck()
+			b.packetRate, b.queueLimit = packetRate, queueLimit
+			b.run(2 * time.Second)
+			throughput, delay, dropRatio := b.run(time.Minute)
+			require.Greater(t, throughput, 0.8*packetRate, "queue limit %v", queueLimit)
+			require.Less(t, delay, 2*maxQueueingDelay, "queue limit %v", queueLimit)
+			require.Less(t, dropRatio, 0.02, "queue limit %v", queueLimit)
+
+			b.packetRate = 1e6
+			b.run(4 * time.Second)
+			require.Equal(t, 1.0, b.control.getSlowdown())
 		}
 	}
 }
 
-func TestSharedQueueWidensRoundsUntilItDrains(t *testing.T) {
-	var f congestionFixture
-	f.runAdjustments(1, 0, time.Millisecond)
-	f.runAdjustments(5, minSampleCount, time.Millisecond)
-	require.Greater(t, f.getSlowdown(), 2.0)
-
-	f.runAdjustments(100, minSampleCount, time.Millisecond)
-	require.Equal(t, maxSlowdown*time.Millisecond, computeRoundInterval(time.Millisecond, f.getSlowdown()))
-	require.Equal(t, maxCongestedRoundInterval, computeRoundInterval(time.Second, f.getSlowdown()))
-
-	f.runAdjustments(100, 0, time.Millisecond)
-	require.Equal(t, maxRoundInterval, computeRoundInterval(time.Second, f.getSlowdown()))
-}
-
-func TestSlowAgentsAndLongPathsDoNotWidenRounds(t *testing.T) {
-	var f congestionFixture
-	f.runAdjustments(1, 0, 50*time.Millisecond)
-	f.runAdjustments(100, minSampleCount/2, 50*time.Millisecond)
-	require.Equal(t, 1.0, f.getSlowdown())
-}
-
-func TestLateAnswersWithoutLossDoNotWidenRounds(t *testing.T) {
-	f := congestionFixture{isLossless: true}
-	f.runAdjustments(1, 0, time.Millisecond)
-	f.runAdjustments(100, minSampleCount, time.Millisecond)
-	require.Equal(t, 1.0, f.getSlowdown())
-}
-
-func TestBaseRoundTripFollowsALongerPath(t *testing.T) {
-	var f congestionFixture
-	f.runAdjustments(1, 0, time.Millisecond)
-	f.runAdjustments(2000, 0, 12*time.Millisecond)
-	require.Equal(t, 1.0, f.getSlowdown())
-}
-
-func TestWideRoundsKeepTheHeartbeatGap(t *testing.T) {
-	for interval := tickInterval; interval <= maxCongestedRoundInterval; interval += time.Millisecond {
-		for age := time.Duration(0); age <= maxCongestedRoundInterval; age += time.Millisecond {
-			if !isHeartbeatDue(age, interval) {
-				require.Less(t, age+interval+150*time.Millisecond, 250*time.Millisecond, "age %s, interval %s", age, interval)
-			}
-		}
+func TestOtherCausesDoNotLowerTheRate(t *testing.T) {
+	for name, change := range map[string]func(*bottleneck){
+		"0.5% random loss": func(b *bottleneck) { b.lossRatio = 0.005 },
+		"10% random loss":  func(b *bottleneck) { b.lossRatio = 0.1 },
+		"slow agents":      func(b *bottleneck) { b.slowShare = 0.5 },
+		"a longer path":    func(b *bottleneck) { b.baseRoundTrip = 80 * time.Millisecond },
+	} {
+		b := newBottleneck()
+		change(b)
+		b.run(time.Second)
+		throughput, _, _ := b.run(time.Minute)
+		require.Greater(t, throughput, 0.97*offeredRate, name)
 	}
-	require.False(t, isHeartbeatDue(30*time.Millisecond, maxRoundInterval))
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora-cloud/holdfast/internal/connlimit"
+	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -35,23 +36,31 @@ const (
 // connection is one agent's connection, which carries at most one session.
 type connection struct {
 	hub        *Hub
-	sender     *sender
 	hypervisor string
 	address    string
 	transport  *queuedConn
 	tls        *tls.Conn
-	querySlot  *semaphore.Weighted
+	// stream orders all that is written after the handshake.
+	stream    *datagram.Sender
+	querySlot *semaphore.Weighted
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
+	// followUpTime belongs to the sender. It identifies the valid entry of sender.followUps.
+	followUpTime time.Time
 	standby      standbyState
 
 	// Hub.mutex guards the following fields.
-	state        state
-	subscriber   *view.Subscriber
-	sentVersion  uint64
-	scheduled    bool // The connection is in sender.scheduled.
-	transferring bool // A goroutine is sending a snapshot or a large delta.
-	leaving      bool
+	state       state
+	subscriber  *view.Subscriber
+	sentVersion uint64
+	// scheduledTime identifies the valid entry of sender.scheduled, and is zero without one.
+	scheduledTime time.Time
+	isUrgent      bool // The connection is in sender.urgent.
+	// needsReliableStatus means that the agent has missed messages, perhaps because UDP is blocked.
+	needsReliableStatus bool
+	acceptsDatagrams    bool
+	transferring        bool // A goroutine is sending a snapshot or a large delta.
+	leaving             bool
 	// hasPendingStatus makes a heartbeat due.
 	hasPendingStatus bool
 	// frames holds the encoded control frames that the sender has yet to send.
@@ -110,6 +119,9 @@ func (c *connection) register() error {
 	if err != nil {
 		return err
 	}
+	if err := c.openStream(); err != nil {
+		return err
+	}
 	h := c.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -117,9 +129,7 @@ func (c *connection) register() error {
 	if h.revoked[c.hypervisor] {
 		return errors.New("the agent's identity is revoked")
 	}
-	h.acceptedCount++
-	c.sender = h.senders[h.acceptedCount%len(h.senders)]
-	c.sender.connections = append(c.sender.connections, c)
+	h.sender.connections = append(h.sender.connections, c)
 	c.write(h.encodeWelcome())
 	return nil
 }
@@ -130,8 +140,9 @@ func (c *connection) unregister() {
 	defer h.mutex.Unlock()
 	c.end(nil)
 	c.releaseSubscriber()
-	index := slices.Index(c.sender.connections, c)
-	c.sender.connections = slices.Delete(c.sender.connections, index, index+1)
+	h.datagrams.removeStream(c.stream)
+	index := slices.Index(h.sender.connections, c)
+	h.sender.connections = slices.Delete(h.sender.connections, index, index+1)
 }
 
 func (c *connection) readFrames() error {
@@ -207,15 +218,26 @@ func (c *connection) queueFrames(frames []byte) {
 		return
 	}
 	c.frames = append(c.frames, frames...)
-	c.schedule()
+	c.scheduleUrgently()
 }
 
-// schedule adds the connection to its sender's next round. The caller holds Hub.mutex.
+// schedule queues the connection behind those with older changes. The caller holds Hub.mutex.
 func (c *connection) schedule() {
-	if !c.scheduled {
-		c.scheduled = true
-		c.sender.scheduled = append(c.sender.scheduled, c)
-		wait.Signal(c.sender.signal)
+	if sender := c.hub.sender; c.scheduledTime.IsZero() {
+		if sender.scheduled.isEmpty() {
+			wait.Signal(sender.signal)
+		}
+		c.scheduledTime = time.Now()
+		sender.scheduled.push(c, c.scheduledTime)
+	}
+}
+
+// scheduleUrgently adds the connection to the next round. The caller holds Hub.mutex.
+func (c *connection) scheduleUrgently() {
+	if sender := c.hub.sender; !c.isUrgent {
+		c.isUrgent = true
+		sender.urgent.push(c, time.Time{})
+		wait.Signal(sender.signal)
 	}
 }
 
@@ -246,8 +268,11 @@ func (c *connection) end(refusal *protocol.Refusal) {
 	}
 }
 
-// write sends frames without blocking. An error closes the connection, which its reader then notices.
-func (c *connection) write(frames []byte) bool {
+// write sends frames without blocking, over TCP, and reports success.
+func (c *connection) write(frames []byte) bool { return c.stream.WriteReliably(frames) }
+
+// writeConnection lies below stream. An error closes the connection, which its reader then notices.
+func (c *connection) writeConnection(frames []byte) bool {
 	_, err := c.tls.Write(frames)
 	if err != nil {
 		c.transport.Close()

@@ -15,13 +15,13 @@ const (
 	reportedStaleness = 200 * time.Millisecond
 )
 
-// isHeartbeatDue reports whether c's heartbeat cannot wait for the round after
-// roundInterval. It stays true until the heartbeat is sent. The caller holds Hub.mutex.
-func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status, roundInterval time.Duration) bool {
+// isHeartbeatDue reports whether c's heartbeat cannot wait for the next scan.
+// It stays true until the heartbeat is sent. The caller holds Hub.mutex.
+func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status) bool {
 	h, age := c.hub, now.Sub(c.lastStatus)
 	switch {
 	case c.hasPendingStatus:
-	case !isHeartbeatDue(age, roundInterval):
+	case age < protocol.HeartbeatInterval-tickInterval:
 		return false
 	case c.needsFrequentHeartbeats(status), age >= protocol.RareHeartbeatInterval-tickInterval:
 	default:
@@ -29,11 +29,6 @@ func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status, roun
 		return c.hasPendingStatus
 	}
 	return true
-}
-
-// isHeartbeatDue reports whether a frequent heartbeat that has age cannot wait for the round after roundInterval.
-func isHeartbeatDue(age, roundInterval time.Duration) bool {
-	return age >= protocol.HeartbeatInterval-tickInterval || age+roundInterval > maxCongestedRoundInterval
 }
 
 // needsFrequentHeartbeats reports whether c's agent either relies on its own timer or may be about to move.

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -49,6 +50,8 @@ type Config struct {
 	GetCurrency func() (staleness, currentFor time.Duration)
 	// ProposeAcquire commits the requests as one log entry. After an error it is called again.
 	ProposeAcquire func(ctx context.Context, requests []Acquire) error
+	// DatagramSocket has the port of the listener, and Serve closes it. If it is nil, sessions use only TCP.
+	DatagramSocket datagram.Socket
 	Tuning         Tuning
 	Logger         *slog.Logger
 }
@@ -60,9 +63,12 @@ type Tuning struct {
 	// MessageRate is the number of deltas per second above which changes are
 	// coalesced. Zero means DefaultMessageRate.
 	MessageRate int
-	// DisableCoalescing sends as fast as the CPU allows. It only serves to
+	// DisableCoalescing sends each change at once. It only serves to
 	// measure coalescing: see journal/fan-out.md.
 	DisableCoalescing bool
+	// DisableDatagrams opens no UDP socket. Sessions then need more packets, and repair a loss
+	// later. Turn it on only if the network mistreats UDP: see journal/datagrams.md.
+	DisableDatagrams bool
 	// DisableAcquireBatching commits each Acquire as its own log entry. It only
 	// serves to measure batching: see journal/failover-levers.md.
 	DisableAcquireBatching bool
@@ -72,7 +78,10 @@ type Tuning struct {
 type Hub struct {
 	config         Config
 	tlsConfig      *tls.Config
-	senders        []*sender
+	sender         *sender
+	datagrams      datagramServer
+	congestion     congestionControl
+	messages       messageCounters
 	transferGate   gate
 	holdDown       holdDown
 	witnesses      witnessTable
@@ -93,7 +102,7 @@ type Hub struct {
 	// operations on subscribers, so that Publish waits for at most one of them.
 	subscriptionMutex sync.Mutex
 
-	// mutex guards the following fields, and those of the senders and connections.
+	// mutex guards the following fields, and those of the sender and connections.
 	mutex     sync.Mutex
 	store     *view.Store // nil before the first Publish or Reset.
 	clusterID string
@@ -106,11 +115,9 @@ type Hub struct {
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
 	// acquiring holds the connections with an open Hello, by nonce.
-	acquiring     map[uint64]*connection
-	acquireQueue  []Acquire
-	congestion    congestionControl
-	statistics    Statistics
-	acceptedCount int
+	acquiring    map[uint64]*connection
+	acquireQueue []Acquire
+	statistics   Statistics
 }
 
 // NewHub returns a hub without state. It refuses agents until Publish or Reset is called.
@@ -137,9 +144,8 @@ func NewHub(config Config) *Hub {
 		sessions:       map[string]*connection{},
 		acquiring:      map[uint64]*connection{},
 	}
-	for range min(maxSenderCount, max(1, runtime.GOMAXPROCS(0)/2)) {
-		hub.senders = append(hub.senders, newSender(hub))
-	}
+	hub.sender = newSender(hub)
+	hub.datagrams.socket, hub.datagrams.streams = config.DatagramSocket, map[uint64]*datagram.Sender{}
 	return hub
 }
 
@@ -152,8 +158,9 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { listener.Close() })
 
 	group.Go(func() { h.proposeAcquires(ctx) })
-	for _, sender := range h.senders {
-		group.Go(func() { sender.run(ctx) })
+	group.Go(func() { h.sender.run(ctx) })
+	if h.datagrams.socket != nil {
+		group.Go(func() { h.datagrams.receiveDatagrams(ctx, &h.congestion, &h.messages) })
 	}
 	// A handshake costs about a millisecond. The limit keeps a burst of them from
 	// taking more than a third of the CPU, or four cores, from Raft and sessions.
@@ -227,13 +234,7 @@ func (h *Hub) Reset(version uint64, state iter.Seq[*view.Update]) {
 
 // getConnections iterates over all connections. The caller holds mutex.
 func (h *Hub) getConnections(yield func(*connection) bool) {
-	for _, sender := range h.senders {
-		for _, c := range sender.connections {
-			if !yield(c) {
-				return
-			}
-		}
-	}
+	slices.Values(h.sender.connections)(yield)
 }
 
 // SetPlacement announces the controllers to the agents. If this controller has

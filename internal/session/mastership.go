@@ -50,7 +50,7 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 		c.refuse(refusal)
 		return nil
 	}
-	c.release = getRelease(hello)
+	c.release, c.acceptsDatagrams = getRelease(hello), hello.AcceptsDatagrams
 	if c.isOutdated() {
 		c.refuseOutdated()
 		return nil

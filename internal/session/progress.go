@@ -31,15 +31,21 @@ type Info struct {
 type Statistics struct {
 	Sessions    int
 	Connections int
-	// Slowdown is the factor, at least 1, by which congestion widens the rounds of deltas.
+	// DatagramSessions counts the sessions whose deltas are sent over UDP.
+	DatagramSessions int
+	// Slowdown is the factor, at least 1, by which congestion lowers the packet rate.
 	Slowdown float64
 
 	SessionsStarted uint64
 	HellosRefused   uint64
 	QueueOverflows  uint64
 	MessagesSent    uint64
-	BytesSent       uint64
-	SnapshotBytes   uint64
+	MessagesByCause map[string]uint64
+	DatagramsSent   uint64
+	// DatagramFallbacks counts the times that a session has moved from UDP to TCP.
+	DatagramFallbacks uint64
+	BytesSent         uint64
+	SnapshotBytes     uint64
 	// SnapshotFallbacks counts the snapshots that should have been patches.
 	SnapshotFallbacks uint64
 	// SwitchWrites counts the adds, modifies and deletes that the agents' switches reported.
@@ -71,9 +77,13 @@ func (h *Hub) GetStatistics() Statistics {
 	statistics := h.statistics
 	statistics.SwitchWrites += h.switchWrites.getTotal()
 	statistics.Sessions, statistics.Slowdown = len(h.sessions), h.congestion.getSlowdown()
-	for _, sender := range h.senders {
-		statistics.Connections += len(sender.connections)
+	statistics.Connections = len(h.sender.connections)
+	for _, c := range h.sessions {
+		if c.stream.IsActive() {
+			statistics.DatagramSessions++
+		}
 	}
+	h.messages.fillStatistics(&statistics)
 	return statistics
 }
 
@@ -91,8 +101,8 @@ func (c *connection) recordProbe(probe *protocol.Probe) {
 	}
 	c.probe, c.lastProbe = probe, time.Now()
 	if probe.RequestsStatus {
-		c.hasPendingStatus = true
-		c.schedule()
+		c.hasPendingStatus, c.needsReliableStatus = true, true
+		c.scheduleUrgently()
 	}
 	c.finishSample(c.lastProbe)
 	c.releaseWaiters()

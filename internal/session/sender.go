@@ -4,128 +4,186 @@ import (
 	"context"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
-// DefaultMessageRate is the number of deltas per second that a controller
-// sends at most. A message costs far more than its bytes, so above this rate
-// several changes share one delta. See journal/fan-out.md.
-const DefaultMessageRate = 80_000
-
 const (
-	maxSenderCount = 4
 	// tickInterval is the period of the scan for due heartbeats and ended congestion.
 	tickInterval = 10 * time.Millisecond
-	// maxRoundInterval bounds the delay that coalescing adds to a change, unless the network is congested.
-	maxRoundInterval = 40 * time.Millisecond
-	// bytesPerMessage is the size of the changes that cost an agent as much as
-	// one more message. Counting them widens the rounds as the load grows.
-	bytesPerMessage = 384
-	// maxInlineSize is the size of the largest delta that a sender writes itself.
+	// maxInlineSize is the size of the largest delta that the sender writes itself.
 	maxInlineSize = 16 << 10
 )
 
-// sender writes the deltas and control frames of a share of the connections,
-// in rounds. A round starts at once when the sender is idle; under load the
-// rounds are spaced to keep the message rate.
+// sender writes the deltas and control frames of all connections, in short
+// rounds: first control frames and follow-ups, then the oldest changes.
 type sender struct {
 	hub    *Hub
 	signal chan struct{}
 
 	// Hub.mutex guards these fields.
 	connections []*connection
-	scheduled   []*connection
+	// scheduled has the connections with changes, and urgent those whose frames are not coalesced.
+	scheduled, urgent timedQueue
 
-	// roundInterval is the time that the previous round asked for.
-	roundInterval time.Duration
+	// The remaining fields belong to the goroutine of run.
+	pacer     pacer
+	followUps timedQueue
+	nextScan  time.Time
+	// queueTime is how long the oldest queued change had waited at the start of the round.
+	queueTime    time.Duration
+	sessionCount int
 
 	// The output of one round.
 	frames  []byte
 	outputs []output
 	chunks  []entry.Chunk
+	batch   datagram.Batch
 }
 
-// output is the end of a connection's part of sender.frames.
+// output is the end of a connection's part of sender.frames. An empty part stands for a follow-up.
 type output struct {
 	connection *connection
 	end        int
+	delivery   datagram.Delivery
 }
 
-func newSender(hub *Hub) *sender { return &sender{hub: hub, signal: make(chan struct{}, 1)} }
+func newSender(hub *Hub) *sender {
+	s := &sender{hub: hub, signal: make(chan struct{}, 1)}
+	if tuning := hub.config.Tuning; !tuning.DisableCoalescing {
+		s.pacer.messageRate = float64(tuning.MessageRate)
+	}
+	return s
+}
 
 func (s *sender) run(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	tuning := s.hub.config.Tuning
-	messageInterval := time.Second * time.Duration(len(s.hub.senders)) / time.Duration(tuning.MessageRate)
-	var nextRound, nextScan time.Time
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	signal, packetCount := s.signal, 0
 	for {
 		select {
-		case <-s.signal:
-		case <-ticker.C:
+		case <-signal:
+		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
-		start := time.Now()
-		scan := start.After(nextScan)
-		if scan {
-			nextScan = start.Add(tickInterval / 2)
-		}
-		messageCount, slowdown := s.prepareRound(start, scan)
-		s.writeRound()
+		now := time.Now()
+		unpacedCount := int(s.hub.datagrams.unpacedCount.Swap(0))
+		packetRate, isLossy := s.hub.congestion.addSent(now, packetCount+unpacedCount, s.sessionCount)
+		s.pacer.refillTokens(now, packetRate)
+		s.pacer.addPackets(unpacedCount)
+		hasBacklog := s.prepareRound(now)
+		packetCount = s.writeRound(now, datagram.Timing{FollowUpDelay: getFollowUpDelay(isLossy, s.queueTime), IsLossy: isLossy})
+		s.pacer.addPackets(packetCount - len(s.outputs))
 
-		if nextRound.Before(start) {
-			nextRound = start
+		nextRound := s.nextScan
+		if !s.followUps.isEmpty() && s.followUps.getFirstTime().Before(nextRound) {
+			nextRound = s.followUps.getFirstTime()
 		}
-		s.roundInterval = computeRoundInterval(time.Duration(messageCount*float64(messageInterval)), slowdown)
-		nextRound = nextRound.Add(s.roundInterval)
-		// A shorter delay carries over to the next round, since timers are no more precise.
-		if delay := time.Until(nextRound); delay > time.Millisecond && !tuning.DisableCoalescing {
-			time.Sleep(delay)
+		// With a backlog, new changes join it without waking the sender.
+		if signal = s.signal; hasBacklog {
+			signal, nextRound = nil, now
 		}
+		timer.Reset(max(nextRound.Sub(now), pacingInterval) - time.Since(now))
 	}
 }
 
-// prepareRound encodes the frames of the scheduled connections, or of all if
-// scan is set. It returns the cost of the deltas with changes, in messages,
-// and the factor by which congestion widens the round.
-func (s *sender) prepareRound(now time.Time, scan bool) (messageCount, slowdown float64) {
+// prepareRound encodes the frames that the pacer admits, and reports whether others wait.
+func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
+	clear(s.outputs)
+	s.frames, s.outputs = s.frames[:0], s.outputs[:0]
 	h := s.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	connections, status := s.scheduled, h.getStatus()
-	if scan {
+	status := h.getStatus()
+	if s.sessionCount, s.queueTime = len(h.sessions), 0; !s.scheduled.isEmpty() {
+		s.queueTime = now.Sub(s.scheduled.getFirstTime())
+	}
+	for !s.urgent.isEmpty() && s.pacer.hasPacketToken() {
+		c := s.urgent.pop().connection
+		c.isUrgent = false
+		s.appendOutput(c, now, status, false)
+	}
+	// A follow-up takes the connection's queued changes along.
+	for !s.followUps.isEmpty() && !s.followUps.getFirstTime().After(now) && s.pacer.hasPacketToken() {
+		if due := s.followUps.pop(); due.time.Equal(due.connection.followUpTime) {
+			due.connection.followUpTime = time.Time{}
+			s.appendOutput(due.connection, now, status, true)
+		}
+	}
+	for !s.scheduled.isEmpty() && s.pacer.admitsChange(now.Sub(s.scheduled.getFirstTime())) {
+		if next := s.scheduled.pop(); next.time.Equal(next.connection.scheduledTime) {
+			s.appendOutput(next.connection, now, status, false)
+		}
+	}
+	if !now.Before(s.nextScan) {
+		s.nextScan = now.Add(tickInterval)
 		h.holdDown.observe(now, status.GetStaleness(), status.IsFailing(h.config.Name))
-		connections = s.connections
-	}
-	for _, c := range connections {
-		if c.state == stateStreaming && !c.transferring && c.subscriber.HasOverflowed() {
-			h.statistics.QueueOverflows++
-			c.end(&protocol.Refusal{Reason: protocol.Refusal_REASON_RESYNCHRONIZE, Detail: "the session's queue overflowed"})
-		}
-		if c.transport.isCongested() {
-			continue
-		}
-		start := len(s.frames)
-		if s.appendSessionFrames(c, now, status) {
-			messageCount += 1 + min(3, float64(len(s.frames)-start)/bytesPerMessage)
-		}
-		if len(c.frames) > 0 {
-			s.frames, c.frames = append(s.frames, c.frames...), nil
-		}
-		if len(s.frames) > start {
-			s.outputs = append(s.outputs, output{c, len(s.frames)})
+		for _, c := range s.connections {
+			if c.state == stateStandby && len(c.frames) == 0 {
+				continue
+			}
+			// A queued connection keeps its position, unless that would delay its heartbeat too long.
+			if c.scheduledTime.IsZero() || now.Sub(c.scheduledTime) >= maxQueueTime {
+				s.appendOutput(c, now, status, false)
+			}
 		}
 	}
-	for _, c := range s.scheduled {
-		c.scheduled = false
-	}
-	clear(s.scheduled)
-	s.scheduled = s.scheduled[:0]
-	h.statistics.MessagesSent += uint64(len(s.outputs))
 	h.statistics.BytesSent += uint64(len(s.frames))
-	return messageCount, h.congestion.getSlowdown()
+	return !s.urgent.isEmpty() || !s.scheduled.isEmpty()
+}
+
+// appendOutput encodes all that is due for c. The scan retries a connection that is congested.
+func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Status, isFollowUp bool) {
+	h := s.hub
+	c.scheduledTime = time.Time{}
+	if c.state == stateStreaming && !c.transferring && c.subscriber.HasOverflowed() {
+		h.statistics.QueueOverflows++
+		c.end(&protocol.Refusal{Reason: protocol.Refusal_REASON_RESYNCHRONIZE, Detail: "the session's queue overflowed"})
+	}
+	start, delivery, cause := len(s.frames), datagram.DeliveryDeferred, causeHeartbeat
+	if !c.transport.isCongested() {
+		probedVersion := c.probedVersion
+		if s.appendSessionFrames(c, now, status) {
+			delivery, cause = datagram.DeliveryUrgent, causeDelta
+			s.pacer.addDelta(len(s.frames) - start)
+		}
+		if c.probedVersion != probedVersion {
+			delivery = datagram.DeliveryUrgent
+		}
+		if len(c.frames) > 0 || c.needsReliableStatus {
+			s.frames, c.frames, c.needsReliableStatus = append(s.frames, c.frames...), nil, false
+			delivery, cause = datagram.DeliveryReliable, causeControl
+		}
+	}
+	if len(s.frames) > start {
+		h.messages.byCause[cause].Add(1)
+	} else if !isFollowUp || c.state == stateEnded {
+		return
+	}
+	s.outputs = append(s.outputs, output{c, len(s.frames), delivery})
+	s.pacer.addPackets(1)
+}
+
+// writeRound returns the number of packets that it has sent.
+func (s *sender) writeRound(now time.Time, timing datagram.Timing) (packetCount int) {
+	start := 0
+	for _, output := range s.outputs {
+		c := output.connection
+		followUpTime := c.stream.Send(now, s.frames[start:output.end], output.delivery, timing, &s.batch)
+		if !followUpTime.IsZero() && !followUpTime.Equal(c.followUpTime) {
+			s.followUps.push(c, followUpTime)
+		}
+		c.followUpTime, start = followUpTime, output.end
+	}
+	if len(s.batch.Packets) > 0 {
+		s.hub.datagrams.socket.WritePackets(s.batch.Packets)
+	}
+	s.hub.messages.addBatch(&s.batch)
+	packetCount = len(s.batch.Packets) + int(s.batch.Counts.Segments)
+	s.batch.Reset()
+	return packetCount
 }
 
 // appendSessionFrames appends c's delta and heartbeat, as far as they are due.
@@ -135,7 +193,7 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	}
 	h := s.hub
 	statusAge := now.Sub(c.lastStatus)
-	statusDue := c.isHeartbeatDue(now, status, s.roundInterval)
+	statusDue := c.isHeartbeatDue(now, status)
 	if !c.shouldLeave(status) {
 		c.leaving = false
 	} else if !c.leaving && h.leaveLimiter.AllowN(now, 1) {
@@ -176,14 +234,4 @@ func (s *sender) appendDelta(c *connection) {
 	s.frames, _ = protocol.AppendBlocks(s.frames, changes.Chunks)
 	s.frames = protocol.AppendDelta(s.frames, baseVersion, changes.Version, s.hub.getHistoryID(changes.Version), changes.Summary)
 	s.chunks = changes.Chunks
-}
-
-func (s *sender) writeRound() {
-	start := 0
-	for _, output := range s.outputs {
-		output.connection.write(s.frames[start:output.end])
-		start = output.end
-	}
-	clear(s.outputs)
-	s.frames, s.outputs = s.frames[:0], s.outputs[:0]
 }

@@ -26,6 +26,7 @@ func (h *Hub) sendSnapshot(c *connection) {
 	if begin != nil {
 		h.transfer(c, protocol.AppendMessage(nil, begin), snapshot.Chunks,
 			protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, h.getHistoryID(snapshot.Version), snapshot.Summary))
+		h.startDatagrams(c)
 	}
 }
 
@@ -121,5 +122,5 @@ func (h *Hub) transfer(c *connection, first []byte, chunks []entry.Chunk, last [
 	defer h.mutex.Unlock()
 	h.statistics.BytesSent += uint64(size)
 	c.transferring = false
-	c.schedule()
+	c.scheduleUrgently()
 }

@@ -184,7 +184,7 @@ func (h *host) dialController(ctx context.Context, controller agent.Controller) 
 	}
 	agentSide, relaySide := net.Pipe()
 	go link.Path{Forward: h.link, Backward: h.link, QueueLength: relayQueueLength}.Relay(h.lifetime, relaySide, connection)
-	return agentSide, nil
+	return relayedConnection{agentSide, connection}, nil
 }
 
 // trackConnection returns false if a restriction arrived during the dial.

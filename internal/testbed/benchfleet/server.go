@@ -169,7 +169,7 @@ func (s *server) configureHost(h *host, hypervisor string, settings Settings, au
 	h.recorder = history.NewRecorder(hypervisor, memory.New())
 	h.config = agent.Config{
 		Hypervisor: hypervisor, Credentials: credentials, Switch: h.recorder,
-		Dial: h.dialController, Tuning: settings.Tuning, RuntimeDirectory: filepath.Join(s.runtimeDirectory, hypervisor),
+		Dial: h.dialController, DialDatagram: h.dialDatagram, Tuning: settings.Tuning, RuntimeDirectory: filepath.Join(s.runtimeDirectory, hypervisor),
 	}
 	for _, controller := range s.topology.Controllers {
 		h.config.Controllers = append(h.config.Controllers, agent.Controller{Name: controller.Name, Address: controller.AgentAddress})

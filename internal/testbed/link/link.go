@@ -43,6 +43,13 @@ func (l *Link) addConditions(blockCount int, delay time.Duration) {
 	}
 }
 
+// IsBlocked reports whether the link holds all traffic.
+func (l *Link) IsBlocked() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.blockCount > 0
+}
+
 // WaitForDelivery returns when traffic that entered the link at sentAt may
 // leave it, or with ctx's error.
 func (l *Link) WaitForDelivery(ctx context.Context, sentAt time.Time) error {

@@ -67,6 +67,17 @@ func plantWipe(config *agent.Config, wiping *wipingSwitch) {
 			return new(net.Dialer).DialContext(ctx, "tcp", controller.Address)
 		}
 	}
+	dialDatagram := config.DialDatagram
+	if dialDatagram == nil {
+		dialDatagram = agent.DialDatagram
+	}
+	config.DialDatagram = func(controller agent.Controller, connection net.Conn) (net.Conn, error) {
+		socket, err := dialDatagram(controller, connection)
+		if err != nil {
+			return nil, err
+		}
+		return observedSocket{socket, connection.(*observedConnection)}, nil
+	}
 	config.Switch = wiping
 	config.Dial = func(ctx context.Context, controller agent.Controller) (net.Conn, error) {
 		connection, err := dial(ctx, controller)
@@ -88,6 +99,20 @@ func (c *observedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if count > 0 {
 		c.wiping.lastReader.Store(c)
+	}
+	return count, err
+}
+
+// observedSocket attributes a session's datagrams to its connection.
+type observedSocket struct {
+	net.Conn
+	connection *observedConnection
+}
+
+func (s observedSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	if count > 0 {
+		s.connection.wiping.lastReader.Store(s.connection)
 	}
 	return count, err
 }

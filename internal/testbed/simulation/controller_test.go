@@ -144,8 +144,10 @@ func (c *controller) getHub() (hub *session.Hub) {
 // start restores a checkpoint from the middle of log and replays the rest.
 func (c *controller) start(log *replicatedLog) {
 	ctx, stop := context.WithCancel(c.world.ctx)
+	listener := newListener()
 	hub := session.NewHub(session.Config{
-		Name: c.name, Credentials: c.credentials, Logger: c.world.logger.With("controller", c.name),
+		DatagramSocket: listener.port,
+		Name:           c.name, Credentials: c.credentials, Logger: c.world.logger.With("controller", c.name),
 		GetClusterID: func() string { return log.clusterID }, GetHistory: log.getHistory, GetCurrency: c.getCurrency,
 		ProposeAcquire: func(ctx context.Context, requests []session.Acquire) error { return c.propose(ctx, log, requests) },
 		Tuning:         session.Tuning{HoldDown: holdDown},
@@ -155,7 +157,6 @@ func (c *controller) start(log *replicatedLog) {
 		placement = append(placement, protocol.Controller{Name: member.name, Address: member.name, Weight: 1})
 	}
 	hub.SetPlacement(placement)
-	listener := newListener()
 	c.configure(func(c *controller) {
 		c.log, c.hub, c.listener, c.stop, c.isKilled = log, hub, listener, stop, false
 		c.lastCurrent, c.currentSince = time.Now(), time.Now()

@@ -38,7 +38,7 @@ type hypervisor struct {
 func (w *world) addHypervisor(name string) *hypervisor {
 	h := &hypervisor{world: w, name: name, routes: map[string]*route{}, table: memory.New(), invalidated: make(chan struct{}, 1)}
 	h.config = agent.Config{
-		Hypervisor: name, Credentials: w.issue(pki.RoleAgent, name), Switch: h, Dial: h.dial, Logger: w.logger,
+		Hypervisor: name, Credentials: w.issue(pki.RoleAgent, name), Switch: h, Dial: h.dial, DialDatagram: h.dialDatagram, Logger: w.logger,
 		Tuning: agent.Tuning{SnapshotEncoding: agent.SnapshotPatch},
 	}
 	for _, c := range w.controllers {
@@ -75,13 +75,13 @@ func (h *hypervisor) dial(ctx context.Context, target agent.Controller) (net.Con
 	agentEnd, agentRelay := net.Pipe()
 	controllerEnd, controllerRelay := net.Pipe()
 	select {
-	case accepting.connections <- controllerEnd:
+	case accepting.connections <- addressedConn{Conn: controllerEnd}:
 	case <-accepting.closed:
 		return nil, errors.New("connection refused")
 	}
 	w.forward(agentRelay, controllerRelay, r, false, h.name+c.name, &r.up, &c.running)
 	w.forward(controllerRelay, agentRelay, r, true, c.name+h.name, &r.down, &c.running)
-	return agentEnd, nil
+	return addressedConn{agentEnd, accepting.port}, nil
 }
 
 func (h *hypervisor) getMaster() *controller {

@@ -65,6 +65,8 @@ type route struct {
 	// lossProbability is the share of writes that wait for a retransmission.
 	lossProbability float64
 	bytesPerSecond  int
+	// blocksDatagrams is a firewall that admits only TCP.
+	blocksDatagrams bool
 }
 
 func (r *route) configure(change func(*route)) {
@@ -131,12 +133,13 @@ func (w *world) forward(from, to net.Conn, r *route, downstream bool, stream str
 
 type listener struct {
 	connections chan net.Conn
+	port        *datagramPort
 	closed      chan struct{}
 	closeOnce   sync.Once
 }
 
 func newListener() *listener {
-	return &listener{connections: make(chan net.Conn), closed: make(chan struct{})}
+	return &listener{connections: make(chan net.Conn), port: newDatagramPort(), closed: make(chan struct{})}
 }
 
 func (l *listener) Accept() (net.Conn, error) {

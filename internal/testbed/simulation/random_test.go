@@ -35,6 +35,7 @@ func runRandomSchedule(w *world) {
 
 func runSchedule(w *world, drawFault func(*world, *rand.Rand) (name string, begin, end func())) {
 	random, generator := rand.New(rand.NewPCG(w.seed, 100)), intenttest.NewGenerator(w.seed)
+	w.anomalyProbability = [...]float64{0, 0.02, 0.05, 0.2}[w.seed%4]
 	for range 30 {
 		w.log.append(intent.NewTransactionCommand(generator.GenerateRequest()))
 	}
@@ -86,7 +87,12 @@ func drawFault(w *world, random *rand.Rand) (name string, begin, end func()) {
 	setLoss := func(probability float64) func() {
 		return func() { r.configure(func(r *route) { r.lossProbability = probability }) }
 	}
-	switch random.IntN(13) {
+	switch random.IntN(14) {
+	case 13:
+		setBlocked := func(isBlocked bool) func() {
+			return func() { r.configure(func(r *route) { r.blocksDatagrams = isBlocked }) }
+		}
+		return "block UDP between " + h.name + " and " + c.name, setBlocked(true), setBlocked(false)
 	case 0, 1:
 		return "kill " + c.name, c.kill, func() { c.start(w.log) }
 	case 2:

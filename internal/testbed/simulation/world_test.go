@@ -41,6 +41,8 @@ type world struct {
 	hypervisors []*hypervisor
 	// hasTwins says that two agents share an identity, which supersedes live sessions.
 	hasTwins bool
+	// anomalyProbability is that of each of the loss, the duplication and the long delay of a datagram.
+	anomalyProbability float64
 }
 
 // simulate runs test in a world with running controllers and no agents.

@@ -1,0 +1,54 @@
+package benchfleet
+
+import (
+	"net"
+
+	"github.com/nalora-cloud/holdfast/internal/agent"
+)
+
+// relayedConnection is the agent's end of a relay, with the addresses of the TCP connection behind it.
+type relayedConnection struct {
+	net.Conn
+	socket net.Conn
+}
+
+func (c relayedConnection) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
+func (c relayedConnection) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+
+// dialDatagram is the agent's DialDatagram.
+func (h *host) dialDatagram(controller agent.Controller, connection net.Conn) (net.Conn, error) {
+	socket, err := agent.DialDatagram(controller, connection)
+	if err != nil {
+		return nil, err
+	}
+	return filteredSocket{socket, h, controller.Name}, nil
+}
+
+// filteredSocket drops the datagrams of both directions while a fault separates host from controller.
+type filteredSocket struct {
+	net.Conn
+	host       *host
+	controller string
+}
+
+func (s filteredSocket) isBlocked() bool {
+	s.host.networkMutex.Lock()
+	defer s.host.networkMutex.Unlock()
+	return !s.host.canReach(s.controller) || s.host.link != nil && s.host.link.IsBlocked()
+}
+
+func (s filteredSocket) Read(buffer []byte) (int, error) {
+	for {
+		size, err := s.Conn.Read(buffer)
+		if err != nil || !s.isBlocked() {
+			return size, err
+		}
+	}
+}
+
+func (s filteredSocket) Write(packet []byte) (int, error) {
+	if s.isBlocked() {
+		return len(packet), nil
+	}
+	return s.Conn.Write(packet)
+}
