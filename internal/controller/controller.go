@@ -153,6 +153,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	}
 	tasks.Go(func() { c.committer.run(running, c.node.Done()) })
 	tasks.Go(func() { c.followMembers(running) })
+	tasks.Go(func() { c.followSuspects(running) })
 	tasks.Go(func() { runPeriodically(running, drainInterval, c.giveUpDrainedLeadership) })
 	tasks.Go(func() { runPeriodically(running, witnessInterval, c.reportWitnesses) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
