@@ -1,27 +1,47 @@
 package datagram
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
+	"unsafe"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
 )
 
+// Socket is a controller's UDP socket.
+type Socket interface {
+	// ReadFromUDPAddrPort returns net.ErrClosed after Close.
+	ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, error)
+	// WritePackets may be called concurrently, and does not retain packets. One that cannot be sent is lost.
+	WritePackets(packets []Packet)
+	Close() error
+}
+
 // Route is the pair of addresses of a session's datagrams. It is immutable.
 type Route struct {
-	Remote  netip.AddrPort
-	address *net.UDPAddr
+	Remote netip.AddrPort
+	// name is Remote as a struct sockaddr. An IPv6 socket accepts that of IPv4 too.
+	name []byte
 	// control sets the source address: an agent's socket accepts only the one that it has dialed.
 	control []byte
 }
 
 func newRoute(local netip.Addr, remote netip.AddrPort) *Route {
-	route := &Route{Remote: remote, address: net.UDPAddrFromAddrPort(remote)}
+	route, address := &Route{Remote: remote}, remote.Addr().Unmap()
+	// These calls fail only for a type without a fixed size.
+	if address.Is4() {
+		route.name, _ = binary.Append(nil, binary.NativeEndian, unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: address.As4()})
+	} else {
+		route.name, _ = binary.Append(nil, binary.NativeEndian, unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: address.As16()})
+	}
+	binary.BigEndian.PutUint16(route.name[unsafe.Offsetof(unix.RawSockaddrInet4{}.Port):], remote.Port())
 	if local.Is4() {
 		route.control = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: local.As4()})
 	} else {
@@ -30,55 +50,21 @@ func newRoute(local netip.Addr, remote netip.AddrPort) *Route {
 	return route
 }
 
-// Packet is one datagram to send.
-type Packet struct {
-	Data  []byte
-	Route *Route
-}
-
-// Counts are events of senders.
-type Counts struct {
-	// Segments counts the messages that went to the connection.
-	Segments                               uint64
-	FollowUps, Retransmissions, PathProbes uint64
-	Fallbacks                              uint64
-}
-
-// Batch collects the datagrams for one system call. The zero value is empty.
-type Batch struct {
-	Packets []Packet
-	Counts  Counts
-	buffer  []byte
-}
-
-// Reset empties the batch and keeps its memory.
-func (b *Batch) Reset() {
-	clear(b.Packets)
-	*b = Batch{Packets: b.Packets[:0], buffer: b.buffer[:0]}
-}
-
-// Socket is a controller's UDP socket.
-type Socket interface {
-	ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, error)
-	// WritePackets does not retain packets. One that cannot be sent is lost.
-	WritePackets(packets []Packet)
-	Close() error
-}
-
 const (
 	// writeTimeout limits the wait for the send buffer, which is full while the host's own interface queues.
 	writeTimeout = 20 * time.Millisecond
 	// receiveBufferSize is a request, which net.core.rmem_max limits.
 	receiveBufferSize = 4 << 20
+	// maxMessageCount is the number of datagrams in one system call.
+	maxMessageCount = 64
 )
 
-type udpSocket struct {
-	*net.UDPConn
-	batchWriter *ipv4.PacketConn // WriteBatch serves IPv6 too.
-
-	mutex    sync.Mutex
-	messages []ipv4.Message
-	buffers  [][]byte
+// blockingSocket bypasses Go's poller, which admits one writer at a time, and
+// which the kernel wakes for every datagram that leaves the send buffer.
+type blockingSocket struct {
+	file     *os.File
+	raw      syscall.RawConn
+	isClosed atomic.Bool
 }
 
 // Listen opens the UDP socket with the IP address and port of a TCP listener.
@@ -87,10 +73,22 @@ func Listen(listener net.Addr) (Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := conn.SetReadBuffer(receiveBufferSize); err != nil {
-		return nil, errors.Join(err, conn.Close())
+	defer conn.Close()
+	raw, _ := conn.SyscallConn() // It fails only for a nil conn, as does that of a file.
+	var descriptor int
+	_ = raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err != nil {
+		return nil, err
 	}
-	return &udpSocket{UDPConn: conn, batchWriter: ipv4.NewPacketConn(conn)}, nil
+	timeout := unix.NsecToTimeval(writeTimeout.Nanoseconds())
+	err = errors.Join(conn.SetReadBuffer(receiveBufferSize), unix.SetNonblock(descriptor, false),
+		unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout))
+	socket := &blockingSocket{file: os.NewFile(uintptr(descriptor), "udp")}
+	if err != nil {
+		return nil, errors.Join(err, socket.file.Close())
+	}
+	socket.raw, _ = socket.file.SyscallConn()
+	return socket, nil
 }
 
 // GetAddrPort returns the zero value if address is not a TCP address.
@@ -99,24 +97,62 @@ func GetAddrPort(address net.Addr) netip.AddrPort {
 	return tcpAddress.AddrPort()
 }
 
-func (s *udpSocket) WritePackets(packets []Packet) {
-	if len(packets) == 0 {
-		return
+func (s *blockingSocket) ReadFromUDPAddrPort(buffer []byte) (size int, source netip.AddrPort, err error) {
+	var address unix.Sockaddr
+	_ = s.raw.Control(func(descriptor uintptr) { size, address, err = unix.Recvfrom(int(descriptor), buffer, 0) })
+	if s.isClosed.Load() {
+		return 0, source, net.ErrClosed
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.messages, s.buffers = s.messages[:0], s.buffers[:0]
-	for index, packet := range packets {
-		s.buffers = append(s.buffers, packet.Data)
-		s.messages = append(s.messages, ipv4.Message{Buffers: s.buffers[index : index+1], OOB: packet.Route.control, Addr: packet.Route.address})
+	switch address := address.(type) {
+	case *unix.SockaddrInet4:
+		source = netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
+	case *unix.SockaddrInet6:
+		source = netip.AddrPortFrom(netip.AddrFrom16(address.Addr), uint16(address.Port))
 	}
-	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed socket.
-	for remaining := s.messages; len(remaining) > 0; {
-		count, err := s.batchWriter.WriteBatch(remaining, 0)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return
+	return max(size, 0), source, err
+}
+
+func (s *blockingSocket) Close() error {
+	s.isClosed.Store(true)
+	// On a socket that is not connected, shutdown reports an error but wakes the reader.
+	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) })
+	return s.file.Close()
+}
+
+// messageVector is the argument of sendmmsg(2).
+type messageVector struct {
+	headers [maxMessageCount]struct {
+		unix.Msghdr
+		sentSize uint32
+	}
+	buffers [maxMessageCount]unix.Iovec
+}
+
+var messageVectors = sync.Pool{New: func() any { return new(messageVector) }}
+
+func (s *blockingSocket) WritePackets(packets []Packet) {
+	vector := messageVectors.Get().(*messageVector)
+	defer messageVectors.Put(vector)
+	_ = s.raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+		for len(packets) > 0 {
+			count := min(len(packets), maxMessageCount)
+			for index, packet := range packets[:count] {
+				buffer, header, route := &vector.buffers[index], &vector.headers[index], packet.Route
+				buffer.Base = &packet.Data[0]
+				buffer.SetLen(len(packet.Data))
+				header.Msghdr = unix.Msghdr{Name: &route.name[0], Namelen: uint32(len(route.name)), Iov: buffer, Iovlen: 1, Control: &route.control[0]}
+				header.SetControllen(len(route.control))
+			}
+			sentCount, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&vector.headers)), uintptr(count), unix.MSG_NOSIGNAL, 0, 0)
+			switch errno {
+			case 0:
+				packets = packets[sentCount:]
+			case unix.EINTR:
+			case unix.EAGAIN:
+				return
+			default: // The error is that of the first packet, such as an unreachable network.
+				packets = packets[1:]
+			}
 		}
-		// An error is that of the first message, such as an unreachable network.
-		remaining = remaining[max(count, 1):]
-	}
+	})
 }

@@ -11,10 +11,13 @@ import (
 
 // A host with several addresses would otherwise answer from the one of its route.
 func TestSocketSendsFromTheDialedAddress(t *testing.T) {
-	socket, err := Listen(&net.TCPAddr{})
+	listener, err := net.Listen("tcp", ":0")
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := Listen(listener.Addr())
 	require.NoError(t, err)
 	defer socket.Close()
-	dialed := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), uint16(socket.(*udpSocket).LocalAddr().(*net.UDPAddr).Port))
+	dialed := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), GetAddrPort(listener.Addr()).Port())
 	client, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(dialed))
 	require.NoError(t, err)
 	defer client.Close()
@@ -33,4 +36,8 @@ func TestSocketSendsFromTheDialedAddress(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, string(buffer[:size]))
 	}
+
+	time.AfterFunc(10*time.Millisecond, func() { socket.Close() })
+	_, _, err = socket.ReadFromUDPAddrPort(buffer)
+	require.ErrorIs(t, err, net.ErrClosed)
 }

@@ -45,8 +45,10 @@ type connection struct {
 	querySlot *semaphore.Weighted
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
-	// followUpTime belongs to the sender. It identifies the valid entry of sender.followUps.
+	// These fields belong to the sender. followUpTime identifies the valid entry
+	// of sender.followUps, and roundNumber is that of the last output.
 	followUpTime time.Time
+	roundNumber  uint64
 	standby      standbyState
 
 	// Hub.mutex guards the following fields.

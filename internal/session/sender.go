@@ -2,6 +2,8 @@ package session
 
 import (
 	"context"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
@@ -14,6 +16,9 @@ const (
 	tickInterval = 10 * time.Millisecond
 	// maxInlineSize is the size of the largest delta that the sender writes itself.
 	maxInlineSize = 16 << 10
+	// A packet costs up to 15 µs in the kernel, so a round has a writer for every outputsPerWriter outputs.
+	outputsPerWriter = 48
+	maxWriterCount   = 4
 )
 
 // sender writes the deltas and control frames of all connections, in short
@@ -34,23 +39,27 @@ type sender struct {
 	// queueTime is how long the oldest queued change had waited at the start of the round.
 	queueTime    time.Duration
 	sessionCount int
+	roundNumber  uint64
 
 	// The output of one round.
 	frames  []byte
 	outputs []output
 	chunks  []entry.Chunk
-	batch   datagram.Batch
+	// batches has one element per writer.
+	batches []datagram.Batch
 }
 
-// output is the end of a connection's part of sender.frames. An empty part stands for a follow-up.
+// output is a connection's part of sender.frames. An empty part stands for a follow-up.
 type output struct {
 	connection *connection
-	end        int
+	start, end int
 	delivery   datagram.Delivery
+	// followUpTime is the result of writing it.
+	followUpTime time.Time
 }
 
 func newSender(hub *Hub) *sender {
-	s := &sender{hub: hub, signal: make(chan struct{}, 1)}
+	s := &sender{hub: hub, signal: make(chan struct{}, 1), batches: make([]datagram.Batch, min(maxWriterCount, max(1, runtime.GOMAXPROCS(0)/2)))}
 	if tuning := hub.config.Tuning; !tuning.DisableCoalescing {
 		s.pacer.messageRate = float64(tuning.MessageRate)
 	}
@@ -97,6 +106,7 @@ func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	status := h.getStatus()
+	s.roundNumber++
 	if s.sessionCount, s.queueTime = len(h.sessions), 0; !s.scheduled.isEmpty() {
 		s.queueTime = now.Sub(s.scheduled.getFirstTime())
 	}
@@ -137,6 +147,10 @@ func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
 // appendOutput encodes all that is due for c. The scan retries a connection that is congested.
 func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Status, isFollowUp bool) {
 	h := s.hub
+	// Two outputs of one connection could be written in either order.
+	if c.roundNumber == s.roundNumber {
+		return
+	}
 	c.scheduledTime = time.Time{}
 	if c.state == stateStreaming && !c.transferring && c.subscriber.HasOverflowed() {
 		h.statistics.QueueOverflows++
@@ -162,27 +176,46 @@ func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Sta
 	} else if !isFollowUp || c.state == stateEnded {
 		return
 	}
-	s.outputs = append(s.outputs, output{c, len(s.frames), delivery})
+	s.outputs = append(s.outputs, output{connection: c, start: start, end: len(s.frames), delivery: delivery})
+	c.roundNumber = s.roundNumber
 	s.pacer.addPackets(1)
 }
 
 // writeRound returns the number of packets that it has sent.
 func (s *sender) writeRound(now time.Time, timing datagram.Timing) (packetCount int) {
-	start := 0
+	writerCount := min(len(s.batches), (len(s.outputs)+outputsPerWriter-1)/outputsPerWriter)
+	write := func(writer int) {
+		batch := &s.batches[writer]
+		for index := len(s.outputs) * writer / writerCount; index < len(s.outputs)*(writer+1)/writerCount; index++ {
+			output := &s.outputs[index]
+			output.followUpTime = output.connection.stream.Send(now, s.frames[output.start:output.end], output.delivery, timing, batch)
+		}
+		if len(batch.Packets) > 0 {
+			s.hub.datagrams.socket.WritePackets(batch.Packets)
+		}
+	}
+	var writers sync.WaitGroup
+	for writer := 1; writer < writerCount; writer++ {
+		writers.Go(func() { write(writer) })
+	}
+	if writerCount > 0 {
+		write(0)
+	}
+	writers.Wait()
+
 	for _, output := range s.outputs {
 		c := output.connection
-		followUpTime := c.stream.Send(now, s.frames[start:output.end], output.delivery, timing, &s.batch)
-		if !followUpTime.IsZero() && !followUpTime.Equal(c.followUpTime) {
-			s.followUps.push(c, followUpTime)
+		if !output.followUpTime.IsZero() && !output.followUpTime.Equal(c.followUpTime) {
+			s.followUps.push(c, output.followUpTime)
 		}
-		c.followUpTime, start = followUpTime, output.end
+		c.followUpTime = output.followUpTime
 	}
-	if len(s.batch.Packets) > 0 {
-		s.hub.datagrams.socket.WritePackets(s.batch.Packets)
+	for writer := range writerCount {
+		batch := &s.batches[writer]
+		s.hub.messages.addBatch(batch)
+		packetCount += len(batch.Packets) + int(batch.Counts.Segments)
+		batch.Reset()
 	}
-	s.hub.messages.addBatch(&s.batch)
-	packetCount = len(s.batch.Packets) + int(s.batch.Counts.Segments)
-	s.batch.Reset()
 	return packetCount
 }
 
