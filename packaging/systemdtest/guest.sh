@@ -19,8 +19,9 @@ name=controller-0
 host=$name.example.net
 members=(--member "name=$name,api=$host:7400,peer=$host:7401,agent=$host:7402")
 
+# The argument is the device that gets the tunnel IP.
 attach_machines() {
-  ip address add 192.0.2.20/32 dev lo
+  ip address add 192.0.2.20/32 dev "$1"
   for n in 1 2; do
     ip netns add vm$n
     ip link add vif$n type veth peer name eth0 netns vm$n
@@ -59,7 +60,7 @@ install_cluster() {
   install -m 0600 pki/agent-hv-0.key /etc/holdfast/pki/agent.key
   systemctl enable --now holdfast-agent
   ovs-vsctl --timeout 60 wait-until Bridge br-int
-  attach_machines
+  attach_machines lo
 
   wait_until holdfast apply --dry-run -f /usr/share/doc/holdfast/examples/intent.yaml
   holdfast apply --wait --wait-timeout 1m -f - <<EOF
@@ -121,7 +122,9 @@ check_userspace_datapath() {
   echo 'datapath_type: netdev' >>/etc/holdfast/agent.yaml
   systemctl start holdfast-agent
   ovs-vsctl --timeout 60 wait-until Bridge br-int
-  attach_machines
+  ovs-vsctl add-br br-phy -- set Bridge br-phy datapath_type=netdev
+  ip link set br-phy up
+  attach_machines br-phy
   wait_until can_ping
   wait_until holdfast verify
   nft list tables | grep holdfast
@@ -147,7 +150,7 @@ if [ ! -d pki ]; then
   check_restart_policy agent
   restore_backup
 else
-  attach_machines
+  attach_machines lo
   wait_until can_ping
   wait_until holdfast verify
   check_userspace_datapath
