@@ -15,7 +15,7 @@ const (
 	// repeatedMessageCount is the number of earlier messages that a datagram repeats, as far as they fit.
 	repeatedMessageCount = 2
 	// An acknowledgement is requested this often while urgent messages are sent, and otherwise.
-	activeRequestInterval = 250 * time.Millisecond
+	activeRequestInterval = 500 * time.Millisecond
 	idleRequestInterval   = 2 * time.Second
 	// requestRetryInterval is the least time between two requests for one acknowledgement.
 	requestRetryInterval = 15 * time.Millisecond

@@ -229,7 +229,7 @@ func (c *connection) schedule() {
 		if sender.scheduled.isEmpty() {
 			wait.Signal(sender.signal)
 		}
-		c.scheduledTime = time.Now()
+		c.scheduledTime = time.Now().Add(-sender.lateness)
 		sender.scheduled.push(c, c.scheduledTime)
 	}
 }

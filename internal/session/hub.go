@@ -117,6 +117,7 @@ type Hub struct {
 	// acquiring holds the connections with an open Hello, by nonce.
 	acquiring    map[uint64]*connection
 	acquireQueue []Acquire
+	commitDelay  commitDelay
 	statistics   Statistics
 }
 
@@ -186,6 +187,8 @@ type Publication struct {
 	Version      uint64
 	Update       *view.Update
 	Acquisitions []Acquisition
+	// Time, unless zero, is when the leader appended the entry, by the leader's clock.
+	Time time.Time
 }
 
 // Publish advances the views by consecutive log entries. It takes several at
@@ -211,7 +214,9 @@ func (h *Hub) Publish(publications ...Publication) {
 		for _, acquisition := range publication.Acquisitions {
 			h.applyAcquisition(acquisition)
 		}
+		h.sender.lateness = h.commitDelay.measureLateness(now, publication.Time)
 		h.store.Apply(publication.Version, publication.Update, now)
+		h.sender.lateness = 0
 	}
 }
 

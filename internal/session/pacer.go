@@ -70,6 +70,28 @@ func (p *pacer) addDelta(size int) {
 	p.meanDeltaSize += weight * (float64(min(size, maxCountedSize)) - p.meanDeltaSize)
 }
 
+// maxLateness bounds the part of the hold time that a slow commit replaces.
+const maxLateness = 6 * time.Millisecond
+
+// commitDelay is the mean time from an entry's timestamp to its publication. It includes the offset between the two clocks.
+type commitDelay struct{ mean time.Duration }
+
+// measureLateness returns by how much an entry took longer than the mean. It counts
+// as time in the queue, so that a slow commit and the hold time do not add up.
+func (d *commitDelay) measureLateness(now, entryTime time.Time) time.Duration {
+	const smoothing, clockStep = 256, time.Second
+	if entryTime.IsZero() {
+		return 0
+	}
+	excess := now.Sub(entryTime) - d.mean
+	if excess.Abs() > clockStep {
+		d.mean += excess
+		return 0
+	}
+	d.mean += excess / smoothing
+	return min(max(excess, -maxLateness/3), maxLateness)
+}
+
 // getFollowUpDelay grows with queueTime, so that follow-ups do not displace changes on a congested link.
 func getFollowUpDelay(isLossy bool, queueTime time.Duration) time.Duration {
 	if isLossy {

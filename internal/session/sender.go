@@ -31,6 +31,8 @@ type sender struct {
 	connections []*connection
 	// scheduled has the connections with changes, and urgent those whose frames are not coalesced.
 	scheduled, urgent timedQueue
+	// lateness is that of the entry that is being published.
+	lateness time.Duration
 
 	// The remaining fields belong to the goroutine of run.
 	pacer     pacer

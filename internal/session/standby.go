@@ -38,6 +38,7 @@ func (h *Hub) SetSuspects(suspects []*protocol.Suspect, detectsFailures bool) {
 		c.standby.mutex.Lock()
 		// A congested connection's agent reads nothing, and its queue must stay bounded.
 		if master := c.standby.master; current.IsFailing(master) != previous.IsFailing(master) && !c.transport.isCongested() {
+			h.messages.byCause[causeStandby].Add(1)
 			c.write(protocol.AppendMessage(nil, h.getStandbyStatus()))
 		}
 		c.standby.mutex.Unlock()
@@ -54,6 +55,7 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(h.getHistoryID(probe.SwitchVersion))
 	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(h.config.Name) &&
 		h.holdDown.getStableDuration(time.Now()) >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
+	h.messages.byCause[causeStandby].Add(1)
 	_, err := c.tls.Write(protocol.AppendMessage(nil, status))
 	c.standby.mutex.Unlock()
 	c.transport.waitUntilDrained()
