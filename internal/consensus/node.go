@@ -55,6 +55,7 @@ type Node struct {
 	leader                     atomic.Pointer[schema.Member]
 	lastStatus                 atomic.Pointer[replica.Status]
 	membersChanged             atomic.Pointer[chan struct{}]
+	leadership                 atomic.Pointer[Leadership]
 	suspects                   atomic.Pointer[suspectList]
 }
 
@@ -84,6 +85,7 @@ func Start(config Config) (*Node, error) {
 	n.currency.Store(&replica.Currency{})
 	n.clusterID.Store(new(n.directory.disk.State.ClusterId))
 	n.membersChanged.Store(new(make(chan struct{})))
+	n.leadership.Store(&Leadership{Changed: make(chan struct{})})
 	n.suspects.Store(&suspectList{changed: make(chan struct{})})
 	n.transport = transport.New(transport.Config{
 		Listener:    config.Listener,
@@ -200,6 +202,7 @@ func (n *Node) runLoop() (err error) {
 		if leader := n.replica.GetLeader(); leader != n.leader.Load() {
 			n.leader.Store(leader)
 		}
+		n.publishLeadership(n.leader.Load().GetName(), n.replica.GetTerm())
 		n.publishSuspects(n.replica.GetSuspects())
 	}
 }

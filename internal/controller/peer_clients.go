@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 const (
 	// reportTimeout is how long a dead or paused member delays a status call.
 	reportTimeout = 500 * time.Millisecond
+	// suspectReportTimeout replaces it for a member that the failure detector suspects.
+	suspectReportTimeout = 100 * time.Millisecond
 	// connectionTimeout bounds a dial, a handshake and an unanswered ping.
 	connectionTimeout = 3 * time.Second
 )
@@ -93,6 +96,17 @@ type memberReport struct {
 
 // gatherReports asks all members at once, and returns within reportTimeout.
 func (c *controller) gatherReports(ctx context.Context, includeAgents bool) []memberReport {
+	return c.gatherReportsWithin(ctx, includeAgents, reportTimeout)
+}
+
+// gatherReportsPromptly is gatherReports for a listing. A decision needs the reports of suspects too, so it must not use this.
+func (c *controller) gatherReportsPromptly(ctx context.Context) []memberReport {
+	return c.gatherReportsWithin(ctx, true, suspectReportTimeout)
+}
+
+// gatherReportsWithin waits for a suspected member only until suspectTimeout has passed.
+func (c *controller) gatherReportsWithin(ctx context.Context, includeAgents bool, suspectTimeout time.Duration) []memberReport {
+	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	status := c.node.GetStatus()
@@ -102,9 +116,11 @@ func (c *controller) gatherReports(ctx context.Context, includeAgents bool) []me
 		calls.Go(func() {
 			result := &results[position]
 			result.member = member
+			ctx, cancel := c.limitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= suspectTimeout })
+			defer cancel()
 			response, err := c.peers.getClient(member).GetReport(ctx, connect.NewRequest(&peerapi.GetReportRequest{IncludeAgents: includeAgents}))
 			if err != nil {
-				result.err = err
+				result.err = explainPeerError(ctx, err)
 			} else if clusterID := response.Msg.GetStatus().GetClusterId(); clusterID != "" && clusterID != status.ClusterID {
 				result.err = fmt.Errorf("it belongs to cluster %q, expected %q", clusterID, status.ClusterID)
 			} else {
@@ -118,7 +134,8 @@ func (c *controller) gatherReports(ctx context.Context, includeAgents bool) []me
 
 // callMasters groups hypervisors by the master that the local replica records,
 // and runs call for all groups at once. The group without a master gets nil.
-func (c *controller) callMasters(hypervisors []string, call func(master peerClient, hypervisors []string)) {
+// A call's context ends once a hypervisor of its group has left a suspected master.
+func (c *controller) callMasters(ctx context.Context, hypervisors []string, call func(ctx context.Context, master peerClient, hypervisors []string)) {
 	snapshot, members := c.machine.getHypervisorSnapshot(), c.node.GetStatus().Members
 	groups := map[string][]string{}
 	for _, hypervisor := range hypervisors {
@@ -131,7 +148,14 @@ func (c *controller) callMasters(hypervisors []string, call func(master peerClie
 		if member, found := findMember(members, name); found {
 			master = c.peers.getClient(member)
 		}
-		calls.Go(func() { call(master, group) })
+		calls.Go(func() {
+			ctx, cancel := c.limitCallToSuspect(ctx, name, func() bool {
+				current := c.machine.getHypervisorSnapshot()
+				return slices.ContainsFunc(group, func(hypervisor string) bool { return current.GetMastership(hypervisor).Controller != name })
+			})
+			defer cancel()
+			call(ctx, master, group)
+		})
 	}
 	calls.Wait()
 }

@@ -103,7 +103,7 @@ func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging
 	ctx, cancel := context.WithTimeout(ctx, timeout+reportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	s.callMasters(slices.Collect(maps.Keys(lagging)), func(master peerClient, hypervisors []string) {
+	s.callMasters(ctx, slices.Collect(maps.Keys(lagging)), func(ctx context.Context, master peerClient, hypervisors []string) {
 		if master == nil {
 			return
 		}

@@ -34,6 +34,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 	admins, controllers, limits := []pki.Role{pki.RoleAdmin}, []pki.Role{pki.RoleController}, c.limits
 	status := apiserver.Policy{Roles: monitors, Pool: &limits.statusPool, Diagnostic: true}
 	localStatus := apiserver.Policy{Roles: monitors, Pool: &limits.localStatusPool, Diagnostic: true}
+	watch := apiserver.Policy{Roles: monitors, Pool: &apiserver.Pool{MaxCalls: maxRoutingWatches, MaxBytes: 8 << 20}, Diagnostic: true}
 	read := apiserver.Policy{Roles: readers, Pool: &limits.readPool}
 	verify := apiserver.Policy{Roles: readers, Pool: &limits.readPool, MaxRequestBytes: maxNameListBytes}
 	wait := apiserver.Policy{Roles: readers, Pool: &limits.waitPool, MaxRequestBytes: maxNameListBytes}
@@ -54,6 +55,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 
 		api.ClusterServiceGetStatusProcedure:      status,
 		api.ClusterServiceGetLocalStatusProcedure: localStatus,
+		api.ClusterServiceWatchRoutingProcedure:   watch,
 		api.ClusterServiceDrainProcedure:          maintenance,
 		api.ClusterServiceSetWeightProcedure:      maintenance,
 		api.ClusterServiceAddMemberProcedure:      maintenance,

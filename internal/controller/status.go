@@ -91,7 +91,7 @@ func exportMember(member consensus.Member) *holdfastv1.Member {
 func (c *controller) getClusterStatus(ctx context.Context) *holdfastv1.GetStatusResponse {
 	// The log position is read first, so that entries committed during the call do not count as lag.
 	local := c.getLocalStatus()
-	reports := c.gatherReports(ctx, true)
+	reports := c.gatherReportsPromptly(ctx)
 	snapshot := c.machine.getHypervisorSnapshot()
 	status := summarizeControllers(local, reports, snapshot.GetSettings())
 	agents := mergeAgents(reports, snapshot)

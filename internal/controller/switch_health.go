@@ -144,7 +144,7 @@ func (c *controller) readConditions(ctx context.Context, version uint64, hypervi
 	defer cancel()
 	reached, conditions = map[string]bool{}, map[string]*peerapi.SwitchCondition{}
 	var mutex sync.Mutex
-	c.callMasters(hypervisors, func(master peerClient, group []string) {
+	c.callMasters(ctx, hypervisors, func(ctx context.Context, master peerClient, group []string) {
 		if master == nil {
 			return
 		}

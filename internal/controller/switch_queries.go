@@ -53,7 +53,7 @@ func (c *controller) runQuery(ctx context.Context, query *peerapi.QuerySwitchesR
 	latest := make(map[string]*protocol.Reply, len(hypervisors))
 	// runRound returns the hypervisors that have a master and failed.
 	runRound := func(pending []string) (failed []string) {
-		c.callMasters(pending, func(master peerClient, group []string) {
+		c.callMasters(ctx, pending, func(ctx context.Context, master peerClient, group []string) {
 			request := proto.CloneOf(query)
 			request.Hypervisors = group
 			received, err := queryMaster(ctx, master, request)

@@ -25,7 +25,7 @@ func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfa
 }
 
 func (s switchService) listAgents(ctx context.Context) *holdfastv1.ListAgentsResponse {
-	reports := s.gatherReports(ctx, true)
+	reports := s.gatherReportsPromptly(ctx)
 	response := &holdfastv1.ListAgentsResponse{Agents: mergeAgents(reports, s.machine.getHypervisorSnapshot())}
 	for _, result := range reports {
 		if result.err != nil {

@@ -409,6 +409,105 @@ func (x *Suspect) GetRecovering() bool {
 	return false
 }
 
+type WatchRoutingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRoutingRequest) Reset() {
+	*x = WatchRoutingRequest{}
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRoutingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRoutingRequest) ProtoMessage() {}
+
+func (x *WatchRoutingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRoutingRequest.ProtoReflect.Descriptor instead.
+func (*WatchRoutingRequest) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{4}
+}
+
+// Routing is one controller's knowledge. It is a hint: that of an isolated controller is outdated.
+type Routing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader's name; empty if none is known. Of two leaders, that with the higher term is the later.
+	Leader string `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term   uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// As in LocalStatus.
+	Suspects      []*Suspect `protobuf:"bytes,3,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Routing) Reset() {
+	*x = Routing{}
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Routing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Routing) ProtoMessage() {}
+
+func (x *Routing) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Routing.ProtoReflect.Descriptor instead.
+func (*Routing) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Routing) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *Routing) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Routing) GetSuspects() []*Suspect {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -417,7 +516,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +528,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +541,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{4}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{6}
 }
 
 type GetStatusResponse struct {
@@ -474,7 +573,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +585,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +598,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{5}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -615,7 +714,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +726,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +739,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{6}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerStatus) GetMember() *Member {
@@ -732,7 +831,7 @@ type AgentSummary struct {
 
 func (x *AgentSummary) Reset() {
 	*x = AgentSummary{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +843,7 @@ func (x *AgentSummary) String() string {
 func (*AgentSummary) ProtoMessage() {}
 
 func (x *AgentSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +856,7 @@ func (x *AgentSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentSummary.ProtoReflect.Descriptor instead.
 func (*AgentSummary) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{7}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AgentSummary) GetRegisteredCount() uint32 {
@@ -869,7 +968,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +980,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +993,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{8}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DrainRequest) GetController() string {
@@ -920,7 +1019,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1031,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1044,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{9}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainResponse) GetVersion() uint64 {
@@ -966,7 +1065,7 @@ type SetWeightRequest struct {
 
 func (x *SetWeightRequest) Reset() {
 	*x = SetWeightRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1077,7 @@ func (x *SetWeightRequest) String() string {
 func (*SetWeightRequest) ProtoMessage() {}
 
 func (x *SetWeightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1090,7 @@ func (x *SetWeightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWeightRequest.ProtoReflect.Descriptor instead.
 func (*SetWeightRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{10}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetWeightRequest) GetController() string {
@@ -1017,7 +1116,7 @@ type SetWeightResponse struct {
 
 func (x *SetWeightResponse) Reset() {
 	*x = SetWeightResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1128,7 @@ func (x *SetWeightResponse) String() string {
 func (*SetWeightResponse) ProtoMessage() {}
 
 func (x *SetWeightResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1141,7 @@ func (x *SetWeightResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWeightResponse.ProtoReflect.Descriptor instead.
 func (*SetWeightResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetWeightResponse) GetVersion() uint64 {
@@ -1061,7 +1160,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1172,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1185,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddMemberRequest) GetMember() *Member {
@@ -1105,7 +1204,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1216,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1229,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{13}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -1149,7 +1248,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1260,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1273,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{14}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1196,7 +1295,7 @@ type ReplaceMemberRequest struct {
 
 func (x *ReplaceMemberRequest) Reset() {
 	*x = ReplaceMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1307,7 @@ func (x *ReplaceMemberRequest) String() string {
 func (*ReplaceMemberRequest) ProtoMessage() {}
 
 func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1320,7 @@ func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{15}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplaceMemberRequest) GetName() string {
@@ -1248,7 +1347,7 @@ type MemberChangeResponse struct {
 
 func (x *MemberChangeResponse) Reset() {
 	*x = MemberChangeResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1359,7 @@ func (x *MemberChangeResponse) String() string {
 func (*MemberChangeResponse) ProtoMessage() {}
 
 func (x *MemberChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1372,7 @@ func (x *MemberChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChangeResponse.ProtoReflect.Descriptor instead.
 func (*MemberChangeResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{16}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberChangeResponse) GetMembers() []*Member {
@@ -1291,7 +1390,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1402,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1415,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{17}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{19}
 }
 
 type BackupChunk struct {
@@ -1330,7 +1429,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1441,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1454,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{18}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1385,7 +1484,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1496,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1509,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{19}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeRequest) GetRole() string {
@@ -1449,7 +1548,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1560,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1573,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{20}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeResponse) GetVersion() uint64 {
@@ -1517,7 +1616,7 @@ type RaiseFeatureVersionRequest struct {
 
 func (x *RaiseFeatureVersionRequest) Reset() {
 	*x = RaiseFeatureVersionRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1628,7 @@ func (x *RaiseFeatureVersionRequest) String() string {
 func (*RaiseFeatureVersionRequest) ProtoMessage() {}
 
 func (x *RaiseFeatureVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1641,7 @@ func (x *RaiseFeatureVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFeatureVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFeatureVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{21}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaiseFeatureVersionRequest) GetFeatureVersion() uint32 {
@@ -1574,7 +1673,7 @@ type RaiseFeatureVersionResponse struct {
 
 func (x *RaiseFeatureVersionResponse) Reset() {
 	*x = RaiseFeatureVersionResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1685,7 @@ func (x *RaiseFeatureVersionResponse) String() string {
 func (*RaiseFeatureVersionResponse) ProtoMessage() {}
 
 func (x *RaiseFeatureVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1698,7 @@ func (x *RaiseFeatureVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFeatureVersionResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFeatureVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{22}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RaiseFeatureVersionResponse) GetVersion() uint64 {
@@ -1641,7 +1740,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1752,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1765,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{23}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResumeRequest) GetDisksNotRestored() bool {
@@ -1685,7 +1784,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1796,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1809,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{24}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResumeResponse) GetLeader() string {
@@ -1762,7 +1861,12 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x03 \x01(\bR\n" +
-	"recovering\"\x12\n" +
+	"recovering\"\x15\n" +
+	"\x13WatchRoutingRequest\"g\n" +
+	"\aRouting\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
+	"\bsuspects\x18\x03 \x03(\v2\x14.holdfast.v1.SuspectR\bsuspects\"\x12\n" +
 	"\x10GetStatusRequest\"\x96\x04\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -1863,10 +1967,11 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\rResumeRequest\x12,\n" +
 	"\x12disks_not_restored\x18\x01 \x01(\bR\x10disksNotRestored\"(\n" +
 	"\x0eResumeResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader2\xbc\a\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader2\x86\b\n" +
 	"\x0eClusterService\x12J\n" +
 	"\tGetStatus\x12\x1d.holdfast.v1.GetStatusRequest\x1a\x1e.holdfast.v1.GetStatusResponse\x12N\n" +
-	"\x0eGetLocalStatus\x12\".holdfast.v1.GetLocalStatusRequest\x1a\x18.holdfast.v1.LocalStatus\x12>\n" +
+	"\x0eGetLocalStatus\x12\".holdfast.v1.GetLocalStatusRequest\x1a\x18.holdfast.v1.LocalStatus\x12H\n" +
+	"\fWatchRouting\x12 .holdfast.v1.WatchRoutingRequest\x1a\x14.holdfast.v1.Routing0\x01\x12>\n" +
 	"\x05Drain\x12\x19.holdfast.v1.DrainRequest\x1a\x1a.holdfast.v1.DrainResponse\x12J\n" +
 	"\tSetWeight\x12\x1d.holdfast.v1.SetWeightRequest\x1a\x1e.holdfast.v1.SetWeightResponse\x12M\n" +
 	"\tAddMember\x12\x1d.holdfast.v1.AddMemberRequest\x1a!.holdfast.v1.MemberChangeResponse\x12U\n" +
@@ -1890,76 +1995,81 @@ func file_api_holdfast_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_cluster_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_holdfast_v1_cluster_service_proto_goTypes = []any{
 	(*Member)(nil),                      // 0: holdfast.v1.Member
 	(*GetLocalStatusRequest)(nil),       // 1: holdfast.v1.GetLocalStatusRequest
 	(*LocalStatus)(nil),                 // 2: holdfast.v1.LocalStatus
 	(*Suspect)(nil),                     // 3: holdfast.v1.Suspect
-	(*GetStatusRequest)(nil),            // 4: holdfast.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),           // 5: holdfast.v1.GetStatusResponse
-	(*ControllerStatus)(nil),            // 6: holdfast.v1.ControllerStatus
-	(*AgentSummary)(nil),                // 7: holdfast.v1.AgentSummary
-	(*DrainRequest)(nil),                // 8: holdfast.v1.DrainRequest
-	(*DrainResponse)(nil),               // 9: holdfast.v1.DrainResponse
-	(*SetWeightRequest)(nil),            // 10: holdfast.v1.SetWeightRequest
-	(*SetWeightResponse)(nil),           // 11: holdfast.v1.SetWeightResponse
-	(*AddMemberRequest)(nil),            // 12: holdfast.v1.AddMemberRequest
-	(*PromoteMemberRequest)(nil),        // 13: holdfast.v1.PromoteMemberRequest
-	(*RemoveMemberRequest)(nil),         // 14: holdfast.v1.RemoveMemberRequest
-	(*ReplaceMemberRequest)(nil),        // 15: holdfast.v1.ReplaceMemberRequest
-	(*MemberChangeResponse)(nil),        // 16: holdfast.v1.MemberChangeResponse
-	(*BackupRequest)(nil),               // 17: holdfast.v1.BackupRequest
-	(*BackupChunk)(nil),                 // 18: holdfast.v1.BackupChunk
-	(*RevokeRequest)(nil),               // 19: holdfast.v1.RevokeRequest
-	(*RevokeResponse)(nil),              // 20: holdfast.v1.RevokeResponse
-	(*RaiseFeatureVersionRequest)(nil),  // 21: holdfast.v1.RaiseFeatureVersionRequest
-	(*RaiseFeatureVersionResponse)(nil), // 22: holdfast.v1.RaiseFeatureVersionResponse
-	(*ResumeRequest)(nil),               // 23: holdfast.v1.ResumeRequest
-	(*ResumeResponse)(nil),              // 24: holdfast.v1.ResumeResponse
-	(*timestamppb.Timestamp)(nil),       // 25: google.protobuf.Timestamp
+	(*WatchRoutingRequest)(nil),         // 4: holdfast.v1.WatchRoutingRequest
+	(*Routing)(nil),                     // 5: holdfast.v1.Routing
+	(*GetStatusRequest)(nil),            // 6: holdfast.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),           // 7: holdfast.v1.GetStatusResponse
+	(*ControllerStatus)(nil),            // 8: holdfast.v1.ControllerStatus
+	(*AgentSummary)(nil),                // 9: holdfast.v1.AgentSummary
+	(*DrainRequest)(nil),                // 10: holdfast.v1.DrainRequest
+	(*DrainResponse)(nil),               // 11: holdfast.v1.DrainResponse
+	(*SetWeightRequest)(nil),            // 12: holdfast.v1.SetWeightRequest
+	(*SetWeightResponse)(nil),           // 13: holdfast.v1.SetWeightResponse
+	(*AddMemberRequest)(nil),            // 14: holdfast.v1.AddMemberRequest
+	(*PromoteMemberRequest)(nil),        // 15: holdfast.v1.PromoteMemberRequest
+	(*RemoveMemberRequest)(nil),         // 16: holdfast.v1.RemoveMemberRequest
+	(*ReplaceMemberRequest)(nil),        // 17: holdfast.v1.ReplaceMemberRequest
+	(*MemberChangeResponse)(nil),        // 18: holdfast.v1.MemberChangeResponse
+	(*BackupRequest)(nil),               // 19: holdfast.v1.BackupRequest
+	(*BackupChunk)(nil),                 // 20: holdfast.v1.BackupChunk
+	(*RevokeRequest)(nil),               // 21: holdfast.v1.RevokeRequest
+	(*RevokeResponse)(nil),              // 22: holdfast.v1.RevokeResponse
+	(*RaiseFeatureVersionRequest)(nil),  // 23: holdfast.v1.RaiseFeatureVersionRequest
+	(*RaiseFeatureVersionResponse)(nil), // 24: holdfast.v1.RaiseFeatureVersionResponse
+	(*ResumeRequest)(nil),               // 25: holdfast.v1.ResumeRequest
+	(*ResumeResponse)(nil),              // 26: holdfast.v1.ResumeResponse
+	(*timestamppb.Timestamp)(nil),       // 27: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_cluster_service_proto_depIdxs = []int32{
-	25, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
+	27, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: holdfast.v1.LocalStatus.members:type_name -> holdfast.v1.Member
 	3,  // 2: holdfast.v1.LocalStatus.suspects:type_name -> holdfast.v1.Suspect
-	6,  // 3: holdfast.v1.GetStatusResponse.controllers:type_name -> holdfast.v1.ControllerStatus
-	7,  // 4: holdfast.v1.GetStatusResponse.agents:type_name -> holdfast.v1.AgentSummary
-	0,  // 5: holdfast.v1.ControllerStatus.member:type_name -> holdfast.v1.Member
-	2,  // 6: holdfast.v1.ControllerStatus.status:type_name -> holdfast.v1.LocalStatus
-	3,  // 7: holdfast.v1.ControllerStatus.suspect:type_name -> holdfast.v1.Suspect
-	0,  // 8: holdfast.v1.AddMemberRequest.member:type_name -> holdfast.v1.Member
-	0,  // 9: holdfast.v1.ReplaceMemberRequest.replacement:type_name -> holdfast.v1.Member
-	0,  // 10: holdfast.v1.MemberChangeResponse.members:type_name -> holdfast.v1.Member
-	4,  // 11: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	1,  // 12: holdfast.v1.ClusterService.GetLocalStatus:input_type -> holdfast.v1.GetLocalStatusRequest
-	8,  // 13: holdfast.v1.ClusterService.Drain:input_type -> holdfast.v1.DrainRequest
-	10, // 14: holdfast.v1.ClusterService.SetWeight:input_type -> holdfast.v1.SetWeightRequest
-	12, // 15: holdfast.v1.ClusterService.AddMember:input_type -> holdfast.v1.AddMemberRequest
-	13, // 16: holdfast.v1.ClusterService.PromoteMember:input_type -> holdfast.v1.PromoteMemberRequest
-	14, // 17: holdfast.v1.ClusterService.RemoveMember:input_type -> holdfast.v1.RemoveMemberRequest
-	15, // 18: holdfast.v1.ClusterService.ReplaceMember:input_type -> holdfast.v1.ReplaceMemberRequest
-	17, // 19: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	19, // 20: holdfast.v1.ClusterService.Revoke:input_type -> holdfast.v1.RevokeRequest
-	21, // 21: holdfast.v1.ClusterService.RaiseFeatureVersion:input_type -> holdfast.v1.RaiseFeatureVersionRequest
-	23, // 22: holdfast.v1.ClusterService.Resume:input_type -> holdfast.v1.ResumeRequest
-	5,  // 23: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
-	2,  // 24: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
-	9,  // 25: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
-	11, // 26: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
-	16, // 27: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
-	16, // 28: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
-	16, // 29: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
-	16, // 30: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
-	18, // 31: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	20, // 32: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
-	22, // 33: holdfast.v1.ClusterService.RaiseFeatureVersion:output_type -> holdfast.v1.RaiseFeatureVersionResponse
-	24, // 34: holdfast.v1.ClusterService.Resume:output_type -> holdfast.v1.ResumeResponse
-	23, // [23:35] is the sub-list for method output_type
-	11, // [11:23] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 3: holdfast.v1.Routing.suspects:type_name -> holdfast.v1.Suspect
+	8,  // 4: holdfast.v1.GetStatusResponse.controllers:type_name -> holdfast.v1.ControllerStatus
+	9,  // 5: holdfast.v1.GetStatusResponse.agents:type_name -> holdfast.v1.AgentSummary
+	0,  // 6: holdfast.v1.ControllerStatus.member:type_name -> holdfast.v1.Member
+	2,  // 7: holdfast.v1.ControllerStatus.status:type_name -> holdfast.v1.LocalStatus
+	3,  // 8: holdfast.v1.ControllerStatus.suspect:type_name -> holdfast.v1.Suspect
+	0,  // 9: holdfast.v1.AddMemberRequest.member:type_name -> holdfast.v1.Member
+	0,  // 10: holdfast.v1.ReplaceMemberRequest.replacement:type_name -> holdfast.v1.Member
+	0,  // 11: holdfast.v1.MemberChangeResponse.members:type_name -> holdfast.v1.Member
+	6,  // 12: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	1,  // 13: holdfast.v1.ClusterService.GetLocalStatus:input_type -> holdfast.v1.GetLocalStatusRequest
+	4,  // 14: holdfast.v1.ClusterService.WatchRouting:input_type -> holdfast.v1.WatchRoutingRequest
+	10, // 15: holdfast.v1.ClusterService.Drain:input_type -> holdfast.v1.DrainRequest
+	12, // 16: holdfast.v1.ClusterService.SetWeight:input_type -> holdfast.v1.SetWeightRequest
+	14, // 17: holdfast.v1.ClusterService.AddMember:input_type -> holdfast.v1.AddMemberRequest
+	15, // 18: holdfast.v1.ClusterService.PromoteMember:input_type -> holdfast.v1.PromoteMemberRequest
+	16, // 19: holdfast.v1.ClusterService.RemoveMember:input_type -> holdfast.v1.RemoveMemberRequest
+	17, // 20: holdfast.v1.ClusterService.ReplaceMember:input_type -> holdfast.v1.ReplaceMemberRequest
+	19, // 21: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	21, // 22: holdfast.v1.ClusterService.Revoke:input_type -> holdfast.v1.RevokeRequest
+	23, // 23: holdfast.v1.ClusterService.RaiseFeatureVersion:input_type -> holdfast.v1.RaiseFeatureVersionRequest
+	25, // 24: holdfast.v1.ClusterService.Resume:input_type -> holdfast.v1.ResumeRequest
+	7,  // 25: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
+	2,  // 26: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
+	5,  // 27: holdfast.v1.ClusterService.WatchRouting:output_type -> holdfast.v1.Routing
+	11, // 28: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
+	13, // 29: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
+	18, // 30: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
+	18, // 31: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
+	18, // 32: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
+	18, // 33: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
+	20, // 34: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	22, // 35: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
+	24, // 36: holdfast.v1.ClusterService.RaiseFeatureVersion:output_type -> holdfast.v1.RaiseFeatureVersionResponse
+	26, // 37: holdfast.v1.ClusterService.Resume:output_type -> holdfast.v1.ResumeResponse
+	25, // [25:38] is the sub-list for method output_type
+	12, // [12:25] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_cluster_service_proto_init() }
@@ -1973,7 +2083,7 @@ func file_api_holdfast_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_cluster_service_proto_rawDesc), len(file_api_holdfast_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

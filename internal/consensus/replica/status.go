@@ -37,6 +37,9 @@ type PeerStatus struct {
 	MatchIndex uint64
 }
 
+// GetTerm returns the current term.
+func (r *Replica) GetTerm() uint64 { return r.term }
+
 // GetLeader returns the leader, or nil if none is known.
 func (r *Replica) GetLeader() *schema.Member {
 	if r.leader == nil {

@@ -151,6 +151,9 @@ func (s *Server) Shutdown(ctx context.Context) {
 	}
 }
 
+// GetShutdownSignal returns a channel that is closed when Shutdown starts. A handler that never ends by itself must watch it.
+func (s *Server) GetShutdownSignal() <-chan struct{} { return s.streamContext.Done() }
+
 // SetRevoked replaces the revoked identities, each in the form role/name, and
 // closes the connections of those that were not revoked before. It does not block.
 func (s *Server) SetRevoked(identities []string) {

@@ -39,6 +39,9 @@ const (
 	// ClusterServiceGetLocalStatusProcedure is the fully-qualified name of the ClusterService's
 	// GetLocalStatus RPC.
 	ClusterServiceGetLocalStatusProcedure = "/holdfast.v1.ClusterService/GetLocalStatus"
+	// ClusterServiceWatchRoutingProcedure is the fully-qualified name of the ClusterService's
+	// WatchRouting RPC.
+	ClusterServiceWatchRoutingProcedure = "/holdfast.v1.ClusterService/WatchRouting"
 	// ClusterServiceDrainProcedure is the fully-qualified name of the ClusterService's Drain RPC.
 	ClusterServiceDrainProcedure = "/holdfast.v1.ClusterService/Drain"
 	// ClusterServiceSetWeightProcedure is the fully-qualified name of the ClusterService's SetWeight
@@ -74,6 +77,9 @@ type ClusterServiceClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// GetLocalStatus describes the called controller and contacts no other.
 	GetLocalStatus(context.Context, *connect.Request[v1.GetLocalStatusRequest]) (*connect.Response[v1.LocalStatus], error)
+	// WatchRouting streams which controllers a client should call and avoid: once at
+	// the start, and again after each change. The stream ends when the controller stops.
+	WatchRouting(context.Context, *connect.Request[v1.WatchRoutingRequest]) (*connect.ServerStreamForClient[v1.Routing], error)
 	// Drain moves a controller's agents and leadership to the others, and
 	// returns when it has neither. The setting is replicated and survives restarts.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
@@ -122,6 +128,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ClusterServiceGetLocalStatusProcedure,
 			connect.WithSchema(clusterServiceMethods.ByName("GetLocalStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		watchRouting: connect.NewClient[v1.WatchRoutingRequest, v1.Routing](
+			httpClient,
+			baseURL+ClusterServiceWatchRoutingProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("WatchRouting")),
 			connect.WithClientOptions(opts...),
 		),
 		drain: connect.NewClient[v1.DrainRequest, v1.DrainResponse](
@@ -191,6 +203,7 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type clusterServiceClient struct {
 	getStatus           *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getLocalStatus      *connect.Client[v1.GetLocalStatusRequest, v1.LocalStatus]
+	watchRouting        *connect.Client[v1.WatchRoutingRequest, v1.Routing]
 	drain               *connect.Client[v1.DrainRequest, v1.DrainResponse]
 	setWeight           *connect.Client[v1.SetWeightRequest, v1.SetWeightResponse]
 	addMember           *connect.Client[v1.AddMemberRequest, v1.MemberChangeResponse]
@@ -211,6 +224,11 @@ func (c *clusterServiceClient) GetStatus(ctx context.Context, req *connect.Reque
 // GetLocalStatus calls holdfast.v1.ClusterService.GetLocalStatus.
 func (c *clusterServiceClient) GetLocalStatus(ctx context.Context, req *connect.Request[v1.GetLocalStatusRequest]) (*connect.Response[v1.LocalStatus], error) {
 	return c.getLocalStatus.CallUnary(ctx, req)
+}
+
+// WatchRouting calls holdfast.v1.ClusterService.WatchRouting.
+func (c *clusterServiceClient) WatchRouting(ctx context.Context, req *connect.Request[v1.WatchRoutingRequest]) (*connect.ServerStreamForClient[v1.Routing], error) {
+	return c.watchRouting.CallServerStream(ctx, req)
 }
 
 // Drain calls holdfast.v1.ClusterService.Drain.
@@ -270,6 +288,9 @@ type ClusterServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// GetLocalStatus describes the called controller and contacts no other.
 	GetLocalStatus(context.Context, *connect.Request[v1.GetLocalStatusRequest]) (*connect.Response[v1.LocalStatus], error)
+	// WatchRouting streams which controllers a client should call and avoid: once at
+	// the start, and again after each change. The stream ends when the controller stops.
+	WatchRouting(context.Context, *connect.Request[v1.WatchRoutingRequest], *connect.ServerStream[v1.Routing]) error
 	// Drain moves a controller's agents and leadership to the others, and
 	// returns when it has neither. The setting is replicated and survives restarts.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
@@ -314,6 +335,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		ClusterServiceGetLocalStatusProcedure,
 		svc.GetLocalStatus,
 		connect.WithSchema(clusterServiceMethods.ByName("GetLocalStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceWatchRoutingHandler := connect.NewServerStreamHandler(
+		ClusterServiceWatchRoutingProcedure,
+		svc.WatchRouting,
+		connect.WithSchema(clusterServiceMethods.ByName("WatchRouting")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterServiceDrainHandler := connect.NewUnaryHandler(
@@ -382,6 +409,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceGetStatusHandler.ServeHTTP(w, r)
 		case ClusterServiceGetLocalStatusProcedure:
 			clusterServiceGetLocalStatusHandler.ServeHTTP(w, r)
+		case ClusterServiceWatchRoutingProcedure:
+			clusterServiceWatchRoutingHandler.ServeHTTP(w, r)
 		case ClusterServiceDrainProcedure:
 			clusterServiceDrainHandler.ServeHTTP(w, r)
 		case ClusterServiceSetWeightProcedure:
@@ -417,6 +446,10 @@ func (UnimplementedClusterServiceHandler) GetStatus(context.Context, *connect.Re
 
 func (UnimplementedClusterServiceHandler) GetLocalStatus(context.Context, *connect.Request[v1.GetLocalStatusRequest]) (*connect.Response[v1.LocalStatus], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.GetLocalStatus is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) WatchRouting(context.Context, *connect.Request[v1.WatchRoutingRequest], *connect.ServerStream[v1.Routing]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.WatchRouting is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error) {
