@@ -115,6 +115,7 @@ func (c *call) run() (*holdfastv1.ApplyResponse, error) {
 	defer c.abandonAttempts()
 	backoff := minimumRetryBackoff
 	for c.ctx.Err() == nil {
+		changed := c.client.pool.getChangeSignal()
 		if len(c.pending) == 0 {
 			if !c.startNextAttempt() {
 				if !c.isUncertain || c.client.pool.ctx.Err() != nil {
@@ -126,8 +127,10 @@ func (c *call) run() (*holdfastv1.ApplyResponse, error) {
 			}
 			timer.Reset(c.attemptTimeout)
 		}
+		c.followRouting()
 		select {
 		case <-c.resultSignal:
+		case <-changed:
 		case <-timer.C:
 			c.handleTimeout()
 			timer.Reset(minimumHedgeDelay + c.sizeDelay)
@@ -150,9 +153,8 @@ func (c *call) handleTimeout() {
 	}
 	if c.client.disableHedging {
 		expired := c.pending[0]
-		expired.abandon()
 		expired.target.demote(healthSilent)
-		expired.result.CompareAndSwap(nil, &attemptResult{outcome: outcomeUnknown, err: fmt.Errorf("no response within %v", c.attemptTimeout)})
+		expired.expire(fmt.Errorf("no response within %v", c.attemptTimeout))
 	} else if target := c.selectHedgeTarget(); target != nil {
 		c.client.hedgeCount.Add(1)
 		c.startAttempt(target)
@@ -196,6 +198,9 @@ func (c *call) startNextAttempt() bool {
 
 func (c *call) startAttempt(target *endpoint) {
 	started := &attempt{call: c, target: target, start: getMonotonicTime()}
+	if owner := c.client.pool; owner.leader.Load() == target {
+		started.leaderTerm = owner.leaderTerm.Load()
+	}
 	c.pending, c.lastAttemptStart = append(c.pending, started), started.start
 	started.send()
 }

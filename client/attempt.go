@@ -17,6 +17,8 @@ type attempt struct {
 	call   *call
 	target *endpoint
 	start  time.Duration
+	// leaderTerm is 0 unless target was the leader at start.
+	leaderTerm uint64
 	// isAbandoned is set once the call no longer waits for the result.
 	isAbandoned atomic.Bool
 	// cancelUnary is set while a unary call is in progress.
@@ -58,6 +60,13 @@ func (a *attempt) abandon() {
 	if cancel := a.cancelUnary.Load(); cancel != nil {
 		(*cancel)()
 	}
+}
+
+// expire abandons the attempt, and gives it an unknown outcome unless it has a result.
+func (a *attempt) expire(cause error) {
+	a.abandon()
+	a.result.CompareAndSwap(nil, &attemptResult{outcome: outcomeUnknown, err: cause})
+	wait.Signal(a.call.resultSignal)
 }
 
 // finish updates the endpoint's health and passes result to the call. It does not block.

@@ -31,9 +31,9 @@ type Config struct {
 	// TLS holds the client certificate and verifies the controllers. See LoadTLSConfig.
 	TLS *tls.Config
 	// DisableHedging limits Apply to one attempt at a time. A silent controller
-	// then costs each call sent to it a 2 s timeout instead of about 25 ms. Set
-	// it for bulk loads, where a duplicate is expensive and latency is irrelevant.
-	// See journal/client-hedging.md.
+	// that the others do not suspect then costs each call sent to it a 2 s timeout
+	// instead of about 25 ms. Set it for bulk loads, where a duplicate is expensive
+	// and latency is irrelevant. See journal/client-hedging.md.
 	DisableHedging bool
 }
 
@@ -88,28 +88,29 @@ func (c *Client) GetStatistics() Statistics {
 }
 
 // Intent returns a stub whose calls fail over to the next controller when one
-// is unreachable or unavailable. Write with Client.Apply, not with the stub's
-// Apply, which neither sets a request_id nor classifies the outcome.
+// is unreachable or unavailable, and whose reads also leave one that is stuck.
+// Write with Client.Apply, not with the stub's Apply, which neither sets a
+// request_id nor classifies the outcome.
 func (c *Client) Intent() holdfastv1connect.IntentServiceClient {
-	return newStub(c.pool, holdfastv1connect.NewIntentServiceClient)
+	return newStub(c, holdfastv1connect.NewIntentServiceClient)
 }
 
 // Cluster returns a stub that fails over like the one from Intent.
 func (c *Client) Cluster() holdfastv1connect.ClusterServiceClient {
-	return newStub(c.pool, holdfastv1connect.NewClusterServiceClient)
+	return newStub(c, holdfastv1connect.NewClusterServiceClient)
 }
 
 // Quotas returns a stub that fails over like the one from Intent.
 func (c *Client) Quotas() holdfastv1connect.QuotaServiceClient {
-	return newStub(c.pool, holdfastv1connect.NewQuotaServiceClient)
+	return newStub(c, holdfastv1connect.NewQuotaServiceClient)
 }
 
 // Switches returns a stub that fails over like the one from Intent.
 func (c *Client) Switches() holdfastv1connect.SwitchServiceClient {
-	return newStub(c.pool, holdfastv1connect.NewSwitchServiceClient)
+	return newStub(c, holdfastv1connect.NewSwitchServiceClient)
 }
 
-func newStub[Stub any](endpoints *pool, construct func(connect.HTTPClient, string, ...connect.ClientOption) Stub) Stub {
+func newStub[Stub any](client *Client, construct func(connect.HTTPClient, string, ...connect.ClientOption) Stub) Stub {
 	// failoverTransport replaces the URL's host.
-	return construct(failoverTransport{endpoints}, "https://holdfast.invalid", connectOptions)
+	return construct(failoverTransport{client}, "https://holdfast.invalid", connectOptions)
 }

@@ -22,10 +22,14 @@ const (
 	// minimumProbeInterval; a healthy one at maximumProbeInterval.
 	minimumProbeInterval = 25 * time.Millisecond
 	maximumProbeInterval = 500 * time.Millisecond
+	// A probe is overdue after overdueProbeDelay plus four times the duration of the fastest one.
+	overdueProbeDelay = 50 * time.Millisecond
 )
 
 // errNotSent marks a request of which no byte left this process.
 var errNotSent = errors.New("not connected")
+
+var errSuspected = errors.New("the other controllers suspect it")
 
 // health ranks endpoints; a higher value is preferred.
 type health int32
@@ -59,6 +63,16 @@ type endpoint struct {
 	member atomic.Pointer[holdfastv1.Member]
 	// connectError is why the endpoint is disconnected; nil before the first failure.
 	connectError atomic.Pointer[error]
+
+	isProbeOverdue atomic.Bool
+	// minProbeDuration belongs to maintain. It is 0 before the first response.
+	minProbeDuration time.Duration
+	verdict          atomic.Int32
+	// hasWatch is set while watchRouting runs, and lacksWatchRouting if this connection's controller is too old for it.
+	hasWatch, lacksWatchRouting atomic.Bool
+	// routing is the controller's last, from watchRouting if isRoutingStreamed is set. pool.mutex guards both.
+	routing           *holdfastv1.Routing
+	isRoutingStreamed bool
 }
 
 var processStart = time.Now()
@@ -97,6 +111,11 @@ func (e *endpoint) hasOpenStream() bool {
 
 func (e *endpoint) getHealth() health { return health(e.health.Load()) }
 
+// isResponsive reports whether nothing indicates that a read would wait on e.
+func (e *endpoint) isResponsive() bool {
+	return e.getHealth() == healthGood && e.getVerdict() != verdictFailing && !e.isProbeOverdue.Load()
+}
+
 func (e *endpoint) getLastCompletion() time.Duration { return time.Duration(e.lastCompletion.Load()) }
 
 // demote lowers the health to level until a probe raises it again.
@@ -113,8 +132,14 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 	defer e.disconnect(errClosed)
 	interval := minimumProbeInterval
 	for {
-		status := e.probe(ctx, owner.transport)
-		owner.recordProbe(e, status)
+		previousHealth := e.getHealth()
+		status := e.probe(ctx, owner)
+		if owner.recordProbe(e, status); e.isProbeOverdue.Swap(false) || e.getHealth() != previousHealth {
+			owner.signalChange()
+		}
+		if status != nil && !e.lacksWatchRouting.Load() && !e.hasWatch.Swap(true) {
+			owner.workers.Go(func() { e.watchRouting(ctx, owner) })
+		}
 		if e.getHealth() == healthGood && owner.isStreaming() && !e.hasOpenStream() {
 			e.openStream(ctx, owner)
 		}
@@ -137,19 +162,20 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 // probe connects if necessary and sets the health. It returns nil if the
 // controller reported no status. Calls use a connection only after its first
 // response, because TLS 1.3 reports a rejected client certificate no earlier.
-func (e *endpoint) probe(ctx context.Context, transport *http.Transport) *holdfastv1.LocalStatus {
+func (e *endpoint) probe(ctx context.Context, owner *pool) *holdfastv1.LocalStatus {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if e.getOpenConnection() == nil {
 		e.closeConnections()
-		connection, err := transport.NewClientConn(ctx, "https", e.address)
+		connection, err := owner.transport.NewClientConn(ctx, "https", e.address)
 		if err != nil {
 			e.disconnect(err)
 			return nil
 		}
 		e.connection.Store(connection)
+		e.lacksWatchRouting.Store(false)
 	}
-	response, err := e.clusterStub.GetLocalStatus(ctx, connect.NewRequest(&holdfastv1.GetLocalStatusRequest{}))
+	response, err := e.getLocalStatus(ctx, owner)
 	switch {
 	case err == nil && response.Msg.GetReady() && response.Msg.GetCurrent():
 		e.health.Store(int32(healthGood))
@@ -165,6 +191,24 @@ func (e *endpoint) probe(ctx context.Context, transport *http.Transport) *holdfa
 		return nil
 	}
 	return response.Msg
+}
+
+// getLocalStatus sets isProbeOverdue while the response is late.
+func (e *endpoint) getLocalStatus(ctx context.Context, owner *pool) (*connect.Response[holdfastv1.LocalStatus], error) {
+	start, marked := time.Now(), make(chan struct{})
+	timer := time.AfterFunc(overdueProbeDelay+4*e.minProbeDuration, func() {
+		defer close(marked)
+		e.isProbeOverdue.Store(true)
+		owner.signalChange()
+	})
+	response, err := e.clusterStub.GetLocalStatus(ctx, connect.NewRequest(&holdfastv1.GetLocalStatusRequest{}))
+	if !timer.Stop() {
+		<-marked
+	}
+	if duration := time.Since(start); err == nil && (e.minProbeDuration == 0 || duration < e.minProbeDuration) {
+		e.minProbeDuration = duration
+	}
+	return response, err
 }
 
 // openStream ignores a failure: Apply uses unary calls, and the next probe tries again.

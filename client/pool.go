@@ -41,7 +41,10 @@ type pool struct {
 	mutex     sync.Mutex // serializes changes to endpoints
 	endpoints atomic.Pointer[[]*endpoint]
 	leader    atomic.Pointer[endpoint]
-	rotation  atomic.Uint32
+	// leaderTerm is the highest term in which a connected controller knows a leader.
+	leaderTerm   atomic.Uint64
+	changeSignal atomic.Pointer[chan struct{}]
+	rotation     atomic.Uint32
 
 	latency latencyEstimator
 	// successCount stops at about successesBeforeStreaming.
@@ -63,6 +66,7 @@ func newPool(seeds []string, tlsConfig *tls.Config) *pool {
 	}
 	p.markStarted = sync.OnceFunc(func() { close(p.started) })
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.changeSignal.Store(new(make(chan struct{})))
 	p.endpoints.Store(new([]*endpoint))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -106,21 +110,25 @@ func (p *pool) recordProbe(probed *endpoint, status *holdfastv1.LocalStatus) {
 	defer p.mutex.Unlock()
 	if status != nil {
 		p.updateMembers(probed, status)
+		if !probed.isRoutingStreamed {
+			probed.routing = &holdfastv1.Routing{Leader: status.GetLeader(), Term: status.GetTerm(), Suspects: status.GetSuspects()}
+		}
 	}
+	p.updateRouting()
 	isPending := func(e *endpoint) bool { return e.getHealth() == healthDisconnected && e.connectError.Load() == nil }
 	select {
 	case <-p.started:
 	default:
-		if probed.getHealth() == healthGood || !slices.ContainsFunc(p.getEndpoints(), isPending) {
+		if probed.getRank() == healthGood || !slices.ContainsFunc(p.getEndpoints(), isPending) {
 			p.markStarted()
-		} else if probed.getHealth() == healthDegraded {
+		} else if probed.getHealth() >= healthDegraded {
 			time.AfterFunc(startupGracePeriod, p.markStarted)
 		}
 	}
 }
 
 // updateMembers requires p.mutex. Any controller can add endpoints, but only a
-// current one can name the leader or remove them. Seeds are never removed.
+// current one can remove them. Seeds are never removed.
 func (p *pool) updateMembers(probed *endpoint, status *holdfastv1.LocalStatus) {
 	if index := slices.IndexFunc(status.GetMembers(), func(m *holdfastv1.Member) bool { return m.GetName() == status.GetName() }); index >= 0 {
 		probed.member.Store(status.GetMembers()[index])
@@ -131,9 +139,6 @@ func (p *pool) updateMembers(probed *endpoint, status *holdfastv1.LocalStatus) {
 		addresses = append(addresses, address)
 		if member.GetVoter() && address != "" && p.findEndpoint(address) == nil {
 			p.addEndpoint(newEndpoint(address))
-		}
-		if status.GetCurrent() && member.GetName() == status.GetLeader() {
-			p.leader.Store(p.findEndpoint(address))
 		}
 	}
 	if !status.GetCurrent() || len(addresses) == 0 {
@@ -163,7 +168,8 @@ func (p *pool) recordSuccess(source *endpoint, leaderAddress string) {
 	if leaderAddress != "" {
 		leader = p.findEndpoint(leaderAddress)
 	}
-	if p.leader.Load() != leader {
+	// The responses of a failing leader may arrive after it has been replaced.
+	if p.leader.Load() != leader && source.getVerdict() != verdictFailing {
 		p.leader.Store(leader)
 	}
 }
@@ -183,10 +189,10 @@ func (p *pool) waitUntilStarted(ctx context.Context) error {
 }
 
 // selectEndpoint returns the leader if it is healthy, which saves the relay,
-// and otherwise rotates among the healthiest connected endpoints. It returns
-// nil if every connected endpoint is excluded.
+// and otherwise rotates among the connected endpoints of the highest rank. It
+// returns nil if every connected endpoint is excluded or avoided.
 func (p *pool) selectEndpoint(isExcluded func(*endpoint) bool) *endpoint {
-	if leader := p.leader.Load(); leader != nil && leader.getHealth() == healthGood && !isExcluded(leader) {
+	if leader := p.leader.Load(); leader != nil && leader.getHealth() == healthGood && leader.getVerdict() != verdictFailing && !isExcluded(leader) {
 		return leader
 	}
 	endpoints, offset := p.getEndpoints(), p.rotation.Add(1)
@@ -194,7 +200,7 @@ func (p *pool) selectEndpoint(isExcluded func(*endpoint) bool) *endpoint {
 	bestHealth := healthDisconnected
 	for index := range uint32(len(endpoints)) {
 		candidate := endpoints[(index+offset)%uint32(len(endpoints))]
-		if level := candidate.getHealth(); level > bestHealth && !isExcluded(candidate) {
+		if level := candidate.getRank(); level > bestHealth && !p.isAvoided(candidate) && !isExcluded(candidate) {
 			best, bestHealth = candidate, level
 		}
 	}
