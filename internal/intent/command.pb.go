@@ -36,21 +36,25 @@ const (
 	Code_RESOURCE_EXHAUSTED Code = 8
 	// The request conflicts with the current state.
 	Code_FAILED_PRECONDITION Code = 9
+	// The upload has ended or expired, or is incomplete. This says nothing about its transaction.
+	Code_ABORTED Code = 10
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0: "UNSPECIFIED",
-		3: "INVALID_ARGUMENT",
-		8: "RESOURCE_EXHAUSTED",
-		9: "FAILED_PRECONDITION",
+		0:  "UNSPECIFIED",
+		3:  "INVALID_ARGUMENT",
+		8:  "RESOURCE_EXHAUSTED",
+		9:  "FAILED_PRECONDITION",
+		10: "ABORTED",
 	}
 	Code_value = map[string]int32{
 		"UNSPECIFIED":         0,
 		"INVALID_ARGUMENT":    3,
 		"RESOURCE_EXHAUSTED":  8,
 		"FAILED_PRECONDITION": 9,
+		"ABORTED":             10,
 	}
 )
 
@@ -89,6 +93,8 @@ type Command struct {
 	//	*Command_Transaction
 	//	*Command_AcquireBatch
 	//	*Command_SettingsChange
+	//	*Command_UploadSlice
+	//	*Command_CommitUpload
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -158,6 +164,24 @@ func (x *Command) GetSettingsChange() *SettingsChange {
 	return nil
 }
 
+func (x *Command) GetUploadSlice() *UploadSlice {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_UploadSlice); ok {
+			return x.UploadSlice
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCommitUpload() *CommitUpload {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CommitUpload); ok {
+			return x.CommitUpload
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -174,11 +198,150 @@ type Command_SettingsChange struct {
 	SettingsChange *SettingsChange `protobuf:"bytes,3,opt,name=settings_change,json=settingsChange,proto3,oneof"`
 }
 
+type Command_UploadSlice struct {
+	// Feature version 2.
+	UploadSlice *UploadSlice `protobuf:"bytes,4,opt,name=upload_slice,json=uploadSlice,proto3,oneof"`
+}
+
+type Command_CommitUpload struct {
+	// Feature version 2.
+	CommitUpload *CommitUpload `protobuf:"bytes,5,opt,name=commit_upload,json=commitUpload,proto3,oneof"`
+}
+
 func (*Command_Transaction) isCommand_Kind() {}
 
 func (*Command_AcquireBatch) isCommand_Kind() {}
 
 func (*Command_SettingsChange) isCommand_Kind() {}
+
+func (*Command_UploadSlice) isCommand_Kind() {}
+
+func (*Command_CommitUpload) isCommand_Kind() {}
+
+// A part of an encoded Command with a large transaction. It changes no resource.
+type UploadSlice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index of slice 0, which identifies the upload. 0 in slice 0 itself.
+	UploadIndex   uint64 `protobuf:"varint,1,opt,name=upload_index,json=uploadIndex,proto3" json:"upload_index,omitempty"`
+	SliceNumber   uint32 `protobuf:"varint,2,opt,name=slice_number,json=sliceNumber,proto3" json:"slice_number,omitempty"`
+	SliceCount    uint32 `protobuf:"varint,3,opt,name=slice_count,json=sliceCount,proto3" json:"slice_count,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadSlice) Reset() {
+	*x = UploadSlice{}
+	mi := &file_internal_intent_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadSlice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadSlice) ProtoMessage() {}
+
+func (x *UploadSlice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_intent_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadSlice.ProtoReflect.Descriptor instead.
+func (*UploadSlice) Descriptor() ([]byte, []int) {
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UploadSlice) GetUploadIndex() uint64 {
+	if x != nil {
+		return x.UploadIndex
+	}
+	return 0
+}
+
+func (x *UploadSlice) GetSliceNumber() uint32 {
+	if x != nil {
+		return x.SliceNumber
+	}
+	return 0
+}
+
+func (x *UploadSlice) GetSliceCount() uint32 {
+	if x != nil {
+		return x.SliceCount
+	}
+	return 0
+}
+
+func (x *UploadSlice) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// Ends an upload. It has the outcome that the uploaded Command would have at this index.
+type CommitUpload struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UploadIndex uint64                 `protobuf:"varint,1,opt,name=upload_index,json=uploadIndex,proto3" json:"upload_index,omitempty"`
+	// If set, the transaction is not executed and fails with this error, which its
+	// proposer computed at a version after the upload. A recorded outcome takes precedence.
+	Rejection     *Error `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitUpload) Reset() {
+	*x = CommitUpload{}
+	mi := &file_internal_intent_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitUpload) ProtoMessage() {}
+
+func (x *CommitUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_intent_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitUpload.ProtoReflect.Descriptor instead.
+func (*CommitUpload) Descriptor() ([]byte, []int) {
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CommitUpload) GetUploadIndex() uint64 {
+	if x != nil {
+		return x.UploadIndex
+	}
+	return 0
+}
+
+func (x *CommitUpload) GetRejection() *Error {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
 
 type AcquireBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +352,7 @@ type AcquireBatch struct {
 
 func (x *AcquireBatch) Reset() {
 	*x = AcquireBatch{}
-	mi := &file_internal_intent_command_proto_msgTypes[1]
+	mi := &file_internal_intent_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +364,7 @@ func (x *AcquireBatch) String() string {
 func (*AcquireBatch) ProtoMessage() {}
 
 func (x *AcquireBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[1]
+	mi := &file_internal_intent_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +377,7 @@ func (x *AcquireBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBatch.ProtoReflect.Descriptor instead.
 func (*AcquireBatch) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AcquireBatch) GetAcquires() []*Acquire {
@@ -239,7 +402,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_intent_command_proto_msgTypes[2]
+	mi := &file_internal_intent_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +414,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[2]
+	mi := &file_internal_intent_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +427,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Acquire) GetHypervisor() string {
@@ -317,7 +480,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_internal_intent_command_proto_msgTypes[3]
+	mi := &file_internal_intent_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +492,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[3]
+	mi := &file_internal_intent_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +505,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SettingsChange) GetRequestId() string {
@@ -414,7 +577,7 @@ type QuotaSetting struct {
 
 func (x *QuotaSetting) Reset() {
 	*x = QuotaSetting{}
-	mi := &file_internal_intent_command_proto_msgTypes[4]
+	mi := &file_internal_intent_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +589,7 @@ func (x *QuotaSetting) String() string {
 func (*QuotaSetting) ProtoMessage() {}
 
 func (x *QuotaSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[4]
+	mi := &file_internal_intent_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +602,7 @@ func (x *QuotaSetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetting.ProtoReflect.Descriptor instead.
 func (*QuotaSetting) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuotaSetting) GetTenant() string {
@@ -475,7 +638,7 @@ type ControllerChange struct {
 
 func (x *ControllerChange) Reset() {
 	*x = ControllerChange{}
-	mi := &file_internal_intent_command_proto_msgTypes[5]
+	mi := &file_internal_intent_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +650,7 @@ func (x *ControllerChange) String() string {
 func (*ControllerChange) ProtoMessage() {}
 
 func (x *ControllerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[5]
+	mi := &file_internal_intent_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +663,7 @@ func (x *ControllerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerChange.ProtoReflect.Descriptor instead.
 func (*ControllerChange) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControllerChange) GetName() string {
@@ -545,7 +708,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_intent_command_proto_msgTypes[6]
+	mi := &file_internal_intent_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +720,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[6]
+	mi := &file_internal_intent_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +733,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetControllers() []*ControllerSettings {
@@ -627,7 +790,7 @@ type ControllerSettings struct {
 
 func (x *ControllerSettings) Reset() {
 	*x = ControllerSettings{}
-	mi := &file_internal_intent_command_proto_msgTypes[7]
+	mi := &file_internal_intent_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +802,7 @@ func (x *ControllerSettings) String() string {
 func (*ControllerSettings) ProtoMessage() {}
 
 func (x *ControllerSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[7]
+	mi := &file_internal_intent_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +815,7 @@ func (x *ControllerSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSettings.ProtoReflect.Descriptor instead.
 func (*ControllerSettings) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerSettings) GetName() string {
@@ -690,7 +853,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_intent_command_proto_msgTypes[8]
+	mi := &file_internal_intent_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +865,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[8]
+	mi := &file_internal_intent_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +878,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -756,7 +919,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_internal_intent_command_proto_msgTypes[9]
+	mi := &file_internal_intent_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +931,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[9]
+	mi := &file_internal_intent_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +944,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Error) GetCode() Code {
@@ -851,7 +1014,7 @@ type CheckpointHeader struct {
 
 func (x *CheckpointHeader) Reset() {
 	*x = CheckpointHeader{}
-	mi := &file_internal_intent_command_proto_msgTypes[10]
+	mi := &file_internal_intent_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1026,7 @@ func (x *CheckpointHeader) String() string {
 func (*CheckpointHeader) ProtoMessage() {}
 
 func (x *CheckpointHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[10]
+	mi := &file_internal_intent_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1039,7 @@ func (x *CheckpointHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointHeader.ProtoReflect.Descriptor instead.
 func (*CheckpointHeader) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointHeader) GetVersion() uint64 {
@@ -941,7 +1104,7 @@ type EvictedRange struct {
 
 func (x *EvictedRange) Reset() {
 	*x = EvictedRange{}
-	mi := &file_internal_intent_command_proto_msgTypes[11]
+	mi := &file_internal_intent_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1116,7 @@ func (x *EvictedRange) String() string {
 func (*EvictedRange) ProtoMessage() {}
 
 func (x *EvictedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[11]
+	mi := &file_internal_intent_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1129,7 @@ func (x *EvictedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictedRange.ProtoReflect.Descriptor instead.
 func (*EvictedRange) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EvictedRange) GetFirst() int64 {
@@ -994,12 +1157,23 @@ var File_internal_intent_command_proto protoreflect.FileDescriptor
 
 const file_internal_intent_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe8\x01\n" +
+	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf7\x02\n" +
 	"\aCommand\x12=\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.holdfast.v1.ApplyRequestH\x00R\vtransaction\x12G\n" +
 	"\racquire_batch\x18\x02 \x01(\v2 .holdfast.intent.v1.AcquireBatchH\x00R\facquireBatch\x12M\n" +
-	"\x0fsettings_change\x18\x03 \x01(\v2\".holdfast.intent.v1.SettingsChangeH\x00R\x0esettingsChangeB\x06\n" +
-	"\x04kind\"G\n" +
+	"\x0fsettings_change\x18\x03 \x01(\v2\".holdfast.intent.v1.SettingsChangeH\x00R\x0esettingsChange\x12D\n" +
+	"\fupload_slice\x18\x04 \x01(\v2\x1f.holdfast.intent.v1.UploadSliceH\x00R\vuploadSlice\x12G\n" +
+	"\rcommit_upload\x18\x05 \x01(\v2 .holdfast.intent.v1.CommitUploadH\x00R\fcommitUploadB\x06\n" +
+	"\x04kind\"\x88\x01\n" +
+	"\vUploadSlice\x12!\n" +
+	"\fupload_index\x18\x01 \x01(\x04R\vuploadIndex\x12!\n" +
+	"\fslice_number\x18\x02 \x01(\rR\vsliceNumber\x12\x1f\n" +
+	"\vslice_count\x18\x03 \x01(\rR\n" +
+	"sliceCount\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"j\n" +
+	"\fCommitUpload\x12!\n" +
+	"\fupload_index\x18\x01 \x01(\x04R\vuploadIndex\x127\n" +
+	"\trejection\x18\x02 \x01(\v2\x19.holdfast.intent.v1.ErrorR\trejection\"G\n" +
 	"\fAcquireBatch\x127\n" +
 	"\bacquires\x18\x01 \x03(\v2\x1b.holdfast.intent.v1.AcquireR\bacquires\"\x86\x01\n" +
 	"\aAcquire\x12\x1e\n" +
@@ -1070,12 +1244,14 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x1d\n" +
 	"\n" +
-	"updated_at\x18\x03 \x01(\x03R\tupdatedAt*^\n" +
+	"updated_at\x18\x03 \x01(\x03R\tupdatedAt*k\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10INVALID_ARGUMENT\x10\x03\x12\x16\n" +
 	"\x12RESOURCE_EXHAUSTED\x10\b\x12\x17\n" +
-	"\x13FAILED_PRECONDITION\x10\tB2Z0github.com/nalora-cloud/holdfast/internal/intentb\x06proto3"
+	"\x13FAILED_PRECONDITION\x10\t\x12\v\n" +
+	"\aABORTED\x10\n" +
+	"B2Z0github.com/nalora-cloud/holdfast/internal/intentb\x06proto3"
 
 var (
 	file_internal_intent_command_proto_rawDescOnce sync.Once
@@ -1090,43 +1266,48 @@ func file_internal_intent_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_intent_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_intent_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_intent_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_intent_command_proto_goTypes = []any{
 	(Code)(0),                     // 0: holdfast.intent.v1.Code
 	(*Command)(nil),               // 1: holdfast.intent.v1.Command
-	(*AcquireBatch)(nil),          // 2: holdfast.intent.v1.AcquireBatch
-	(*Acquire)(nil),               // 3: holdfast.intent.v1.Acquire
-	(*SettingsChange)(nil),        // 4: holdfast.intent.v1.SettingsChange
-	(*QuotaSetting)(nil),          // 5: holdfast.intent.v1.QuotaSetting
-	(*ControllerChange)(nil),      // 6: holdfast.intent.v1.ControllerChange
-	(*Settings)(nil),              // 7: holdfast.intent.v1.Settings
-	(*ControllerSettings)(nil),    // 8: holdfast.intent.v1.ControllerSettings
-	(*Result)(nil),                // 9: holdfast.intent.v1.Result
-	(*Error)(nil),                 // 10: holdfast.intent.v1.Error
-	(*CheckpointHeader)(nil),      // 11: holdfast.intent.v1.CheckpointHeader
-	(*EvictedRange)(nil),          // 12: holdfast.intent.v1.EvictedRange
-	(*v1.ApplyRequest)(nil),       // 13: holdfast.v1.ApplyRequest
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*UploadSlice)(nil),           // 2: holdfast.intent.v1.UploadSlice
+	(*CommitUpload)(nil),          // 3: holdfast.intent.v1.CommitUpload
+	(*AcquireBatch)(nil),          // 4: holdfast.intent.v1.AcquireBatch
+	(*Acquire)(nil),               // 5: holdfast.intent.v1.Acquire
+	(*SettingsChange)(nil),        // 6: holdfast.intent.v1.SettingsChange
+	(*QuotaSetting)(nil),          // 7: holdfast.intent.v1.QuotaSetting
+	(*ControllerChange)(nil),      // 8: holdfast.intent.v1.ControllerChange
+	(*Settings)(nil),              // 9: holdfast.intent.v1.Settings
+	(*ControllerSettings)(nil),    // 10: holdfast.intent.v1.ControllerSettings
+	(*Result)(nil),                // 11: holdfast.intent.v1.Result
+	(*Error)(nil),                 // 12: holdfast.intent.v1.Error
+	(*CheckpointHeader)(nil),      // 13: holdfast.intent.v1.CheckpointHeader
+	(*EvictedRange)(nil),          // 14: holdfast.intent.v1.EvictedRange
+	(*v1.ApplyRequest)(nil),       // 15: holdfast.v1.ApplyRequest
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 }
 var file_internal_intent_command_proto_depIdxs = []int32{
-	13, // 0: holdfast.intent.v1.Command.transaction:type_name -> holdfast.v1.ApplyRequest
-	2,  // 1: holdfast.intent.v1.Command.acquire_batch:type_name -> holdfast.intent.v1.AcquireBatch
-	4,  // 2: holdfast.intent.v1.Command.settings_change:type_name -> holdfast.intent.v1.SettingsChange
-	3,  // 3: holdfast.intent.v1.AcquireBatch.acquires:type_name -> holdfast.intent.v1.Acquire
-	14, // 4: holdfast.intent.v1.SettingsChange.issued_at:type_name -> google.protobuf.Timestamp
-	6,  // 5: holdfast.intent.v1.SettingsChange.controllers:type_name -> holdfast.intent.v1.ControllerChange
-	5,  // 6: holdfast.intent.v1.SettingsChange.quota:type_name -> holdfast.intent.v1.QuotaSetting
-	8,  // 7: holdfast.intent.v1.Settings.controllers:type_name -> holdfast.intent.v1.ControllerSettings
-	5,  // 8: holdfast.intent.v1.Settings.quotas:type_name -> holdfast.intent.v1.QuotaSetting
-	10, // 9: holdfast.intent.v1.Result.error:type_name -> holdfast.intent.v1.Error
-	0,  // 10: holdfast.intent.v1.Error.code:type_name -> holdfast.intent.v1.Code
-	7,  // 11: holdfast.intent.v1.CheckpointHeader.settings:type_name -> holdfast.intent.v1.Settings
-	12, // 12: holdfast.intent.v1.CheckpointHeader.evicted_ranges:type_name -> holdfast.intent.v1.EvictedRange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 0: holdfast.intent.v1.Command.transaction:type_name -> holdfast.v1.ApplyRequest
+	4,  // 1: holdfast.intent.v1.Command.acquire_batch:type_name -> holdfast.intent.v1.AcquireBatch
+	6,  // 2: holdfast.intent.v1.Command.settings_change:type_name -> holdfast.intent.v1.SettingsChange
+	2,  // 3: holdfast.intent.v1.Command.upload_slice:type_name -> holdfast.intent.v1.UploadSlice
+	3,  // 4: holdfast.intent.v1.Command.commit_upload:type_name -> holdfast.intent.v1.CommitUpload
+	12, // 5: holdfast.intent.v1.CommitUpload.rejection:type_name -> holdfast.intent.v1.Error
+	5,  // 6: holdfast.intent.v1.AcquireBatch.acquires:type_name -> holdfast.intent.v1.Acquire
+	16, // 7: holdfast.intent.v1.SettingsChange.issued_at:type_name -> google.protobuf.Timestamp
+	8,  // 8: holdfast.intent.v1.SettingsChange.controllers:type_name -> holdfast.intent.v1.ControllerChange
+	7,  // 9: holdfast.intent.v1.SettingsChange.quota:type_name -> holdfast.intent.v1.QuotaSetting
+	10, // 10: holdfast.intent.v1.Settings.controllers:type_name -> holdfast.intent.v1.ControllerSettings
+	7,  // 11: holdfast.intent.v1.Settings.quotas:type_name -> holdfast.intent.v1.QuotaSetting
+	12, // 12: holdfast.intent.v1.Result.error:type_name -> holdfast.intent.v1.Error
+	0,  // 13: holdfast.intent.v1.Error.code:type_name -> holdfast.intent.v1.Code
+	9,  // 14: holdfast.intent.v1.CheckpointHeader.settings:type_name -> holdfast.intent.v1.Settings
+	14, // 15: holdfast.intent.v1.CheckpointHeader.evicted_ranges:type_name -> holdfast.intent.v1.EvictedRange
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_intent_command_proto_init() }
@@ -1138,17 +1319,19 @@ func file_internal_intent_command_proto_init() {
 		(*Command_Transaction)(nil),
 		(*Command_AcquireBatch)(nil),
 		(*Command_SettingsChange)(nil),
+		(*Command_UploadSlice)(nil),
+		(*Command_CommitUpload)(nil),
 	}
-	file_internal_intent_command_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_intent_command_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_intent_command_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_intent_command_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_intent_command_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_intent_command_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_intent_command_proto_rawDesc), len(file_internal_intent_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

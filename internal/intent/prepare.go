@@ -56,5 +56,5 @@ func (p *Prepared) Prepare(command *Command) {
 	}
 }
 
-// IsTransaction reports whether the command of the last Prepare is a transaction.
-func (p *Prepared) IsTransaction() bool { return p.isTransaction }
+// IsTransaction reports whether the command of the last Prepare is a transaction or commits one.
+func (p *Prepared) IsTransaction() bool { return p.isTransaction || p.command.GetCommitUpload() != nil }

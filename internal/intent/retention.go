@@ -76,6 +76,9 @@ func (s *State) advanceLogTime(logTime time.Time) {
 	if key, _, found := s.current.tables[tableRequests].GetFirst(); found && r.isDue(decodeRequestKey(key)) {
 		s.evictRequests()
 	}
+	if s.current.tables[tableUploads].Len() > 0 {
+		s.expireUploads()
+	}
 }
 
 func (r *retentionState) isDue(key requestKey) bool {

@@ -27,6 +27,10 @@ type State struct {
 	// prepared and transaction keep their buffers between commands.
 	prepared    Prepared
 	transaction transaction
+	// speculations has the latest one of each upload, by upload index. They affect no outcome.
+	speculations map[uint64]*Speculation
+	// decodeCommand is nil until SetCommandDecoder.
+	decodeCommand func([]byte) (*Command, error)
 }
 
 // Change is the effect of a transaction on one resource. Old is nil for a
@@ -48,6 +52,10 @@ type Outcome struct {
 	Acquisitions []Acquisition
 	// SettingsChanged says that Snapshot.GetSettings has a new value.
 	SettingsChanged bool
+	// CompletedUpload is the index of the upload whose last missing slice the entry has, or 0.
+	CompletedUpload uint64
+	// UsedSpeculation says that a CommitUpload did not execute its transaction again. Replicas may differ in it.
+	UsedSpeculation bool
 	// Fatal wraps ErrUnsupported. The entry was not applied, and the replica
 	// would diverge if it continued.
 	Fatal error
@@ -119,12 +127,13 @@ func (s *State) Peek() *Snapshot { return &s.current }
 // Fork returns an independent state that starts at s, in constant time.
 func (s *Snapshot) Fork() *State { return &State{current: *s} }
 
-// ResetIncarnation drops the masterships, request records and history. Call it on the
-// state of a backup that starts a new cluster incarnation.
+// ResetIncarnation drops the masterships, request records, uploads and history. Call it
+// on the state of a backup that starts a new cluster incarnation.
 func (s *State) ResetIncarnation() {
 	var empty Snapshot
 	s.current.tables[tableMasterships] = empty.tables[tableMasterships]
 	s.current.tables[tableRequests] = empty.tables[tableRequests]
+	s.current.tables[tableUploads] = empty.tables[tableUploads]
 	s.current.retention, s.requests, s.current.history = empty.retention, nil, nil
 }
 
@@ -139,14 +148,13 @@ func (s *State) Apply(index uint64, logTime time.Time, command *Command) Outcome
 // ApplyPrepared is Apply for a prepared command, which it consumes.
 func (s *State) ApplyPrepared(index uint64, logTime time.Time, prepared *Prepared) Outcome {
 	if prepared.isTransaction {
-		s.current.version = index
-		s.advanceLogTime(logTime)
-		if s.current.settings.IncarnationPending {
-			s.separateIncarnation(logTime)
-		}
+		s.advanceToTransaction(index, logTime)
 		return s.applyTransaction(prepared)
 	}
 	command := prepared.command
+	if commit := command.GetCommitUpload(); commit != nil {
+		return s.applyCommitUpload(index, logTime, commit)
+	}
 	if err := checkSupported(command); err != nil {
 		return Outcome{Fatal: fmt.Errorf("log entry %d: %w", index, err)}
 	}
@@ -155,10 +163,21 @@ func (s *State) ApplyPrepared(index uint64, logTime time.Time, prepared *Prepare
 		return Outcome{}
 	}
 	s.advanceLogTime(logTime)
-	if kind, isAcquire := command.Kind.(*Command_AcquireBatch); isAcquire {
+	switch kind := command.Kind.(type) {
+	case *Command_AcquireBatch:
 		return s.applyAcquires(kind.AcquireBatch)
+	case *Command_UploadSlice:
+		return s.applyUploadSlice(kind.UploadSlice)
 	}
 	return s.applySettingsChange(command.GetSettingsChange())
+}
+
+func (s *State) advanceToTransaction(index uint64, logTime time.Time) {
+	s.current.version = index
+	s.advanceLogTime(logTime)
+	if s.current.settings.IncarnationPending {
+		s.separateIncarnation(logTime)
+	}
 }
 
 func checkSupported(command *Command) error {
@@ -178,15 +197,24 @@ func (s *State) applyTransaction(prepared *Prepared) (outcome Outcome) {
 		t.rollBack()
 		return Outcome{Result: s.newResult(err)}
 	}
-	outcome.Result = s.executeOnce(prepared.identity, func() *Error {
-		if err := t.execute(); err != nil {
-			t.rollBack()
-			return err
-		}
-		outcome.Changes = s.current.setFeatureVersion(t.changes)
-		return nil
+	outcome.Result = s.executeOnce(prepared.identity, func() (err *Error) {
+		outcome.Changes, err = s.executeTransaction()
+		return err
 	})
 	return outcome
+}
+
+// executeTransaction applies s.transaction, which has begun, whole or not at all.
+func (s *State) executeTransaction() ([]Change, *Error) {
+	t := &s.transaction
+	if err := t.execute(); err != nil {
+		t.rollBack()
+		return nil, err
+	}
+	if len(s.speculations) > 0 {
+		s.recordConcurrentChanges(t.changes, t.findWrittenTables())
+	}
+	return s.current.setFeatureVersion(t.changes), nil
 }
 
 func (s *State) newResult(err *Error) *Result {

@@ -33,6 +33,7 @@ const (
 	tableRemoteRules // (remote group, rule ID) -> nothing
 	tableMasterships // hypervisor ID -> epoch, nonce, controller
 	tableRequests    // requestKey -> requestRecord
+	tableUploads     // upload index -> uploadHeader; (upload index, slice number) -> data. Empty at FeatureVersion1.
 
 	// tableUsage is derived from the resources, and is not part of a checkpoint.
 	tableUsage // tenant -> Usage

@@ -23,6 +23,8 @@ const maxReusedUndoBytes = 8 << 20
 //
 // Only steps 2 and 4 scan the indexes. A request that writes no target has
 // neither, so its step 1 leaves the keys that step 5 would put back.
+//
+// A step may read only what Footprint covers, or a Speculation would miss a conflict.
 type transaction struct {
 	*Snapshot
 	prepared   *Prepared
@@ -228,16 +230,21 @@ func (t *transaction) putNewForm(current *operation) *Error {
 	if current.New == nil {
 		return nil
 	}
-	metadata := current.New.GetMetadata()
 	if current.Old != nil {
-		*metadata = *current.Old.GetMetadata()
+		*current.New.GetMetadata() = *current.Old.GetMetadata()
 	}
+	t.setVersion(current.Change)
+	return t.storeChange(current)
+}
+
+// setVersion sets all that depends on the log index in the new form of a put.
+func (t *transaction) setVersion(change Change) {
+	metadata := change.New.GetMetadata()
 	metadata.Version = t.version
 	// Conntrack tells a port from an earlier one with its ID by this number.
-	if current.Old == nil && current.kind == KindPort && t.GetFeatureVersion() >= FeatureVersion2 {
+	if change.Old == nil && change.New.GetKind() == KindPort && t.GetFeatureVersion() >= FeatureVersion2 {
 		metadata.Number = uint32(t.version)
 	}
-	return t.storeChange(current)
 }
 
 // storeChange validates current.New, whose references are resolved, and writes it.

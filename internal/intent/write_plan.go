@@ -1,0 +1,211 @@
+package intent
+
+import (
+	"bytes"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+)
+
+// pendingVersion stands for the index of the CommitUpload in the resources of a writePlan.
+const pendingVersion = math.MaxUint64
+
+// writePlan is the net effect of a transaction that succeeded on a fork. It can
+// be installed once, in any later state in which its footprint is unchanged.
+type writePlan struct {
+	footprint *Footprint
+	settings  *Settings
+	changes   []Change
+	// writes are in the order of their keys.
+	writes        [tableLimit][]plannedWrite
+	writtenTables tableSet
+	// slotChanges is indexed by hypervisor number.
+	slotChanges map[uint32]*slotChanges
+}
+
+type plannedWrite struct {
+	key, value []byte
+	// resource, unless it is nil, replaces value: its version and slot are not final yet.
+	resource   Resource
+	isDeletion bool
+}
+
+// slotChanges has the ports that leave one hypervisor, and those that get a slot there, in that order.
+type slotChanges struct{ unbound, bound []*Port }
+
+// findSlotChange returns the form of a port that frees a slot and the form that gets one. Either may be nil.
+func (c Change) findSlotChange() (unbound, bound *Port) {
+	old, _ := c.Old.(*Port)
+	port, _ := c.New.(*Port)
+	if getHypervisor(old) == getHypervisor(port) {
+		return nil, nil
+	}
+	if getHypervisor(old) != 0 {
+		unbound = old
+	}
+	if getHypervisor(port) != 0 {
+		bound = port
+	}
+	return unbound, bound
+}
+
+func getHypervisor(port *Port) uint32 {
+	if port == nil {
+		return 0
+	}
+	return port.Hypervisor
+}
+
+// scanWrittenKeys iterates over the writes since begin. A key may occur several times.
+func (t *transaction) scanWrittenKeys() iter.Seq2[tableID, []byte] {
+	return func(yield func(tableID, []byte) bool) {
+		for _, offset := range t.undoOffsets {
+			d := decoder{remaining: t.undoLog.buffer[offset:]}
+			if table := tableID(d.readVarint()); !yield(table, d.readBytes()) {
+				return
+			}
+		}
+	}
+}
+
+func (t *transaction) findWrittenTables() (tables tableSet) {
+	for table := range t.scanWrittenKeys() {
+		tables |= 1 << table
+	}
+	return tables
+}
+
+// newWritePlan consumes t, which has succeeded on a fork of base. The plan refers to no page of either.
+func newWritePlan(t *transaction, base *Snapshot) *writePlan {
+	plan := &writePlan{
+		footprint: &Footprint{names: t.lastIndexes, tenants: t.tenantIndexes, tables: 1 << KindHypervisor},
+		settings:  t.settings, changes: t.setFeatureVersion(t.changes), slotChanges: map[uint32]*slotChanges{},
+	}
+	var keys [tableLimit][][]byte
+	cursorKey := newPairKey(0, 0)
+	for table, key := range t.scanWrittenKeys() {
+		plan.writtenTables |= 1 << table
+		if table >= tableID(kindLimit) {
+			keys[table] = append(keys[table], key)
+		}
+		if tableHypervisorNumbers <= table && table <= tableTenantNumbers && bytes.Equal(key, cursorKey) {
+			plan.footprint.tables |= 1 << table
+		}
+	}
+	for table := range keys {
+		slices.SortFunc(keys[table], bytes.Compare)
+		for _, key := range slices.CompactFunc(keys[table], bytes.Equal) {
+			previous, wasPresent := base.tables[table].Get(key)
+			if value, isPresent := t.tables[table].Get(key); isPresent != wasPresent || !bytes.Equal(value, previous) {
+				plan.writes[table] = append(plan.writes[table], plannedWrite{key: key, value: slices.Clone(value), isDeletion: !isPresent})
+			}
+		}
+	}
+	for _, change := range plan.changes {
+		plan.addChange(change)
+	}
+	for _, writes := range plan.writes[:kindLimit] {
+		slices.SortFunc(writes, func(a, b plannedWrite) int { return bytes.Compare(a.key, b.key) })
+	}
+	return plan
+}
+
+func (p *writePlan) addChange(change Change) {
+	form := change.New
+	if form == nil {
+		form = change.Old
+	}
+	writes := &p.writes[form.GetKind()]
+	*writes = append(*writes, plannedWrite{key: []byte(form.GetMetadata().ID), resource: change.New, isDeletion: change.New == nil})
+
+	getSlotChanges := func(port *Port) *slotChanges {
+		if p.slotChanges[port.Hypervisor] == nil {
+			p.slotChanges[port.Hypervisor] = new(slotChanges)
+		}
+		return p.slotChanges[port.Hypervisor]
+	}
+	unbound, bound := change.findSlotChange()
+	if unbound != nil {
+		changes := getSlotChanges(unbound)
+		changes.unbound = append(changes.unbound, unbound)
+	}
+	if bound != nil {
+		changes := getSlotChanges(bound)
+		changes.bound = append(changes.bound, bound)
+	}
+}
+
+// installPlan gives the state what executing the plan's transaction now would,
+// or returns false and changes nothing. changedHypervisors has those whose slots
+// have changed since the fork, which are therefore allocated again.
+func (s *State) installPlan(plan *writePlan, changedHypervisors map[uint32]bool) bool {
+	if plan.settings != s.current.settings {
+		return false
+	}
+	t := &s.transaction
+	_ = t.begin(&s.current, new(Prepared)) // It has no error.
+	// The slots of two hypervisors are independent, so the map's order does not matter.
+	for hypervisor := range changedHypervisors {
+		if changes := plan.slotChanges[hypervisor]; changes != nil && !t.reallocateSlots(hypervisor, changes) {
+			t.rollBack()
+			return false
+		}
+	}
+	for _, change := range plan.changes {
+		// A resource that was only resolved again keeps its version.
+		if change.New != nil && change.New.GetMetadata().Version == pendingVersion {
+			t.setVersion(change)
+		}
+	}
+	plan.writes[tableSlots] = slices.DeleteFunc(plan.writes[tableSlots], func(write plannedWrite) bool {
+		d := decoder{remaining: write.key}
+		return changedHypervisors[d.readFixed()]
+	})
+	var writers sync.WaitGroup
+	for table, writes := range plan.writes {
+		if len(writes) > 0 {
+			writers.Go(func() { installWrites(&s.current.tables[table], writes) })
+		}
+	}
+	writers.Wait()
+	return true
+}
+
+// reallocateSlots returns false if the hypervisor has too few free slots.
+func (t *transaction) reallocateSlots(hypervisor uint32, changes *slotChanges) bool {
+	for _, port := range changes.unbound {
+		t.deleteKey(tableSlots, newPairKey(hypervisor, uint32(port.Slot)))
+	}
+	for _, port := range changes.bound {
+		if port.Slot = uint16(t.allocateNumber(tableSlots, hypervisor, MaxPortsPerHypervisor, port.ID)); port.Slot == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func installWrites(table *pagetree.Tree, writes []plannedWrite) {
+	var batch pagetree.Batch
+	var value encoder
+	for window := range slices.Chunk(writes, 2*prefetchWindow) {
+		for _, write := range window {
+			batch.Add(table, write.key, pagetree.Write)
+		}
+		batch.Descend()
+		batch.Reset()
+		for _, write := range window {
+			switch {
+			case write.isDeletion:
+				table.Delete(write.key)
+			case write.resource != nil:
+				value.reset().writeResource(write.resource)
+				table.Put(write.key, value.buffer)
+			default:
+				table.Put(write.key, write.value)
+			}
+		}
+	}
+}
