@@ -177,6 +177,14 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 	m.advanceHistory(entry)
 	if prepared.IsTransaction() && outcome.Result.Error == nil && !outcome.Result.Duplicate {
 		m.transactionCount.Add(1)
+		if outcome.UsedSpeculation {
+			m.speculationHitCount.Add(1)
+		} else if prepared.IsCommitUpload() {
+			m.speculationMissCount.Add(1)
+		}
+	}
+	if outcome.CompletedUpload != 0 {
+		m.startSpeculation(outcome.CompletedUpload)
 	}
 	if outcome.SettingsChanged {
 		m.publishSettings()

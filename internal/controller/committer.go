@@ -30,6 +30,8 @@ type commit struct {
 	finish func(version uint64, err error)
 	// needsTrial makes startTransactions call startAfterTrial.
 	needsTrial bool
+	// blocker, unless it is nil, makes startTransactions call startAfterBlocker.
+	blocker <-chan struct{}
 
 	deadline   time.Time
 	isRepeated bool
@@ -59,12 +61,14 @@ func newCommitter(startProposals func([]consensus.Proposal)) *committer {
 	return &committer{startProposals: startProposals, hasOutcomes: make(chan struct{}, 1), pending: map[*commit]struct{}{}}
 }
 
+func newCommitDeadline() time.Time { return time.Now().Add(replicationTimeout) }
+
 // startCommits proposes commits together, each as a log entry of its own.
 func (c *committer) startCommits(commits ...*commit) {
 	if len(commits) == 0 {
 		return
 	}
-	deadline := time.Now().Add(replicationTimeout)
+	deadline := newCommitDeadline()
 	proposals := make([]consensus.Proposal, len(commits))
 	for index, started := range commits {
 		if !started.isRepeated {

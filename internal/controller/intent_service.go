@@ -59,7 +59,7 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 		return nil, err
 	}
 	requestID, operations := request.RequestId, describeOperations(request.Operations)
-	return &commit{ctx: ctx, command: command, requestID: requestID, needsTrial: s.needsTrial(request), finish: func(version uint64, err error) {
+	return &commit{ctx: ctx, command: command, requestID: requestID, needsTrial: s.needsTrial(request), blocker: s.machine.findBlocker(request), finish: func(version uint64, err error) {
 		s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
 		if err == nil {
 			s.metrics.ObserveApply(time.Since(started))

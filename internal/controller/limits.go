@@ -74,6 +74,8 @@ func (c *controller) startTransactions(transactions ...*commit) {
 	small := transactions[:0]
 	for _, transaction := range transactions {
 		switch size := len(transaction.command); {
+		case transaction.blocker != nil:
+			go c.startAfterBlocker(transaction)
 		case transaction.needsTrial:
 			go c.startAfterTrial(transaction)
 		case size > maxMediumCommandBytes:
@@ -98,7 +100,7 @@ func (c *controller) startThroughGate(transaction *commit, gate *apiserver.Gate)
 		leave()
 		finish(version, err)
 	}
-	c.committer.startCommits(transaction)
+	c.startCommit(transaction)
 }
 
 // connectionLimits divides the process's file descriptors among its listeners.

@@ -22,12 +22,17 @@ type stateMachine struct {
 	history atomic.Pointer[loghistory.Table]
 	// transactionCount counts the successful transactions that this process has applied.
 	transactionCount atomic.Uint64
+	// Of those that were uploaded, the hits used their speculation and the misses were executed by Apply.
+	speculationHitCount, speculationMissCount atomic.Uint64
+	// uploadCount is the length of uploads.
+	uploadCount atomic.Int32
 	// withdrawals tells a wait which switches held a resource before it moved or was deleted.
 	withdrawals view.WithdrawalLog
 
 	// A reader holds mutex only for State.ShareSnapshot or a single lookup.
-	mutex sync.Mutex
-	state *intent.State
+	mutex   sync.Mutex
+	state   *intent.State
+	uploads []*pendingUpload
 	// hub and onSettings are nil until attach: they need the node, which
 	// applies its log as soon as it starts.
 	hub        *session.Hub
@@ -41,6 +46,7 @@ type stateMachine struct {
 func newStateMachine() *stateMachine {
 	// A cluster at a later feature version has a checkpoint or a log entry that says so.
 	m := &stateMachine{state: intent.NewStateAt(intent.FeatureVersion1)}
+	m.state.SetCommandDecoder(decodeCommand)
 	m.publishSettings()
 	return m
 }
@@ -106,6 +112,7 @@ func (m *stateMachine) Restore(index uint64, reader io.Reader) error {
 	if state.GetVersion() > index {
 		return fmt.Errorf("the checkpoint at index %d holds intent version %d", index, state.GetVersion())
 	}
+	state.SetCommandDecoder(decodeCommand)
 	state.Apply(index, time.Time{}, nil) // A new incarnation may start above the version of its checkpoint.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -57,4 +57,9 @@ func (p *Prepared) Prepare(command *Command) {
 }
 
 // IsTransaction reports whether the command of the last Prepare is a transaction or commits one.
-func (p *Prepared) IsTransaction() bool { return p.isTransaction || p.command.GetCommitUpload() != nil }
+func (p *Prepared) IsTransaction() bool { return p.isTransaction || p.IsCommitUpload() }
+
+// IsCommitUpload reports whether the command of the last Prepare is a CommitUpload.
+func (p *Prepared) IsCommitUpload() bool {
+	return !p.isTransaction && p.command.GetCommitUpload() != nil
+}

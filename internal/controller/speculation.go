@@ -1,0 +1,127 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// Nothing in this file affects the outcome of a log entry. It only decides whether
+// a CommitUpload finds a valid intent.Speculation, or executes its transaction itself.
+
+const (
+	// maxSpeculationCount is the number of times that one upload is executed before its commit.
+	maxSpeculationCount = 3
+	// commitTimeout is how long a finished speculation blocks its tenants if no commit follows.
+	commitTimeout = 500 * time.Millisecond
+)
+
+// pendingUpload is a complete upload whose commit this replica expects.
+type pendingUpload struct {
+	index uint64
+	// footprint is that of the last finished speculation, or nil. stateMachine.mutex guards it.
+	footprint *intent.Footprint
+	// ready is closed when the commit should be proposed, after rejection is set.
+	ready     chan struct{}
+	rejection *intent.Error
+	// ended is closed at the commit, or when it is no longer expected.
+	ended chan struct{}
+}
+
+// startSpeculation requires mutex.
+func (m *stateMachine) startSpeculation(uploadIndex uint64) {
+	upload := &pendingUpload{index: uploadIndex, ready: make(chan struct{}), ended: make(chan struct{})}
+	m.uploads = append(m.uploads, upload)
+	m.uploadCount.Add(1)
+	go func(state *intent.State) { // Restore may replace m.state.
+		m.runSpeculations(state, upload)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.uploads = slices.DeleteFunc(m.uploads, func(other *pendingUpload) bool { return other == upload })
+		m.uploadCount.Add(-1)
+		close(upload.ended)
+	}(m.state)
+}
+
+// runSpeculations executes upload again after each conflict. Conflicts stop
+// once findBlocker holds back the transactions of its tenants.
+func (m *stateMachine) runSpeculations(state *intent.State, upload *pendingUpload) {
+	isReady := false
+	defer func() {
+		if !isReady {
+			close(upload.ready)
+		}
+	}()
+	for range maxSpeculationCount {
+		m.mutex.Lock()
+		speculation := state.BeginSpeculation(upload.index)
+		m.mutex.Unlock()
+		if speculation == nil {
+			return
+		}
+		startedAt := time.Now()
+		speculation.Run()
+		duration := time.Since(startedAt)
+		m.mutex.Lock()
+		state.FinishSpeculation(speculation)
+		upload.footprint = speculation.GetFootprint()
+		m.mutex.Unlock()
+		// The apply loop of a replica whose speculation is still running would wait for it.
+		if isClosedWithin(speculation.Obsolete(), duration/2) {
+			continue
+		}
+		if !isReady {
+			upload.rejection, isReady = speculation.GetRejection(), true
+			close(upload.ready)
+		}
+		if !isClosedWithin(speculation.Obsolete(), commitTimeout) {
+			return
+		}
+	}
+}
+
+func isClosedWithin(channel <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-channel:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+// waitForSpeculation returns when the upload, whose slices this replica has applied,
+// should be committed. rejection is the error of its transaction, if that is known.
+func (m *stateMachine) waitForSpeculation(ctx context.Context, uploadIndex uint64) (rejection *intent.Error) {
+	m.mutex.Lock()
+	position := slices.IndexFunc(m.uploads, func(upload *pendingUpload) bool { return upload.index == uploadIndex })
+	if position < 0 {
+		m.mutex.Unlock()
+		return nil
+	}
+	upload := m.uploads[position]
+	m.mutex.Unlock()
+	select {
+	case <-upload.ready:
+		return upload.rejection
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// findBlocker returns the end of an upload whose speculation request would invalidate, or nil.
+func (m *stateMachine) findBlocker(request *holdfastv1.ApplyRequest) <-chan struct{} {
+	if m.uploadCount.Load() == 0 {
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, upload := range m.uploads {
+		if upload.footprint != nil && m.state.Peek().PredictConflict(request, upload.footprint) {
+			return upload.ended
+		}
+	}
+	return nil
+}

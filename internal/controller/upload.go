@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+const (
+	// maxDirectCommandBytes is about 600 ports, which take 5 ms to apply. A larger transaction is uploaded.
+	maxDirectCommandBytes = 64 << 10
+	// maxUploadRoundCount bounds the round trips for the slices after the first.
+	maxUploadRoundCount = 16
+)
+
+// startCommit starts a transaction that has been admitted to the log. It does not block.
+func (c *controller) startCommit(transaction *commit) {
+	if len(transaction.command) <= maxDirectCommandBytes || c.machine.settings.Load().FeatureVersion < intent.FeatureVersion2 {
+		c.committer.startCommits(transaction)
+		return
+	}
+	go func() {
+		version, err := c.commitAsUpload(transaction)
+		if connect.CodeOf(err) != connect.CodeAborted {
+			transaction.finish(version, err)
+			return
+		}
+		// The upload has expired, or a CommitUpload whose leader was lost has ended
+		// it. In that case the transaction's request_id has a recorded outcome.
+		transaction.isRepeated, transaction.deadline = true, newCommitDeadline()
+		c.committer.startCommits(transaction)
+	}()
+}
+
+// commitAsUpload replicates transaction in slices, between which other entries
+// pass, and commits it when the replicas should have executed it speculatively.
+func (c *controller) commitAsUpload(transaction *commit) (version uint64, err error) {
+	// A caller that leaves must not free its share of the log while its speculation runs.
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(transaction.ctx), newCommitDeadline())
+	defer cancel()
+	parts := intent.SplitUpload(transaction.command)
+	uploadIndex, err := c.committer.commitCommand(ctx, intent.NewUploadSliceCommand(parts[0]), transaction.requestID)
+	if err != nil {
+		return 0, err
+	}
+	for round := range slices.Chunk(parts[1:], 1+len(parts)/maxUploadRoundCount) {
+		var proposers sync.WaitGroup
+		errs := make([]error, len(round))
+		for position, part := range round {
+			part.UploadIndex = uploadIndex
+			proposers.Go(func() {
+				_, errs[position] = c.committer.commitCommand(ctx, intent.NewUploadSliceCommand(part), transaction.requestID)
+			})
+		}
+		proposers.Wait()
+		if err := cmp.Or(errs...); err != nil {
+			return 0, err
+		}
+	}
+	rejection := c.machine.waitForSpeculation(ctx, uploadIndex)
+	if err := transaction.ctx.Err(); err != nil {
+		return 0, transaction.newUnknownOutcome(err)
+	}
+	return c.committer.commitCommand(ctx, intent.NewCommitUploadCommand(uploadIndex, rejection), transaction.requestID)
+}
+
+// startAfterBlocker waits for at most maxSpeculationCount speculations and their timeouts.
+func (c *controller) startAfterBlocker(transaction *commit) {
+	<-transaction.blocker
+	transaction.blocker = nil
+	c.startTransactions(transaction)
+}
