@@ -177,10 +177,13 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 	m.advanceHistory(entry)
 	if prepared.IsTransaction() && outcome.Result.Error == nil && !outcome.Result.Duplicate {
 		m.transactionCount.Add(1)
-		if outcome.UsedSpeculation {
+		switch {
+		case outcome.UsedSpeculation:
 			m.speculationHitCount.Add(1)
-		} else if prepared.IsCommitUpload() {
+		case prepared.IsCommitUpload():
 			m.speculationMissCount.Add(1)
+		case len(entry.Command) <= maxDirectCommandBytes:
+			m.lastSmallTransaction = time.Now()
 		}
 	}
 	if outcome.CompletedUpload != 0 {

@@ -33,6 +33,8 @@ type stateMachine struct {
 	mutex   sync.Mutex
 	state   *intent.State
 	uploads []*pendingUpload
+	// lastSmallTransaction is when this replica last applied one that needs no upload.
+	lastSmallTransaction time.Time
 	// hub and onSettings are nil until attach: they need the node, which
 	// applies its log as soon as it starts.
 	hub        *session.Hub

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,11 +17,24 @@ const (
 	maxDirectCommandBytes = 64 << 10
 	// maxUploadRoundCount bounds the round trips for the slices after the first.
 	maxUploadRoundCount = 16
+	// idleTimeout is the time without a small transaction after which the cluster counts as idle.
+	idleTimeout = time.Second
 )
+
+// needsUpload reports whether command would delay other transactions as one entry.
+// An upload takes twice as long, so an import into an idle cluster does without.
+func (m *stateMachine) needsUpload(command []byte) bool {
+	if len(command) <= maxDirectCommandBytes || m.settings.Load().FeatureVersion < intent.FeatureVersion2 {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.lastSmallTransaction) < idleTimeout
+}
 
 // startCommit starts a transaction that has been admitted to the log. It does not block.
 func (c *controller) startCommit(transaction *commit) {
-	if len(transaction.command) <= maxDirectCommandBytes || c.machine.settings.Load().FeatureVersion < intent.FeatureVersion2 {
+	if !c.machine.needsUpload(transaction.command) {
 		c.committer.startCommits(transaction)
 		return
 	}

@@ -32,9 +32,12 @@ func listPortVersions(f *fixture, tenant string) (versions []uint64, portCount i
 
 func TestLargeTransactionIsAppliedWholeAndOnceWhenTheLeaderDiesAtAnyStep(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.Options{ControllerCount: 3})
+	f := startFixture(t, cluster.Options{VoterCount: 3})
 	tenant := intenttest.Tenant{Name: "large", HypervisorCount: 50, GroupCount: 1, IPsPerPort: 1}
 	f.apply(slices.Concat(intenttest.PutHypervisors(tenant.HypervisorCount), tenant.PutTargets())...)
+	// Only a cluster that has just applied a small transaction uploads a large one.
+	applySmallTransaction := func() { f.apply(putNetwork("small", "10.9.0.0/24")) }
+	applySmallTransaction()
 	startedAt := time.Now()
 	version := f.apply(tenant.PutPorts(0, uploadedPortCount)...)
 	duration := time.Since(startedAt)
@@ -46,6 +49,7 @@ func TestLargeTransactionIsAppliedWholeAndOnceWhenTheLeaderDiesAtAnyStep(t *test
 		operations := tenant.PutPorts(0, uploadedPortCount)
 		operations[0].ExpectedVersion = new(version) // A second execution would fail.
 		request, isApplied := client.NewApplyRequest(operations...), make(chan struct{})
+		applySmallTransaction()
 		var tasks sync.WaitGroup
 		tasks.Go(func() {
 			time.Sleep(duration * time.Duration(step+1) / stepCount)
@@ -88,7 +92,7 @@ func TestLargeTransactionIsAppliedWholeAndOnceWhenTheLeaderDiesAtAnyStep(t *test
 
 func TestLargeTransactionIsExecutedBesideTheChangesOfItsOwnTenant(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.Options{ControllerCount: 1})
+	f := startFixture(t, cluster.Options{VoterCount: 1})
 	tenant := intenttest.Tenant{Name: "acme", HypervisorCount: 50, GroupCount: 1, IPsPerPort: 1}
 	f.apply(slices.Concat(intenttest.PutHypervisors(tenant.HypervisorCount), tenant.PutTargets(), []*holdfastv1.Operation{putNetwork("load", "10.9.0.0/24")})...)
 	stopLoad := f.startLoad() // It writes to the same tenant, so only a blocked load lets a speculation stay valid.

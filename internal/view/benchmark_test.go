@@ -1,8 +1,10 @@
 package view_test
 
 import (
+	"context"
 	"flag"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"testing"
@@ -19,7 +21,10 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
-var profileName = flag.String("profile", "small", "the workload profile of the benchmarks, such as nalora or nalora-10x")
+var (
+	profileName = flag.String("profile", "small", "the workload profile of the benchmarks, such as nalora or nalora-10x")
+	bulkLoad    = flag.String("bulk-load", string(workload.BulkBoth), "the large transactions of BenchmarkStore: both or transaction")
+)
 
 const (
 	benchmarkRate     = 20_000
@@ -42,7 +47,7 @@ var getRecording = sync.OnceValues(func() (*recording, error) {
 		return nil, err
 	}
 	hugepage.AdviseHeap(24 << 30)
-	generated := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: benchmarkRate, Duration: benchmarkDuration, Fairness: true})
+	generated := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: benchmarkRate, Duration: benchmarkDuration, Fairness: true, BulkLoad: workload.BulkLoad(*bulkLoad)})
 	state := intent.NewState()
 	execute := func(operations []*holdfastv1.Operation) []intent.Change {
 		return slices.Clone(intenttest.Apply(state, intenttest.NewRequest(operations...)).Changes)
@@ -171,8 +176,10 @@ func BenchmarkStore(b *testing.B) {
 			}
 		})
 		for _, changes := range recorded.bulkTransactions {
-			measure("bulk-derive-ms", time.Millisecond, func() { view.DeriveUpdate(changes, &r.update) })
-			measure("bulk-apply-ms", time.Millisecond, r.applyUpdate)
+			pprof.Do(b.Context(), pprof.Labels("phase", "bulk"), func(context.Context) {
+				measure("bulk-derive-ms", time.Millisecond, func() { view.DeriveUpdate(changes, &r.update) })
+				measure("bulk-apply-ms", time.Millisecond, r.applyUpdate)
+			})
 			r.drainQueues()
 		}
 	}
