@@ -66,6 +66,8 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("staleness_seconds", "Time since the replica was last known to be current.",
 		min(c.node.GetCurrency().Staleness, time.Since(c.startedAt)).Seconds())
 	scrape.AddCounter("transactions", "Successful transactions that this replica has applied, log replay included.", c.machine.transactionCount.Load())
+	scrape.AddCounter("speculation_hits", "Large transactions that this replica executed beside other changes.", c.machine.speculationHitCount.Load())
+	scrape.AddCounter("speculation_misses", "Large transactions that this replica executed while other changes waited.", c.machine.speculationMissCount.Load())
 	scrape.AddGauge("concurrent_writes", "Apply calls in progress.", float64(c.limits.writePool.GetCallCount()))
 	scrape.AddCounter("connections_dropped", "Connections that a listener at its limit has closed.", c.sockets.countDropped())
 	scrape.AddCounter("log_records_dropped", "Log and audit records dropped because their sink was slow or failed.", c.config.GetDroppedLogCount())
