@@ -12,6 +12,15 @@ import (
 
 // DeriveUpdate sets update to the effect of the changes of one transaction.
 func DeriveUpdate(changes []intent.Change, update *Update) {
+	const minConcurrentChangeCount = 512
+	if len(changes) >= minConcurrentChangeCount {
+		deriveConcurrently(changes, update)
+	} else {
+		deriveSequentially(changes, update)
+	}
+}
+
+func deriveSequentially(changes []intent.Change, update *Update) {
 	removed := derivation{records: update.Removed[:0], dependencies: update.RemovedDependencies[:0], roots: update.RemovedRoots[:0]}
 	added := derivation{records: update.Added[:0], dependencies: update.AddedDependencies[:0], roots: update.AddedRoots[:0]}
 	withdrawals := update.Withdrawals[:0]
@@ -52,13 +61,13 @@ func (c *derivation) extrapolateCapacity(changeCount int) {
 }
 
 // sortRecords sorts by partition and key.
-func sortRecords(records []entry.Record) {
-	slices.SortFunc(records, func(a, b entry.Record) int {
-		if a.Partition != b.Partition {
-			return cmp.Compare(a.Partition, b.Partition)
-		}
-		return cmp.Compare(a.Key, b.Key)
-	})
+func sortRecords(records []entry.Record) { slices.SortFunc(records, compareRecords) }
+
+func compareRecords(a, b entry.Record) int {
+	if a.Partition != b.Partition {
+		return cmp.Compare(a.Partition, b.Partition)
+	}
+	return cmp.Compare(a.Key, b.Key)
 }
 
 // cancelEqualEnds drops the common prefix and suffix of removed[removedStart:]

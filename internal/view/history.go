@@ -21,7 +21,8 @@ const (
 	// slice would copy 20 MB under the hub's lock at peak load.
 	segmentLength = 512
 	// maxReusedPayloadSize limits the buffer that a new segment takes from an expired one.
-	maxReusedPayloadSize = 64 * segmentLength
+	maxReusedPayloadSize    = 64 * segmentLength
+	maxPredictedPayloadSize = 512 * segmentLength
 )
 
 type recordKind uint8
@@ -124,6 +125,10 @@ func (h *history) append(added record, payload []byte) (sequence uint64) {
 	if int(segmentIndex) == len(h.segments) {
 		if h.expired.records == nil || cap(h.expired.payloads) > maxReusedPayloadSize {
 			h.expired = segment{records: make([]record, segmentLength)}
+			if segmentIndex > 0 {
+				// The segments of a large transaction have similar sizes, and append would copy each of them five times.
+				h.expired.payloads = make([]byte, 0, min(len(h.segments[segmentIndex-1].payloads)*9/8, maxPredictedPayloadSize))
+			}
 		}
 		h.segments, h.expired = append(h.segments, segment{h.expired.records, h.expired.payloads[:0]}), segment{}
 	}

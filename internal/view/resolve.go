@@ -115,25 +115,39 @@ func (s *Store) prefetchEdgeIDs(e *edge) {
 
 func (s *Store) resolveID(id entry.PartitionID) partitionIndex {
 	index := s.partitions.insert(id)
-	prefetch.Lines(s.partitions.get(index), 1)
+	s.prefetchPartition(index)
 	return index
 }
+
+func (s *Store) prefetchPartition(index partitionIndex) { prefetch.Lines(s.partitions.get(index), 1) }
 
 func (s *Store) resolveEntryChange(change *entryChange) { change.partition = s.resolveID(change.id) }
 
 func (s *Store) resolveEdge(e *edge) { e.parent, e.child = s.resolveID(e.Parent), s.resolveID(e.Child) }
 
 func (s *Store) prefetchEntryChange(change *entryChange) {
+	s.prefetchEntries(change)
+	s.links.PrefetchSlots(s.partitions.get(change.partition).subscribers)
+}
+
+func (s *Store) prefetchEntries(change *entryChange) {
 	p := s.partitions.get(change.partition)
 	for _, records := range [...][]entry.Record{change.removed, change.added} {
 		for _, changed := range records[:min(len(records), lookahead)] {
 			s.entries.PrefetchKey(p.entries, changed.Key)
 		}
 	}
-	s.links.PrefetchSlots(p.subscribers)
 }
 
 func (s *Store) prefetchEdge(e *edge) {
+	s.prefetchChild(e)
+	s.prefetchParent(e)
+}
+
+func (s *Store) prefetchChild(e *edge) {
 	s.links.PrefetchKey(s.partitions.get(e.parent).children, e.child)
+}
+
+func (s *Store) prefetchParent(e *edge) {
 	s.links.PrefetchKey(s.partitions.get(e.child).parents, e.parent)
 }

@@ -44,7 +44,9 @@ func TestDeletedResourcesAndExpiredHistoryReleaseTheirMemory(t *testing.T) {
 	store.Unsubscribe(subscriber)
 	require.EqualValues(t, entry.PartitionAttachment, store.partitions.lastIndex, "one partition of each kind is reused")
 	require.Zero(t, store.partitions.shards)
-	require.Zero(t, store.duplicates.Len())
+	for shard := range store.duplicates {
+		require.Zero(t, store.duplicates[shard].Len())
+	}
 	require.Empty(t, store.subscribers.byHypervisor)
 	require.LessOrEqual(t, len(store.history.segments), 2)
 	_, known := store.GetAffectedHypervisors(store.GetVersion() - 20)

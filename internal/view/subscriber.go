@@ -144,6 +144,20 @@ func (u *Subscriber) HasChanges() bool { return u.queue.GetSize() > 0 || u.overf
 // HasOverflowed reports whether the queue grew larger than a new snapshot would be, and was discarded.
 func (u *Subscriber) HasOverflowed() bool { return u.overflowed }
 
+// queueChange adds chunks, which change the view's summary by difference. isShared says that they are immutable and large.
+func (u *Subscriber) queueChange(chunks []entry.Chunk, isShared bool, difference entry.Summary) {
+	wasEmpty := !u.HasChanges()
+	if isShared {
+		u.queue.ShareChunks(chunks)
+	} else {
+		for _, chunk := range chunks {
+			u.queue.CopyChunk(chunk)
+		}
+	}
+	u.summary.Add(difference)
+	u.finishChange(wasEmpty)
+}
+
 // finishChange follows each addition to the queue. wasEmpty is the negation of HasChanges before it.
 func (u *Subscriber) finishChange(wasEmpty bool) {
 	if wasEmpty {
@@ -198,10 +212,7 @@ func (s *Store) changeReferences(subscriber *Subscriber, first partitionIndex, d
 			s.links.PrefetchSlots(p.children)
 		}
 		p := s.partitions.get(pending[position])
-		count, wasInView := s.links.Insert(&p.subscribers, subscriber.index)
-		if *count += uint32(difference); *count == 0 {
-			s.links.Delete(&p.subscribers, subscriber.index)
-		} else if wasInView {
+		if !s.changeReferenceCount(p, subscriber.index, difference) {
 			continue
 		}
 		if p.entries.Len() > 0 {
@@ -211,6 +222,16 @@ func (s *Store) changeReferences(subscriber *Subscriber, first partitionIndex, d
 	}
 	s.pending, s.crossed = pending, crossed
 	return crossed
+}
+
+// changeReferenceCount reports whether p enters or leaves the view of the subscriber at subscriberIndex.
+func (s *Store) changeReferenceCount(p *partition, subscriberIndex uint32, difference int32) bool {
+	count, wasInView := s.links.Insert(&p.subscribers, subscriberIndex)
+	if *count += uint32(difference); *count == 0 {
+		s.links.Delete(&p.subscribers, subscriberIndex)
+		return true
+	}
+	return !wasInView
 }
 
 // encodePartitions adds the blocks that replace the partitions at indexes to encoder.

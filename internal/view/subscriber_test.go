@@ -109,9 +109,14 @@ func (a *modelAgent) takeChanges(t *testing.T, store *view.Store) {
 func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests []*holdfastv1.ApplyRequest, actionPercent int) {
 	random, state, store := rand.New(rand.NewPCG(seed, 0)), intent.NewState(), view.NewStore(1, 0, nil)
 	agents := make([]modelAgent, len(hypervisors))
+	deriveUpdate := view.DeriveUpdate
+	if seed%2 == 1 {
+		deriveUpdate = view.DeriveConcurrently
+		store.ForceConcurrency()
+	}
 	var update view.Update
 	for step, request := range requests {
-		view.DeriveUpdate(intenttest.Apply(state, request).Changes, &update)
+		deriveUpdate(intenttest.Apply(state, request).Changes, &update)
 		store.Apply(state.GetVersion(), &update, time.Unix(1, 0).Add(time.Duration(step)*100*time.Millisecond))
 		for index := range agents {
 			agent := &agents[index]
@@ -151,7 +156,8 @@ func TestSubscribersReceiveTheComputedView(t *testing.T) {
 			for index := range requests {
 				requests[index] = generator.GenerateValidRequest()
 			}
-			checkSubscribers(t, seed, intenttest.ListHypervisors(), requests, 40)
+			// With several subscribers for each hypervisor, a changed edge reaches enough of them for changeViews to take them together.
+			checkSubscribers(t, seed, slices.Repeat(intenttest.ListHypervisors(), 1+int(seed/6*3)), requests, 40)
 		})
 	}
 	t.Run("large partitions and transactions", func(t *testing.T) {
@@ -169,6 +175,6 @@ func TestSubscribersReceiveTheComputedView(t *testing.T) {
 			}
 			requests = append(requests, intenttest.NewRequest(change.Operations...))
 		}
-		checkSubscribers(t, 1, generated.ListHypervisors()[:20], requests, 1)
+		checkSubscribers(t, 2, generated.ListHypervisors()[:20], requests, 1)
 	})
 }

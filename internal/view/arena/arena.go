@@ -9,6 +9,9 @@ package arena
 import (
 	"math/bits"
 	"math/rand/v2"
+	"sync"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
@@ -48,18 +51,37 @@ func (t Table) isHashed() bool { return t.getCapacity() == hashedCapacity }
 
 // Arena holds the slots of tables. Use New. Changing one table never moves the slots of another.
 type Arena[T Word] struct {
-	// The length of a page is its allocated part.
 	pages      [][]Slot[T]
 	hashTables [][]Slot[T]
-	// freeLocations is indexed by capacity.
-	freeLocations [hashedCapacity + 1][]uint32
 	// seed makes the hash unpredictable, because tenants choose the addresses in keys.
 	seed uint64
+	_    cpu.CacheLinePad
+
+	// mutex guards the following fields.
+	mutex sync.Mutex
+	// lastPage is the index of the last page that is not nil, and usedLength its allocated part.
+	lastPage, usedLength int
+	// freeLocations is indexed by capacity.
+	freeLocations [hashedCapacity + 1][]uint32
 }
 
 // New returns an empty arena.
 func New[T Word]() *Arena[T] {
-	return &Arena[T]{pages: [][]Slot[T]{make([]Slot[T], 0, firstPageLength)}, seed: rand.Uint64()}
+	return &Arena[T]{pages: [][]Slot[T]{make([]Slot[T], firstPageLength)}, seed: rand.Uint64()}
+}
+
+// ReserveConcurrentUse lets goroutines then use and change up to tableCount
+// tables concurrently, as long as no two of them use the same table.
+// It extends a.pages and a.hashTables, which an allocation would otherwise move under a reader.
+func (a *Arena[T]) ReserveConcurrentUse(tableCount int) {
+	// A table that is being resized has two locations.
+	for free := &a.freeLocations[hashedCapacity]; len(*free) < 2*tableCount; {
+		*free, a.hashTables = append(*free, uint32(len(a.hashTables))), append(a.hashTables, nil)
+	}
+	// A table leaves at most one free array of each capacity behind. The pages below the full length number less than pageBits.
+	const slotsPerTable = 4 * maxArrayCapacity
+	pageCount := a.lastPage + pageBits + 2*tableCount*slotsPerTable>>pageBits
+	a.pages = append(a.pages, make([][]Slot[T], max(0, pageCount-len(a.pages)))...)
 }
 
 // GetSlots returns the keys and values of t, among empty slots and in no particular order.
@@ -208,7 +230,9 @@ func (a *Arena[T]) resize(t *Table, count int) {
 		a.hashTables[previous.location] = nil
 	}
 	if capacity := previous.getCapacity(); capacity > 0 {
+		a.mutex.Lock()
 		a.freeLocations[capacity] = append(a.freeLocations[capacity], previous.location)
+		a.mutex.Unlock()
 	}
 }
 
@@ -222,19 +246,23 @@ func (a *Arena[T]) allocate(count int) Table {
 		capacity = int(arrayCapacities[count])
 	}
 	t := Table{countAndCapacity: uint32(capacity)}
+	a.mutex.Lock()
 	switch free := a.freeLocations[capacity]; {
 	case len(free) > 0:
 		t.location, a.freeLocations[capacity] = free[len(free)-1], free[:len(free)-1]
 	case t.isHashed():
 		t.location, a.hashTables = uint32(len(a.hashTables)), append(a.hashTables, nil)
 	default:
-		if last := a.pages[len(a.pages)-1]; len(last)+capacity > cap(last) {
-			a.pages = append(a.pages, make([]Slot[T], 0, min(2*cap(last), 1<<pageBits)))
+		if length := len(a.pages[a.lastPage]); a.usedLength+capacity > length {
+			if a.lastPage++; a.lastPage == len(a.pages) {
+				a.pages = append(a.pages, nil)
+			}
+			a.pages[a.lastPage], a.usedLength = make([]Slot[T], min(2*length, 1<<pageBits)), 0
 		}
-		last := &a.pages[len(a.pages)-1]
-		t.location = uint32((len(a.pages)-1)<<pageBits | len(*last))
-		*last = (*last)[:len(*last)+capacity]
+		t.location = uint32(a.lastPage<<pageBits | a.usedLength)
+		a.usedLength += capacity
 	}
+	a.mutex.Unlock()
 	if t.isHashed() {
 		a.hashTables[t.location] = make([]Slot[T], count*5/3)
 	}

@@ -1,0 +1,133 @@
+package view
+
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
+// entryBuffers is the scratch space of one goroutine that changes entries.
+type entryBuffers struct {
+	puts    []entry.Entry
+	deletes []uint64
+	encoder entry.Encoder
+}
+
+// entryEffect is the net change of one partition's entries.
+type entryEffect struct {
+	isChanged      bool
+	previousDigest uint64
+	difference     entry.Summary
+	// chunks is empty while the history is disabled.
+	chunks []entry.Chunk
+}
+
+// applyEntryChange encodes the net change of one partition once, for its subscribers and for the history.
+func (s *Store) applyEntryChange(change *entryChange) {
+	effect := s.mergeEntries(change, &s.entryBuffers)
+	if !effect.isChanged {
+		return
+	}
+	if s.encoder.GetSize() > maxCopiedSize && s.partitions.get(change.partition).subscribers.Len() > 0 {
+		s.chunks = s.encoder.Finish()
+	} else {
+		s.chunks = s.encoder.Flush(s.chunks[:0])
+	}
+	effect.chunks = s.chunks
+	s.publishEffect(change.partition, &effect)
+}
+
+// mergeEntries changes one partition, and adds the blocks of the effect to
+// buffers.encoder. Beside the partition it writes only its shard of s.duplicates.
+func (s *Store) mergeEntries(change *entryChange, buffers *entryBuffers) (effect entryEffect) {
+	p := s.partitions.get(change.partition)
+	wasEmpty := p.entries.Len() == 0
+	if wasEmpty {
+		s.entries.Reserve(&p.entries, len(change.added))
+	}
+	buffers.puts, buffers.deletes = buffers.puts[:0], buffers.deletes[:0]
+	for removed, added := change.removed, change.added; len(removed)+len(added) > 0; {
+		// The records of a large change are beyond those that prefetchEntryChange covers.
+		if len(added) > lookahead {
+			s.entries.PrefetchKey(p.entries, added[lookahead].Key)
+		}
+		var changed entry.Record
+		if len(added) == 0 || len(removed) > 0 && removed[0].Key < added[0].Key {
+			changed = removed[0]
+		} else {
+			changed = added[0]
+		}
+		countDifference := 0
+		for ; len(removed) > 0 && removed[0].Key == changed.Key; removed = removed[1:] {
+			countDifference--
+		}
+		for ; len(added) > 0 && added[0].Key == changed.Key; added = added[1:] {
+			countDifference++
+		}
+		s.applyContributions(p, changed, countDifference, &effect.difference, buffers)
+	}
+	if len(buffers.puts)+len(buffers.deletes) == 0 {
+		return effect
+	}
+	effect.isChanged, effect.previousDigest = true, p.digestLow
+	p.digestHigh += effect.difference.DigestHigh
+	p.digestLow += effect.difference.DigestLow
+	switch {
+	case s.history.disabled:
+	case wasEmpty:
+		// The change may follow a snapshot that omits p. A Put would then unmark the agent's stale entries of p.
+		buffers.encoder.Replace(p.getID(), buffers.puts)
+	default:
+		buffers.encoder.Delete(p.getID(), buffers.deletes)
+		buffers.encoder.Put(p.getID(), buffers.puts)
+	}
+	return effect
+}
+
+// applyContributions adds countDifference to the number of contributions to
+// changed.Key, and gives any that remain changed.Value. It adds the effect on p's
+// entries to difference, and to buffers.puts or buffers.deletes.
+func (s *Store) applyContributions(p *partition, changed entry.Record, countDifference int, difference *entry.Summary, buffers *entryBuffers) {
+	value, wasPresent := s.entries.Insert(&p.entries, changed.Key)
+	duplicates := &s.duplicates[getShard(changed.Partition)]
+	duplicateKey, previousCount := [2]uint64{uint64(changed.Partition), changed.Key}, 0
+	if wasPresent {
+		duplicateCount, _ := duplicates.Get(duplicateKey)
+		previousCount = 1 + duplicateCount
+	}
+	count := previousCount + countDifference
+	if count > 1 {
+		duplicates.Put(duplicateKey, count-1)
+	} else if previousCount > 1 {
+		duplicates.Delete(duplicateKey)
+	}
+	if wasPresent && count > 0 && *value == changed.Value {
+		return
+	}
+	if wasPresent {
+		difference.Subtract(s.seed.Summarize(entry.Record{Partition: changed.Partition, Entry: entry.Entry{Key: changed.Key, Value: *value}}))
+	}
+	if count > 0 {
+		*value, buffers.puts = changed.Value, append(buffers.puts, changed.Entry)
+		difference.Add(s.seed.Summarize(changed))
+	} else {
+		s.entries.Delete(&p.entries, changed.Key)
+		buffers.deletes = append(buffers.deletes, changed.Key)
+	}
+}
+
+// publishEffect passes a change of the partition at index to the history and to
+// its subscribers. Chunks above maxCopiedSize must be immutable if it has any.
+func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
+	p := s.partitions.get(index)
+	if p.isEncoded {
+		p.isEncoded = false
+		delete(s.encoded, index)
+	}
+	if p.entries.Len() == 0 {
+		s.reduced = append(s.reduced, index)
+	}
+	s.history.appendEntryChange(s.version, p, effect.previousDigest, effect.chunks)
+	isShared := entry.GetSize(effect.chunks) > maxCopiedSize
+	for _, slot := range s.links.GetSlots(p.subscribers) {
+		if slot.Key != 0 {
+			s.subscribers.byIndex[slot.Key].queueChange(effect.chunks, isShared, effect.difference)
+		}
+	}
+}
