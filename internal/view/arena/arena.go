@@ -11,8 +11,6 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"golang.org/x/sys/cpu"
-
 	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
 
@@ -55,7 +53,8 @@ type Arena[T Word] struct {
 	hashTables [][]Slot[T]
 	// seed makes the hash unpredictable, because tenants choose the addresses in keys.
 	seed uint64
-	_    cpu.CacheLinePad
+	// The padding keeps allocations from evicting the cache line that every lookup reads.
+	_ [64]byte
 
 	// mutex guards the following fields.
 	mutex sync.Mutex
