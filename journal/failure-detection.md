@@ -1,0 +1,81 @@
+# Failure detection among the controllers
+
+## Problem
+
+A frozen leader cost 230 to 320 ms, and a degraded one was never replaced. In
+`holdfast bench --scenario mtu-leader`, heartbeats passed and appends did not, so no
+write was acknowledged for 10 s while `status` showed five current controllers.
+
+The p99 of a 5 s window leaves out 50 ms of changes. A target of 100 ms therefore allows
+an outage of 150 ms, and one of 150 ms allows 200. An election takes 2 to 5 ms and a
+handover about 40, which leaves 60 to 100 ms to detect silence and 150 for a degradation.
+
+[docs/failure-detection.md](../docs/failure-detection.md) describes the result.
+
+## Choices
+
+**Who decides.** The leader cannot judge itself, and a log entry cannot commit in the
+very fault at hand. Every voter sends its opinions in its probes, and every member counts
+them. The hold-down is inside the opinion, not applied to the count, so that all members,
+restarted ones too, compute the list from the same inputs. No voter has an opinion on
+itself: a verdict then implies a majority that can elect without the suspect.
+
+**MTU.** Watching the progress of the append stream finds a leader's black hole, but a
+follower's has only one witness. Padded probes on that stream would queue behind a 16 MiB
+entry. They have a third connection, on the same port, and are exactly one segment long,
+because a black hole may begin 4 bytes below the MTU.
+
+**Loss.** Followers exchange only 133 segments a second, so three voters would each need
+about 400 ms of evidence. Instead the member sums a CUSUM score over its own links, each
+capped below the threshold so that one bad peer cannot make it look lossy. Loss towards a
+member is still judged link by link, and is slow. The kernel's counters for the whole host
+would be ten times faster, but include dead hypervisors.
+
+**Slow disk.** Detecting it in 150 ms would move 800 agents for one slow sync. So the disk
+was taken off the path: a member applies committed entries from its writes in flight, which
+etcd raft does not offer with asynchronous storage. The verdict can then wait for 1 s.
+
+**Overload or starvation.** Both delay timers, and the leader is overloaded first. An
+overloaded process uses more CPU than its peers and a starved one less, so probes carry
+the CPU rate. The price: a controller that spins from a defect is left only when it is silent or stale.
+
+**Transfer or election.** A transfer needs the successor to have the whole log, which a
+black hole prevents, and crosses a slow link twice. Followers therefore drop the suspect's
+messages for 250 ms and elect. To Raft that is message loss.
+
+**Promises do not depend on it.** A leader that has committed nothing for 2 s while entries
+wait steps down. Half of the 2,000 random schedules run with invented verdicts, which
+differ between members and arrive up to 300 ms late.
+
+## Wrong guesses and failures
+
+- *One deposition per term is a bound.* With every member suspected, each new leader was
+  deposed at once and nothing committed for a minute of simulated time. The bound is now
+  two leaders in 3 s.
+- *An echo of the padded probe covers both directions.* When only the member's own large
+  packets were dropped, it alone noticed, and no majority formed. The simulation found it.
+- *A shared condition looks the same everywhere.* A black hole on all links appeared on each
+  up to 30 ms apart, and two members were suspected. Links that are nearly overdue now count.
+- *The leader's loop never stalls.* 70 ms after a paused member resumed, the leader was
+  suspected, rightly: it was silent for about 100 ms. Reading the code gave the likely cause:
+  400 queued heartbeat responses, each answered with an append. They are now thinned out.
+  The machine was busy, and I did not profile that stall.
+- *A 16 MiB entry only fills the link.* It also stalled the leader beyond the timeout, at a
+  load average of 170. A transfer now raises the timeout.
+
+## Detection times
+
+Simulated, median of five seeds, from the fault to the verdict
+(`go test ./internal/consensus/health -run FaultIsDetected -v`), in ms:
+
+| Fault | Leader | Follower | Non-voter |
+|---|---|---|---|
+| Pause, isolation | 66 | 66 | 66 |
+| Receives nothing | 106 | 106 | 106 |
+| Black hole, inbound | 114 | 109 | 124 |
+| 10% of sent packets lost (worst) | 34 (69) | 74 (396) | 58 (266) |
+| 10% of received packets lost | 64 | 536 | 416 |
+| 40 ms of delay | 156 | 156 | 156 |
+| Runs once in 25 ms | 206 | 206 | 206 |
+| Applies 200 ms late | 286 | 286 | 286 |
+| Syncs take 100 ms | 1,036 | 1,036 | 1,036 |
