@@ -228,7 +228,7 @@ func (d *Detector) sendProbes(isTick, hasNewOpinions bool) {
 			d.Host.Send(m.name, schema.Message{Control: &schema.Control{Body: &schema.Control_HealthProbe{HealthProbe: d.buildProbe(m)}}})
 		}
 		if isDue {
-			m.countLosses(d.Host.TakeSegmentCounts(m.name))
+			m.countLosses(d.Host.TakeSegmentCounts(m.name), d.isLinkLoaded(m))
 		}
 		if isDue && (d.tickCount+index)%(period*paddedProbeRatio) == 0 {
 			padded := &schema.PaddedProbe{Timestamp: d.encodeTime(d.now)}

@@ -23,7 +23,7 @@ const (
 	toleratedLossRate = 0.035
 	// maxBurstLossRate keeps one burst of retransmissions from counting as many losses.
 	maxBurstLossRate = 0.15
-	maxLinkLossScore = 5
+	maxLinkLossScore = 6
 )
 
 // link is what this member measures about its path to another.
@@ -91,7 +91,16 @@ func (l *link) excuseStall(now, duration time.Duration) {
 	}
 }
 
-func (l *link) countLosses(counts SegmentCounts) {
+// isLinkLoaded reports whether large entries or a checkpoint may delay or displace the packets to m.
+func (d *Detector) isLinkLoaded(m *member) bool {
+	return m.report.GetIsTransferring() || d.self.report.IsTransferring
+}
+
+func (l *link) countLosses(counts SegmentCounts, isLoaded bool) {
+	if isLoaded {
+		l.lossScore = 0
+		return
+	}
 	sent := float32(counts.Sent)
 	l.lossScore = min(max(l.lossScore+min(float32(counts.Lost), 1+maxBurstLossRate*sent)-toleratedLossRate*sent, 0), maxLinkLossScore)
 }

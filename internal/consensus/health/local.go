@@ -10,7 +10,7 @@ const (
 	// maxSchedulingSample keeps one stall, however long, from looking like starvation.
 	maxSchedulingSample = 25 * time.Millisecond
 	// maxLossScorePerLink keeps the losses on one link from making this member appear lossy.
-	maxLossScorePerLink = 3
+	maxLossScorePerLink = 4
 )
 
 // localState is what this member measures about itself, besides its report.

@@ -15,7 +15,7 @@ const (
 	maxSchedulingDelay = 6 * time.Millisecond
 	maxLinkDelay       = 20 * time.Millisecond
 	// maxLossScore is out of reach for one link, and for a uniform loss of 0.5%.
-	maxLossScore = 5.5
+	maxLossScore = 7.5
 
 	// A member that uses busyFactor times the others' CPU time, and at least
 	// minBusyCores, is slow from its load, which would follow it to a successor.
@@ -78,7 +78,7 @@ func (d *Detector) diagnoseMembers() {
 // isSilent is false for a member without probes, which may well be up.
 func (d *Detector) isSilent(m *member) bool {
 	timeout := d.timeout
-	if m.report.GetIsTransferring() || d.self.report.IsTransferring {
+	if d.isLinkLoaded(m) {
 		timeout = max(timeout, maxAdaptedTimeout) // Copying a large entry may stall a process.
 	}
 	return m.report != nil && (m.isDisconnected || d.getSilence(m) > timeout)
@@ -88,7 +88,7 @@ func (d *Detector) isSilent(m *member) bool {
 // A stall of all links appears on each at a slightly different time.
 func (d *Detector) isBulkStalled(m *member, margin time.Duration) bool {
 	limit := d.timeout + probeInterval - margin
-	if m.report.GetIsTransferring() || d.self.report.IsTransferring {
+	if d.isLinkLoaded(m) {
 		limit += time.Second // A full link loses packets, and retransmits them late.
 	}
 	return m.report != nil && d.getPaddedDelay(m) > limit
@@ -102,14 +102,13 @@ func (d *Detector) diagnoseDegradation(m *member) Cause {
 			time.Duration(delay) > limit+outlierFactor*getMedian(d, m, func(other *member) time.Duration { return getPeak(other).getValue(d.now) })
 	}
 	isBusy := report.CpuCores > minBusyCores && report.CpuCores > busyFactor*getMedian(d, m, func(other *member) float32 { return other.report.CpuCores })
-	isLinkLoaded := report.IsTransferring || own.IsTransferring
 	switch {
-	case !isLinkLoaded && d.isLossy(m):
+	case d.isLossy(m):
 		return CauseLossyLink
 	case !isBusy && isOutlier(report.SchedulingDelay, maxSchedulingDelay, func(other *member) peak { return other.peaks.scheduling }):
 		return CauseStarved
 	// A member with one fast link is behind a slow link between sites, which a move would not avoid.
-	case !isBusy && !isLinkLoaded && min(d.getLinkDelay(m), time.Duration(report.LinkDelay)) > maxLinkDelay+outlierFactor*time.Duration(own.LinkDelay):
+	case !isBusy && !d.isLinkLoaded(m) && min(d.getLinkDelay(m), time.Duration(report.LinkDelay)) > maxLinkDelay+outlierFactor*time.Duration(own.LinkDelay):
 		return CauseSlowLink
 	case isOutlier(report.SyncDelay, maxSyncDelay, func(other *member) peak { return other.peaks.sync }):
 		return CauseSlowDisk
@@ -124,5 +123,5 @@ func (d *Detector) isLossy(m *member) bool {
 	if m.report.LossScore >= maxLossScore {
 		return m.report.LossScore > outlierFactor*getMedian(d, m, func(other *member) float32 { return other.report.LossScore })
 	}
-	return m.lossScore >= maxLinkLossScore-1 && d.self.report.LossScore < maxLossScore-1
+	return m.lossScore >= maxLossScorePerLink && d.self.report.LossScore < maxLossScorePerLink+2
 }

@@ -359,7 +359,7 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 // isSurplusResponse thins out the burst of heartbeat responses from a member that was paused.
 // Raft would answer each with an append of maxAppendBytes, which stalls the leader.
 func (r *Replica) isSurplusResponse(from *peer, message *raftpb.Message) bool {
-	if r.now-from.respondedAt > leaderSilenceTimeout && from.respondedAt != 0 {
+	if r.now-from.respondedAt > leaderSilenceTimeout {
 		from.burstEndsAt = r.now + leaderSilenceTimeout
 	}
 	if message.GetType() != raftpb.MsgHeartbeatResp || r.now >= from.burstEndsAt {

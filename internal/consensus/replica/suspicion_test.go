@@ -181,12 +181,10 @@ func TestLeaderThatCannotCommitIsReplacedWithoutAVerdict(t *testing.T) {
 }
 
 func TestResumedMemberDoesNotMakeTheLeaderRepeatAppends(t *testing.T) {
-	s, leader, followers := startSettledSimulation(t, 1, nil)
-	followers[0].pause(5 * time.Second)
-	s.runFor(time.Second)
-	leader.runStep(func() { leader.replica.ReportSendFailure(followers[0].name) })
-	s.runFor(4*time.Second - time.Millisecond)
-	toResumed := s.getLink(leader, followers[0])
+	s, paused, _ := startSettledSimulation(t, 1, nil)
+	paused.pause(5 * time.Second)
+	s.runFor(5*time.Second - time.Millisecond)
+	toResumed := s.getLink(s.findLeader(), paused)
 	toResumed.messageCount = 0
 	s.runFor(5 * time.Millisecond)
 	require.Less(t, toResumed.messageCount, 50)
