@@ -15,10 +15,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // subjectVariable makes the test binary act as the process to be killed.
 const subjectVariable = "FASTEXIT_TEST_SUBJECT"
+
+// closeFirstVariable makes that process pass descriptor 3 to CloseFirst.
+const closeFirstVariable = "FASTEXIT_TEST_CLOSE_FIRST"
 
 func TestMain(m *testing.M) {
 	var isEnabled bool
@@ -32,6 +36,15 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	}
+	if os.Getenv(closeFirstVariable) != "" {
+		first := os.NewFile(3, "first")
+		defer first.Close()
+		socket, err := first.SyscallConn()
+		if err != nil {
+			panic(err)
+		}
+		CloseFirst(socket)
+	}
 	memory := bytes.Repeat([]byte{1}, megabytes<<20)
 	fmt.Println("ready")
 	time.Sleep(time.Minute)
@@ -39,9 +52,10 @@ func TestMain(m *testing.M) {
 }
 
 // startSubject returns a process, and a function that kills it and waits for its output to close.
-func startSubject(t testing.TB, isEnabled bool, megabytes int) (processID int, kill func() time.Duration) {
+func startSubject(t testing.TB, isEnabled bool, megabytes int, files ...*os.File) (processID int, kill func() time.Duration) {
 	command := exec.CommandContext(t.Context(), os.Args[0])
 	command.Env = append(os.Environ(), fmt.Sprintf("%s=%t %d", subjectVariable, isEnabled, megabytes))
+	command.ExtraFiles = files
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
@@ -110,4 +124,31 @@ func BenchmarkKill(b *testing.B) {
 			b.ReportMetric(float64(total)/float64(b.N), "ns/op")
 		})
 	}
+}
+
+// The ready list of epoll keeps the order in which the peers' ends closed.
+func TestCloseFirstPrecedesSocketsWithHigherDescriptors(t *testing.T) {
+	const socketCount = 50
+	poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(poller)
+	var files []*os.File
+	for index := range int32(socketCount) {
+		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { unix.Close(pair[0]) })
+		require.NoError(t, unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, pair[0], &unix.EpollEvent{Events: unix.EPOLLIN, Fd: index}))
+		files = append(files, os.NewFile(uintptr(pair[1]), "socket"))
+	}
+	t.Setenv(closeFirstVariable, "true")
+	_, kill := startSubject(t, false, 1, files...)
+	for _, file := range files {
+		require.NoError(t, file.Close())
+	}
+	kill()
+	events := make([]unix.EpollEvent, socketCount)
+	count, err := unix.EpollWait(poller, events, 0)
+	require.NoError(t, err)
+	require.Equal(t, socketCount, count)
+	require.Zero(t, events[0].Fd)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/fastexit"
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -153,6 +154,10 @@ func (s *sender) stream(conn connection) error {
 	})
 	if s.key.lane != paddedLane { // Nothing waits for a padded probe.
 		lossrepair.Find(conn).EnableRepair()
+	}
+	// The end of this stream reports a crash, and must not wait for thousands of agents' sockets.
+	if socket := lossrepair.Find(conn).GetSocket(); socket != nil {
+		defer fastexit.CloseFirst(socket)()
 	}
 	segmentPadding := s.watchSocket(conn)
 	messages := s.swapQueue(nil, true)
