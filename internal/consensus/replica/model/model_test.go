@@ -51,17 +51,17 @@ func runVerifier(t *testing.T, definitions string) (output string) {
 func TestRulesLoseNoEntry(t *testing.T) {
 	t.Parallel()
 	configurations := map[string]string{
-		"2_voters":                        "NODE_COUNT=2",
-		"3_voters":                        "NODE_COUNT=3",
-		"5_voters":                        "NODE_COUNT=5",
-		"1_to_3_voters":                   "NODE_COUNT=3 OLD_VOTERS=1",
-		"3_to_1_voters":                   "NODE_COUNT=3 NEW_VOTERS=1",
+		"2_voters":                        "REPLICA_COUNT=2",
+		"3_voters":                        "REPLICA_COUNT=3",
+		"5_voters":                        "REPLICA_COUNT=5",
+		"1_to_3_voters":                   "REPLICA_COUNT=3 OLD_VOTERS=1",
+		"3_to_1_voters":                   "REPLICA_COUNT=3 NEW_VOTERS=1",
 		"stale_receipts_and_one_old_disk": "RECEIPTS=STALE_RECEIPTS MAX_OLD_DISKS=1",
 	}
 	if *includesLargeModels {
 		configurations["current_receipts"] = "RECEIPTS=CURRENT_RECEIPTS"
-		configurations["4_voters"] = "NODE_COUNT=4"
-		configurations["replace_1_of_3_voters"] = "NODE_COUNT=4 OLD_VOTERS=7 NEW_VOTERS=14"
+		configurations["4_voters"] = "REPLICA_COUNT=4"
+		configurations["replace_1_of_3_voters"] = "REPLICA_COUNT=4 OLD_VOTERS=7 NEW_VOTERS=14"
 		configurations["1_to_5_voters"] = "OLD_VOTERS=1"
 		configurations["3_to_5_voters"] = "OLD_VOTERS=7"
 		configurations["5_to_3_voters"] = "NEW_VOTERS=7"
@@ -88,7 +88,7 @@ func TestModelFindsCounterexamples(t *testing.T) {
 		"no_vote_floor":                          "NO_VOTE_FLOOR MAX_OLD_DISKS=1",
 		// The assumptions in docs/guarantees.md are necessary.
 		"stale_receipts_and_two_old_disks": "RECEIPTS=STALE_RECEIPTS MAX_OLD_DISKS=2",
-		"later_members_are_unknown":        "NODE_COUNT=3 OLD_VOTERS=1 HAS_SEEDS=0",
+		"later_members_are_unknown":        "REPLICA_COUNT=3 OLD_VOTERS=1 HAS_SEEDS=0",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

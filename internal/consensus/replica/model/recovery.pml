@@ -15,10 +15,10 @@
  */
 
 /* The voters before and after a membership change, as bit masks of the nodes. */
-#ifndef NODE_COUNT
-#define NODE_COUNT 5
+#ifndef REPLICA_COUNT
+#define REPLICA_COUNT 5
 #endif
-#define ALL_NODES ((1 << NODE_COUNT) - 1)
+#define ALL_NODES ((1 << REPLICA_COUNT) - 1)
 #ifndef OLD_VOTERS
 #define OLD_VOTERS ALL_NODES
 #endif
@@ -34,7 +34,7 @@
 
 /* The number of disks that are old at one time. */
 #ifndef MAX_OLD_DISKS
-#define MAX_OLD_DISKS NODE_COUNT
+#define MAX_OLD_DISKS REPLICA_COUNT
 #endif
 /* 1: every node is a seed of every other. 0: a disk knows only its own membership. */
 #ifndef HAS_SEEDS
@@ -75,7 +75,7 @@
 #define set_is_fenced(i, value) SET(i, 7, 1, value)
 #define set_is_old(i, value) SET(i, 8, 1, value)
 
-short nodes[NODE_COUNT];
+short nodes[REPLICA_COUNT];
 byte commit_index;
 /* A leader was elected without the entry in flight, and will replace it. */
 bool is_superseded;
@@ -112,7 +112,7 @@ hidden int old_voters, new_voters, running, counted, trusted, old_disks, acknowl
 inline compute_masks() {
   old_voters = 0; new_voters = 0; running = 0; counted = 0; trusted = 0;
   old_disks = 0; acknowledged = 0; holders = 0; best_length = 0;
-  for (i : 0 .. NODE_COUNT - 1) {
+  for (i : 0 .. REPLICA_COUNT - 1) {
     old_voters = old_voters | (is_old_voter(i) << i);
     new_voters = new_voters | (is_new_voter(i) << i);
     running = running | ((condition(i) >= RESUMED) << i);
@@ -127,14 +127,14 @@ inline compute_masks() {
 }
 
 inline finish_step() {
-  for (i : 0 .. NODE_COUNT - 1) {
+  for (i : 0 .. REPLICA_COUNT - 1) {
     if
     :: condition(i) == RESUMED && log_length(i) >= vote_floor(i) ->
        set_condition(i, PROVEN); set_vote_floor(i, 0); set_is_old(i, 0)
     :: else
     fi
   }
-  for (i : 1 .. NODE_COUNT - 1) {
+  for (i : 1 .. REPLICA_COUNT - 1) {
     j = i;
     do
     :: j > 0 && nodes[j - 1] < nodes[j] -> swapped = nodes[j]; nodes[j] = nodes[j - 1]; nodes[j - 1] = swapped; j--
@@ -146,7 +146,7 @@ inline finish_step() {
 
 inline start_next_proposal() {
   is_superseded = false;
-  for (i : 0 .. NODE_COUNT - 1) { set_has_acknowledged(i, 0); set_is_fenced(i, 0) }
+  for (i : 0 .. REPLICA_COUNT - 1) { set_has_acknowledged(i, 0); set_is_fenced(i, 0) }
 }
 
 inline acknowledge() {
@@ -159,7 +159,7 @@ inline acknowledge() {
 
 inline commit() {
   holders = 0;
-  for (i : 0 .. NODE_COUNT - 1) { holders = holders | ((log_length(i) > commit_index) << i) }
+  for (i : 0 .. REPLICA_COUNT - 1) { holders = holders | ((log_length(i) > commit_index) << i) }
   if
   :: commit_index < ENTRY_COUNT && HAS_QUORUM(acknowledged, commit_index + 1) && holders != 0 ->
      assert(!is_superseded);
@@ -172,7 +172,7 @@ inline commit() {
 /* The subset elects the holder of its best log. */
 inline elect() {
   acceptable = (subset & ~running) == 0 && HAS_QUORUM(subset, best_length);
-  for (i : 0 .. NODE_COUNT - 1) { acceptable = acceptable && (!BIT(subset, i) || vote_floor(i) <= best_length) }
+  for (i : 0 .. REPLICA_COUNT - 1) { acceptable = acceptable && (!BIT(subset, i) || vote_floor(i) <= best_length) }
   if
   :: acceptable ->
      assert(best_length >= commit_index);
@@ -180,7 +180,7 @@ inline elect() {
      :: best_length > commit_index && !is_superseded -> start_next_proposal()
      :: best_length == commit_index ->
         is_superseded = true;
-        for (i : 0 .. NODE_COUNT - 1) { set_is_fenced(i, is_fenced(i) | BIT(subset, i)) }
+        for (i : 0 .. REPLICA_COUNT - 1) { set_is_fenced(i, is_fenced(i) | BIT(subset, i)) }
      :: else
      fi
   :: else
@@ -191,7 +191,7 @@ inline elect() {
 inline truncate() {
   if
   :: is_superseded ->
-     for (i : 0 .. NODE_COUNT - 1) {
+     for (i : 0 .. REPLICA_COUNT - 1) {
        set_log_length(i, (log_length(i) > commit_index -> commit_index : log_length(i)));
        set_vote_floor(i, (vote_floor(i) > commit_index -> commit_index : vote_floor(i)))
      }
@@ -214,7 +214,7 @@ inline rejoin() {
 inline recover() {
   absent = (HAS_SEEDS -> ALL_NODES : VOTERS(best_length)) & ~subset;
   floor_length = 0;
-  for (i : 0 .. NODE_COUNT - 1) {
+  for (i : 0 .. REPLICA_COUNT - 1) {
     floor_length = (BIT(subset & counted & VOTERS(best_length), i) && log_length(i) > floor_length -> log_length(i) : floor_length)
   }
   if
@@ -225,7 +225,7 @@ inline recover() {
      set_vote_floor(subject, floor_length);
 #endif
 #ifndef NO_FENCE
-     for (i : 0 .. NODE_COUNT - 1) { set_is_fenced(i, is_fenced(i) | BIT(subset, i)) }
+     for (i : 0 .. REPLICA_COUNT - 1) { set_is_fenced(i, is_fenced(i) | BIT(subset, i)) }
 #endif
      skip
   :: else
@@ -274,7 +274,7 @@ inline wipe() {
 
 active proctype run_cluster() {
   d_step {
-    for (i : 0 .. NODE_COUNT - 1) { nodes[i] = (PROVEN << 4) | (BIT(OLD_VOTERS, i) << 9) | (BIT(NEW_VOTERS, i) << 10) }
+    for (i : 0 .. REPLICA_COUNT - 1) { nodes[i] = (PROVEN << 4) | (BIT(OLD_VOTERS, i) << 9) | (BIT(NEW_VOTERS, i) << 10) }
     finish_step()
   }
   do
@@ -282,7 +282,7 @@ active proctype run_cluster() {
   :: STEP(truncate())
   :: atomic { select (subset : 1 .. ALL_NODES); skip; STEP(elect()) }
   :: atomic {
-       select (subject : 0 .. NODE_COUNT - 1); skip;
+       select (subject : 0 .. REPLICA_COUNT - 1); skip;
        if
        :: STEP(acknowledge())
        :: STEP(rejoin())
