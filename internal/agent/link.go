@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
@@ -48,12 +49,12 @@ func dialLink(ctx context.Context, config *Config, controller Controller, onWelc
 	if config.Dial != nil {
 		transport, err = config.Dial(ctx, controller)
 	} else {
-		transport, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", controller.Address)
+		transport, err = lossrepair.Dial(ctx, &net.Dialer{KeepAlive: -1}, controller.Address)
 	}
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(transport, config.Credentials.NewClientConfig(controller.Name))
+	conn := tls.Client(lossrepair.Wrap(transport), config.Credentials.NewClientConfig(controller.Name))
 	var identity pki.Identity
 	if err = conn.HandshakeContext(ctx); err == nil {
 		identity, err = pki.GetPeerIdentity(conn.ConnectionState())
@@ -80,6 +81,12 @@ func (l *link) send(frames []byte) error {
 	}
 	_, err := l.tls.Write(frames)
 	return err
+}
+
+// sendAwaited is send for frames that something waits for. A loss is repaired in a round trip.
+func (l *link) sendAwaited(frames []byte) error {
+	defer lossrepair.Find(l.tls).ScheduleFollowUp(lossrepair.PromptDelay)
+	return l.send(frames)
 }
 
 func (l *link) handleWelcome(payload []byte) error {
@@ -113,7 +120,7 @@ func (l *link) decodeStatus(payload []byte, status *protocol.Status) error {
 func (l *link) probe(ctx context.Context, probe *protocol.Probe) (*protocol.Status, error) {
 	l.nonce++
 	probe.Nonce = l.nonce
-	if err := l.send(protocol.AppendMessage(nil, probe)); err != nil {
+	if err := l.sendAwaited(protocol.AppendMessage(nil, probe)); err != nil {
 		return nil, err
 	}
 	return l.readStatus(ctx, time.Now().Add(linkTimeout), func(status *protocol.Status) bool { return status.Nonce == l.nonce })

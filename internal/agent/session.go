@@ -96,7 +96,7 @@ func (s *session) sendHello() error {
 	if a.lastMaster == "" {
 		s.health.snapshotTimeout = firstSnapshotTimeout
 	}
-	return s.link.send(s.appendProbe(protocol.AppendMessage(nil, hello), now))
+	return s.link.sendAwaited(s.appendProbe(protocol.AppendMessage(nil, hello), now))
 }
 
 func (s *session) appendProbe(frames []byte, now time.Time) []byte {
@@ -138,7 +138,11 @@ func (s *session) readFrames(ctx context.Context) error {
 		}
 		s.setSearchMode(mode)
 		if !now.Before(s.nextProbe) || s.health.isStatusRequestDue(now) || s.agent.table.getHealth() != s.reportedHealth {
-			if err := s.link.send(s.appendProbe(nil, now)); err != nil {
+			send := s.link.send
+			if s.nextProbe.IsZero() || s.health.isStatusRequestDue(now) {
+				send = s.link.sendAwaited
+			}
+			if err := send(s.appendProbe(nil, now)); err != nil {
 				return err
 			}
 			now = time.Now()
@@ -277,7 +281,7 @@ func (s *session) handleQuery(ctx context.Context, payload []byte) error {
 	s.background.Go(func() {
 		defer s.pendingQueryCount.Add(-1)
 		reply := s.agent.queries.runQuery(ctx, query)
-		if reply != nil && s.link.send(protocol.AppendMessage(nil, reply)) != nil {
+		if reply != nil && s.link.sendAwaited(protocol.AppendMessage(nil, reply)) != nil {
 			s.link.close()
 		}
 	})

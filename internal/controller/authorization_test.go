@@ -19,10 +19,10 @@ import (
 
 func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 1})
-	reads := strings.Fields("GetStatus GetLocalStatus Get List WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
+	reads := strings.Fields("GetStatus GetLocalStatus WatchRouting Get List WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
 	expectedMethods := map[pki.Role][]string{
 		pki.RoleAgent:      nil,
-		pki.RoleController: strings.Fields("GetStatus GetLocalStatus GetReport FindCaller WaitForSwitches QuerySwitches ListWitnesses"),
+		pki.RoleController: strings.Fields("GetStatus GetLocalStatus WatchRouting GetReport FindCaller WaitForSwitches QuerySwitches ListWitnesses"),
 		pki.RoleReader:     reads,
 		pki.RoleOperator:   slices.Concat(reads, []string{"Apply", "ApplyStream"}),
 		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke RaiseFeatureVersion Resume Adopt SetQuota")),

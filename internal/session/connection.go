@@ -14,6 +14,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -42,6 +43,7 @@ type connection struct {
 	tls        *tls.Conn
 	// stream orders all that is written after the handshake.
 	stream    *datagram.Sender
+	repair    *lossrepair.Conn
 	querySlot *semaphore.Weighted
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
@@ -92,8 +94,9 @@ func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
 	transport := newQueuedConn(raw)
 	defer transport.Close()
 	defer context.AfterFunc(ctx, func() { transport.Close() })()
+	repair := lossrepair.Wrap(transport)
 	c := &connection{
-		hub: h, address: raw.RemoteAddr().String(), transport: transport, tls: tls.Server(transport, h.tlsConfig),
+		hub: h, address: raw.RemoteAddr().String(), transport: transport, repair: repair, tls: tls.Server(repair, h.tlsConfig),
 		probe: &protocol.Probe{}, lastProbe: time.Now(), querySlot: semaphore.NewWeighted(1),
 	}
 	err := c.register()
@@ -270,8 +273,24 @@ func (c *connection) end(refusal *protocol.Refusal) {
 	}
 }
 
-// write sends frames without blocking, over TCP, and reports success.
-func (c *connection) write(frames []byte) bool { return c.stream.WriteReliably(frames) }
+// write sends frames without blocking, over TCP, and reports success. A loss is repaired in a round trip.
+func (c *connection) write(frames []byte) bool {
+	defer c.repair.ScheduleFollowUp(lossrepair.PromptDelay)
+	return c.stream.WriteReliably(frames)
+}
+
+// protectRoundOutput follows a write of the sender. Datagrams repair their own stream, and a lost heartbeat can wait.
+func (c *connection) protectRoundOutput(delivery datagram.Delivery) {
+	// deltaFollowUpDelay is above the usual gap between two deltas at peak load, so that the next one serves as the follow-up.
+	const deltaFollowUpDelay = 25 * time.Millisecond
+	switch {
+	case c.stream.IsActive():
+	case delivery == datagram.DeliveryReliable:
+		c.repair.ScheduleFollowUp(lossrepair.PromptDelay)
+	case delivery == datagram.DeliveryUrgent:
+		c.repair.ScheduleFollowUp(deltaFollowUpDelay)
+	}
+}
 
 // writeConnection lies below stream. An error closes the connection, which its reader then notices.
 func (c *connection) writeConnection(frames []byte) bool {

@@ -97,6 +97,12 @@ func (q *queuedConn) getLostCount() (count int) {
 	return count
 }
 
+// HasQueuedBytes implements lossrepair.Queue.
+func (q *queuedConn) HasQueuedBytes() bool { return q.isCongested() }
+
+// NetConn returns the wrapped connection.
+func (q *queuedConn) NetConn() net.Conn { return q.Conn }
+
 // waitUntilDrained returns when the queue is empty or the connection has failed.
 func (q *queuedConn) waitUntilDrained() {
 	q.mutex.Lock()

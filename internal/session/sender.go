@@ -191,6 +191,7 @@ func (s *sender) writeRound(now time.Time, timing datagram.Timing) (packetCount 
 		for index := len(s.outputs) * writer / writerCount; index < len(s.outputs)*(writer+1)/writerCount; index++ {
 			output := &s.outputs[index]
 			output.followUpTime = output.connection.stream.Send(now, s.frames[output.start:output.end], output.delivery, timing, batch)
+			output.connection.protectRoundOutput(output.delivery)
 		}
 		if len(batch.Packets) > 0 {
 			s.hub.datagrams.socket.WritePackets(batch.Packets)

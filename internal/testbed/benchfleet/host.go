@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/link"
@@ -171,7 +172,7 @@ func (h *host) dialController(ctx context.Context, controller agent.Controller) 
 	if !reachable {
 		return nil, errUnreachable
 	}
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", controller.Address)
+	connection, err := lossrepair.Dial(ctx, &net.Dialer{}, controller.Address)
 	if err != nil {
 		return nil, err
 	}
