@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -135,16 +137,43 @@ func encodeUnchanged(input *reconcile.Input) []entry.Chunk {
 
 func encodeChange(change *reconcile.Change) []byte {
 	var encoder entry.Encoder
-	for _, record := range change.Removed {
-		encoder.Delete(record.Partition, []uint64{record.Key})
+	var keys [maxRunLength]uint64
+	for run := range splitRuns(change.Removed) {
+		for index, record := range run {
+			keys[index] = record.Key
+		}
+		encoder.Delete(run[0].Partition, keys[:len(run)])
 	}
-	for _, record := range change.Added {
-		encoder.Put(record.Partition, []entry.Entry{record.Entry})
+	var entries [maxRunLength]entry.Entry
+	for run := range splitRuns(change.Added) {
+		for index, record := range run {
+			entries[index] = record.Entry
+		}
+		encoder.Put(run[0].Partition, entries[:len(run)])
 	}
 	return appendAllBlocks(nil, encoder.Finish())
 }
 
+const maxRunLength = 64
+
+// splitRuns iterates over up to maxRunLength consecutive records of one partition, which share a block.
+func splitRuns(records []entry.Record) iter.Seq[[]entry.Record] {
+	return func(yield func([]entry.Record) bool) {
+		for length := 1; len(records) > 0; records, length = records[length:], 1 {
+			for length < min(len(records), maxRunLength) && records[length].Partition == records[0].Partition {
+				length++
+			}
+			if !yield(records[:length]) {
+				return
+			}
+		}
+	}
+}
+
 func appendAllBlocks(frames []byte, chunks []entry.Chunk) []byte {
+	// The room is for the frame headers and the end marker.
+	size := entry.GetSize(chunks)
+	frames = slices.Grow(frames, size+size/1024+128)
 	for len(chunks) > 0 {
 		frames, chunks = protocol.AppendBlocks(frames, chunks)
 	}
