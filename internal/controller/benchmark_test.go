@@ -26,8 +26,9 @@ import (
 )
 
 var (
-	benchmarkProfile = flag.String("profile", "nalora", "the workload profile of BenchmarkApply")
-	benchmarkPublish = flag.Bool("publish", true, "include the publish stage in BenchmarkApply")
+	benchmarkProfile  = flag.String("profile", "nalora", "the workload profile of BenchmarkApply")
+	benchmarkPublish  = flag.Bool("publish", true, "include the publish stage in BenchmarkApply")
+	benchmarkBulkLoad = flag.String("bulk-load", string(workload.BulkBoth), "the large transactions of BenchmarkApply: both or transaction")
 )
 
 func newTestHub(t testing.TB) *session.Hub {
@@ -77,6 +78,11 @@ func (l *benchmarkLog) applyEntries(b *testing.B, entries []consensus.Entry, bat
 	}
 }
 
+func (l *benchmarkLog) applyCommand(b *testing.B, command *intent.Command, logTime time.Time) {
+	l.lastIndex++
+	l.applyEntries(b, []consensus.Entry{{Index: l.lastIndex, Time: logTime, Command: encodeCommand(b, command)}}, 1)
+}
+
 // measurePhase prints the wall time, process CPU time and allocated bytes of run, divided by
 // count. In a CPU profile, its samples have the label phase=name.
 func measurePhase(b *testing.B, name string, count int, run func()) {
@@ -105,7 +111,7 @@ func BenchmarkApply(b *testing.B) {
 	go TuneGarbageCollector(b.Context())
 	profile, err := workload.ParseProfile(*benchmarkProfile)
 	require.NoError(b, err)
-	load := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: 20_000, Duration: 45 * time.Second, Fairness: true})
+	load := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: 20_000, Duration: 46 * time.Second, Fairness: true, BulkLoad: workload.BulkLoad(*benchmarkBulkLoad)})
 	var changes, bulkChanges [][]*holdfastv1.Operation
 	for _, change := range load.Changes {
 		if change.Bulk {
@@ -154,7 +160,23 @@ func BenchmarkApply(b *testing.B) {
 		applyChanges(500)
 	})
 	require.NoError(b, <-written)
-	measurePhase(b, "bulk", len(bulkEntries), func() { log.applyEntries(b, bulkEntries, 1) })
+	direct, uploaded := bulkEntries[:len(bulkEntries)/2], bulkEntries[len(bulkEntries)/2:]
+	measurePhase(b, "bulk", len(direct), func() { log.applyEntries(b, direct, 1) })
+	for _, bulk := range uploaded {
+		uploadIndex := log.lastIndex + 1
+		for _, part := range intent.SplitUpload(bulk.Command) {
+			if part.SliceNumber > 0 {
+				part.UploadIndex = uploadIndex
+			}
+			log.applyCommand(b, intent.NewUploadSliceCommand(part), bulk.Time)
+		}
+		// These arrive during the speculation at 2,000 changes/s, and change the slots of some hypervisors.
+		log.applyEntries(b, entries[:300], 10)
+		entries = entries[300:]
+		require.Nil(b, log.machine.waitForSpeculation(b.Context(), uploadIndex))
+		measurePhase(b, "bulk-commit", 1, func() { log.applyCommand(b, intent.NewCommitUploadCommand(uploadIndex, nil), bulk.Time) })
+	}
+	require.Zero(b, log.machine.speculationMissCount.Load())
 	measurePhase(b, "collect-garbage", 1, runtime.GC)
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
