@@ -13,7 +13,7 @@ const (
 	// PromptTimeout is the staleness beyond which a replica is not current.
 	PromptTimeout = 100 * time.Millisecond
 	// confirmationInterval is the least time between confirmations that no caller waits for.
-	confirmationInterval = 5 * time.Millisecond
+	confirmationInterval = 12 * time.Millisecond
 	// confirmationTimeout is the time after which an unanswered ReadIndex is repeated. Raft
 	// may lose one, as when the only other voter is removed before it acknowledges.
 	confirmationTimeout = 50 * time.Millisecond

@@ -152,7 +152,7 @@ func (s *sender) stream(conn connection) error {
 		_, err := conn.Read(make([]byte, 1))
 		cancel(errors.Join(errors.New("peer closed the connection"), err))
 	})
-	if s.key.lane != paddedLane { // Nothing waits for a padded probe.
+	if s.key.lane == bulkLane { // On the other lanes, the next probe reveals a loss.
 		lossrepair.Find(conn).EnableRepair()
 	}
 	// The end of this stream reports a crash, and must not wait for thousands of agents' sockets.
