@@ -20,6 +20,8 @@ const (
 	// The pause between rounds of attempts doubles within these bounds.
 	minimumRetryBackoff = 10 * time.Millisecond
 	maximumRetryBackoff = 200 * time.Millisecond
+	// maximumThrottleBackoff bounds the pause of a call whose tenant is above its share.
+	maximumThrottleBackoff = 2 * time.Second
 )
 
 // NewApplyRequest returns a request with a new request_id and issued_at, which
@@ -30,7 +32,8 @@ func NewApplyRequest(operations ...*holdfastv1.Operation) *holdfastv1.ApplyReque
 
 // Apply commits one atomic transaction and returns the intent version that it
 // created. It generates request_id and issued_at if they are unset, and does
-// not modify request. The error is one of:
+// not modify request. If the transaction's tenant is above its share of the
+// cluster, it backs off and retries until ctx ends. The error is one of:
 //
 //   - ErrRefused, by errors.Is: this call has no effect.
 //   - ErrOutcomeUnknown, by errors.Is: ctx ended, or DefaultTimeout passed if it
@@ -97,6 +100,9 @@ type call struct {
 	isUncertain      bool
 	lastAttemptStart time.Duration
 	lastError        error
+	// isThrottled is set if an attempt of this round was refused with retry_after_ms.
+	isThrottled     bool
+	throttleBackoff time.Duration
 	// denialError is set once an attempt has been denied. No attempt starts after that.
 	denialError error
 }
@@ -117,6 +123,11 @@ func (c *call) run() (*holdfastv1.ApplyResponse, error) {
 	for c.ctx.Err() == nil {
 		changed := c.client.pool.getChangeSignal()
 		if len(c.pending) == 0 {
+			if c.isThrottled && c.client.pool.ctx.Err() == nil {
+				_ = wait.Sleep(c.ctx, c.throttleBackoff+mathrand.N(c.throttleBackoff))
+				c.isThrottled, c.failed = false, nil
+				continue
+			}
 			if !c.startNextAttempt() {
 				if !c.isUncertain || c.client.pool.ctx.Err() != nil {
 					return nil, c.newError(nil)
@@ -224,6 +235,9 @@ func (c *call) recordResult(source *endpoint, result *attemptResult) (isDone boo
 		c.denialError = result.err
 	case outcomeOverloaded: // Every controller relays to the same leader, so the round ends.
 		c.failed = slices.Clone(c.client.pool.getEndpoints())
+		if delay := time.Duration(findRefusal(result.err).GetRetryAfterMs()) * time.Millisecond; delay > 0 {
+			c.isThrottled, c.throttleBackoff = true, min(max(2*c.throttleBackoff, delay), maximumThrottleBackoff/2)
+		}
 	}
 	// After a denial, the pending attempts decide whether the outcome is known.
 	if c.denialError == nil || len(c.pending) > 0 {

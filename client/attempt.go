@@ -80,7 +80,7 @@ func (a *attempt) finish(result attemptResult, leaderAddress string) {
 	case a.isAbandoned.Load():
 		return
 	case result.outcome == outcomeFinal:
-		owner.latency.addSample(now - a.start)
+		owner.latency.addSample(a.start, now)
 		if result.err == nil {
 			owner.recordSuccess(a.target, leaderAddress)
 		}

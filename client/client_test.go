@@ -128,6 +128,27 @@ func TestOverloadRefusalIsNotRetried(t *testing.T) {
 	assert.Len(t, cluster.getAttempts(), 1)
 }
 
+func TestThrottledCallBacksOffUntilItSucceeds(t *testing.T) {
+	const retryAfter = 50 * time.Millisecond
+	cluster := startFakeCluster(t, 3)
+	detail, err := connect.NewErrorDetail(&holdfastv1.Refused{Reason: "overloaded", RetryAfterMs: uint32(retryAfter.Milliseconds())})
+	require.NoError(t, err)
+	var remainingRefusals atomic.Int32
+	remainingRefusals.Store(3)
+	cluster.setBehavior(func(context.Context) error {
+		if remainingRefusals.Add(-1) < 0 {
+			return nil
+		}
+		refusal := connect.NewError(connect.CodeUnavailable, errors.New("throttled"))
+		refusal.AddDetail(detail)
+		return refusal
+	})
+	connected, started := cluster.newClient(t, true), time.Now()
+	require.NoError(t, applyWithTimeout(t, connected, 20*time.Second))
+	assert.Len(t, cluster.getAttempts(), 4)
+	assert.GreaterOrEqual(t, time.Since(started), (1+2+4)*retryAfter)
+}
+
 func TestUntrustedCertificateIsRefusedWithCause(t *testing.T) {
 	cluster := startFakeCluster(t, 1)
 	otherAuthority, err := pki.NewAuthority()

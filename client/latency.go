@@ -16,9 +16,16 @@ const (
 
 // latencyEstimator is an exponentially weighted mean of attempt latencies.
 // Concurrent updates may lose a sample, which is harmless.
-type latencyEstimator struct{ mean atomic.Int64 }
+type latencyEstimator struct{ mean, latestStart atomic.Int64 }
 
-func (l *latencyEstimator) addSample(latency time.Duration) {
+// addSample ignores an attempt that a much later one has overtaken. It waited in
+// its tenant's queue, and must not lengthen the send interval of other tenants.
+func (l *latencyEstimator) addSample(start, end time.Duration) {
+	latency, latestStart := end-start, time.Duration(l.latestStart.Load())
+	if start < latestStart-minimumHedgeDelay {
+		return
+	}
+	l.latestStart.Store(int64(max(start, latestStart)))
 	mean := l.mean.Load()
 	l.mean.Store(mean + (int64(min(latency, maximumLatencySample))-mean)/32)
 }

@@ -69,15 +69,24 @@ func classifyAttempt(err error) attemptOutcome {
 	case connect.CodeOutOfRange:
 		return outcomeExpired
 	case connect.CodeUnavailable:
-		for _, detail := range wireError.Details() {
-			value, _ := detail.Value() // A detail that does not decode is not a refusal.
-			if refused, ok := value.(*holdfastv1.Refused); ok {
-				if refused.GetReason() == "overloaded" {
-					return outcomeOverloaded
-				}
-				return outcomeRefused
-			}
+		if refused := findRefusal(err); refused.GetReason() == "overloaded" {
+			return outcomeOverloaded
+		} else if refused != nil {
+			return outcomeRefused
 		}
 	}
 	return outcomeUnknown
+}
+
+// findRefusal returns the Refused detail of err, or nil.
+func findRefusal(err error) *holdfastv1.Refused {
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range failure.Details() {
+			value, _ := detail.Value() // A detail that does not decode is not a refusal.
+			if refused, ok := value.(*holdfastv1.Refused); ok {
+				return refused
+			}
+		}
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -19,8 +20,10 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -176,7 +179,7 @@ func (o *operator) importBatch(ctx context.Context, batch []intentfile.Item, rec
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	response, err := o.applyItems(client.NewApplyRequest(), batch)
+	response, err := o.applyDespiteOverload(ctx, batch)
 	switch {
 	case err == nil:
 		recordBatch(response.GetVersion(), len(batch))
@@ -186,6 +189,20 @@ func (o *operator) importBatch(ctx context.Context, batch []intentfile.Item, rec
 		}
 	}
 	return err
+}
+
+// applyDespiteOverload repeats batch, for up to --timeout, while the controllers refuse it as overloaded.
+func (o *operator) applyDespiteOverload(ctx context.Context, batch []intentfile.Item) (*holdfastv1.ApplyResponse, error) {
+	const maximumBackoff = time.Second
+	ctx, cancel := context.WithTimeout(ctx, o.timeout)
+	defer cancel()
+	for backoff := 50 * time.Millisecond; ; backoff = min(2*backoff, maximumBackoff) {
+		response, err := o.applyItems(client.NewApplyRequest(), batch)
+		isOverloaded := errors.Is(err, client.ErrRefused) && apiserver.GetOutcome(err) == apiserver.ReasonOverloaded
+		if !isOverloaded || wait.Sleep(ctx, backoff+rand.N(backoff)) != nil {
+			return response, err
+		}
+	}
 }
 
 func isTerminal(stream any) bool {

@@ -178,6 +178,9 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 	m.advanceHistory(entry)
 	if prepared.IsTransaction() && outcome.Result.Error == nil && !outcome.Result.Duplicate {
 		m.transactionCount.Add(1)
+		if len(outcome.Changes) > 0 {
+			m.traffic.CountTransaction(outcome.Changes[0].GetTenant(), len(outcome.Changes))
+		}
 		switch {
 		case outcome.UsedSpeculation:
 			m.speculationHitCount.Add(1)

@@ -64,7 +64,7 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 		for _, call := range message.Calls {
 			if transaction, err := s.admitCall(ctx, caller, call, queue); err != nil {
 				queue.addResult(call.CallId, 0, err)
-			} else {
+			} else if s.admitTransaction(transaction) {
 				commits = append(commits, transaction)
 			}
 		}
@@ -81,7 +81,7 @@ func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, 
 	}
 	endCall := func(err error) {
 		share.Release()
-		s.metrics.CountCall(api.IntentServiceApplyProcedure, apiserver.GetOutcome(err))
+		s.metrics.CountCall(api.IntentServiceApplyProcedure, getApplyOutcome(err))
 	}
 	switch callID := call.CallId; {
 	case hasUnknownFields(call):
@@ -148,18 +148,22 @@ func (q *resultQueue) reserveResults(count int) {
 // addResult does not block.
 func (q *resultQueue) addResult(callID, version uint64, err error) {
 	result := &holdfastv1.ApplyResult{CallId: callID, Version: version}
-	if err != nil {
-		failure, _ := errors.AsType[*connect.Error](err)
-		failure = cmp.Or(failure, connect.NewError(connect.CodeUnknown, err))
-		result.Error = &holdfastv1.ApplyError{
-			Code: uint32(failure.Code()), Message: strings.ToValidUTF8(failure.Message(), "\uFFFD"), Refused: apiserver.FindRefusal(err),
-		}
+	if throttled, isThrottled := errors.AsType[*throttleError](err); isThrottled {
+		result.Error = throttled.streamed
+	} else if err != nil {
+		result.Error = newApplyError(err)
 	}
 	q.mutex.Lock()
 	q.results = append(q.results, result)
 	q.reservedCount--
 	q.mutex.Unlock()
 	q.canTake.Signal()
+}
+
+func newApplyError(err error) *holdfastv1.ApplyError {
+	failure, _ := errors.AsType[*connect.Error](err)
+	failure = cmp.Or(failure, connect.NewError(connect.CodeUnknown, err))
+	return &holdfastv1.ApplyError{Code: uint32(failure.Code()), Message: strings.ToValidUTF8(failure.Message(), "\uFFFD"), Refused: apiserver.FindRefusal(err)}
 }
 
 // close announces that reserveResults is not called again.

@@ -28,6 +28,8 @@ type commit struct {
 	// effect, and must not block. Its error is a *connect.Error, and is a refusal
 	// only if no proposal can ever take effect.
 	finish func(version uint64, err error)
+	// charge is set for a transaction.
+	charge tenantCharge
 	// needsTrial makes startTransactions call startAfterTrial.
 	needsTrial bool
 	// blocker, unless it is nil, makes startTransactions call startAfterBlocker.

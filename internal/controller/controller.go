@@ -15,6 +15,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
 	"github.com/nalora-cloud/holdfast/internal/session"
@@ -28,6 +29,7 @@ type controller struct {
 
 	node      *consensus.Node
 	committer *committer
+	scheduler *admission.Scheduler[*commit]
 	machine   *stateMachine
 	hub       *session.Hub
 	api       *apiserver.Server
@@ -41,6 +43,7 @@ type controller struct {
 	history      monitor.History
 	progress     progressTracker
 	callers      callerRegistry
+	owners       ownerCache
 
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}
@@ -85,7 +88,7 @@ func runOnce(ctx context.Context, config Config) error {
 	if c.node == nil {
 		return err
 	}
-	c.committer = newCommitter(c.node.StartProposals)
+	c.committer, c.scheduler = newCommitter(c.node.StartProposals), c.newScheduler()
 	c.hub = session.NewHub(session.Config{
 		DatagramSocket: openDatagramSocket(&config, sockets.agent),
 		Name:           config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
@@ -152,6 +155,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 		startListener("metrics", func() error { return server.Serve(sockets.metrics) })
 	}
 	tasks.Go(func() { c.committer.run(running, c.node.Done()) })
+	tasks.Go(func() { c.scheduler.Run(running) })
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { c.followSuspects(running) })
 	tasks.Go(func() { runPeriodically(running, drainInterval, c.giveUpDrainedLeadership) })

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -25,16 +26,12 @@ func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfast
 	if call.Msg.DryRun {
 		return s.runDry(ctx, call.Msg)
 	}
-	waiter := make(commitWaiter, 1)
-	transaction, err := s.prepareTransaction(ctx, call.Msg, waiter.finish)
-	if err != nil {
-		return nil, err
-	}
-	call.Msg.Operations = nil // Only the encoded command has to stay in memory.
-	apiserver.FinishDecoding(ctx)
-	version, err := waiter.waitForCommit(transaction, s.startTransactions)
-	s.config.FlushAuditLog()
-	if err != nil {
+	requestBytes := call.Msg.SizeVT()
+	version, err := s.commitTransaction(ctx, call.Msg)
+	if throttled, isThrottled := errors.AsType[*throttleError](err); isThrottled {
+		apiserver.DelayRefusal(ctx, requestBytes)
+		return nil, throttled.newRefusal()
+	} else if err != nil {
 		return nil, err
 	}
 	response := connect.NewResponse(&holdfastv1.ApplyResponse{Version: version})
@@ -44,23 +41,42 @@ func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfast
 	return response, nil
 }
 
+// commitTransaction consumes the operations of request.
+func (s intentService) commitTransaction(ctx context.Context, request *holdfastv1.ApplyRequest) (version uint64, err error) {
+	waiter := make(commitWaiter, 1)
+	transaction, err := s.prepareTransaction(ctx, request, waiter.finish)
+	request.Operations = nil // Only the encoded command has to stay in memory.
+	if err != nil {
+		return 0, err
+	}
+	apiserver.FinishDecoding(ctx)
+	defer s.config.FlushAuditLog()
+	return waiter.waitForCommit(transaction, s.submitTransactions)
+}
+
 // prepareTransaction validates request and returns its commit, whose outcome is
 // audited and then passed to finish. Apply and ApplyStream share it.
 func (s intentService) prepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, finish func(uint64, error)) (*commit, error) {
-	started := time.Now()
+	started, charge := time.Now(), s.attributeRequest(ctx, request)
+	if s.scheduler.IsFull(charge.key) {
+		return nil, charge.refusal
+	}
 	if request.RequestId == "" {
 		request.RequestId = rand.Text()
 	}
 	if request.IssuedAt == nil {
 		request.IssuedAt = timestamppb.New(started)
 	}
-	command, err := s.encodeTransaction(request)
+	command, operationCount, err := s.encodeTransaction(request)
 	if err != nil {
 		return nil, err
 	}
+	charge.cost.OperationCount, charge.cost.ByteCount = operationCount, len(command)
 	requestID, operations := request.RequestId, describeOperations(request.Operations)
-	return &commit{ctx: ctx, command: command, requestID: requestID, needsTrial: s.needsTrial(request), blocker: s.machine.findBlocker(request), finish: func(version uint64, err error) {
-		s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
+	return &commit{ctx: ctx, command: command, requestID: requestID, charge: charge, needsTrial: s.needsTrial(request), blocker: s.machine.findBlocker(request), finish: func(version uint64, err error) {
+		if _, isThrottled := errors.AsType[*throttleError](err); !isThrottled {
+			s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
+		}
 		if err == nil {
 			s.metrics.ObserveApply(time.Since(started))
 		}
@@ -69,19 +85,20 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 }
 
 // encodeTransaction returns the command for request, unless request is invalid or too large in every state.
-func (s intentService) encodeTransaction(request *holdfastv1.ApplyRequest) ([]byte, error) {
-	command, err := intent.NewTransactionCommand(request).MarshalVT()
+func (s intentService) encodeTransaction(request *holdfastv1.ApplyRequest) (command []byte, operationCount int, err error) {
+	command, err = intent.NewTransactionCommand(request).MarshalVT()
 	if err != nil {
-		return nil, connect.NewError(connect.CodeInternal, err)
+		return nil, 0, connect.NewError(connect.CodeInternal, err)
 	}
 	// The request is the command's only field.
 	if err := checkUnknownFields(command[len(command)-request.SizeVT():]); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	if err := intent.CheckProposal(request, s.machine.settings.Load()); err != nil {
-		return nil, convertError(err)
+	operationCount, err = intent.CheckProposal(request, s.machine.settings.Load())
+	if err != nil {
+		return nil, 0, convertError(err)
 	}
-	return command, nil
+	return command, operationCount, nil
 }
 
 // getLeaderHint returns the leader's API address if another controller leads.
@@ -93,7 +110,7 @@ func (s intentService) getLeaderHint() string {
 }
 
 func (s intentService) runDry(ctx context.Context, request *holdfastv1.ApplyRequest) (*connect.Response[holdfastv1.ApplyResponse], error) {
-	if _, err := s.encodeTransaction(request); err != nil {
+	if _, _, err := s.encodeTransaction(request); err != nil {
 		return nil, err
 	}
 	snapshot, err := s.readSnapshot(ctx)

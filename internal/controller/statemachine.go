@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/session"
@@ -26,6 +27,7 @@ type stateMachine struct {
 	speculationHitCount, speculationMissCount atomic.Uint64
 	// uploadCount is the length of uploads.
 	uploadCount atomic.Int32
+	traffic     admission.Traffic
 	// withdrawals tells a wait which switches held a resource before it moved or was deleted.
 	withdrawals view.WithdrawalLog
 

@@ -21,6 +21,7 @@ const (
 	// resourceWork is the work of reading or writing one resource, apart from its entries.
 	resourceWork      = 4
 	smallResourceWork = 48
+	typicalPortWork   = 17
 	budgetAdvice      = "; split the transaction or raise the budget"
 )
 
@@ -40,7 +41,6 @@ func countWork(form Resource) int {
 
 // EstimateWork returns the work of a put that replaces an equal resource, or of the deletion of a typical port.
 func EstimateWork(source *holdfastv1.Operation) int {
-	const typicalPortWork = 17
 	var p parser
 	return cmp.Or(2*countWork(p.parseOperation(source).New), typicalPortWork)
 }
@@ -54,16 +54,17 @@ func newBudgetError(budget *quotaDefinition, value, limit int) *Error {
 func IsBudgetError(err error) bool { return err != nil && strings.Contains(err.Error(), budgetAdvice) }
 
 // CheckProposal is CheckRequest together with the part of BudgetWork that needs no state.
-func CheckProposal(request *holdfastv1.ApplyRequest, settings *Settings) error {
+// operationCount is the number of typical operations that have as much work as request.
+func CheckProposal(request *holdfastv1.ApplyRequest, settings *Settings) (operationCount int, err error) {
 	var p parser
 	p.parseRequest(request, nil)
 	if p.err != nil {
-		return p.err
+		return 0, p.err
 	}
 	if limit := settings.getLimit("", budgetWork); p.work > limit {
-		return newBudgetError(budgetWork, p.work, limit)
+		return 0, newBudgetError(budgetWork, p.work, limit)
 	}
-	return nil
+	return max(len(request.Operations), p.work/typicalPortWork), nil
 }
 
 // enforcement is the state of the rules that FeatureVersion2 adds: budgets, quotas and usable addresses.

@@ -52,7 +52,8 @@ func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
 	state := intent.NewState()
 	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets()))
 	requireExhausted(t, state, `transaction_work "78520500": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
-	require.True(t, intent.IsBudgetError(intent.CheckProposal(intenttest.NewRequest(tenant.PutPorts(0, 1500)...), state.Peek().GetSettings())))
+	_, proposalError := intent.CheckProposal(intenttest.NewRequest(tenant.PutPorts(0, 1500)...), state.Peek().GetSettings())
+	require.True(t, intent.IsBudgetError(proposalError))
 
 	for batch := range slices.Chunk(tenant.PutPorts(0, 59), 10) {
 		applyInBatches(t, state, batch)

@@ -167,8 +167,12 @@ func decodeResource(kind Kind, id string, stored []byte) Resource {
 // decodeInto overwrites resource, and may reuse the memory of its lists.
 func decodeInto(resource Resource, id string, stored []byte) {
 	d := decoder{remaining: stored}
-	*resource.GetMetadata() = Metadata{id, d.readVarint(), d.readNumber(), d.readNumber()}
+	*resource.GetMetadata() = d.readMetadata(id)
 	resource.decode(&d)
+}
+
+func (d *decoder) readMetadata(id string) Metadata {
+	return Metadata{id, d.readVarint(), d.readNumber(), d.readNumber()}
 }
 
 func (h *Hypervisor) encode(e *encoder) { e.writeIP(h.TunnelIP) }

@@ -355,7 +355,10 @@ func (x *ApplyError) GetRefused() *Refused {
 type Refused struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of no_majority, overloaded, not_ready and shutting_down.
-	Reason        string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Set if the transaction's tenant is above its share of the cluster. Other
+	// tenants are served, and another controller would refuse it too.
+	RetryAfterMs  uint32 `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +398,13 @@ func (x *Refused) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Refused) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 type ResourceChange struct {
@@ -908,9 +918,10 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"ApplyError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12.\n" +
-	"\arefused\x18\x03 \x01(\v2\x14.holdfast.v1.RefusedR\arefused\"!\n" +
+	"\arefused\x18\x03 \x01(\v2\x14.holdfast.v1.RefusedR\arefused\"G\n" +
 	"\aRefused\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\"L\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"L\n" +
 	"\x0eResourceChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +

@@ -55,6 +55,24 @@ func ReserveResponse(ctx context.Context, byteCount int) error {
 	return getCall(ctx).responseShare.reserve(usage{byteCount: int64(byteCount)})
 }
 
+// DelayRefusal slows a client that repeats a refused request at once, and the refusal of a request
+// above smallReservationBytes in any case. The call must not hold its request any more: it gives up
+// its share of the Pool, which other calls of the same identity need.
+func DelayRefusal(ctx context.Context, requestBytes int) {
+	c := getCall(ctx)
+	c.finishDecoding()
+	defer c.server.pendingRejectionCount.Add(-1)
+	if c.server.pendingRejectionCount.Add(1) > maxPendingRejections {
+		return
+	}
+	c.requestShare.Release()
+	if requestBytes > smallReservationBytes {
+		time.Sleep(rejectionDelay)
+	} else {
+		c.server.paceRejection()
+	}
+}
+
 func (c *call) finishDecoding() {
 	if c.leaveDecodeGate != nil {
 		c.leaveDecodeGate()

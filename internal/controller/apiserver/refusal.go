@@ -19,8 +19,13 @@ const (
 
 // NewRefusal returns the error of an attempt that can never take effect.
 func NewRefusal(reason string, cause error) *connect.Error {
-	refusal := connect.NewError(connect.CodeUnavailable, cause)
-	detail, _ := connect.NewErrorDetail(&holdfastv1.Refused{Reason: reason}) // A constant ASCII string always marshals.
+	return NewDetailedRefusal(connect.CodeUnavailable, cause, &holdfastv1.Refused{Reason: reason})
+}
+
+// NewDetailedRefusal is NewRefusal with any code and detail.
+func NewDetailedRefusal(code connect.Code, cause error, refused *holdfastv1.Refused) *connect.Error {
+	refusal := connect.NewError(code, cause)
+	detail, _ := connect.NewErrorDetail(refused) // A constant ASCII string always marshals.
 	refusal.AddDetail(detail)
 	return refusal
 }

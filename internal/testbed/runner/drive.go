@@ -12,9 +12,11 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/checker"
 	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/load"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -71,6 +73,10 @@ func (r *run) driveLoad(ctx context.Context) error {
 		calls := generator.Run(callContext, schedule, r.toRecordTime(r.loadInterval.Start), loadContext.Done())
 		r.evidence.Calls = append(r.evidence.Calls, calls...)
 	})
+	var floodCalls []history.Call
+	if r.workload.Flood != nil {
+		group.Go(func() { floodCalls = load.RunFlood(callContext, pool, r.workload.Flood, r.Seed, loadContext.Done()) })
+	}
 	if !r.Scenario.Idle {
 		group.Go(func() { r.runProbes(loadContext, sampler) })
 	}
@@ -92,6 +98,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 		return err
 	}
 
+	r.addFloodCalls(floodCalls)
 	r.recordUsage(before, after)
 	if r.report.DriverStallMs = report.ToMilliseconds(longestStall); longestStall > stallWarningLimit {
 		r.addWarning(fmt.Sprintf("the driver itself did not run for %v: the machine is overloaded, and the latencies include that", longestStall.Round(time.Millisecond)))
@@ -106,6 +113,15 @@ func (r *run) driveLoad(ctx context.Context) error {
 		r.report.AddViolation(checker.Violation{Promise: "P2", Kind: kindIdleWrite, Message: message})
 	}
 	return context.Cause(ctx)
+}
+
+// addFloodCalls keeps the calls after the setup parallel to the workload's changes.
+func (r *run) addFloodCalls(calls []history.Call) {
+	if len(calls) > 0 {
+		sent := r.workload.Changes[:len(r.evidence.Calls)-r.setupCount]
+		r.workload.Changes = append(sent, slices.Repeat([]workload.Change{{Bulk: true}}, len(calls))...)
+		r.evidence.Calls = append(r.evidence.Calls, calls...)
+	}
 }
 
 // addExternalEvents adds the faults that the polls detected, and those in FaultLog.

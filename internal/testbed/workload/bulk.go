@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -22,10 +23,32 @@ const (
 	BulkTenant BulkLoad = "tenant"
 	// BulkTransaction migrates the ports of 2,000 small tenants in one transaction every 5 s.
 	BulkTransaction BulkLoad = "transaction"
+	// BulkFlood migrates one tenant's ports singly, from 10,000 callers that never pause.
+	BulkFlood BulkLoad = "flood"
+	// BulkLargeFlood migrates 5,000 of one tenant's ports per transaction, from 16 callers that never pause.
+	BulkLargeFlood BulkLoad = "large-flood"
 )
 
 // BulkLoads lists the valid values.
-var BulkLoads = []BulkLoad{BulkBoth, BulkTenant, BulkTransaction}
+var BulkLoads = []BulkLoad{BulkBoth, BulkTenant, BulkTransaction, BulkFlood, BulkLargeFlood}
+
+// Flood is a closed loop, so its transactions are generated during the run. They commute with all Changes.
+type Flood struct {
+	CallerCount int
+
+	operationCount, hypervisorCount int
+	owner                           tenant
+}
+
+// GenerateOperations returns one transaction. It may be called concurrently.
+func (f *Flood) GenerateOperations(random *rand.Rand) []*holdfastv1.Operation {
+	operations, first := make([]*holdfastv1.Operation, f.operationCount), random.IntN(bulkPortCount)
+	for index := range operations {
+		operations[index] = f.owner.newPortPut((first + index) % bulkPortCount)
+		operations[index].GetPut().GetPort().Hypervisor = FormatHypervisor(random.IntN(f.hypervisorCount))
+	}
+	return operations
+}
 
 func (g *generator) addBulkLoad(result *Workload, options Options, rate int) {
 	tenantCount, networkCount := 1, 4
@@ -36,6 +59,14 @@ func (g *generator) addBulkLoad(result *Workload, options Options, rate int) {
 	for index := range tenants {
 		tenants[index] = g.newTenant("bulk"+strconv.Itoa(index), size, networkCount)
 		result.Initial = tenants[index].appendInitial(result.Initial)
+	}
+	switch options.BulkLoad {
+	case BulkFlood:
+		result.Flood = &Flood{CallerCount: bulkPortCount, operationCount: 1, owner: tenants[0], hypervisorCount: g.hypervisorCount}
+		return
+	case BulkLargeFlood:
+		result.Flood = &Flood{CallerCount: 16, operationCount: bulkPortCount / 2, owner: tenants[0], hypervisorCount: g.hypervisorCount}
+		return
 	}
 	migrate := func(index int) *holdfastv1.Operation {
 		owner := &tenants[index/size]

@@ -57,7 +57,7 @@ func ReadDirectory(directory string) (*Workload, error) {
 	}
 	sortChanges(changes)
 	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
-	return &Workload{initial, changes, faults}, nil
+	return &Workload{Initial: initial, Changes: changes, Faults: faults}, nil
 }
 
 func readLines[T any](path string, parse func([]byte) (T, error)) ([]T, error) {

@@ -17,6 +17,8 @@ type Workload struct {
 	// Changes and Faults are in ascending order of At.
 	Changes []Change
 	Faults  []Fault
+	// Flood is nil unless Options.BulkLoad is a flood. Replay files leave it out.
+	Flood *Flood
 }
 
 // Change is one transaction.

@@ -1,0 +1,42 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/history"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+)
+
+// floodStartRate is the operations per second at which the callers of a flood start: ten times a cluster's capacity.
+const floodStartRate = 250_000
+
+// RunFlood has each caller of flood send one transaction after another, until
+// stop is closed. It returns the calls once all have returned. Ending ctx abandons them.
+func RunFlood(ctx context.Context, applier Applier, flood *workload.Flood, seed uint64, stop <-chan struct{}) []history.Call {
+	g := &Generator{applier: applier, attemptSlots: make(chan struct{}, flood.CallerCount), retrySlots: make(chan struct{}, flood.CallerCount)}
+	calls := make([][]history.Call, flood.CallerCount)
+	var callers sync.WaitGroup
+	start := time.Now()
+	for index := range calls {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / floodStartRate)))
+		callers.Go(func() {
+			random := rand.New(rand.NewPCG(seed, uint64(index)))
+			for ctx.Err() == nil {
+				select {
+				case <-stop:
+					return
+				default:
+				}
+				call := history.Call{Operations: flood.GenerateOperations(random), Scheduled: history.Now()}
+				g.sendCall(ctx, &call)
+				calls[index] = append(calls[index], call)
+			}
+		})
+	}
+	callers.Wait()
+	return slices.Concat(calls...)
+}
