@@ -1,0 +1,184 @@
+package audit
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/release"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
+)
+
+var (
+	runsAll         = flag.Bool("all", false, "run every schedule, not only the short one")
+	firstSeed       = flag.Uint64("seed", 1, "first seed of the order, targets and lengths of the faults")
+	seedCount       = flag.Uint64("seeds", 1, "number of seeds for each schedule")
+	leastDuration   = flag.Duration("duration", 0, "repeat each schedule's faults for this long")
+	writeRate       = flag.Int("rate", 200, "writes per second through the Go client")
+	outputDirectory = flag.String("output-directory", "", "absolute path at which the clusters' data and logs are kept")
+	isolates        = flag.Bool("isolate", false, "enter a private network namespace; set for the child process of a schedule with an underlay")
+)
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if *isolates && !underlay.IsIsolated() {
+		fmt.Fprintln(os.Stderr, underlay.Isolate())
+		os.Exit(1)
+	}
+	clustertest.Main(m)
+}
+
+type faultStep struct {
+	name   string
+	inject func(*run)
+}
+
+type schedule struct {
+	name    string
+	options cluster.Options
+	// underlay, if set, gives each controller a network namespace.
+	underlay *underlay.Conditions
+	// startsReleased starts every process on the previous release.
+	startsReleased bool
+	faults         []faultStep
+}
+
+var (
+	twoOldDisks = faultStep{"two old disks hide the intact copy", hideIntactCopy(2, true, false)}
+
+	shortSchedule = schedule{name: "short", faults: []faultStep{
+		{"pause successive leaders", pauseSuccessiveLeaders}, {"kill a majority", killMajority}, {"restart agents", restartAgents}, twoOldDisks,
+	}}
+	packetFaults = []faultStep{
+		{"delay packets", degrade(delayPackets)}, {"drop some packets", degrade(dropSomePackets)}, {"drop large packets", degrade(dropLargePackets)},
+		{"drop all packets", degrade(dropAllPackets)}, {"drop half of the agents", degrade(dropHalfOfAgents)}, {"flap a link", flapLink},
+		{"kill the leader", killLeader}, {"pause the leader", pauseLeader},
+	}
+	unsyncedWritesAreLost = cluster.DiskOptions{LosesUnsyncedWrites: true}
+
+	longSchedules = []schedule{
+		{name: "processes", faults: []faultStep{
+			{"kill the leader", killLeader}, {"pause the leader", pauseLeader}, {"kill a minority", killMinority}, {"pause a minority", pauseMinority},
+			{"restart each", restartEach}, {"pause a majority", pauseMajority}, {"kill all", killAll},
+			{"pause agents during a failover", pauseAgentsDuringFailover}, {"restart agents without controllers", restartAgentsWithoutControllers},
+		}},
+		{name: "partitions", options: cluster.Options{ProxyPeers: true}, faults: []faultStep{
+			{"isolate the leader", isolateLeader}, {"block inbound", blockInbound}, {"block outbound", blockOutbound},
+			{"partition the leader with one", partitionLeaderWithOne}, {"cut the leader from most", cutLeaderFromMost}, {"cut the leader from two", cutLeaderFromTwo},
+			{"partition without a majority", partitionWithoutMajority}, {"kill the leader of a lagging follower", killLeaderOfLaggingFollower},
+		}},
+		{name: "disks", options: cluster.Options{Disk: unsyncedWritesAreLost}, faults: []faultStep{
+			{"wipe a disk", wipeDisk}, {"corrupt a disk", corruptDisk}, {"restore a minority", restoreMinority},
+			{"cut the power", cutPower}, {"cut the power and lose one", cutPowerAndLoseOne}, {"restore all but one", restoreAllButOne},
+			{"two old disks without a reboot", hideIntactCopy(2, false, false)}, {"an old disk with its runtime directory", hideIntactCopy(1, false, true)},
+			{"resume after a reboot", resumeAfterReboot},
+		}},
+		{name: "three-voters", options: cluster.Options{VoterCount: 3, Disk: unsyncedWritesAreLost}, faults: []faultStep{
+			{"kill the leader", killLeader}, {"pause a majority", pauseMajority}, {"wipe a disk", wipeDisk}, {"restore a minority", restoreMinority},
+			{"cut the power", cutPower}, {"restore all but one", restoreAllButOne}, {"resume after a reboot", resumeAfterReboot},
+			{"restore a former sole voter", restoreFormerSoleVoter},
+		}},
+		{name: "members", faults: []faultStep{
+			{"restore a removed member", restoreRemovedMember}, {"restore a former sole voter", restoreFormerSoleVoter},
+			{"force a quorum", forceQuorum}, {"kill the leader", killLeader},
+		}},
+		{name: "upgrade", startsReleased: true, faults: []faultStep{{"upgrade", upgradeWithFaults}}},
+		{name: "degraded", options: cluster.Options{InterceptSyncs: true}, faults: []faultStep{
+			{"slow disk", degrade(slowDisk)}, {"stalled disk", degrade(stallDisk)}, {"starve", degrade(starve)}, {"exceed the limits", exceedLimits},
+		}},
+		{name: "links", underlay: &underlay.Conditions{}, faults: packetFaults},
+		{name: "packet-loss", underlay: &underlay.Conditions{LossPercent: 0.5}, faults: packetFaults},
+	}
+)
+
+func TestPromises(t *testing.T) {
+	schedules := []schedule{shortSchedule}
+	if *runsAll {
+		schedules = append(schedules, longSchedules...)
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		for _, s := range schedules {
+			t.Run(fmt.Sprintf("%s-%d", s.name, seed), func(t *testing.T) {
+				clustertest.RunInParallel(t)
+				if s.underlay != nil && !underlay.IsIsolated() {
+					runInNamespace(t, seed)
+					return
+				}
+				r, result := runSchedule(t, s, seed)
+				for _, check := range slices.Sorted(maps.Keys(result.violations)) {
+					messages := result.violations[check]
+					t.Errorf("%s: %d violations, the first:\n%s", check, len(messages), strings.Join(messages[:min(3, len(messages))], "\n"))
+				}
+				if !t.Failed() && s.name == shortSchedule.name {
+					checkThatEachCheckCanFail(t, &r.record)
+				}
+			})
+		}
+	}
+}
+
+// The first release lets two old disks outvote the absent intact copy.
+func TestFirstReleaseLosesWritesOnTwoOldDisks(t *testing.T) {
+	if !*runsAll {
+		t.Skip("needs -all: the switches never converge, so the run waits for its timeouts")
+	}
+	clustertest.RunInParallel(t)
+	_, result := runSchedule(t, schedule{startsReleased: true, faults: []faultStep{twoOldDisks}}, *firstSeed)
+	t.Log("violated:", slices.Sorted(maps.Keys(result.violations)))
+	assert.Contains(t, result.violations, "P1 write is kept")
+	assert.Contains(t, result.violations, "P5 no answer without a majority")
+}
+
+func runSchedule(t *testing.T, s schedule, seed uint64) (*run, *verdict) {
+	if s.startsReleased {
+		s.options.Binary = release.GetBinary(t)
+	}
+	if s.underlay != nil {
+		var err error
+		s.options.Underlay, err = underlay.Build(5, *s.underlay)
+		require.NoError(t, err)
+	}
+	faults := slices.Clone(s.faults)
+	rand.New(rand.NewPCG(seed, 1)).Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+	r := startRun(t, s.options, seed)
+	r.recordFaults(faults, *leastDuration)
+	result := checkRecord(&r.record)
+	for _, failure := range r.failures {
+		result.report("documented procedure works", "%s", failure)
+	}
+	length := r.getTime()
+	t.Logf("RESULT %s: %d violated checks; %d writes, %d acknowledged, %d reads, %d tables, %d waits, %d new epochs, %d timed refusals; "+
+		"slowest delivery %v, refusal %v, write beside over-limit requests %v; longest silence %v; stalled for %v of %v",
+		t.Name(), len(result.violations), len(r.record.writes), result.acknowledgedCount, len(r.record.reads), len(r.record.tables), result.waitCount, result.epochCount, result.refusalCount,
+		roundDuration(result.slowestDelivery), roundDuration(result.slowestRefusal), roundDuration(result.slowestOverloaded), roundDuration(result.longestSilence),
+		roundDuration(length-r.record.getRunTime(0, length)), roundDuration(length))
+	assert.NotEmpty(t, r.record.reads)
+	assert.NotEmpty(t, r.record.tables)
+	assert.Positive(t, result.waitCount)
+	return r, result
+}
+
+func roundDuration(duration time.Duration) time.Duration { return duration.Round(time.Millisecond) }
+
+// runInNamespace runs the calling subtest in a child process, because an underlay takes over the process's network.
+func runInNamespace(t *testing.T, seed uint64) {
+	require.NoError(t, underlay.CheckAvailable())
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$", "-all", "-isolate",
+		fmt.Sprint("-seed=", seed), fmt.Sprint("-duration=", *leastDuration), fmt.Sprint("-rate=", *writeRate), "-output-directory="+*outputDirectory)
+	command.Env = append(os.Environ(), clustertest.GetBinaryVariable(t))
+	output, err := command.CombinedOutput()
+	t.Logf("%s", output)
+	require.NoError(t, err)
+}

@@ -1,0 +1,79 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func cloneRecord(original *record) *record {
+	r := *original
+	r.writes = nil
+	for _, w := range original.writes {
+		copied := *w
+		copied.attempts = slices.Clone(w.attempts)
+		r.writes = append(r.writes, &copied)
+	}
+	for hypervisor := range r.samples {
+		r.samples[hypervisor] = slices.Clone(r.samples[hypervisor])
+	}
+	r.reads, r.tables = slices.Clone(r.reads), slices.Clone(r.tables)
+	r.finalMarkers, r.finalPorts = maps.Clone(r.finalMarkers), maps.Clone(r.finalPorts)
+	return &r
+}
+
+// checkThatEachCheckCanFail corrupts a real record without violations once for each check.
+func checkThatEachCheckCanFail(t *testing.T, original *record) {
+	const busy, idle = 0, 5
+	getLastWrite := func(r *record) *write { writes := buildModel(r.writes).writes; return writes[len(writes)-1] }
+	getLastSample := func(r *record, hypervisor int) *sample { return &r.samples[hypervisor][len(r.samples[hypervisor])-1] }
+	findRefusal := func(r *record) *write {
+		index := slices.IndexFunc(r.majorityLosses, func(loss majorityLoss) bool { return len(loss.responsive) > 0 })
+		loss := r.majorityLosses[index]
+		return r.writes[slices.IndexFunc(r.writes, func(w *write) bool {
+			first := w.attempts[0]
+			return first.target == loss.responsive[0] && first.sent > loss.start+refusalBound && first.sent < loss.end-refusalBound
+		})]
+	}
+	// revertLastSample makes the busy switch show its first version long after the load.
+	revertLastSample := func(r *record) {
+		last := *getLastSample(r, busy)
+		reverted := last
+		reverted.requested, reverted.Version = last.requested+time.Minute, 1
+		r.samples[busy] = append(r.samples[busy], reverted, last)
+	}
+	for check, corrupt := range map[string]func(*record){
+		"P1 valid write is settled":    func(r *record) { r.writes[0].attempts = []call{{}} },
+		"P1 write is kept":             func(r *record) { delete(r.finalMarkers, getLastWrite(r).sequence) },
+		"P1 final intent":              func(r *record) { delete(r.finalPorts, 0) },
+		"P1 request applies once":      func(r *record) { getLastWrite(r).repeat = &call{outcome: acknowledged, version: 1} },
+		"P1 versions follow real time": func(r *record) { buildModel(r.writes).writes[0].attempts[0].sent = r.load.end },
+		"P1 read returns its version":  func(r *record) { r.reads[0].value.hypervisor++ },
+		"P1 read is current":           func(r *record) { r.reads[0].sent = r.load.end },
+		"P1 majority accepts writes":   func(r *record) { r.load.end += time.Minute },
+		"P1 change is delivered":       func(r *record) { getLastSample(r, busy).Version = 1 },
+		"P1 delivery within 5 s":       revertLastSample,
+		"P1 wait is truthful":          revertLastSample,
+
+		"P2 changes explain all writes":      func(r *record) { getLastSample(r, idle).Modifies++ },
+		"P2 no identical write":              func(r *record) { getLastSample(r, busy).IdenticalWrites++ },
+		"P2 idle Open vSwitch gets no write": func(r *record) { r.idleWrites = []string{"DELETED"} },
+		"P3 fence only rises":                func(r *record) { getLastSample(r, busy).Epoch = 0 },
+		"P3 batch is of the current epoch":   func(r *record) { getLastSample(r, busy).RejectedBatches++ },
+		"P4 table is that of its version":    func(r *record) { r.tables[0].digest++ },
+		"P4 table is complete":               func(r *record) { getLastSample(r, idle).FlowCount-- },
+		"P4 no false alarm":                  func(r *record) { s := getLastSample(r, busy); s.HoldReason, s.requested = "fork", time.Hour },
+
+		"P5 refused write has no effect":  func(r *record) { r.finalMarkers[findRefusal(r).sequence] = 1 },
+		"P5 no answer without a majority": func(r *record) { findRefusal(r).attempts[0].outcome = acknowledged },
+		"P5 prompt refusal":               func(r *record) { r.stalls = nil; findRefusal(r).attempts[0].returned += 2 * refusalBound },
+		"limits protect other tenants":    func(r *record) { r.overloads = []interval{r.load} },
+	} {
+		r := cloneRecord(original)
+		corrupt(r)
+		assert.Contains(t, checkRecord(r).violations, check)
+	}
+}
