@@ -56,6 +56,8 @@ add it again, restore both, and keep it down. That is the same assumption as a n
 member that is in nobody's `peers`, so I kept the rule, stated it, and made the
 schedule start such a member within the discovery period.
 
+The [independent check](independent-check.md) reversed that: every seed counts again.
+
 ## Withdrawal
 
 "A newer membership without my ID" is not enough by itself. Indexes of two histories

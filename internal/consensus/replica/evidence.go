@@ -53,8 +53,9 @@ func (r *Replica) collectEvidence() evidence {
 	if slices.ContainsFunc(result.reports, (*schema.Report).GetWasStopped) {
 		result.witnesses = Witnesses{}
 	}
+	// A seed whose member this disk saw removed counts too: it may have been added again since.
 	for _, seed := range r.Seeds {
-		if !slices.Contains(r.answeredSeeds, seed) && !slices.Contains(r.state.RetiredSeeds, seed) && !hasPeerAddress(r.newestMembership, seed) {
+		if !slices.Contains(r.answeredSeeds, seed) && !hasPeerAddress(r.newestMembership, seed) {
 			result.silentSeeds = append(result.silentSeeds, seed)
 		}
 	}
@@ -63,17 +64,6 @@ func (r *Replica) collectEvidence() evidence {
 
 func hasPeerAddress(membership *schema.Membership, address string) bool {
 	return slices.ContainsFunc(membership.GetMembers(), func(member *schema.Member) bool { return member.PeerAddress == address })
-}
-
-// retireSeeds records the seeds whose member next removes, so that no recovery waits for them.
-func (r *Replica) retireSeeds(next *schema.Membership) {
-	var retiredSeeds []string
-	for _, seed := range r.Seeds {
-		if !hasPeerAddress(next, seed) && (hasPeerAddress(r.membership, seed) || slices.Contains(r.state.RetiredSeeds, seed)) {
-			retiredSeeds = append(retiredSeeds, seed)
-		}
-	}
-	r.state.RetiredSeeds = retiredSeeds
 }
 
 // ConfirmDisks records an operator's assertion that the disks of this replica, and of

@@ -16,7 +16,6 @@ func (r *Replica) setMembership(membership *schema.Membership) {
 	if membership == nil {
 		return
 	}
-	r.retireSeeds(membership)
 	r.membership, r.voterSets = membership, membership.GetVoterSets()
 	clear(r.peersByID)
 	for _, p := range r.peers {

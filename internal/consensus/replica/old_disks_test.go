@@ -64,6 +64,10 @@ func (s *simulation) addVoter(through, added *simulatedNode) {
 	s.propose(through, &schema.Change{Action: &schema.Change_Add{Add: member}})
 }
 
+func (s *simulation) removeMember(through, removed *simulatedNode) error {
+	return s.waitForOutcome(s.propose(through, &schema.Change{Action: &schema.Change_Remove{Remove: removed.name}}))
+}
+
 // listVoters returns the voters of the leader's membership, or nil unless all its members are healthy.
 func (s *simulation) listVoters() (voters []*simulatedNode) {
 	leader := s.findLeader()
@@ -103,9 +107,12 @@ func (s *oldDiskSchedule) changeMembership(voters []*simulatedNode) bool {
 	case !slices.Contains(voters, n):
 		s.addVoter(leader, n)
 	case n != leader && s.random.IntN(2) == 0:
-		// Just after an election, too few of the remaining voters may have answered.
-		if errors.Is(s.waitForOutcome(s.propose(leader, &schema.Change{Action: &schema.Change_Remove{Remove: n.name}})), ErrInvalidChange) {
-			return true
+		// Just after an election, too few of the remaining voters may have answered. The repeat must succeed.
+		if errors.Is(s.removeMember(leader, n), ErrInvalidChange) {
+			s.runFor(time.Second)
+			if s.removeMember(leader, n) != nil {
+				return false
+			}
 		}
 		s.saveDisks()
 		expectedCount = len(voters) - 1
@@ -147,12 +154,7 @@ func (s *oldDiskSchedule) restoreDisks(voters []*simulatedNode) {
 	}
 	s.mayNeedForce = restoreCount > 0
 	for _, n := range s.nodes {
-		// No disk waits for a member that it has seen removed. If that one was added
-		// again, the guarantee assumes that it can be reached in the discovery period.
-		isRetired := slices.ContainsFunc(s.nodes, func(other *simulatedNode) bool {
-			return slices.Contains(other.disk.state.RetiredSeeds, n.getPeerAddress())
-		})
-		if (n == best && isRetired) || (n != best && s.random.IntN(8) > 0) {
+		if n != best && s.random.IntN(8) > 0 {
 			s.simulation.schedule(s.drawDuration(300*time.Millisecond), n.start)
 		}
 	}
@@ -203,4 +205,40 @@ func TestOldDiskSchedulesCatchOutvoting(t *testing.T) {
 		require.ErrorContains(t, err, "is lost")
 		t.Log(err)
 	}
+}
+
+// Two disks from the time without a voter must wait for it, because it may have been added again.
+func TestOldDisksWaitForARemovedMemberThatIsStillASeed(t *testing.T) {
+	s := newOldDiskSchedule(2, correctRules)
+	s.startAll()
+	defer s.startLoad(40 * time.Millisecond)()
+	require.True(t, s.waitForVoters(3))
+	s.runFor(time.Second)
+	leader := s.findLeader()
+	removed := slices.DeleteFunc(s.listVoters(), func(n *simulatedNode) bool { return n == leader })[0]
+	require.NoError(t, s.removeMember(leader, removed))
+	require.True(t, s.waitForVoters(2))
+	s.runFor(time.Second)
+	restored := s.listVoters()
+	s.saveDisks()
+	s.addVoter(leader, removed)
+	require.True(t, s.waitForVoters(3))
+	s.runFor(time.Second)
+
+	removed.powerOff()
+	for _, n := range restored {
+		n.powerOff()
+		n.disk = s.copies[n][0]
+	}
+	for _, n := range s.nodes {
+		n.powerOff()
+		if n != removed {
+			n.start()
+		}
+	}
+	s.runFor(3 * discoveryPeriod)
+	require.Nil(t, s.findLeader())
+	removed.start()
+	s.runFor(3 * discoveryPeriod)
+	require.False(t, removed.disk.state.IsDiverged)
 }

@@ -203,7 +203,7 @@ func TestPowerCutIsUnattended(t *testing.T) {
 	}
 }
 
-func TestPowerCutDoesNotWaitForARemovedSeed(t *testing.T) {
+func TestReceiptsStandInForARemovedSeed(t *testing.T) {
 	s, leader, followers := startSimulation(t, 1, func(s *simulation) { s.addEmptyNodes(5) })
 	s.propose(leader, &schema.Change{Action: &schema.Change_Remove{Remove: followers[0].name}})
 	require.True(t, s.waitForVoters(4))
@@ -212,6 +212,8 @@ func TestPowerCutDoesNotWaitForARemovedSeed(t *testing.T) {
 		n.powerOff()
 	}
 	startNodes(leader, followers[1], followers[2], followers[3])
+	requireWaiting(t, s, leader, "waiting for peer address "+followers[0].getPeerAddress())
+	s.presentWitnesses(&Witnesses{ExpectedCount: 3, PresentedCount: 2})
 	requireResumed(t, s, leader)
 }
 

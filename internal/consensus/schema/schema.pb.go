@@ -377,9 +377,7 @@ type DiskState struct {
 	// The log has committed entries that the cluster's history lacks. The condition is then LOST.
 	IsDiverged bool `protobuf:"varint,16,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// Logs that peers reported while no leader existed and that end after this one.
-	BetterLogs []*LogEnd `protobuf:"bytes,17,rep,name=better_logs,json=betterLogs,proto3" json:"better_logs,omitempty"`
-	// Configured peer addresses whose member was removed.
-	RetiredSeeds  []string `protobuf:"bytes,18,rep,name=retired_seeds,json=retiredSeeds,proto3" json:"retired_seeds,omitempty"`
+	BetterLogs    []*LogEnd `protobuf:"bytes,17,rep,name=better_logs,json=betterLogs,proto3" json:"better_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,13 +527,6 @@ func (x *DiskState) GetIsDiverged() bool {
 func (x *DiskState) GetBetterLogs() []*LogEnd {
 	if x != nil {
 		return x.BetterLogs
-	}
-	return nil
-}
-
-func (x *DiskState) GetRetiredSeeds() []string {
-	if x != nil {
-		return x.RetiredSeeds
 	}
 	return nil
 }
@@ -2027,7 +2018,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\amembers\x129\n" +
-	"\boutgoing\x18\x03 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\boutgoing\"\x88\x05\n" +
+	"\boutgoing\x18\x03 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\boutgoing\"\xe3\x04\n" +
 	"\tDiskState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -2050,8 +2041,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\vis_diverged\x18\x10 \x01(\bR\n" +
 	"isDiverged\x12>\n" +
 	"\vbetter_logs\x18\x11 \x03(\v2\x1d.holdfast.consensus.v1.LogEndR\n" +
-	"betterLogs\x12#\n" +
-	"\rretired_seeds\x18\x12 \x03(\tR\fretiredSeeds\"F\n" +
+	"betterLogs\"F\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

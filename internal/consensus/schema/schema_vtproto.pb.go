@@ -109,11 +109,6 @@ func (m *DiskState) CloneVT() *DiskState {
 		}
 		r.BetterLogs = tmpContainer
 	}
-	if rhs := m.RetiredSeeds; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RetiredSeeds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -811,15 +806,6 @@ func (this *DiskState) EqualVT(that *DiskState) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
-		}
-	}
-	if len(this.RetiredSeeds) != len(that.RetiredSeeds) {
-		return false
-	}
-	for i, vx := range this.RetiredSeeds {
-		vy := that.RetiredSeeds[i]
-		if vx != vy {
-			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1930,17 +1916,6 @@ func (m *DiskState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.RetiredSeeds) > 0 {
-		for iNdEx := len(m.RetiredSeeds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.RetiredSeeds[iNdEx])
-			copy(dAtA[i:], m.RetiredSeeds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredSeeds[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0x92
-		}
 	}
 	if len(m.BetterLogs) > 0 {
 		for iNdEx := len(m.BetterLogs) - 1; iNdEx >= 0; iNdEx-- {
@@ -3535,12 +3510,6 @@ func (m *DiskState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.RetiredSeeds) > 0 {
-		for _, s := range m.RetiredSeeds {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5008,38 +4977,6 @@ func (m *DiskState) UnmarshalVT(dAtA []byte) error {
 			if err := m.BetterLogs[len(m.BetterLogs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 18:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredSeeds", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RetiredSeeds = append(m.RetiredSeeds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
