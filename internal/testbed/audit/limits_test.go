@@ -58,7 +58,7 @@ func exceedLimits(r *run) {
 				_, err := r.directClients[controller.Index].Apply(ctx, connect.NewRequest(client.NewApplyRequest(operations...)))
 				// A server may close the connection of an upload that it has stopped reading.
 				if code := connect.CodeOf(err); code != connect.CodeResourceExhausted && code != connect.CodeInvalidArgument && code != connect.CodeUnavailable {
-					r.expectSuccess(fmt.Errorf("a request above the limit on %s returned %v", name, err))
+					r.expectSuccess(fmt.Errorf("a request above the limit on %s returned %w", name, err))
 				}
 			})
 		}

@@ -301,7 +301,9 @@ func (r *Report) countFailovers(t *Timeline) {
 // isFalseFailover reports whether a healthy agent gave up a healthy master,
 // other than to rebalance. Leaving and returning to the same master counts too.
 func (t *Timeline) isFalseFailover(snapshot Snapshot) bool {
-	hasStalledMaster := t.hasStall(snapshot.SweptAt, func(stall fault.Event) bool { return stall.Controller == snapshot.PreviousMaster })
+	hasStalledMaster := t.hasStall(snapshot.SweptAt, func(stall fault.Event) bool {
+		return stall.Controller != "" && stall.Controller == snapshot.PreviousMaster
+	})
 	return !snapshot.Upgrade && !hasStalledMaster && !slices.ContainsFunc(t.Events, func(event fault.Event) bool {
 		return getEffectPeriod(event).Contains(snapshot.SweptAt) &&
 			(event.Controller == snapshot.PreviousMaster || slices.Contains(event.Hypervisors, snapshot.Hypervisor))
