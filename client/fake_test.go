@@ -36,6 +36,9 @@ type fakeController struct {
 	behavior atomic.Pointer[applyBehavior]
 	isPaused atomic.Bool
 
+	// routing feeds the controller's WatchRouting streams.
+	routing chan *holdfastv1.Routing
+
 	attemptCount, streamedCount atomic.Int64
 	// streamError, if set, ends a stream when its next message arrives.
 	streamError atomic.Pointer[error]
@@ -59,7 +62,7 @@ func startFakeCluster(t testing.TB, controllerCount int) *fakeCluster {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		listeners = append(listeners, listener)
-		cluster.controllers = append(cluster.controllers, &fakeController{cluster: cluster, member: &holdfastv1.Member{
+		cluster.controllers = append(cluster.controllers, &fakeController{cluster: cluster, routing: make(chan *holdfastv1.Routing), member: &holdfastv1.Member{
 			Name: "controller-" + strconv.Itoa(index), ApiAddress: listener.Addr().String(), Voter: true,
 		}})
 	}
@@ -183,6 +186,9 @@ func (c *fakeController) runStreamedCall(ctx context.Context, call *holdfastv1.A
 }
 
 func (c *fakeController) Get(ctx context.Context, _ *connect.Request[holdfastv1.GetRequest]) (*connect.Response[holdfastv1.GetResponse], error) {
+	if err := c.waitWhilePaused(ctx); err != nil {
+		return nil, err
+	}
 	if behavior := c.behavior.Load(); behavior != nil {
 		return nil, (*behavior)(ctx)
 	}
