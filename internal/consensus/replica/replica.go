@@ -165,6 +165,7 @@ func (r *Replica) Flush() (deadline time.Duration) {
 		r.tickRecovery()
 	}
 	wakeAt := min(r.nextTickAt, r.runDetector(), r.runElectionTimers())
+	r.recordEarlyCheckpoint()
 	r.deliverEntries() // It may requeue proposals.
 	r.dispatchProposals()
 	r.startReadRound(isTick)

@@ -48,6 +48,8 @@ type storageState struct {
 	isMembershipDirty bool
 	// syncLatency is a moving average of the duration of a write.
 	syncLatency time.Duration
+	// earlyCheckpoint includes entries that Raft has not handed over yet.
+	earlyCheckpoint position
 }
 
 // issueWrite persists the current state together with the content of write.
@@ -182,6 +184,10 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 func (r *Replica) RecordCheckpoint(index, term uint64) {
 	r.processReady()
 	if index <= r.state.CheckpointIndex {
+		return
+	}
+	if index > r.committedIndex {
+		r.earlyCheckpoint = position{term, index}
 		return
 	}
 	r.state.CompactedIndex, r.state.CompactedTerm = r.durableState.CheckpointIndex, r.durableState.CheckpointTerm

@@ -189,3 +189,30 @@ func TestResumedMemberDoesNotMakeTheLeaderRepeatAppends(t *testing.T) {
 	s.runFor(5 * time.Millisecond)
 	require.Less(t, toResumed.messageCount, 50)
 }
+
+// Checkpoints then run ahead of the disks, while terms change.
+func TestRandomSchedulesWithSlowDisks(t *testing.T) {
+	runSchedules(t, 100, func(seed uint64) (*simulation, func() error) {
+		s := &schedule{simulation: newSimulation(seed, 5, 0), voterCount: 5}
+		s.hasBlindWitnesses = true
+		s.startWrongVerdicts(seed)
+		return s.simulation, func() error {
+			s.startAll()
+			stopLoad := s.startLoad(2 * time.Millisecond)
+			for range 6 {
+				s.nodes[s.random.IntN(2)].extraSyncDuration = s.drawDuration(300 * time.Millisecond)
+				switch n := s.drawNode(); s.random.IntN(4) {
+				case 0:
+					n.crash(true)
+					s.restartLater(n)
+				case 1:
+					s.partitionRandomly()
+				default:
+					s.heal()
+				}
+				s.runFor(s.drawDuration(500 * time.Millisecond))
+			}
+			return s.checkRecovery(stopLoad)
+		}
+	})
+}

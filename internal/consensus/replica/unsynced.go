@@ -12,7 +12,7 @@ import (
 // is among them. Raft hands over only what is also durable here, so a slow disk would
 // delay this member's clients and agents. The state machine therefore also reads
 // committed entries from the writes in flight. Nothing durable depends on them: a
-// checkpoint is recorded by a later write, and a crash replays them from the leader.
+// checkpoint is recorded only after Raft has handed them over, and a crash replays them from the leader.
 
 // takeUnsyncedEntries returns committed entries from index low on, which follows
 // committedIndex, and marks this replica's proposals among them. It may return none.
@@ -45,4 +45,13 @@ func (r *Replica) takeUnsyncedEntries(low uint64) (taken []*raftpb.Entry) {
 		r.requeueSupersededProposals(taken[count-1].GetTerm())
 	}
 	return taken
+}
+
+// recordEarlyCheckpoint completes a RecordCheckpoint that was ahead of committedIndex.
+// Recorded at once, it could let the log be compacted past entries that Raft has yet to read.
+func (r *Replica) recordEarlyCheckpoint() {
+	if checkpoint := r.earlyCheckpoint; checkpoint.index != 0 && checkpoint.index <= r.committedIndex {
+		r.earlyCheckpoint = position{}
+		r.RecordCheckpoint(checkpoint.index, checkpoint.term)
+	}
 }
