@@ -45,7 +45,7 @@ type callLimits struct {
 func newCallLimits(maxConcurrentWrites int64) *callLimits {
 	coreCount := min(2, max(1, runtime.GOMAXPROCS(0)/4))
 	return &callLimits{
-		writePool:       apiserver.Pool{MaxCalls: maxConcurrentWrites, MaxBytes: 64 << 20},
+		writePool:       apiserver.Pool{MaxCalls: maxConcurrentWrites, MaxBytes: 64 << 20, IgnoresPressure: true},
 		streamPool:      apiserver.Pool{MaxCalls: maxApplyStreams, MaxBytes: 32 << 20},
 		readPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20, Limiter: rate.NewLimiter(5000, 256)},
 		waitPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 64 << 20, Limiter: rate.NewLimiter(5000, 256)},

@@ -19,6 +19,11 @@ const (
 	// than 1/lightCallerDivisor of the limits may use it.
 	headroomDivisor    = 4
 	lightCallerDivisor = 16
+	// While the pools of a Server hold more than maxSharedBytes together, their limits
+	// are divided by pressureDivisor. callOverheadBytes estimates a call's stack and stream.
+	maxSharedBytes    = 192 << 20
+	pressureDivisor   = 4
+	callOverheadBytes = 16 << 10
 )
 
 type usage struct{ callCount, byteCount int64 }
@@ -35,6 +40,11 @@ type Pool struct {
 	MaxCalls, MaxBytes int64
 	// Limiter, if set, delays admitted calls. The delay is at most MaxCalls divided by its rate.
 	Limiter *rate.Limiter
+	// IgnoresPressure keeps the limits while the pools together are above maxSharedBytes.
+	IgnoresPressure bool
+
+	// sharedBytes, unless it is nil, is the memory of all pools of the Server.
+	sharedBytes *atomic.Int64
 
 	mutex   sync.Mutex
 	total   usage
@@ -97,18 +107,23 @@ func newEvictionRefusal() error {
 
 func (p *Pool) checkLimits(r *Reservation, added usage) error {
 	limit, total, own := usage{p.MaxCalls, p.MaxBytes}, p.total.add(added), p.callers[r.caller].add(added)
-	isLightCaller := own.callCount <= p.MaxCalls/lightCallerDivisor && own.byteCount <= p.MaxBytes/lightCallerDivisor
+	// No pool goes below a part of its own, so floods of some classes cannot deny another.
+	if p.sharedBytes != nil && !p.IgnoresPressure && p.sharedBytes.Load() > maxSharedBytes {
+		limit = usage{limit.callCount / pressureDivisor, limit.byteCount / pressureDivisor}
+	}
+	var headroom usage
+	isLightCaller := own.callCount <= limit.callCount/lightCallerDivisor && own.byteCount <= limit.byteCount/lightCallerDivisor
 	if isLightCaller {
-		limit.callCount += p.MaxCalls / headroomDivisor
+		headroom.callCount = limit.callCount / headroomDivisor
 	}
 	if isLightCaller || r.held.byteCount+added.byteCount <= smallReservationBytes {
-		limit.byteCount += p.MaxBytes / headroomDivisor
+		headroom.byteCount = limit.byteCount / headroomDivisor
 	}
 	switch {
-	case added.callCount > 0 && total.callCount > limit.callCount:
-		return newOverloadRefusal("the limit of %d concurrent calls is reached", p.MaxCalls)
-	case added.byteCount > 0 && total.byteCount > limit.byteCount:
-		return newOverloadRefusal("the limit of %d bytes of concurrent calls is reached", p.MaxBytes)
+	case added.callCount > 0 && total.callCount > limit.callCount+headroom.callCount:
+		return newOverloadRefusal("the limit of %d concurrent calls is reached", limit.callCount)
+	case added.byteCount > 0 && total.byteCount > limit.byteCount+headroom.byteCount:
+		return newOverloadRefusal("the limit of %d bytes of concurrent calls is reached", limit.byteCount)
 	}
 	return nil
 }
@@ -119,6 +134,9 @@ func (p *Pool) changeUsage(r *Reservation, change usage) {
 	}
 	r.held, p.total = r.held.add(change), p.total.add(change)
 	p.callers[r.caller] = p.callers[r.caller].add(change)
+	if p.sharedBytes != nil {
+		p.sharedBytes.Add(change.byteCount + change.callCount*callOverheadBytes)
+	}
 }
 
 // evictStalledTransfer aborts the oldest stalled transfer and releases its share. It returns false if there is none.

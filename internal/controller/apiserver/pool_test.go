@@ -1,6 +1,10 @@
 package apiserver
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,4 +80,37 @@ func TestFullPoolEvictsOnlyStalledTransfers(t *testing.T) {
 		require.NoError(t, moving.endTransfer())
 		require.Equal(t, ReasonOverloaded, GetOutcome(stalled.endTransfer()))
 	})
+}
+
+func TestPoolsShrinkWhileTheyHoldTooMuchTogether(t *testing.T) {
+	var sharedBytes atomic.Int64
+	newPool := func(maxBytes int64) *Pool { return &Pool{MaxCalls: 64, MaxBytes: maxBytes, sharedBytes: &sharedBytes} }
+	flooded, other, exempt := newPool(2*maxSharedBytes), newPool(64<<20), newPool(64<<20)
+	exempt.IgnoresPressure = true
+	flood := requireReserved(t, flooded, "a", maxSharedBytes)
+	requireReserved(t, other, "a", 16<<20)
+	requireRefused(t, other, "a", 1<<20)
+	requireReserved(t, exempt, "a", 40<<20)
+	flood.Release()
+	requireReserved(t, other, "a", 40<<20)
+}
+
+// A body is counted as it arrives, so one without a Content-Length cannot pass the limit.
+func TestPoolBoundsABodyOfUnknownLength(t *testing.T) {
+	pool := &Pool{MaxCalls: 10, MaxBytes: 1 << 20}
+	readBody := func(byteCount int) string {
+		share := requireReserved(t, pool, "a", 0)
+		defer share.Release()
+		body := requestBody{ReadCloser: io.NopCloser(bytes.NewReader(make([]byte, byteCount))), call: &call{}}
+		if _, err := body.receiveBytes(share, nil, MaxRequestBytes); !errors.Is(err, io.EOF) {
+			return GetOutcome(err)
+		}
+		return "ok"
+	}
+	first := requireReserved(t, pool, "a", 600<<10)
+	require.Equal(t, "ok", readBody(200<<10))
+	require.Equal(t, ReasonOverloaded, readBody(425<<10))
+	first.Release()
+	require.Equal(t, "ok", readBody(425<<10))
+	require.Zero(t, pool.total)
 }

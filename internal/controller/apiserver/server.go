@@ -54,9 +54,11 @@ type route struct {
 const (
 	// maxPendingRejections bounds the rejections that are being sent. Further streams are reset.
 	maxPendingRejections = 8192
-	// Above maxPromptRejectionRate per second, a rejection takes rejectionDelay.
-	maxPromptRejectionRate = 1000
-	rejectionDelay         = 250 * time.Millisecond
+	// Above maxPromptRejectionRate per second, a rejection takes rejectionDelay, or as much longer as keeps
+	// the pending ones to maxDelayedRejectionRate.
+	maxDelayedRejectionRate = 4000
+	maxPromptRejectionRate  = 1000
+	rejectionDelay          = 250 * time.Millisecond
 )
 
 // Config configures a Server.
@@ -84,6 +86,7 @@ type Server struct {
 	revoked     atomic.Pointer[map[string]bool]
 
 	responsePool          Pool
+	poolBytes             atomic.Int64
 	decodeGates           [len(decodeClasses)]*Gate
 	pendingRejectionCount atomic.Int64
 	rejectionLimiter      *rate.Limiter
@@ -97,7 +100,9 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, errorWriter: connect.NewErrorWriter(HandlerOptions)}
 	s.routes, s.responsePool.MaxBytes = map[string]route{}, maxResponseBytes
+	s.responsePool.sharedBytes = &s.poolBytes
 	for procedure, policy := range config.Policies {
+		policy.Pool.sharedBytes = &s.poolBytes
 		policy.MaxRequestBytes = cmp.Or(policy.MaxRequestBytes, defaultMaxRequestBytes)
 		// A procedure is the generated name of a registered method.
 		method, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(procedure[1:], "/", ".")))
@@ -260,7 +265,7 @@ func (s *Server) writeError(response http.ResponseWriter, request *http.Request,
 // paceRejection keeps clients that retry at once from occupying every core with their rejections.
 func (s *Server) paceRejection() {
 	if !s.rejectionLimiter.Allow() {
-		time.Sleep(rejectionDelay)
+		time.Sleep(max(rejectionDelay, time.Duration(s.pendingRejectionCount.Load())*time.Second/maxDelayedRejectionRate))
 	}
 }
 
