@@ -104,7 +104,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.DurationVar(&f.Duration, "duration", 0, "least duration of the load (default: the scenario's)")
 	flags.IntVar(&f.FaultCount, "fault-count", 1, "repetitions of the scenario's fault")
 	flags.BoolVar(&f.Fairness, "fairness", false, "add a 10,000-port tenant, and a 10,000-operation transaction every 5 s")
-	flags.StringVar((*string)(&f.BulkLoad), "bulk-load", "", "`part` of --fairness to add: tenant, transaction or both (default both)")
+	flags.StringVar((*string)(&f.BulkLoad), "bulk-load", "", "`part` of --fairness to add: tenant, transaction, both, flood, large-flood, list or backup (default both)")
 	flags.StringVar(&f.workloadDirectory, "workload-directory", "", "replay the JSON Lines files in `directory` instead of a profile and a scenario")
 	flags.StringVar(&f.baseline, "baseline", "", "flush: agents flush and reinstall their tables on failover")
 	flags.Float64Var(&f.AgentFraction, "agent-fraction", 1, "share of the hypervisors that get an agent; the intent stays whole")

@@ -158,6 +158,8 @@ type flood struct {
 	body                   []byte
 	// stallsUpload withholds the last byte of the request, and stallsDownload reads no response.
 	stallsUpload, stallsDownload bool
+	// sharesIdentity gives the probe's changes the identity of the flood, as in a cloud's control plane.
+	sharesIdentity bool
 }
 
 // call returns the HTTP status, or 0 after an error.
@@ -223,6 +225,15 @@ func (d *deployment) listFloods() []flood {
 	emptyJSONRoutes := `{"put":{"router":{"routes":[` + strings.Repeat("{},", 16383) + "{}]}}}"
 	emptyRoutes := encodeMessage(intenttest.NewRequest(intenttest.Put(&holdfastv1.Router{Routes: slices.Repeat([]*holdfastv1.Route{{}}, 16384)})))
 	emptyCalls := addEnvelope(encodeMessage(&holdfastv1.ApplyStreamRequest{Calls: slices.Repeat([]*holdfastv1.ApplyCall{{}}, 1024)}))
+	group := intenttest.NewRequest(intenttest.Put(&holdfastv1.SecurityGroup{Id: "flood", Tenant: "flood"}))
+	groupCalls := addEnvelope(encodeMessage(&holdfastv1.ApplyStreamRequest{Calls: slices.Repeat([]*holdfastv1.ApplyCall{{Request: group}}, 1024)}))
+	var tenantNetworks []*holdfastv1.Operation
+	for index := range 20_000 {
+		tenantNetworks = append(tenantNetworks, intenttest.Put(&holdfastv1.Network{Id: fmt.Sprint("tenant-", index), Tenant: "flood", Cidrs: []string{"10.0.0.0/24"}}))
+	}
+	newTenantFlood := func(name string, callerCount int, procedure, contentType string, body []byte) flood {
+		return flood{name: name, callerCount: callerCount, procedure: procedure, contentType: contentType, body: body, sharesIdentity: true}
+	}
 	return []flood{
 		{name: "none"},
 		newFlood("installed-flows", 300, api.SwitchServiceListFlowsProcedure, json, installed),
@@ -247,6 +258,9 @@ func (d *deployment) listFloods() []flood {
 		newFlood("small-empty-operations", 4000, api.IntentServiceApplyProcedure, json, []byte(`{"operations":[`+strings.Repeat("{},", 1300)+"{}]}")),
 		newFlood("large-status", 100, api.ClusterServiceGetLocalStatusProcedure, json, []byte("{"+strings.Repeat(" ", 15<<20)+"}")),
 		newFlood("large-transactions", 100, api.IntentServiceApplyProcedure, proto, encodeMessage(intenttest.NewRequest(networks...))),
+		newTenantFlood("tenant-calls", 9000, api.IntentServiceApplyProcedure, proto, encodeMessage(group)),
+		newTenantFlood("tenant-streams", 2, api.IntentServiceApplyStreamProcedure, stream, bytes.Repeat(groupCalls, 1000)),
+		newTenantFlood("tenant-large", 100, api.IntentServiceApplyProcedure, proto, encodeMessage(intenttest.NewRequest(tenantNetworks...))),
 		{name: "stalled-uploads", callerCount: 100, procedure: api.IntentServiceApplyProcedure, contentType: proto, body: make([]byte, apiserver.MaxRequestBytes), stallsUpload: true},
 		{name: "stalled-lists", callerCount: 500, procedure: api.IntentServiceListProcedure, contentType: json, body: list, stallsDownload: true},
 		{name: "stalled-streams", callerCount: 1000, procedure: api.IntentServiceApplyStreamProcedure, contentType: stream, body: bytes.Repeat(emptyCalls, 1000), stallsDownload: true},
@@ -259,6 +273,11 @@ func BenchmarkFlood(b *testing.B) {
 	for _, current := range d.listFloods() {
 		b.Run(current.name, func(b *testing.B) { d.runFlood(b, current) })
 	}
+	// These fill the pools of writes, streams, reads, waits, status and responses together.
+	b.Run("combined", func(b *testing.B) {
+		names := strings.Fields("stalled-uploads largest-transactions stalled-streams stalled-lists get wait status desired-flows backup")
+		d.runFlood(b, slices.DeleteFunc(d.listFloods(), func(f flood) bool { return !slices.Contains(names, f.name) })...)
+	})
 	b.Run("59000-ports", func(b *testing.B) {
 		d.addManyPorts(b, 59_000)
 		for _, current := range d.listFloods() {
@@ -288,34 +307,46 @@ func (d *deployment) addManyPorts(b *testing.B, portCount int) {
 	}
 }
 
-func (d *deployment) runFlood(b *testing.B, f flood) {
-	leader, before := d.waitForLeader(b)
+func (d *deployment) newFloodClients(b *testing.B, f flood) []*http.Client {
+	if f.contentType == "" {
+		client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: f.callerCount}}
+		b.Cleanup(client.CloseIdleConnections)
+		return []*http.Client{client}
+	}
 	clients := make([]*http.Client, 16)
 	for index := range clients {
 		clients[index] = d.newHTTPClient(b, "flood")
 	}
-	if f.contentType == "" {
-		clients = []*http.Client{{Transport: &http.Transport{MaxIdleConnsPerHost: f.callerCount}}}
-		defer clients[0].CloseIdleConnections()
-	}
+	return clients
+}
+
+func (d *deployment) runFlood(b *testing.B, floods ...flood) {
+	leader, before := d.waitForLeader(b)
 	ctx, cancel := context.WithTimeout(b.Context(), *floodDuration)
 	defer cancel()
 	var tasks sync.WaitGroup
 	var mutex sync.Mutex
 	statusCounts := map[int]int{}
-	for index := range f.callerCount {
-		tasks.Go(func() {
-			for ctx.Err() == nil {
-				status := f.call(ctx, clients[index%len(clients)], leader)
-				mutex.Lock()
-				statusCounts[status]++
-				mutex.Unlock()
-			}
-		})
+	probeIdentity := "probe"
+	for _, f := range floods {
+		if f.sharesIdentity {
+			probeIdentity = "flood"
+		}
+		clients := d.newFloodClients(b, f)
+		for index := range f.callerCount {
+			tasks.Go(func() {
+				for ctx.Err() == nil {
+					status := f.call(ctx, clients[index%len(clients)], leader)
+					mutex.Lock()
+					statusCounts[status]++
+					mutex.Unlock()
+				}
+			})
+		}
 	}
 	var peakBytes int
 	tasks.Go(func() { peakBytes = d.measurePeakMemory(ctx) })
-	latencies, failureCount := d.probeChanges(ctx, api.NewIntentServiceClient(d.newHTTPClient(b, "probe"), leader.GetAPIURL()))
+	latencies, failureCount := d.probeChanges(ctx, api.NewIntentServiceClient(d.newHTTPClient(b, probeIdentity), leader.GetAPIURL()))
 	tasks.Wait()
 	_, after := d.waitForLeader(b)
 	b.ReportMetric(0, "ns/op")
@@ -325,5 +356,5 @@ func (d *deployment) runFlood(b *testing.B, f flood) {
 	b.ReportMetric(float64(latencies[len(latencies)-1].Milliseconds()), "change-max-ms")
 	b.ReportMetric(float64(failureCount), "change-failures")
 	b.ReportMetric(float64(statusCounts[http.StatusOK]), "served")
-	b.ReportMetric(float64(statusCounts[http.StatusServiceUnavailable]), "refused")
+	b.ReportMetric(float64(statusCounts[http.StatusServiceUnavailable]+statusCounts[http.StatusTooManyRequests]), "refused")
 }

@@ -77,6 +77,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 	if r.workload.Flood != nil {
 		group.Go(func() { floodCalls = load.RunFlood(callContext, pool, r.workload.Flood, r.Seed, loadContext.Done()) })
 	}
+	group.Go(func() { r.runBulkReads(loadContext) })
 	if !r.Scenario.Idle {
 		group.Go(func() { r.runProbes(loadContext, sampler) })
 	}

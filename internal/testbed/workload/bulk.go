@@ -27,10 +27,13 @@ const (
 	BulkFlood BulkLoad = "flood"
 	// BulkLargeFlood migrates 5,000 of one tenant's ports per transaction, from 16 callers that never pause.
 	BulkLargeFlood BulkLoad = "large-flood"
+	// BulkList and BulkBackup change nothing. The runner lists all resources, or takes backups, without a pause.
+	BulkList   BulkLoad = "list"
+	BulkBackup BulkLoad = "backup"
 )
 
 // BulkLoads lists the valid values.
-var BulkLoads = []BulkLoad{BulkBoth, BulkTenant, BulkTransaction, BulkFlood, BulkLargeFlood}
+var BulkLoads = []BulkLoad{BulkBoth, BulkTenant, BulkTransaction, BulkFlood, BulkLargeFlood, BulkList, BulkBackup}
 
 // Flood is a closed loop, so its transactions are generated during the run. They commute with all Changes.
 type Flood struct {
@@ -61,6 +64,8 @@ func (g *generator) addBulkLoad(result *Workload, options Options, rate int) {
 		result.Initial = tenants[index].appendInitial(result.Initial)
 	}
 	switch options.BulkLoad {
+	case BulkList, BulkBackup:
+		return
 	case BulkFlood:
 		result.Flood = &Flood{CallerCount: bulkPortCount, operationCount: 1, owner: tenants[0], hypervisorCount: g.hypervisorCount}
 		return
