@@ -82,6 +82,8 @@ type connection struct {
 	release      Release // From the last Hello.
 	inventory    *view.Inventory
 	acquireNonce uint64
+	// subscribed is nil, or is closed when the subscription that the last Hello started has been made.
+	subscribed chan struct{}
 	// switchVersion is from the last Hello, and receiptVersion is that of the last receipt sent.
 	switchVersion, receiptVersion uint64
 	epoch                         uint64

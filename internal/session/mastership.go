@@ -67,7 +67,12 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	// The view is traversed while the Acquire commits, which after a leader's crash takes an election.
 	// The changes meanwhile reach the agent as patches.
 	if hello.AcceptsPatches {
-		go h.subscribe(c)
+		subscribed := make(chan struct{})
+		c.subscribed = subscribed
+		go func() {
+			defer close(subscribed)
+			h.subscribe(c)
+		}()
 	}
 	return nil
 }
@@ -167,5 +172,5 @@ func (h *Hub) applyAcquisition(acquisition Acquisition) {
 	c.state, c.epoch, c.transferring = stateSnapshot, acquisition.Epoch, true
 	h.sessions[c.hypervisor] = c
 	h.statistics.SessionsStarted++
-	go h.sendSnapshot(c)
+	go h.sendSnapshot(c, c.subscribed)
 }

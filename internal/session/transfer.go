@@ -19,7 +19,11 @@ func (g gate) leave() { <-g }
 var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // sendSnapshot sends c's snapshot. Changes queue up behind it.
-func (h *Hub) sendSnapshot(c *connection) {
+func (h *Hub) sendSnapshot(c *connection, subscribed <-chan struct{}) {
+	// A second call of subscribe would queue behind all later Hellos, and hold the gate meanwhile.
+	if subscribed != nil {
+		<-subscribed
+	}
 	h.transferGate.enter()
 	defer h.transferGate.leave()
 	begin, snapshot := h.takeSnapshot(c)
