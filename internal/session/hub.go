@@ -115,7 +115,9 @@ type Hub struct {
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
 	// acquiring holds the connections with an open Hello, by nonce.
-	acquiring    map[uint64]*connection
+	acquiring map[uint64]*connection
+	// epochs holds the epochs granted since the last Reset, by hypervisor.
+	epochs       map[string]uint64
 	acquireQueue []Acquire
 	commitDelay  commitDelay
 	statistics   Statistics
@@ -143,6 +145,7 @@ func NewHub(config Config) *Hub {
 		acquireSignal:  make(chan struct{}, 1),
 		outdated:       map[string]OutdatedAgent{},
 		sessions:       map[string]*connection{},
+		epochs:         map[string]uint64{},
 		acquiring:      map[uint64]*connection{},
 	}
 	hub.sender = newSender(hub)
@@ -234,6 +237,7 @@ func (h *Hub) Reset(version uint64, state iter.Seq[*view.Update]) {
 		c.subscriber = nil
 	}
 	h.store, h.clusterID = store, clusterID
+	clear(h.epochs)
 	h.hasState.Store(true)
 }
 
