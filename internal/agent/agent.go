@@ -110,7 +110,6 @@ type Agent struct {
 	// These fields belong to the goroutine of Run.
 	expectedEpoch     uint64
 	needsFullSnapshot bool
-	keepsEpoch        bool
 	lastSuperseded    time.Time
 	lastMaster        string
 	jitter            jitter
@@ -200,7 +199,6 @@ func (a *Agent) Run(ctx context.Context) error {
 		if duration > 0 {
 			a.updateStatus(func(status *Status) { status.LeaveReason = getLeaveReasonName(err) })
 		}
-		a.keepsEpoch = duration > 0 && (errors.Is(err, errSuspected) || getLeaveReasonName(err) == "disconnected")
 		if !errors.Is(err, errReturning) {
 			a.selector.penalize(link.controller)
 		}

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// doubtDuration is the mean time for which a standby supplies deltas under the previous master's epoch.
-	doubtDuration = time.Second
 	// duplicateAlarmDuration is how long an agent reports that it was superseded.
 	duplicateAlarmDuration = time.Minute
 )
@@ -31,9 +29,7 @@ type session struct {
 	// granted is set once the snapshot has begun.
 	granted   bool
 	sweepTime time.Time
-	// acquireTime is zero unless the session runs under the previous master's epoch.
-	acquireTime time.Time
-	nextProbe   time.Time
+	nextProbe time.Time
 	// reportedHealth is that of the last Probe. A change is reported at once.
 	reportedHealth *vswitch.Health
 	// snapshotEntries counts the entries of the snapshot.
@@ -87,7 +83,6 @@ func (s *session) sendHello() error {
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
 	hello.SwitchVersion = a.table.getVersion()
 	hello.AcceptsDatagrams = s.link.receiver != nil
-	hello.KeepsEpoch, a.keepsEpoch = a.keepsEpoch, false
 	hello.FollowsMismatch = a.needsFullSnapshot
 	if encoding != SnapshotFull && !a.needsFullSnapshot {
 		hello.Partitions, hello.Digests = a.table.getInventory()
@@ -142,13 +137,6 @@ func (s *session) readFrames(ctx context.Context) error {
 			return reason
 		}
 		s.setSearchMode(mode)
-		if s.health.swept && !s.acquireTime.IsZero() && now.After(s.acquireTime) {
-			s.agent.table.detach()
-			s.granted, s.acquireTime = false, time.Time{}
-			if err := s.sendHello(); err != nil {
-				return err
-			}
-		}
 		if !now.Before(s.nextProbe) || s.health.isStatusRequestDue(now) || s.agent.table.getHealth() != s.reportedHealth {
 			send := s.link.send
 			if s.nextProbe.IsZero() || s.health.isStatusRequestDue(now) {
@@ -242,14 +230,8 @@ func (s *session) handleView(frame protocol.Frame) error {
 		if err := begin.UnmarshalVT(frame.Payload); err != nil {
 			return err
 		}
-		if begin.Epoch == a.expectedEpoch {
-			s.acquireTime = time.Now().Add(a.jitter.apply(doubtDuration))
-		}
 		s.granted, a.expectedEpoch = true, begin.Epoch
 		s.health.diverged = a.table.prepareSnapshot(&begin)
-	}
-	if !s.granted {
-		return nil // The frame was sent under the previous epoch.
 	}
 	if frame.Type == protocol.TypeDelta {
 		s.health.lastAdvance = s.health.lastHeard

@@ -143,12 +143,7 @@ func (t *table) prepareSnapshot(begin *protocol.SnapshotBegin) (isFork bool) {
 // isForkOf reports whether begin comes from a log of the same cluster that does not extend the one up to fence.
 func isForkOf(fence vswitch.Fence, begin *protocol.SnapshotBegin) bool {
 	return fence.Cluster == begin.Cluster && fence.History != 0 &&
-		(fence.History != loghistory.ID(begin.BaseHistory) || isBehind(fence, begin))
-}
-
-// isBehind reports whether begin has a new epoch that precedes the version of fence.
-func isBehind(fence vswitch.Fence, begin *protocol.SnapshotBegin) bool {
-	return begin.Epoch <= fence.Version && begin.Epoch != fence.Epoch
+		(fence.History != loghistory.ID(begin.BaseHistory) || begin.Epoch <= fence.Version)
 }
 
 func (t *table) findHoldReason(begin *protocol.SnapshotBegin) string {
@@ -165,7 +160,7 @@ func (t *table) findHoldReason(begin *protocol.SnapshotBegin) string {
 	// This hold needs no adoption if a controller with the switch's history returns.
 	case isForkOf(fence, begin):
 		return fmt.Sprintf("the cluster's log has forked: it lacks the history %016x of the switch's version %d", fence.History, fence.Version)
-	case t.rolledBack || isBehind(fence, begin):
+	case t.rolledBack || begin.Epoch <= fence.Version:
 		t.setRolledBack(true)
 		return fmt.Sprintf("the cluster went back behind the switch's version %d", fence.Version)
 	}

@@ -829,9 +829,6 @@ type Hello struct {
 	SwitchVersion uint64 `protobuf:"varint,11,opt,name=switch_version,json=switchVersion,proto3" json:"switch_version,omitempty"`
 	// Version 2. The inventory is left out because the last snapshot or delta failed its digest.
 	FollowsMismatch bool `protobuf:"varint,12,opt,name=follows_mismatch,json=followsMismatch,proto3" json:"follows_mismatch,omitempty"`
-	// Version 2. The master is in doubt. If expected_epoch is current, the controller supplies
-	// the missing changes under it, without a commit. A second Hello then acquires an epoch.
-	KeepsEpoch bool `protobuf:"varint,13,opt,name=keeps_epoch,json=keepsEpoch,proto3" json:"keeps_epoch,omitempty"`
 	// Version 2. After the snapshot, the controller's frames may arrive over UDP: see package datagram.
 	AcceptsDatagrams bool `protobuf:"varint,14,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -948,13 +945,6 @@ func (x *Hello) GetSwitchVersion() uint64 {
 func (x *Hello) GetFollowsMismatch() bool {
 	if x != nil {
 		return x.FollowsMismatch
-	}
-	return false
-}
-
-func (x *Hello) GetKeepsEpoch() bool {
-	if x != nil {
-		return x.KeepsEpoch
 	}
 	return false
 }
@@ -1679,7 +1669,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\bR\x0fdetectsFailures\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xb0\x04\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x8f\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -1698,9 +1688,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\rbuild_version\x18\n" +
 	" \x01(\tR\fbuildVersion\x12%\n" +
 	"\x0eswitch_version\x18\v \x01(\x04R\rswitchVersion\x12)\n" +
-	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\x12\x1f\n" +
-	"\vkeeps_epoch\x18\r \x01(\bR\n" +
-	"keepsEpoch\x12+\n" +
+	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\x12+\n" +
 	"\x11accepts_datagrams\x18\x0e \x01(\bR\x10acceptsDatagrams\"\x87\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +

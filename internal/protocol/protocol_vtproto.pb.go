@@ -207,7 +207,6 @@ func (m *Hello) CloneVT() *Hello {
 	r.BuildVersion = m.BuildVersion
 	r.SwitchVersion = m.SwitchVersion
 	r.FollowsMismatch = m.FollowsMismatch
-	r.KeepsEpoch = m.KeepsEpoch
 	r.AcceptsDatagrams = m.AcceptsDatagrams
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -732,9 +731,6 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.FollowsMismatch != that.FollowsMismatch {
-		return false
-	}
-	if this.KeepsEpoch != that.KeepsEpoch {
 		return false
 	}
 	if this.AcceptsDatagrams != that.AcceptsDatagrams {
@@ -1605,16 +1601,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x70
-	}
-	if m.KeepsEpoch {
-		i--
-		if m.KeepsEpoch {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x68
 	}
 	if m.FollowsMismatch {
 		i--
@@ -2515,9 +2501,6 @@ func (m *Hello) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SwitchVersion))
 	}
 	if m.FollowsMismatch {
-		n += 2
-	}
-	if m.KeepsEpoch {
 		n += 2
 	}
 	if m.AcceptsDatagrams {
@@ -4397,26 +4380,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsMismatch = bool(v != 0)
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsEpoch", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsEpoch = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDatagrams", wireType)

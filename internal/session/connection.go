@@ -82,7 +82,6 @@ type connection struct {
 	release      Release // From the last Hello.
 	inventory    *view.Inventory
 	acquireNonce uint64
-	keepsEpoch   bool // The session runs under another controller's epoch.
 	// subscribed is nil, or is closed when the subscription that the last Hello started has been made.
 	subscribed chan struct{}
 	// switchVersion is from the last Hello, and receiptVersion is that of the last receipt sent.

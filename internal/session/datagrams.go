@@ -34,7 +34,7 @@ func (c *connection) openStream() error {
 func (h *Hub) startDatagrams(c *connection) {
 	h.mutex.Lock()
 	// Under this lock, the stream is not added after unregister has removed it.
-	usesDatagrams := h.datagrams.socket != nil && c.acceptsDatagrams && c.state == stateStreaming && !c.keepsEpoch
+	usesDatagrams := h.datagrams.socket != nil && c.acceptsDatagrams && c.state == stateStreaming
 	if usesDatagrams {
 		h.datagrams.addStream(c.stream)
 	}

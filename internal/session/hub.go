@@ -115,9 +115,7 @@ type Hub struct {
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
 	// acquiring holds the connections with an open Hello, by nonce.
-	acquiring map[uint64]*connection
-	// epochs holds the epochs granted since the last Reset, by hypervisor.
-	epochs       map[string]uint64
+	acquiring    map[uint64]*connection
 	acquireQueue []Acquire
 	commitDelay  commitDelay
 	statistics   Statistics
@@ -145,7 +143,6 @@ func NewHub(config Config) *Hub {
 		acquireSignal:  make(chan struct{}, 1),
 		outdated:       map[string]OutdatedAgent{},
 		sessions:       map[string]*connection{},
-		epochs:         map[string]uint64{},
 		acquiring:      map[uint64]*connection{},
 	}
 	hub.sender = newSender(hub)
@@ -237,7 +234,6 @@ func (h *Hub) Reset(version uint64, state iter.Seq[*view.Update]) {
 		c.subscriber = nil
 	}
 	h.store, h.clusterID = store, clusterID
-	clear(h.epochs)
 	h.hasState.Store(true)
 }
 

@@ -43,11 +43,6 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	inventory.Version = hello.SwitchVersion
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if c.keepsEpoch && c.state == stateStreaming && !c.transferring {
-		c.state, c.keepsEpoch = stateStandby, false
-		delete(h.sessions, c.hypervisor)
-		c.releaseSubscriber()
-	}
 	if c.state != stateStandby {
 		return fmt.Errorf("received a Hello in state %d", c.state)
 	}
@@ -66,13 +61,6 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 		h.recordSnapshotFallback(c, "the agent rejected a snapshot or delta that did not match its digest")
 	}
 	c.lastStatus, c.switchVersion = time.Now(), hello.SwitchVersion
-	if epoch := h.epochs[c.hypervisor]; hello.KeepsEpoch && epoch != 0 && epoch == hello.ExpectedEpoch &&
-		h.store.GetVersion() >= hello.SwitchVersion && h.sessions[c.hypervisor] == nil {
-		c.state, c.epoch, c.transferring, c.keepsEpoch = stateSnapshot, epoch, true, true
-		h.sessions[c.hypervisor] = c
-		go h.sendSnapshot(c, nil)
-		return nil
-	}
 	h.acquiring[c.acquireNonce] = c
 	h.acquireQueue = append(h.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
 	wait.Signal(h.acquireSignal)
@@ -165,7 +153,6 @@ func (h *Hub) proposeBatch(ctx context.Context, batch []Acquire) {
 // applyAcquisition is the only way into a session. The controller has then
 // applied the entry that granted the epoch, so its snapshot cannot be older.
 func (h *Hub) applyAcquisition(acquisition Acquisition) {
-	h.epochs[acquisition.Hypervisor] = acquisition.Epoch
 	if previous := h.sessions[acquisition.Hypervisor]; previous != nil && acquisition.Granted {
 		previous.end(&protocol.Refusal{
 			Reason: protocol.Refusal_REASON_SUPERSEDED,
