@@ -135,7 +135,7 @@ func (h *health) decide(now time.Time, alternative *offer) (mode searchMode, rea
 	switch {
 	case errors.Is(symptom, errSilent):
 		mode = searchUrgent
-		shouldLeave = (shouldLeave && h.hasSilenceExpired() || h.silence >= abandonTimeout) && now.Sub(h.unhealthySince) >= minSilenceTimeout
+		shouldLeave = (shouldLeave && h.hasSilenceExpired() || h.shouldAbandon()) && now.Sub(h.unhealthySince) >= minSilenceTimeout
 	case errors.Is(symptom, errSuspected):
 		mode = searchUrgent
 	case errors.Is(symptom, errStale):

@@ -117,3 +117,11 @@ func (h *health) hasSilenceExpired() bool {
 	}
 	return h.silence >= h.masterTimeout
 }
+
+// shouldAbandon reports whether the silence justifies a new connection although no other controller answers.
+func (h *health) shouldAbandon() bool {
+	if h.isMonitored {
+		return h.requestWait >= abandonTimeout-h.getGapTimeout()
+	}
+	return h.silence >= abandonTimeout
+}
