@@ -35,6 +35,7 @@ type entryGroup struct {
 	// hub is nil if the entries were executed before attach.
 	hub          *session.Hub
 	changes      [maxGroupSize][]intent.Change
+	speculated   [maxGroupSize]*intent.Speculated
 	publications [maxGroupSize]session.Publication
 	updates      [maxGroupSize]view.Update
 }
@@ -104,6 +105,10 @@ func splitGroup(entries []consensus.Entry) (group, rest []consensus.Entry) {
 	count := 0
 	for byteCount := 0; count < min(len(entries), maxGroupSize) && byteCount < maxGroupBytes; count++ {
 		byteCount += len(entries[count].Command)
+		// Its group can be published while its writes are installed.
+		if intent.IsEncodedCommitUpload(entries[count].Command) {
+			byteCount = maxGroupBytes
+		}
 	}
 	return entries[:count], entries[count:]
 }
@@ -137,16 +142,21 @@ func (g *entryGroup) prepareEntries(entries []consensus.Entry, targets *intent.T
 // executeGroup applies the group's commands to the intent, and appends their results.
 func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	isWriting := false
+	defer func() { m.unlockAfterWrites(isWriting) }()
 	group.hub = m.hub
 	prefetchedCount := 0
 	for position, entry := range group.entries {
+		if isWriting {
+			m.state.WaitForWrites()
+		}
 		if position == prefetchedCount {
 			prefetchedCount += m.state.Prefetch(group.prepared[position:len(group.entries)])
 		}
 		outcome := m.executeCommand(entry, &group.prepared[position])
 		// The slices of outcome are valid only until the next command.
 		group.changes[position] = slices.Clone(outcome.Changes)
+		group.speculated[position], isWriting = outcome.Speculated, outcome.Speculated != nil
 		publication := &group.publications[position]
 		publication.Version = entry.Index
 		for _, acquisition := range outcome.Acquisitions {
@@ -164,6 +174,18 @@ func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byt
 	return results
 }
 
+// unlockAfterWrites does not block. No reader and no later entry sees the tables before the writes end.
+func (m *stateMachine) unlockAfterWrites(isWriting bool) {
+	if !isWriting {
+		m.mutex.Unlock()
+		return
+	}
+	go func() {
+		m.state.WaitForWrites()
+		m.mutex.Unlock()
+	}()
+}
+
 // stopApplying stops the node at an entry that this release cannot execute. Skipping
 // it would make the replica diverge, and nothing may be served or checkpointed after it.
 func stopApplying(cause error) {
@@ -171,7 +193,7 @@ func stopApplying(cause error) {
 }
 
 func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Prepared) intent.Outcome {
-	outcome := m.state.ApplyPrepared(entry.Index, entry.Time, prepared)
+	outcome := m.state.StartPrepared(entry.Index, entry.Time, prepared)
 	if outcome.Fatal != nil {
 		stopApplying(outcome.Fatal)
 	}
@@ -182,7 +204,7 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 			m.traffic.CountTransaction(outcome.Changes[0].GetTenant(), len(outcome.Changes))
 		}
 		switch {
-		case outcome.UsedSpeculation:
+		case outcome.Speculated != nil:
 			m.speculationHitCount.Add(1)
 		case prepared.IsCommitUpload():
 			m.speculationMissCount.Add(1)
@@ -208,7 +230,7 @@ func (m *stateMachine) publishGroups(groups []*entryGroup) {
 		for position, changes := range group.changes[:len(group.entries)] {
 			if len(changes) > 0 {
 				group.publications[position].Update = &group.updates[position]
-				view.DeriveUpdate(changes, &group.updates[position])
+				deriveUpdate(changes, group.speculated[position], &group.updates[position])
 				m.withdrawals.Append(group.updates[position].Withdrawals)
 			}
 			m.publications = append(m.publications, group.publications[position])
@@ -221,6 +243,7 @@ func (m *stateMachine) publishGroups(groups []*entryGroup) {
 	for _, group := range groups {
 		for position := range group.entries {
 			group.changes[position], group.publications[position] = nil, session.Publication{}
+			group.speculated[position] = nil
 			group.prepared[position].Reset()
 			group.updates[position].Reset()
 		}

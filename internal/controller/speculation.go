@@ -7,6 +7,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 // Nothing in this file affects the outcome of a log entry. It only decides whether
@@ -63,7 +64,7 @@ func (m *stateMachine) runSpeculations(state *intent.State, upload *pendingUploa
 			return
 		}
 		startedAt := time.Now()
-		speculation.Run()
+		speculation.Run(deriveSpeculatively)
 		duration := time.Since(startedAt)
 		m.mutex.Lock()
 		state.FinishSpeculation(speculation)
@@ -81,6 +82,22 @@ func (m *stateMachine) runSpeculations(state *intent.State, upload *pendingUploa
 			return
 		}
 	}
+}
+
+func deriveSpeculatively(changes []intent.Change) any {
+	update := new(view.Update)
+	view.DeriveSequentially(changes, update) // Other goroutines would take the cores of the changes that pass meanwhile.
+	return update
+}
+
+// deriveUpdate is view.DeriveUpdate for the changes of an Outcome with speculated, which may be nil.
+func deriveUpdate(changes []intent.Change, speculated *intent.Speculated, update *view.Update) {
+	if speculated == nil || speculated.Derived == nil {
+		view.DeriveUpdate(changes, update)
+		return
+	}
+	*update = *speculated.Derived.(*view.Update)
+	view.ReviseUpdate(speculated.Outdated, speculated.Revised, update)
 }
 
 func isClosedWithin(channel <-chan struct{}, timeout time.Duration) bool {

@@ -21,20 +21,20 @@ const (
 	idleTimeout = time.Second
 )
 
-// needsUpload reports whether command would delay other transactions as one entry.
-// An upload takes twice as long, so an import into an idle cluster does without.
-func (m *stateMachine) needsUpload(command []byte) bool {
-	if len(command) <= maxDirectCommandBytes || m.settings.Load().FeatureVersion < intent.FeatureVersion2 {
+// needsUpload reports whether transaction would delay others as one entry. An upload takes twice
+// as long, so an import into an idle cluster does without, and so does a retry that has an outcome.
+func (m *stateMachine) needsUpload(transaction *commit) bool {
+	if len(transaction.command) <= maxDirectCommandBytes || m.settings.Load().FeatureVersion < intent.FeatureVersion2 {
 		return false
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Since(m.lastSmallTransaction) < idleTimeout
+	return time.Since(m.lastSmallTransaction) < idleTimeout && !m.state.HasOutcome(transaction.requestID)
 }
 
 // startCommit starts a transaction that has been admitted to the log. It does not block.
 func (c *controller) startCommit(transaction *commit) {
-	if !c.machine.needsUpload(transaction.command) {
+	if !c.machine.needsUpload(transaction) {
 		c.committer.startCommits(transaction)
 		return
 	}

@@ -59,8 +59,19 @@ func (s *State) BeginSpeculation(uploadIndex uint64) *Speculation {
 	return speculation
 }
 
-// Run executes the transaction. It may run concurrently with the methods of the State.
-func (p *Speculation) Run() {
+// Speculated lets the caller of a CommitUpload reuse what it has derived from a speculation.
+type Speculated struct {
+	// Derived is the result of the argument of Speculation.Run, or nil.
+	Derived any
+	// Derived was computed with Outdated in place of Revised, which are among
+	// Outcome.Changes. Only the Slot and Number of their new ports differ.
+	Outdated, Revised []Change
+}
+
+// Run executes the transaction. It may run concurrently with the methods of the
+// State. derive, which may be nil, receives the changes unless too many would be
+// revised. Their versions are not final, and it must not retain them.
+func (p *Speculation) Run(derive func([]Change) any) {
 	defer close(p.done)
 	if p.prepareCommand(); !p.isExecutable {
 		return
@@ -72,6 +83,9 @@ func (p *Speculation) Run() {
 	// The ports of a hypervisor belong to any tenants, so such a transaction has no Footprint.
 	if p.rejection = t.execute(); p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 {
 		p.plan = newWritePlan(t, p.base)
+		if derive != nil && len(p.plan.createdPorts) < len(p.plan.changes)/4 {
+			p.plan.derived = derive(p.plan.changes)
+		}
 	}
 }
 

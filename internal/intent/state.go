@@ -7,6 +7,7 @@ package intent
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -29,6 +30,8 @@ type State struct {
 	transaction transaction
 	// speculations has the latest one of each upload, by upload index. They affect no outcome.
 	speculations map[uint64]*Speculation
+	// writers are the goroutines that StartPrepared has left running.
+	writers sync.WaitGroup
 	// decodeCommand is nil until SetCommandDecoder.
 	decodeCommand func([]byte) (*Command, error)
 }
@@ -54,8 +57,8 @@ type Outcome struct {
 	SettingsChanged bool
 	// CompletedUpload is the index of the upload whose last missing slice the entry has, or 0.
 	CompletedUpload uint64
-	// UsedSpeculation says that a CommitUpload did not execute its transaction again. Replicas may differ in it.
-	UsedSpeculation bool
+	// Speculated is nil unless a CommitUpload has used a speculation. Replicas may differ in it.
+	Speculated *Speculated
 	// Fatal wraps ErrUnsupported. The entry was not applied, and the replica
 	// would diverge if it continued.
 	Fatal error
@@ -147,6 +150,16 @@ func (s *State) Apply(index uint64, logTime time.Time, command *Command) Outcome
 
 // ApplyPrepared is Apply for a prepared command, which it consumes.
 func (s *State) ApplyPrepared(index uint64, logTime time.Time, prepared *Prepared) Outcome {
+	defer s.WaitForWrites()
+	return s.StartPrepared(index, logTime, prepared)
+}
+
+// WaitForWrites returns when the tables have the effect of the last StartPrepared.
+func (s *State) WaitForWrites() { s.writers.Wait() }
+
+// StartPrepared is ApplyPrepared, except that goroutines may still be writing the tables if
+// Outcome.Speculated is set. The only method that may then precede WaitForWrites is AdvanceHistory.
+func (s *State) StartPrepared(index uint64, logTime time.Time, prepared *Prepared) Outcome {
 	if prepared.isTransaction {
 		s.advanceToTransaction(index, logTime)
 		return s.applyTransaction(prepared)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // A large transaction enters the log as UploadSlice entries, which only store
@@ -53,6 +55,13 @@ func NewUploadSliceCommand(slice *UploadSlice) *Command {
 // NewCommitUploadCommand returns the command that ends an upload. rejection may be nil.
 func NewCommitUploadCommand(uploadIndex uint64, rejection *Error) *Command {
 	return &Command{Kind: &Command_CommitUpload{&CommitUpload{UploadIndex: uploadIndex, Rejection: rejection}}}
+}
+
+// IsEncodedCommitUpload reports whether encoded, from Command.MarshalVT, is a CommitUpload.
+func IsEncodedCommitUpload(encoded []byte) bool {
+	const commitUploadField = 5
+	number, _, _ := protowire.ConsumeTag(encoded)
+	return number == commitUploadField
 }
 
 // SetCommandDecoder replaces Command.UnmarshalVT for uploads. An error of decode makes their commit fatal.
@@ -171,16 +180,16 @@ func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *Commi
 		return s.applyTransaction(speculation.takePrepared())
 	}
 	outcome.Result = s.executeOnce(speculation.identity, func() (err *Error) {
-		switch {
-		case commit.Rejection != nil:
+		if commit.Rejection != nil {
 			return commit.Rejection
-		case plan != nil && s.installPlan(plan, speculation.changedHypervisors):
-			outcome.Changes, outcome.UsedSpeculation = plan.changes, true
-			s.recordConcurrentChanges(plan.changes, plan.writtenTables)
-		default:
-			_ = s.transaction.begin(&s.current, speculation.takePrepared()) // isExecutable excludes an error.
-			outcome.Changes, err = s.executeTransaction()
 		}
+		if outcome.Speculated = s.installPlan(plan, speculation.changedHypervisors); outcome.Speculated != nil {
+			outcome.Changes = plan.changes
+			s.recordConcurrentChanges(plan.changes, plan.writtenTables)
+			return nil
+		}
+		_ = s.transaction.begin(&s.current, speculation.takePrepared()) // isExecutable excludes an error.
+		outcome.Changes, err = s.executeTransaction()
 		return err
 	})
 	return outcome

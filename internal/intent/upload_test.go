@@ -66,7 +66,7 @@ func (l *uploadLog) uploadRequest(request *holdfastv1.ApplyRequest) (uploadIndex
 
 func (l *uploadLog) runSpeculation(uploadIndex uint64) *intent.Speculation {
 	speculation := l.state.BeginSpeculation(uploadIndex)
-	speculation.Run()
+	speculation.Run(nil)
 	l.state.FinishSpeculation(speculation)
 	return speculation
 }
@@ -117,7 +117,7 @@ func TestCommitOfAnUploadEqualsItsTransactionInAnySchedule(t *testing.T) {
 
 					state, speculation := log.state, log.state.BeginSpeculation(uploadIndex)
 					hasRun, isFinished := make(chan struct{}), false
-					go func() { speculation.Run(); close(hasRun) }()
+					go func() { speculation.Run(nil); close(hasRun) }()
 					finishSpeculation := func() {
 						if <-hasRun; !isFinished {
 							state.FinishSpeculation(speculation)
@@ -141,9 +141,9 @@ func TestCommitOfAnUploadEqualsItsTransactionInAnySchedule(t *testing.T) {
 						}
 					}
 					switch outcome := log.commitUpload(uploadIndex, request); {
-					case outcome.UsedSpeculation && len(others) > 0:
+					case outcome.Speculated != nil && len(others) > 0:
 						concurrentHitCount.Add(1)
-					case outcome.UsedSpeculation:
+					case outcome.Speculated != nil:
 						hitCount.Add(1)
 					case len(outcome.Changes) > 0:
 						missCount.Add(1)
@@ -189,7 +189,7 @@ func TestSpeculationIsUsedUnlessItsFootprintChanges(t *testing.T) {
 			footprint := log.runSpeculation(uploadIndex).GetFootprint()
 			require.Equal(t, test.isPredicted, log.state.Peek().PredictConflict(parseRequest(t, test.concurrent), footprint))
 			log.applyValid(test.concurrent)
-			require.Equal(t, test.isUsed, log.commitUpload(uploadIndex, request).UsedSpeculation)
+			require.Equal(t, test.isUsed, log.commitUpload(uploadIndex, request).Speculated != nil)
 			log.requireEqualStates()
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 )
@@ -24,6 +23,9 @@ type writePlan struct {
 	writtenTables tableSet
 	// slotChanges is indexed by hypervisor number.
 	slotChanges map[uint32]*slotChanges
+	// createdPorts get their Number from the index of the CommitUpload.
+	createdPorts []Change
+	derived      any
 }
 
 type plannedWrite struct {
@@ -34,7 +36,7 @@ type plannedWrite struct {
 }
 
 // slotChanges has the ports that leave one hypervisor, and those that get a slot there, in that order.
-type slotChanges struct{ unbound, bound []*Port }
+type slotChanges struct{ unbound, bound []Change }
 
 // findSlotChange returns the form of a port that frees a slot and the form that gets one. Either may be nil.
 func (c Change) findSlotChange() (unbound, bound *Port) {
@@ -130,28 +132,54 @@ func (p *writePlan) addChange(change Change) {
 	unbound, bound := change.findSlotChange()
 	if unbound != nil {
 		changes := getSlotChanges(unbound)
-		changes.unbound = append(changes.unbound, unbound)
+		changes.unbound = append(changes.unbound, change)
 	}
 	if bound != nil {
 		changes := getSlotChanges(bound)
-		changes.bound = append(changes.bound, bound)
+		changes.bound = append(changes.bound, change)
+	}
+	if change.Old == nil && form.GetKind() == KindPort {
+		p.createdPorts = append(p.createdPorts, change)
 	}
 }
 
-// installPlan gives the state what executing the plan's transaction now would,
-// or returns false and changes nothing. changedHypervisors has those whose slots
-// have changed since the fork, which are therefore allocated again.
-func (s *State) installPlan(plan *writePlan, changedHypervisors map[uint32]bool) bool {
-	if plan.settings != s.current.settings {
-		return false
+// listRevisions precedes the installation of p.
+func (p *writePlan) listRevisions(changedHypervisors map[uint32]bool) *Speculated {
+	speculated := &Speculated{Derived: p.derived}
+	if p.derived == nil {
+		return speculated
 	}
-	t := &s.transaction
+	speculated.Revised = p.createdPorts
+	for hypervisor := range changedHypervisors {
+		if changes := p.slotChanges[hypervisor]; changes != nil {
+			for _, change := range changes.bound {
+				if change.Old != nil {
+					speculated.Revised = append(speculated.Revised, change)
+				}
+			}
+		}
+	}
+	for _, change := range speculated.Revised {
+		change.New = new(*change.New.(*Port))
+		speculated.Outdated = append(speculated.Outdated, change)
+	}
+	return speculated
+}
+
+// installPlan starts to give the state what executing the transaction of plan now would,
+// or returns nil and changes nothing. plan may be nil. changedHypervisors has those
+// whose slots have changed since the fork, which are therefore allocated again.
+func (s *State) installPlan(plan *writePlan, changedHypervisors map[uint32]bool) *Speculated {
+	if plan == nil || plan.settings != s.current.settings {
+		return nil
+	}
+	speculated, t := plan.listRevisions(changedHypervisors), &s.transaction
 	_ = t.begin(&s.current, new(Prepared)) // It has no error.
 	// The slots of two hypervisors are independent, so the map's order does not matter.
 	for hypervisor := range changedHypervisors {
 		if changes := plan.slotChanges[hypervisor]; changes != nil && !t.reallocateSlots(hypervisor, changes) {
 			t.rollBack()
-			return false
+			return nil
 		}
 	}
 	for _, change := range plan.changes {
@@ -164,22 +192,21 @@ func (s *State) installPlan(plan *writePlan, changedHypervisors map[uint32]bool)
 		d := decoder{remaining: write.key}
 		return changedHypervisors[d.readFixed()]
 	})
-	var writers sync.WaitGroup
 	for table, writes := range plan.writes {
 		if len(writes) > 0 {
-			writers.Go(func() { installWrites(&s.current.tables[table], writes) })
+			s.writers.Go(func() { installWrites(&s.current.tables[table], writes) })
 		}
 	}
-	writers.Wait()
-	return true
+	return speculated
 }
 
 // reallocateSlots returns false if the hypervisor has too few free slots.
 func (t *transaction) reallocateSlots(hypervisor uint32, changes *slotChanges) bool {
-	for _, port := range changes.unbound {
-		t.deleteKey(tableSlots, newPairKey(hypervisor, uint32(port.Slot)))
+	for _, change := range changes.unbound {
+		t.deleteKey(tableSlots, newPairKey(hypervisor, uint32(change.Old.(*Port).Slot)))
 	}
-	for _, port := range changes.bound {
+	for _, change := range changes.bound {
+		port := change.New.(*Port)
 		if port.Slot = uint16(t.allocateNumber(tableSlots, hypervisor, MaxPortsPerHypervisor, port.ID)); port.Slot == 0 {
 			return false
 		}

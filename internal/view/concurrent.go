@@ -29,7 +29,7 @@ func runShards(run func(shard int)) {
 func deriveConcurrently(changes []intent.Change, update *Update) {
 	var parts [shardCount]Update
 	runShards(func(shard int) {
-		deriveSequentially(changes[shard*len(changes)/shardCount:(shard+1)*len(changes)/shardCount], &parts[shard])
+		DeriveSequentially(changes[shard*len(changes)/shardCount:(shard+1)*len(changes)/shardCount], &parts[shard])
 	})
 	var mergers sync.WaitGroup
 	mergers.Go(func() {

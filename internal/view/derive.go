@@ -16,11 +16,12 @@ func DeriveUpdate(changes []intent.Change, update *Update) {
 	if len(changes) >= minConcurrentChangeCount {
 		deriveConcurrently(changes, update)
 	} else {
-		deriveSequentially(changes, update)
+		DeriveSequentially(changes, update)
 	}
 }
 
-func deriveSequentially(changes []intent.Change, update *Update) {
+// DeriveSequentially is DeriveUpdate on the calling goroutine alone.
+func DeriveSequentially(changes []intent.Change, update *Update) {
 	removed := derivation{records: update.Removed[:0], dependencies: update.RemovedDependencies[:0], roots: update.RemovedRoots[:0]}
 	added := derivation{records: update.Added[:0], dependencies: update.AddedDependencies[:0], roots: update.AddedRoots[:0]}
 	withdrawals := update.Withdrawals[:0]

@@ -1,0 +1,82 @@
+package controller
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// The reference executes every commit itself, because nothing starts a speculation on it.
+func TestUploadsArePublishedAlikeWithAndWithoutSpeculationOrRestore(t *testing.T) {
+	hub, machine, reference := newTestHub(t), newStateMachine(), intent.NewStateAt(intent.FeatureVersion1)
+	machine.attach(hub, func(*intent.Settings) {})
+	applyCommands := func(commands ...*intent.Command) {
+		var entries []consensus.Entry
+		for _, command := range commands {
+			entries = append(entries, consensus.Entry{Index: reference.GetVersion() + 1, Command: encodeCommand(t, command)})
+			require.Nil(t, reference.Apply(reference.GetVersion()+1, time.Time{}, command).Result.Error)
+		}
+		require.Equal(t, make([][]byte, len(entries)), machine.Apply(entries))
+	}
+	newCommand := func(operations []*holdfastv1.Operation) *intent.Command {
+		return intent.NewTransactionCommand(intenttest.NewRequest(operations...))
+	}
+	const portCount = 2000
+	uploader, other := intenttest.Tenant{Name: "x", HypervisorCount: 20, GroupCount: 1, IPsPerPort: 1}, intenttest.Tenant{Name: "y", HypervisorCount: 20, GroupCount: 1}
+	applyCommands(intent.NewRaiseCommand(intent.FeatureVersion2), newCommand(slices.Concat(intenttest.PutHypervisors(20), uploader.PutTargets(), other.PutTargets())))
+
+	for round := range 6 {
+		uploader.HypervisorCount--
+		uploadIndex := reference.GetVersion() + 1
+		for _, part := range intent.SplitUpload(encodeCommand(t, newCommand(uploader.PutPorts(0, portCount+round)))) {
+			if part.SliceNumber > 0 {
+				part.UploadIndex = uploadIndex
+			}
+			applyCommands(intent.NewUploadSliceCommand(part))
+		}
+		switch round {
+		case 3: // The commit arrives at once, as in a replay.
+		case 4:
+			var checkpoint bytes.Buffer
+			payload, release := machine.Checkpoint()
+			_, err := payload.WriteTo(&checkpoint)
+			release()
+			require.NoError(t, err)
+			require.NoError(t, machine.Restore(reference.GetVersion(), &checkpoint))
+		default:
+			require.Nil(t, machine.waitForSpeculation(t.Context(), uploadIndex))
+			require.Nil(t, machine.findBlocker(intenttest.NewRequest(other.PutPorts(0, 1)...)))
+		}
+		// Another tenant takes slots before and after the commit, in the same batch.
+		applyCommands(newCommand(other.PutPorts(10*round, 3)), intent.NewCommitUploadCommand(uploadIndex, nil), newCommand(other.PutPorts(10*round+3, 3)))
+
+		snapshot, release := machine.shareSnapshot()
+		for _, hypervisor := range []string{"hv-0", "hv-1", "hv-11", "hv-19"} {
+			expected := view.Compute(reference.Snapshot(), hypervisor)
+			_, records := hub.GetRecords(hypervisor)
+			require.Equal(t, sortRecords(expected), sortRecords(records), "round %d, %s", round, hypervisor)
+			require.Equal(t, expected, sortRecords(view.Compute(snapshot, hypervisor)), "round %d, %s", round, hypervisor)
+		}
+		release()
+	}
+	require.GreaterOrEqual(t, machine.speculationHitCount.Load(), uint64(4))
+	require.NotZero(t, machine.speculationMissCount.Load())
+}
+
+func sortRecords(records []entry.Record) []entry.Record {
+	slices.SortFunc(records, func(a, b entry.Record) int {
+		return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Key, b.Key))
+	})
+	return records
+}
