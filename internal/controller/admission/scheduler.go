@@ -24,8 +24,11 @@ const (
 	burstDuration   = 500 * time.Millisecond
 	maxDebtDuration = 2 * time.Second
 
-	// A tenant's queue is full at either limit.
+	// A tenant's queue is full at any of these limits. maxTenantWork is half a second at minHeavyRate,
+	// below the delay of a client's hedge. It applies during contention, from minTenantCallCount calls on.
 	maxTenantCallCount = 1024
+	minTenantCallCount = 4
+	maxTenantWork      = minHeavyRate / 2
 	maxTenantBytes     = 4 << 20
 	maxTotalBytes      = 8 << 20
 	// MaxQueueDuration is how long a transaction waits before it is refused.
@@ -78,9 +81,9 @@ type tenant[Item any] struct {
 	// idleAt is when the tenant's allowance has paid for all its work.
 	idleAt time.Time
 	// virtualTime is the work that it has started from its queue, on the clock of Scheduler.virtualTime.
-	virtualTime int64
-	queue       []*Request[Item]
-	queuedBytes int
+	virtualTime             int64
+	queue                   []*Request[Item]
+	queuedBytes, queuedWork int
 	// isHeavy is set from its first queued request until it is idle.
 	isHeavy bool
 }
@@ -129,7 +132,8 @@ func (s *Scheduler[Item]) IsFull(key Key) bool {
 func (s *Scheduler[Item]) isFull(owner *tenant[Item]) bool {
 	tenantCount := max(1, len(s.backlog))
 	return len(owner.queue) >= min(maxTenantCallCount, max(1, s.config.MaxQueuedCalls/tenantCount)) ||
-		owner.queuedBytes >= min(maxTenantBytes, max(1, maxTotalBytes/tenantCount))
+		owner.queuedBytes >= min(maxTenantBytes, max(1, maxTotalBytes/tenantCount)) ||
+		s.load.contendedFor > 0 && owner.queuedWork >= maxTenantWork && len(owner.queue) >= minTenantCallCount
 }
 
 // Submit does not block.
@@ -138,7 +142,7 @@ func (s *Scheduler[Item]) Submit(request Request[Item]) Verdict {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopped {
-		return Admitted // The committer has stopped too, and refuses it.
+		return Refused
 	}
 	owner := s.tenants[request.Key]
 	if owner == nil {
@@ -168,6 +172,7 @@ func (s *Scheduler[Item]) Submit(request Request[Item]) Verdict {
 
 func (s *Scheduler[Item]) changeQueueSize(owner *tenant[Item], request *Request[Item], sign int) {
 	owner.queuedBytes += sign * request.Cost.ByteCount
+	owner.queuedWork += sign * request.Cost.getWork()
 	s.queuedCount += sign
 }
 

@@ -122,7 +122,7 @@ func (c *testCluster) startLightLoad() {
 					latency = time.Since(sent)
 				}
 				c.mutex.Lock()
-				if sent.After(c.measureFrom) {
+				if sent.After(c.measureFrom) && c.ctx.Err() == nil {
 					c.maxLatency[lightTenant] = max(c.maxLatency[lightTenant], latency)
 				}
 				c.mutex.Unlock()

@@ -11,8 +11,12 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
-// floodStartRate is the operations per second at which the callers of a flood start: ten times a cluster's capacity.
-const floodStartRate = 250_000
+const (
+	// floodDelay lets a flood meet a load that is running, on the streams that its clients have opened.
+	floodDelay = time.Second
+	// floodStartRate is the callers that start per second: ten times a cluster's capacity.
+	floodStartRate = 250_000
+)
 
 // RunFlood has each caller of flood send one transaction after another, until
 // stop is closed. It returns the calls once all have returned. Ending ctx abandons them.
@@ -20,7 +24,7 @@ func RunFlood(ctx context.Context, applier Applier, flood *workload.Flood, seed 
 	g := &Generator{applier: applier, attemptSlots: make(chan struct{}, flood.CallerCount), retrySlots: make(chan struct{}, flood.CallerCount)}
 	calls := make([][]history.Call, flood.CallerCount)
 	var callers sync.WaitGroup
-	start := time.Now()
+	start := time.Now().Add(floodDelay)
 	for index := range calls {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / floodStartRate)))
 		callers.Go(func() {
