@@ -121,6 +121,16 @@ func (c *Conn) ScheduleFollowUp(minDelay time.Duration) {
 	c.schedule(minDelay)
 }
 
+// IsStalled reports whether the repair of a loss holds back written bytes. If the retransmission
+// is lost too, that lasts until the kernel's timeout, and only another connection is faster.
+func (c *Conn) IsStalled() bool {
+	if c.socket == nil {
+		return false
+	}
+	state := getSocketState(c.socket)
+	return state.hasLoss && state.hasUnsent
+}
+
 func (c *Conn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if count > 0 && c.isEnabled.Load() {

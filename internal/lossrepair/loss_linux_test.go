@@ -113,6 +113,20 @@ func TestLossNeedsAScheduledFollowUpUnlessRepairIsEnabled(t *testing.T) {
 	requireText(t, server, expected)
 }
 
+func TestConnectionIsStalledOnlyWhileALossHoldsBackWrites(t *testing.T) {
+	t.Parallel()
+	network := newLossyNetwork(t, "cubic", time.Minute)
+	client, _ := network.connect()
+	writeText(t, client, "a")
+	require.False(t, Find(client).IsStalled())
+	network.dropPackets("meta length > 500", 1000)
+	writeText(t, client, strings.Repeat("b", 600))
+	require.Eventually(t, func() bool {
+		_, err := client.Write([]byte("c"))
+		return err == nil && Find(client).IsStalled()
+	}, 10*time.Second, time.Millisecond)
+}
+
 func TestDialStartsAnotherAttemptAfterALostSYN(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -152,11 +152,9 @@ func (s *sender) stream(conn connection) error {
 		_, err := conn.Read(make([]byte, 1))
 		cancel(errors.Join(errors.New("peer closed the connection"), err))
 	})
-	if s.key.lane == bulkLane { // On the other lanes, the next probe reveals a loss.
-		lossrepair.Find(conn).EnableRepair()
-	}
+	repair := lossrepair.Find(conn)
 	// The end of this stream reports a crash, and must not wait for thousands of agents' sockets.
-	if socket := lossrepair.Find(conn).GetSocket(); socket != nil {
+	if socket := repair.GetSocket(); socket != nil {
 		defer fastexit.CloseFirst(socket)()
 	}
 	segmentPadding := s.watchSocket(conn)
@@ -165,6 +163,7 @@ func (s *sender) stream(conn connection) error {
 
 	var buffer []byte
 	var hello *schema.Hello
+	var copies mirror
 	for {
 		if hello == nil || hello.ClusterId != t.getClusterID() {
 			message := t.buildHello(schema.Purpose_PURPOSE_STREAM, s.key.lane)
@@ -185,6 +184,12 @@ func (s *sender) stream(conn connection) error {
 			if err != nil {
 				return err
 			}
+		}
+		if s.key.lane == bulkLane { // On the other lanes, the next probe reveals a loss.
+			repair.ScheduleFollowUp(lossrepair.PromptDelay)
+		}
+		if s.key.lane != paddedLane {
+			copies.recordWrite(time.Now(), messages, repair.IsStalled(), s.sendCopy)
 		}
 		if cap(buffer) > 16*bufferSize {
 			buffer = nil

@@ -3,7 +3,8 @@
 // A member dials two one-way streams to each peer: one for appends and relayed
 // proposals, and one for everything else, so that a large entry never delays a
 // heartbeat. A third carries padded probes, which test the path's MTU and must not
-// wait behind an entry. A message is delivered at most once.
+// wait behind a large entry, and copies of the appends and their acknowledgements
+// while another stream is stalled. Any other message is delivered at most once.
 package transport
 
 import (
