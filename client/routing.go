@@ -88,7 +88,8 @@ func (p *pool) updateRouting() {
 }
 
 // findVerdict returns the worst verdict of any of sources on subject.
-func findVerdict(subject *endpoint, sources []*endpoint) (worst verdict) {
+func findVerdict(subject *endpoint, sources []*endpoint) verdict {
+	worst := verdictNone
 	for _, source := range sources {
 		for _, suspect := range source.routing.GetSuspects() {
 			if suspect.GetName() != subject.member.Load().GetName() {
