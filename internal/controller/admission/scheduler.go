@@ -256,6 +256,10 @@ func (s *Scheduler[Item]) sweepTenants(now time.Time) (expired []*Request[Item])
 	heavyTenants := map[uint32]bool{}
 	s.backlog = s.backlog[:0]
 	for key, owner := range s.tenants {
+		// A tenant saves no allowance while it waits, or it would burst whenever its queue empties.
+		if earliest := now.Add(burstDuration + sampleInterval); len(owner.queue) > 0 && owner.idleAt.Before(earliest) {
+			owner.idleAt = earliest
+		}
 		remaining := owner.queue[:0]
 		for _, request := range owner.queue {
 			if s.isStopped || !now.Before(request.deadline) || isClosed(request.Done) {
