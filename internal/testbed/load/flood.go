@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
@@ -18,10 +20,11 @@ const (
 	floodStartRate = 250_000
 )
 
-// RunFlood has each caller of flood send one transaction after another, until
-// stop is closed. It returns the calls once all have returned. Ending ctx abandons them.
-func RunFlood(ctx context.Context, applier Applier, flood *workload.Flood, seed uint64, stop <-chan struct{}) []history.Call {
-	g := &Generator{applier: applier, attemptSlots: make(chan struct{}, flood.CallerCount), retrySlots: make(chan struct{}, flood.CallerCount)}
+// RunFlood has each caller of flood send one transaction after another, until loadContext
+// ends. It returns the calls once all have returned. Ending ctx abandons them. Calls that
+// were only refused are left out, so any effect of theirs differs from the checker's model.
+func RunFlood(ctx, loadContext context.Context, applier Applier, flood *workload.Flood, seed uint64) []history.Call {
+	g := NewGenerator(applier)
 	calls := make([][]history.Call, flood.CallerCount)
 	var callers sync.WaitGroup
 	start := time.Now().Add(floodDelay)
@@ -29,18 +32,30 @@ func RunFlood(ctx context.Context, applier Applier, flood *workload.Flood, seed 
 		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / floodStartRate)))
 		callers.Go(func() {
 			random := rand.New(rand.NewPCG(seed, uint64(index)))
-			for ctx.Err() == nil {
-				select {
-				case <-stop:
-					return
-				default:
+			for loadContext.Err() == nil {
+				if call := g.sendFloodCall(ctx, loadContext, flood.GenerateOperations(random)); call.Outcome != history.Refused {
+					calls[index] = append(calls[index], call)
 				}
-				call := history.Call{Operations: flood.GenerateOperations(random), Scheduled: history.Now()}
-				g.sendCall(ctx, &call)
-				calls[index] = append(calls[index], call)
 			}
 		})
 	}
 	callers.Wait()
 	return slices.Concat(calls...)
+}
+
+// sendFloodCall outlasts loadContext only to settle an unknown outcome.
+func (g *Generator) sendFloodCall(ctx, loadContext context.Context, operations []*holdfastv1.Operation) history.Call {
+	request, now := client.NewApplyRequest(operations...), history.Now()
+	call := history.Call{Operations: operations, Scheduled: now, Sent: now}
+	isSettled, err := g.sendAttempt(loadContext, request, &call)
+	if workload.ClassifyOutcome(err) == history.Refused {
+		time.Sleep(retryInterval)
+		return history.Call{Outcome: history.Refused}
+	}
+	isSettled = isSettled && call.Outcome != history.Unknown
+	for !isSettled {
+		time.Sleep(retryInterval)
+		isSettled, _ = g.sendAttempt(ctx, request, &call) // call has the error.
+	}
+	return call
 }

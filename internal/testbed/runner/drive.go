@@ -75,7 +75,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 	})
 	var floodCalls []history.Call
 	if r.workload.Flood != nil {
-		group.Go(func() { floodCalls = load.RunFlood(callContext, pool, r.workload.Flood, r.Seed, loadContext.Done()) })
+		group.Go(func() { floodCalls = load.RunFlood(callContext, loadContext, pool, r.workload.Flood, r.Seed) })
 	}
 	group.Go(func() { r.runBulkReads(loadContext) })
 	if !r.Scenario.Idle {
