@@ -64,8 +64,9 @@ var (
 	packetFaults = []faultStep{
 		{"delay packets", degrade(delayPackets)}, {"drop some packets", degrade(dropSomePackets)}, {"drop large packets", degrade(dropLargePackets)},
 		{"drop all packets", degrade(dropAllPackets)}, {"drop half of the agents", degrade(dropHalfOfAgents)}, {"flap a link", flapLink},
-		{"kill the leader", killLeader}, {"pause the leader", pauseLeader},
+		{"kill the leader", killLeader}, {"pause the leader", pauseLeader}, {"drop datagrams", dropDatagrams},
 	}
+	frequentCheckpoints   = []string{"--checkpoint-log-bytes", "200000"}
 	unsyncedWritesAreLost = cluster.DiskOptions{LosesUnsyncedWrites: true}
 
 	longSchedules = []schedule{
@@ -94,6 +95,10 @@ var (
 			{"restore a removed member", restoreRemovedMember}, {"restore a former sole voter", restoreFormerSoleVoter},
 			{"force a quorum", forceQuorum}, {"kill the leader", killLeader},
 		}},
+		{name: "fork", faults: []faultStep{{"fork the history", forkHistory}, {"kill the leader", killLeader}}},
+		{name: "overlap", options: cluster.Options{ProxyPeers: true, Disk: unsyncedWritesAreLost, ControllerArguments: frequentCheckpoints}, faults: []faultStep{
+			{"overlap faults", overlapFaults}, {"fail during large transactions", failDuringLargeTransactions}, {"overlap faults", overlapFaults},
+		}},
 		{name: "upgrade", startsReleased: true, faults: []faultStep{{"upgrade", upgradeWithFaults}}},
 		{name: "degraded", options: cluster.Options{InterceptSyncs: true}, faults: []faultStep{
 			{"slow disk", degrade(slowDisk)}, {"stalled disk", degrade(stallDisk)}, {"starve", degrade(starve)}, {"exceed the limits", exceedLimits},
@@ -121,6 +126,7 @@ func TestPromises(t *testing.T) {
 					messages := result.violations[check]
 					t.Errorf("%s: %d violations, the first:\n%s", check, len(messages), strings.Join(messages[:min(3, len(messages))], "\n"))
 				}
+				assert.Positive(t, min(len(r.record.reads), len(r.record.tables), result.waitCount), "reads, tables and waits")
 				if !t.Failed() && s.name == shortSchedule.name {
 					checkThatEachCheckCanFail(t, &r.record)
 				}
@@ -164,9 +170,6 @@ func runSchedule(t *testing.T, s schedule, seed uint64) (*run, *verdict) {
 		t.Name(), len(result.violations), len(r.record.writes), result.acknowledgedCount, len(r.record.reads), len(r.record.tables), result.waitCount, result.epochCount, result.refusalCount,
 		roundDuration(result.slowestDelivery), roundDuration(result.slowestRefusal), roundDuration(result.slowestOverloaded), roundDuration(result.longestSilence),
 		roundDuration(length-r.record.getRunTime(0, length)), roundDuration(length))
-	assert.NotEmpty(t, r.record.reads)
-	assert.NotEmpty(t, r.record.tables)
-	assert.Positive(t, result.waitCount)
 	return r, result
 }
 

@@ -109,6 +109,8 @@ func classifyError(err error) outcome {
 }
 
 func (r *run) sendAttempt(target int, request *holdfastv1.ApplyRequest) call {
+	r.gate.RLock()
+	defer r.gate.RUnlock()
 	ctx, cancel := context.WithTimeout(r.ctx, attemptTimeout)
 	defer cancel()
 	attempt := call{target: target, sent: r.getTime()}
@@ -155,6 +157,8 @@ func (r *run) submitWrite(target int, w *write) outcome {
 }
 
 func (r *run) waitForSwitches(w *write, version uint64) {
+	r.gate.RLock()
+	defer r.gate.RUnlock()
 	ctx, cancel := context.WithTimeout(r.ctx, attemptTimeout)
 	defer cancel()
 	response, err := r.client.Intent().WaitForVersion(ctx, connect.NewRequest(&holdfastv1.WaitForVersionRequest{Version: version, TimeoutMs: 3000}))
@@ -176,6 +180,8 @@ func parsePort(port *holdfastv1.Port) (b binding, err error) {
 }
 
 func (r *run) readPort(target, port int) {
+	r.gate.RLock()
+	defer r.gate.RUnlock()
 	ctx, cancel := context.WithTimeout(r.ctx, attemptTimeout)
 	defer cancel()
 	sent := r.getTime()
@@ -197,7 +203,10 @@ func (r *run) startLoad(ctx context.Context) {
 			ticker := time.NewTicker(period)
 			defer ticker.Stop()
 			for tick := 0; ctx.Err() == nil; tick++ {
-				r.calls.Go(func() { send(tick) })
+				if r.gate.TryRLock() {
+					r.gate.RUnlock()
+					r.calls.Go(func() { send(tick) })
+				}
 				select {
 				case <-ticker.C:
 				case <-ctx.Done():

@@ -24,7 +24,7 @@ const (
 )
 
 var networks = [networkCount]network{
-	{"busy-0", 24, []int{0, 1, 6, 10}},
+	{"busy-0", 24, []int{0, 1, 4, 6, 10}},
 	{"busy-1", 24, []int{1, 2, 7, 10}},
 	{"sparse", 3, []int{2, 3, 8}}, // It enters and leaves views.
 	bulkNetwork:                   {"bulk", 1500, []int{4, 9}},

@@ -3,6 +3,9 @@ package audit
 import (
 	"context"
 	"errors"
+	"os/exec"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
@@ -277,5 +280,89 @@ func flapLink(r *run) {
 		}
 		r.expectSuccess(err)
 		r.sleepBetween(50*time.Millisecond, 900*time.Millisecond)
+	}
+}
+
+// dropDatagrams drops all or much of the UDP between agents and controllers, in one direction or both.
+// It changes only the private namespace of a schedule with an underlay.
+func dropDatagrams(r *run) {
+	runNFT := func(script string) {
+		command := exec.CommandContext(r.ctx, "nft", "-f", "-")
+		command.Stdin = strings.NewReader(script)
+		r.expectSuccess(command.Run())
+	}
+	rule := []string{"drop", "numgen random mod 2 == 0 drop"}[r.random.IntN(2)]
+	for _, hook := range [][]string{{"input"}, {"output"}, {"input", "output"}}[r.random.IntN(3)] {
+		runNFT("table ip audit { chain " + hook + "_udp { type filter hook " + hook + " priority 0; meta l4proto udp " + rule + "; }; }")
+	}
+	defer runNFT("delete table ip audit")
+	time.Sleep(longFault / 2)
+	killLeader(r)
+	time.Sleep(longFault / 2)
+}
+
+// overlapFaults begins or ends a fault of any controller every few hundred milliseconds. No timing is promised meanwhile.
+func overlapFaults(r *run) {
+	defer r.beginOutage()(recoveryAllowance)
+	undos := make([]func(), len(r.cluster.Controllers))
+	for range 60 {
+		r.sleepBetween(0, 500*time.Millisecond)
+		target := r.drawAnyOf(r.cluster.Controllers)
+		if undo := undos[target.Index]; undo != nil {
+			undo()
+			undos[target.Index] = nil
+			continue
+		}
+		// Most of the time a majority remains, so that the load makes progress.
+		if faultCount := len(slices.DeleteFunc(slices.Clone(undos), func(undo func()) bool { return undo == nil })); faultCount >= 2 && r.random.IntN(4) > 0 {
+			continue
+		}
+		undos[target.Index] = func() { r.start(target) }
+		switch r.random.IntN(7) {
+		case 0:
+			r.kill(target)
+		case 1:
+			r.powerOff(target)
+		case 2:
+			undos[target.Index] = r.pause(target)
+		case 3:
+			undos[target.Index] = r.cluster.Isolate(target)
+		case 4:
+			undos[target.Index] = r.cluster.BlockInbound(target)
+		case 5:
+			undos[target.Index] = r.cluster.BlockOutbound(target)
+		case 6:
+			undos[target.Index] = r.cluster.DelayInbound(target, time.Duration(r.random.IntN(1000))*time.Millisecond)
+		}
+	}
+	for _, undo := range undos {
+		if undo != nil {
+			undo()
+		}
+	}
+}
+
+func (r *run) drawAnyOf(controllers []*cluster.Controller) *cluster.Controller {
+	return controllers[r.random.IntN(len(controllers))]
+}
+
+// failDuringLargeTransactions interrupts the leader or the receiver while two conflicting transactions are in progress.
+func failDuringLargeTransactions(r *run) {
+	for range 12 {
+		c := r.drawControllers(0)
+		for _, target := range []int{viaClient, c[r.random.IntN(2)].Index} {
+			w := r.drawWrite(bulkNetwork, networks[bulkNetwork].portCount)
+			r.calls.Go(func() { r.submitWrite(target, w) })
+		}
+		r.sleepBetween(10*time.Millisecond, 120*time.Millisecond)
+		if target := r.drawAnyOf(c[:2]); r.random.IntN(2) == 0 {
+			r.kill(target)
+			r.start(target)
+		} else {
+			resume := r.pause(target)
+			r.sleepBetween(0, 700*time.Millisecond)
+			resume()
+		}
+		r.waitUntilReady()
 	}
 }

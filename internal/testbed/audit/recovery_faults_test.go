@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
@@ -179,6 +181,53 @@ func forceQuorum(r *run) {
 			}
 		}
 		return nil
+	})
+}
+
+// forkHistory restores every disk while the agents are stopped, and lets that fork pass the switches'
+// versions. Its writes are not recorded, so a switch that follows it differs from the model.
+// Then the intact disks return, and the switches must follow again without an operator.
+func forkHistory(r *run) {
+	c := r.cluster.Controllers
+	r.saveDisks(c...)
+	defer r.beginOutage()(recoveryAllowance)
+	defer r.beginInterval(&r.record.agentOutages)(recoveryAllowance)
+	lastVersion := r.commitVersion()
+	r.gate.Lock()
+	defer r.gate.Unlock()
+	for _, group := range r.agentGroups {
+		group.process.Pause()
+	}
+	r.powerOff(c...)
+	r.applyToEach(c, func(controller *cluster.Controller) error {
+		return errors.Join(os.Rename(controller.DataDirectory, controller.DataDirectory+".intact"), controller.RestoreDisk(), controller.Start())
+	})
+	r.waitUntilReady()
+	var writers sync.WaitGroup
+	for range 64 {
+		writers.Go(func() {
+			r.waitUntil(func(ctx context.Context) error {
+				version, err := r.client.Apply(ctx, r.buildRequest(r.drawWrite(0, 1)))
+				if err == nil && version < lastVersion+200 {
+					return fmt.Errorf("the fork has version %d, expected %d", version, lastVersion+200)
+				}
+				return err
+			})
+		})
+	}
+	writers.Wait()
+	for _, group := range r.agentGroups {
+		group.process.Resume()
+	}
+	time.Sleep(lossLength)
+	r.restartAgent(r.agentGroups[2])
+	time.Sleep(lossLength)
+	if _, output := r.tryCommand("status"); !strings.Contains(output, "hv-0") {
+		r.expectSuccess(fmt.Errorf("the fork's status names no held switch: %s", output))
+	}
+	r.powerOff(c...)
+	r.applyToEach(c, func(controller *cluster.Controller) error {
+		return errors.Join(os.RemoveAll(controller.DataDirectory), os.Rename(controller.DataDirectory+".intact", controller.DataDirectory), controller.Start())
 	})
 }
 

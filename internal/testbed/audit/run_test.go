@@ -3,18 +3,23 @@ package audit
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
@@ -47,8 +52,10 @@ type run struct {
 
 	writeCount atomic.Int64
 	calls      sync.WaitGroup
-	mutex      sync.Mutex
-	record     record
+	// gate is held for reading by each recorded call, and for writing while the cluster is a fork.
+	gate   sync.RWMutex
+	mutex  sync.Mutex
+	record record
 	// failures lists the documented procedures that did not work.
 	failures []string
 }
@@ -168,9 +175,32 @@ func (r *run) recordFaults(faults []faultStep, duration time.Duration) {
 	r.waitUntil(func(context.Context) error { return r.checkConverged() })
 	// The agents on Open vSwitch have no underlay to report healthy.
 	r.runCommand(0, "verify", "hv-0", "hv-1", "hv-2", "hv-3", "hv-4", "hv-5", "hv-6", "hv-7", "hv-8", "hv-9")
+	r.compareReplicas()
 	r.record.idleWrites = append(r.record.idleWrites, r.takeIdleWrites()...)
 	for _, group := range r.agentGroups {
 		r.expectSuccess(group.process.GetExitError())
+	}
+}
+
+// compareReplicas covers the allocated numbers, which the model lacks: every controller must desire the same flows.
+func (r *run) compareReplicas() {
+	for hypervisor := range hypervisorCount {
+		request := &holdfastv1.ListFlowsRequest{Hypervisor: fmt.Sprintf("hv-%d", hypervisor), Desired: true}
+		tables := map[string][]string{}
+		for _, controller := range r.cluster.Controllers {
+			r.waitUntil(func(ctx context.Context) error {
+				response, err := holdfastv1connect.NewSwitchServiceClient(r.cluster.HTTPClient, controller.GetAPIURL()).ListFlows(ctx, connect.NewRequest(request))
+				if err == nil {
+					table := strings.Join(response.Msg.GetFlows(), "\n")
+					tables[table] = append(tables[table], controller.Name)
+				}
+				return err
+			})
+		}
+		if len(tables) != 1 {
+			r.expectSuccess(fmt.Errorf("the controllers desire different flows for hv-%d: %v", hypervisor, slices.Collect(maps.Values(tables))))
+			return
+		}
 	}
 }
 
