@@ -90,12 +90,16 @@ func (s *Store) changeViews(subscriberIndexes []uint32, index partitionIndex, di
 		s.links.Reserve(&p.subscribers, len(subscriberIndexes))
 	}
 	for _, subscriberIndex := range subscriberIndexes {
-		if s.changeReferenceCount(p, subscriberIndex, difference) {
+		count, wasInView := s.links.Insert(&p.subscribers, subscriberIndex)
+		if *count += uint32(difference); *count == 0 || !wasInView {
 			s.crossedSubscribers = append(s.crossedSubscribers, subscriberIndex)
 		}
 	}
 	// A recursive call appends beyond crossed, and truncates again.
 	if crossed := s.crossedSubscribers[start:]; len(crossed) > 0 {
+		if difference < 0 {
+			s.links.DeleteZeroValues(&p.subscribers, crossed)
+		}
 		s.queuePartition(crossed, index, difference)
 		for _, child := range s.links.GetSlots(p.children) {
 			if child.Key != 0 {

@@ -212,7 +212,10 @@ func (s *Store) changeReferences(subscriber *Subscriber, first partitionIndex, d
 			s.links.PrefetchSlots(p.children)
 		}
 		p := s.partitions.get(pending[position])
-		if !s.changeReferenceCount(p, subscriber.index, difference) {
+		count, wasInView := s.links.Insert(&p.subscribers, subscriber.index)
+		if *count += uint32(difference); *count == 0 {
+			s.links.Delete(&p.subscribers, subscriber.index)
+		} else if wasInView {
 			continue
 		}
 		if p.entries.Len() > 0 {
@@ -222,16 +225,6 @@ func (s *Store) changeReferences(subscriber *Subscriber, first partitionIndex, d
 	}
 	s.pending, s.crossed = pending, crossed
 	return crossed
-}
-
-// changeReferenceCount reports whether p enters or leaves the view of the subscriber at subscriberIndex.
-func (s *Store) changeReferenceCount(p *partition, subscriberIndex uint32, difference int32) bool {
-	count, wasInView := s.links.Insert(&p.subscribers, subscriberIndex)
-	if *count += uint32(difference); *count == 0 {
-		s.links.Delete(&p.subscribers, subscriberIndex)
-		return true
-	}
-	return !wasInView
 }
 
 // encodePartitions adds the blocks that replace the partitions at indexes to encoder.

@@ -156,8 +156,12 @@ func TestSubscribersReceiveTheComputedView(t *testing.T) {
 			for index := range requests {
 				requests[index] = generator.GenerateValidRequest()
 			}
-			// With several subscribers for each hypervisor, a changed edge reaches enough of them for changeViews to take them together.
-			checkSubscribers(t, seed, slices.Repeat(intenttest.ListHypervisors(), 1+int(seed/6*3)), requests, 40)
+			hypervisors := intenttest.ListHypervisors()
+			// With many subscribers for each hypervisor, changeViews takes them together, and their tables are hashed.
+			if seed >= 8 {
+				hypervisors, requests = slices.Repeat(hypervisors, 12), requests[:400]
+			}
+			checkSubscribers(t, seed, hypervisors, requests, 40)
 		})
 	}
 	t.Run("large partitions and transactions", func(t *testing.T) {
@@ -175,6 +179,7 @@ func TestSubscribersReceiveTheComputedView(t *testing.T) {
 			}
 			requests = append(requests, intenttest.NewRequest(change.Operations...))
 		}
-		checkSubscribers(t, 2, generated.ListHypervisors()[:20], requests, 1)
+		hypervisors := generated.ListHypervisors()
+		checkSubscribers(t, 2, slices.Concat(hypervisors[:10], slices.Repeat(hypervisors[10:11], 14)), requests, 1)
 	})
 }

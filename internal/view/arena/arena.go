@@ -188,6 +188,27 @@ func (a *Arena[T]) Delete(t *Table, key T) {
 	}
 }
 
+// DeleteZeroValues removes keys, which must be exactly those of t with the value 0.
+//
+// For many keys it rebuilds the table once. They often come in the order of another
+// table's slots, so Delete would shrink t into one long probe sequence.
+func (a *Arena[T]) DeleteZeroValues(t *Table, keys []T) {
+	if !t.isHashed() || len(keys) < t.Len()/8 {
+		for _, key := range keys {
+			a.Delete(t, key)
+		}
+		return
+	}
+	slots := a.GetSlots(*t)
+	for index := range slots {
+		if slots[index].Value == 0 {
+			slots[index].Key = 0
+		}
+	}
+	t.countAndCapacity -= uint32(len(keys)) << capacityBits
+	a.resize(t, t.Len())
+}
+
 // closeGap empties slots[gap] and moves back each following key whose probe
 // sequence crosses the gap, so that no tombstone is needed.
 func (a *Arena[T]) closeGap(slots []Slot[T], gap int) {
