@@ -31,6 +31,9 @@ type Config struct {
 	// DisableFastElection leaves leader failures to Raft's randomized election
 	// timeout. It exists to measure fast election by itself; see journal/fast-election.md.
 	DisableFastElection bool
+	// DisableCascading makes this member, as a non-voter, replicate from the leader only.
+	// It exists to measure cascading by itself; see journal/cascading-replication.md.
+	DisableCascading bool
 	// FailureTimeout is the silence after which a member is suspected, and HoldDown how long it must
 	// then be healthy after a first fault. Zero means the default of package health.
 	FailureTimeout, HoldDown time.Duration

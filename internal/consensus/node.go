@@ -105,6 +105,7 @@ func Start(config Config) (*Node, error) {
 		Random:              rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:              config.Logger,
 		DisableFastElection: config.DisableFastElection,
+		DisableCascading:    config.DisableCascading,
 		FailureTimeout:      config.FailureTimeout,
 		HoldDown:            config.HoldDown,
 		Seeds:               config.Seeds,

@@ -15,6 +15,7 @@ type Load struct {
 	Entries             []*raftpb.Entry
 	Err                 error
 
+	// memberID is 0 for a subscriber.
 	memberID uint64
 	peer     *peer
 }
@@ -71,6 +72,10 @@ func (r *Replica) CompleteLoad(load *Load) {
 	}
 	if load.Err != nil {
 		panic(fmt.Errorf("read committed entry %d: %w", load.Low, load.Err))
+	}
+	if load.memberID == raft.None {
+		r.sendLoadedEntries(load)
+		return
 	}
 	if r.role != raft.StateLeader || !r.isResponsive(load.memberID) {
 		return

@@ -37,6 +37,8 @@ type peer struct {
 	heldAppendBytes     int
 	heldAcknowledgement *raftpb.Message
 	nextAppendAt        time.Duration
+	// nextAcknowledgementAt applies while this replica has an upstream.
+	nextAcknowledgementAt time.Duration
 	// acknowledged is the last position acknowledged to this leader, with the leader's term.
 	acknowledged   position
 	acknowledgedAt time.Duration
@@ -48,6 +50,12 @@ type peer struct {
 
 	// backlogExpiresAt is leaderBacklogTimeout after the last report of a backlog.
 	backlogExpiresAt time.Duration
+
+	cascade    cascadeProgress
+	subscriber *subscriber
+	// The peer is no upstream before avoidedUntil, after a timeout or a refusal,
+	// nor before unreachableUntil, after a subscription could not be sent.
+	avoidedUntil, unreachableUntil time.Duration
 
 	isLoading   bool
 	readRequest *schema.ReadRequest
@@ -143,9 +151,14 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgSnap:
-		r.checkpointSendCount++
-		r.Host.SendCheckpoint(to.name, message)
+		if !r.withholdCheckpoint(to, message) {
+			r.checkpointSendCount++
+			r.Host.SendCheckpoint(to.name, message)
+		}
 	case raftpb.MsgApp:
+		if r.isCascaded(to) {
+			return
+		}
 		// A retired ID shares its name with the learner that replaces it. Its
 		// entries are withheld, and a heartbeat response would request them again.
 		if to.id == message.GetTo() || to.respondedTerm != message.GetTerm() {
@@ -211,9 +224,10 @@ func (r *Replica) flushPeers() time.Duration {
 	wakeAt := never
 	learnerAppendInterval := min(max(time.Duration(len(r.peersByID))*appendIntervalPerMember, minLearnerAppendInterval), maxLearnerAppendInterval)
 	for _, p := range r.peers {
-		if p.heldAcknowledgement != nil {
+		// With an upstream, the leader needs the acknowledgements only to resume replication.
+		if p.heldAcknowledgement != nil && (r.upstream == nil || r.now >= p.nextAcknowledgementAt) {
 			r.transmit(p, p.heldAcknowledgement)
-			p.heldAcknowledgement = nil
+			p.heldAcknowledgement, p.nextAcknowledgementAt = nil, r.nextTickAt
 		}
 		if p.heldAppend == nil {
 			continue

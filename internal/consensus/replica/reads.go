@@ -95,6 +95,7 @@ func (r *Replica) startReadRound(isTick bool) {
 	r.lastRoundSequence++
 	r.readRounds = append(r.readRounds, readRound{sequence: r.lastRoundSequence, startedAt: r.realNow})
 	request := &schema.ReadRequest{Nonce: r.nonce, Sequence: r.lastRoundSequence, Urgent: r.needsReadRound, HasBacklog: r.getBacklogAge() > backlogThreshold}
+	request.HasUpstream = r.upstream != nil || r.isAwaitingUpstream
 	r.needsReadRound = false
 	if r.leader == r.self {
 		r.receiveReadRequest(r.self, request)
@@ -108,6 +109,7 @@ func (r *Replica) receiveReadResponse(response *schema.ReadResponse) {
 	if response.Nonce != r.nonce {
 		return
 	}
+	r.confirmedIndex = max(r.confirmedIndex, response.Index)
 	for i := range r.readRounds {
 		round := &r.readRounds[i]
 		if round.sequence > response.Sequence {
@@ -159,6 +161,7 @@ func (r *Replica) expireReads() {
 func (r *Replica) receiveReadRequest(from *peer, request *schema.ReadRequest) {
 	if r.role == raft.StateLeader && from.isMember {
 		from.readRequest, r.hasReadRequests = request, true
+		r.recordUpstream(from, request.HasUpstream)
 		if request.HasBacklog {
 			from.backlogExpiresAt = r.now + leaderBacklogTimeout
 		}
@@ -221,7 +224,7 @@ func (r *Replica) answerReads(states []raft.ReadState) {
 // resetConfirmations forgets the requests of the previous leadership, as Raft does.
 func (r *Replica) resetConfirmations() {
 	for _, p := range r.peers {
-		p.readRequest = nil
+		p.readRequest, p.cascade = nil, cascadeProgress{}
 	}
 	r.confirming, r.hasReadRequests, r.hasUrgentRequests = nil, false, false
 }

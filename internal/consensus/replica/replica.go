@@ -66,6 +66,7 @@ type Config struct {
 	Random              *rand.Rand
 	Logger              *slog.Logger
 	DisableFastElection bool
+	DisableCascading    bool
 	// FailureTimeout and HoldDown are those of health.Config.
 	FailureTimeout, HoldDown time.Duration
 	// Seeds are the configured peer addresses. The host reports their answers with ReportDiscovery.
@@ -107,6 +108,8 @@ type Replica struct {
 	readState
 	recoveryState
 	suspicionState
+	downstreamState
+	upstreamState
 }
 
 // New returns a replica at time 0. It takes ownership of disk. record is nil
@@ -168,12 +171,13 @@ func (r *Replica) Flush() (deadline time.Duration) {
 	r.recordEarlyCheckpoint()
 	r.deliverEntries() // It may requeue proposals.
 	r.dispatchProposals()
+	wakeAt = min(wakeAt, r.maintainSubscription(isTick))
 	r.startReadRound(isTick)
 	wakeAt = min(wakeAt, r.appendBatch(), r.confirmReads())
 	r.processReady()
 	r.deliverEntries()
 	r.startLoads()
-	wakeAt = min(wakeAt, r.flushPeers())
+	wakeAt = min(wakeAt, r.serveSubscribers(), r.flushPeers())
 	r.deadline = r.realNow + max(0, wakeAt-r.now)
 	return r.deadline
 }
@@ -272,6 +276,10 @@ func (r *Replica) Receive(name string, message schema.Message) {
 	if message.Control.GetReport() == nil && (!from.isMember || (message.Raft != nil && message.Raft.GetTo() != r.self.id)) {
 		from.isStranger = true
 	}
+	if message.IsCascaded() {
+		r.receiveCascaded(from, message.Raft)
+		return
+	}
 	if message.Raft != nil {
 		r.receiveRaft(from, message.Raft)
 		return
@@ -295,6 +303,10 @@ func (r *Replica) Receive(name string, message schema.Message) {
 		r.receiveReport(from, body.Report)
 	case *schema.Control_JoinRequest:
 		r.receiveJoinRequest(from, body.JoinRequest)
+	case *schema.Control_Subscription:
+		r.receiveSubscription(from, body.Subscription)
+	case *schema.Control_SubscriptionStatus:
+		r.receiveSubscriptionStatus(from, body.SubscriptionStatus)
 	}
 }
 
@@ -318,6 +330,9 @@ func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
 				return
 			}
 			from.respondedAt, from.respondedTerm = r.now, r.term
+			if r.withholdResponse(from, message) {
+				return
+			}
 		}
 	default:
 		if !r.admitElectionMessage(from, message) {

@@ -237,8 +237,12 @@ func (s *schedule) describeNodes() (text string) {
 }
 
 func newSchedule(seed uint64, rule wrongRule) *schedule {
+	return newScheduleWithLearners(seed, rule, int(seed/4%2))
+}
+
+func newScheduleWithLearners(seed uint64, rule wrongRule, learnerCount int) *schedule {
 	voterCount := []int{5, 5, 5, 3}[seed%4]
-	s := &schedule{simulation: newSimulation(seed, voterCount, int(seed/4%2)), voterCount: voterCount}
+	s := &schedule{simulation: newSimulation(seed, voterCount, learnerCount), voterCount: voterCount}
 	// With one old disk, recoveries must be safe whatever the agents have seen.
 	s.rule, s.hasBlindWitnesses = rule, true
 	s.oneWayDelay = []time.Duration{100, 1000, 5000}[s.random.IntN(3)] * time.Microsecond

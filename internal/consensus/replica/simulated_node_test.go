@@ -191,6 +191,9 @@ func (n *simulatedNode) Send(name string, message schema.Message) bool {
 	if to.replica == nil && n.replica.getPeer(name).isDisconnected {
 		return false
 	}
+	if n.onSend != nil && message.Raft != nil {
+		n.onSend(n, to, message.Raft)
+	}
 	hasCluster := n.replica.state.ClusterId != ""
 	transmit := n.transmit
 	if message.IsHealthProbe() {
@@ -209,6 +212,9 @@ func (n *simulatedNode) Send(name string, message schema.Message) bool {
 
 func (n *simulatedNode) SendCheckpoint(name string, message *raftpb.Message) {
 	to := n.findNode(name)
+	if n.onSend != nil {
+		n.onSend(n, to, message)
+	}
 	isSent := n.transmit(n, to, func() { to.replica.Receive(n.name, schema.Message{Raft: message}) })
 	n.scheduleStep(20*time.Millisecond, func() { n.replica.ReportCheckpointSent(message.GetTo(), isSent) })
 }
@@ -251,7 +257,7 @@ func (n *simulatedNode) Apply(task Task) {
 			proposal.Finish(nil, nil)
 		}
 		n.replica.CompleteTask()
-		if index := n.appliedIndex; index >= n.lastCheckpointAtIndex+simulatedCheckpointInterval {
+		if index := n.appliedIndex; index >= n.lastCheckpointAtIndex+n.checkpointInterval {
 			n.lastCheckpointAtIndex = index
 			term := n.history[index].term
 			n.scheduleStep(n.drawDuration(50*time.Millisecond), func() { n.replica.RecordCheckpoint(index, term) })

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
@@ -33,6 +35,10 @@ type simulation struct {
 	hasBlindWitnesses bool
 	// getVerdicts, if set, replaces the detector of every node.
 	getVerdicts func(*simulatedNode) []health.Suspect
+	// checkpointInterval is the number of entries between checkpoints.
+	checkpointInterval uint64
+	// onSend, if set, observes every Raft message and checkpoint.
+	onSend func(from, to *simulatedNode, message *raftpb.Message)
 
 	// history holds every entry that any state machine has applied.
 	history      map[uint64]appliedEntry
@@ -86,7 +92,8 @@ func newSimulation(seed uint64, voterCount, learnerCount int) *simulation {
 		logger:      slog.New(slog.DiscardHandler),
 		links:       map[[2]*simulatedNode]*link{},
 		oneWayDelay: 100 * time.Microsecond, syncDuration: 500 * time.Microsecond,
-		history: map[uint64]appliedEntry{}, commandIndexes: map[string]uint64{},
+		checkpointInterval: simulatedCheckpointInterval,
+		history:            map[uint64]appliedEntry{}, commandIndexes: map[string]uint64{},
 	}
 	membership := &schema.Membership{Index: 1}
 	for i := range voterCount + learnerCount {

@@ -18,15 +18,17 @@ type Status struct {
 	IsProven, IsJoining bool
 	Detail              string
 	Leader              string
-	Term                uint64
-	FirstIndex          uint64
-	LastIndex           uint64
-	CommitIndex         uint64
-	AppliedIndex        uint64
-	CheckpointIndex     uint64
-	LeaderChangeCount   uint64
-	Membership          *schema.Membership
-	Peers               []PeerStatus
+	// Upstream is the follower that replicates to this non-voter, if any.
+	Upstream          string
+	Term              uint64
+	FirstIndex        uint64
+	LastIndex         uint64
+	CommitIndex       uint64
+	AppliedIndex      uint64
+	CheckpointIndex   uint64
+	LeaderChangeCount uint64
+	Membership        *schema.Membership
+	Peers             []PeerStatus
 }
 
 // PeerStatus describes another member.
@@ -77,6 +79,9 @@ func (r *Replica) GetStatus() Status {
 	if r.leader != nil {
 		status.Leader = r.leader.name
 	}
+	if r.upstream != nil {
+		status.Upstream = r.upstream.name
+	}
 	matchIndexes := map[uint64]uint64{}
 	if r.role == raft.StateLeader {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { matchIndexes[id] = progress.Match })
@@ -89,7 +94,9 @@ func (r *Replica) GetStatus() Status {
 		if member.JoiningId != raft.None {
 			id = member.JoiningId
 		}
-		status.Peers = append(status.Peers, PeerStatus{Name: member.Name, ID: id, Silence: r.now - r.getPeer(member.Name).heardAt, MatchIndex: matchIndexes[id]})
+		p := r.getPeer(member.Name)
+		matchIndex := max(matchIndexes[id], p.cascade.withheldAcknowledgement.GetIndex())
+		status.Peers = append(status.Peers, PeerStatus{Name: member.Name, ID: id, Silence: r.now - p.heardAt, MatchIndex: matchIndex})
 	}
 	return status
 }

@@ -167,7 +167,7 @@ func mustDecodeMembership(snapshot *raftpb.Snapshot) *schema.Membership {
 
 func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 	index, term := snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm()
-	r.Logger.Info("installing a checkpoint from the leader", "index", index, "last_index", r.state.LastIndex)
+	r.Logger.Info("installing a checkpoint from a peer", "index", index, "last_index", r.state.LastIndex)
 	r.state.CheckpointIndex, r.state.CheckpointTerm = index, term
 	r.state.CompactedIndex, r.state.CompactedTerm = index, term
 	r.state.LastIndex = index
@@ -199,6 +199,10 @@ func (r *Replica) RecordCheckpoint(index, term uint64) {
 // ReportCheckpointSent reports the end of the SendCheckpoint call for member id.
 func (r *Replica) ReportCheckpointSent(id uint64, succeeded bool) {
 	r.checkpointSendCount--
+	if r.checkpointReceiver != nil && id == r.checkpointReceiverID {
+		r.finishCascadedCheckpoint(succeeded)
+		return
+	}
 	if r.raft == nil {
 		return
 	}

@@ -14,9 +14,9 @@ import (
 // committed entries from the writes in flight. Nothing durable depends on them: a
 // checkpoint is recorded only after Raft has handed them over, and a crash replays them from the leader.
 
-// takeUnsyncedEntries returns committed entries from index low on, which follows
-// committedIndex, and marks this replica's proposals among them. It may return none.
-func (r *Replica) takeUnsyncedEntries(low uint64) (taken []*raftpb.Entry) {
+// findUnsyncedEntries returns committed entries from index low on, which follows
+// committedIndex. It may return none.
+func (r *Replica) findUnsyncedEntries(low uint64) []*raftpb.Entry {
 	if r.raft == nil || low > r.state.CommitIndex {
 		return nil
 	}
@@ -31,11 +31,16 @@ func (r *Replica) takeUnsyncedEntries(low uint64) (taken []*raftpb.Entry) {
 		}
 		first := write.Entries[0].GetIndex()
 		if first <= low {
-			taken = slices.Clip(write.Entries[low-first : high-first])
-			break
+			return slices.Clip(write.Entries[low-first : high-first])
 		}
 		high = min(high, first)
 	}
+	return nil
+}
+
+// takeUnsyncedEntries is findUnsyncedEntries for the state machine: it marks this replica's proposals as committed.
+func (r *Replica) takeUnsyncedEntries(low uint64) []*raftpb.Entry {
+	taken := r.findUnsyncedEntries(low)
 	for _, entry := range taken {
 		if decoded := schema.MustDecodeEntry(entry); decoded.Nonce == r.nonce {
 			r.markProposalCommitted(decoded.Sequence, entry.GetIndex())

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -23,6 +24,15 @@ func (m Message) IsBulk() bool {
 // IsHealthProbe reports whether the message is for the failure detector.
 func (m Message) IsHealthProbe() bool {
 	return m.Control.GetHealthProbe() != nil || m.Control.GetPaddedProbe() != nil
+}
+
+// CascadedContext marks an append or a snapshot message that a follower sends in the name of the leader.
+var CascadedContext = []byte("cascaded")
+
+// IsCascaded reports whether the message has CascadedContext.
+func (m Message) IsCascaded() bool {
+	messageType := m.Raft.GetType()
+	return (messageType == raftpb.MsgApp || messageType == raftpb.MsgSnap) && bytes.Equal(m.Raft.Context, CascadedContext)
 }
 
 // GetPayloadSize returns the bytes of entries and commands in the message.

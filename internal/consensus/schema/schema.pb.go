@@ -609,6 +609,8 @@ type Control struct {
 	//	*Control_JoinRequest
 	//	*Control_HealthProbe
 	//	*Control_PaddedProbe
+	//	*Control_Subscription
+	//	*Control_SubscriptionStatus
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -759,6 +761,24 @@ func (x *Control) GetPaddedProbe() *PaddedProbe {
 	return nil
 }
 
+func (x *Control) GetSubscription() *Subscription {
+	if x != nil {
+		if x, ok := x.Body.(*Control_Subscription); ok {
+			return x.Subscription
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetSubscriptionStatus() *SubscriptionStatus {
+	if x != nil {
+		if x, ok := x.Body.(*Control_SubscriptionStatus); ok {
+			return x.SubscriptionStatus
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -811,6 +831,14 @@ type Control_PaddedProbe struct {
 	PaddedProbe *PaddedProbe `protobuf:"bytes,12,opt,name=padded_probe,json=paddedProbe,proto3,oneof"`
 }
 
+type Control_Subscription struct {
+	Subscription *Subscription `protobuf:"bytes,13,opt,name=subscription,proto3,oneof"`
+}
+
+type Control_SubscriptionStatus struct {
+	SubscriptionStatus *SubscriptionStatus `protobuf:"bytes,14,opt,name=subscription_status,json=subscriptionStatus,proto3,oneof"`
+}
+
 func (*Control_Hello) isControl_Body() {}
 
 func (*Control_Relay) isControl_Body() {}
@@ -835,6 +863,10 @@ func (*Control_HealthProbe) isControl_Body() {}
 
 func (*Control_PaddedProbe) isControl_Body() {}
 
+func (*Control_Subscription) isControl_Body() {}
+
+func (*Control_SubscriptionStatus) isControl_Body() {}
+
 // Hello opens a connection, and is repeated when cluster_id changes.
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -846,7 +878,7 @@ type Hello struct {
 	PeerAddress string `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// Distinguishes the streams of one sender.
 	Lane uint32 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"`
-	// The sender accepts HealthProbe and PaddedProbe, at which the first release closes the connection.
+	// The sender accepts HealthProbe, PaddedProbe and Subscription, at which the first release closes the connection.
 	AcceptsHealthProbes bool `protobuf:"varint,6,opt,name=accepts_health_probes,json=acceptsHealthProbes,proto3" json:"accepts_health_probes,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1221,7 +1253,9 @@ type ReadRequest struct {
 	// A caller waits for the answer; periodic requests may be batched for longer.
 	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// The sender's state machine is behind, so it is a poor successor.
-	HasBacklog    bool `protobuf:"varint,4,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	HasBacklog bool `protobuf:"varint,4,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	// A follower replicates to the sender, so the leader need not.
+	HasUpstream   bool `protobuf:"varint,5,opt,name=has_upstream,json=hasUpstream,proto3" json:"has_upstream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1284,6 +1318,139 @@ func (x *ReadRequest) GetHasBacklog() bool {
 	return false
 }
 
+func (x *ReadRequest) GetHasUpstream() bool {
+	if x != nil {
+		return x.HasUpstream
+	}
+	return false
+}
+
+// Subscription asks a follower for committed entries. A non-voter renews it on every tick.
+type Subscription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's term, or 0 to end the subscription.
+	Term     uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	MemberId uint64 `protobuf:"varint,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// A new value restarts the stream after commit_index.
+	Stream      uint64 `protobuf:"varint,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The sender has synced the entries up to this index.
+	DurableIndex  uint64 `protobuf:"varint,5,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscription) Reset() {
+	*x = Subscription{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscription) ProtoMessage() {}
+
+func (x *Subscription) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Subscription) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Subscription) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *Subscription) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *Subscription) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *Subscription) GetDurableIndex() uint64 {
+	if x != nil {
+		return x.DurableIndex
+	}
+	return 0
+}
+
+// SubscriptionStatus answers a Subscription whose next entries will not arrive at once.
+type SubscriptionStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender cannot serve it. Otherwise a checkpoint, a large entry or a disk read is under way.
+	IsRefused     bool `protobuf:"varint,1,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscriptionStatus) Reset() {
+	*x = SubscriptionStatus{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscriptionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscriptionStatus) ProtoMessage() {}
+
+func (x *SubscriptionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscriptionStatus.ProtoReflect.Descriptor instead.
+func (*SubscriptionStatus) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SubscriptionStatus) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1295,7 +1462,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1474,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1487,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResponse) GetNonce() uint64 {
@@ -1354,7 +1521,7 @@ type Resignation struct {
 
 func (x *Resignation) Reset() {
 	*x = Resignation{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1533,7 @@ func (x *Resignation) String() string {
 func (*Resignation) ProtoMessage() {}
 
 func (x *Resignation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1546,7 @@ func (x *Resignation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resignation.ProtoReflect.Descriptor instead.
 func (*Resignation) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resignation) GetTerm() uint64 {
@@ -1398,7 +1565,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1577,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1590,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferRequest) GetName() string {
@@ -1447,7 +1614,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1626,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1639,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1531,7 +1698,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1710,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1723,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -1691,7 +1858,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1870,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1883,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinRequest) GetId() uint64 {
@@ -1769,7 +1936,7 @@ type HealthProbe struct {
 
 func (x *HealthProbe) Reset() {
 	*x = HealthProbe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1948,7 @@ func (x *HealthProbe) String() string {
 func (*HealthProbe) ProtoMessage() {}
 
 func (x *HealthProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1961,7 @@ func (x *HealthProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthProbe.ProtoReflect.Descriptor instead.
 func (*HealthProbe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HealthProbe) GetTimestamp() uint64 {
@@ -1894,7 +2061,7 @@ type Opinion struct {
 
 func (x *Opinion) Reset() {
 	*x = Opinion{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2073,7 @@ func (x *Opinion) String() string {
 func (*Opinion) ProtoMessage() {}
 
 func (x *Opinion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2086,7 @@ func (x *Opinion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opinion.ProtoReflect.Descriptor instead.
 func (*Opinion) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Opinion) GetName() string {
@@ -1955,7 +2122,7 @@ type PaddedProbe struct {
 
 func (x *PaddedProbe) Reset() {
 	*x = PaddedProbe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2134,7 @@ func (x *PaddedProbe) String() string {
 func (*PaddedProbe) ProtoMessage() {}
 
 func (x *PaddedProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2147,7 @@ func (x *PaddedProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaddedProbe.ProtoReflect.Descriptor instead.
 func (*PaddedProbe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PaddedProbe) GetTimestamp() uint64 {
@@ -2045,7 +2212,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb5\x06\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xde\a\n" +
 	"\aControl\x124\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1c.holdfast.consensus.v1.HelloH\x00R\x05hello\x124\n" +
 	"\x05relay\x18\x02 \x01(\v2\x1c.holdfast.consensus.v1.RelayH\x00R\x05relay\x12:\n" +
@@ -2059,7 +2226,9 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\fjoin_request\x18\n" +
 	" \x01(\v2\".holdfast.consensus.v1.JoinRequestH\x00R\vjoinRequest\x12G\n" +
 	"\fhealth_probe\x18\v \x01(\v2\".holdfast.consensus.v1.HealthProbeH\x00R\vhealthProbe\x12G\n" +
-	"\fpadded_probe\x18\f \x01(\v2\".holdfast.consensus.v1.PaddedProbeH\x00R\vpaddedProbeB\x06\n" +
+	"\fpadded_probe\x18\f \x01(\v2\".holdfast.consensus.v1.PaddedProbeH\x00R\vpaddedProbe\x12I\n" +
+	"\fsubscription\x18\r \x01(\v2#.holdfast.consensus.v1.SubscriptionH\x00R\fsubscription\x12\\\n" +
+	"\x13subscription_status\x18\x0e \x01(\v2).holdfast.consensus.v1.SubscriptionStatusH\x00R\x12subscriptionStatusB\x06\n" +
 	"\x04body\"\xe5\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
@@ -2086,13 +2255,23 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x125\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1d.holdfast.consensus.v1.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"x\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x9b\x01\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vhas_backlog\x18\x04 \x01(\bR\n" +
-	"hasBacklog\"V\n" +
+	"hasBacklog\x12!\n" +
+	"\fhas_upstream\x18\x05 \x01(\bR\vhasUpstream\"\x9f\x01\n" +
+	"\fSubscription\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x16\n" +
+	"\x06stream\x18\x03 \x01(\x04R\x06stream\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
+	"\rdurable_index\x18\x05 \x01(\x04R\fdurableIndex\"3\n" +
+	"\x12SubscriptionStatus\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x01 \x01(\bR\tisRefused\"V\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2191,31 +2370,33 @@ func file_internal_consensus_schema_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_schema_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_consensus_schema_schema_proto_goTypes = []any{
-	(Condition)(0),          // 0: holdfast.consensus.v1.Condition
-	(Purpose)(0),            // 1: holdfast.consensus.v1.Purpose
-	(Reason)(0),             // 2: holdfast.consensus.v1.Reason
-	(*Member)(nil),          // 3: holdfast.consensus.v1.Member
-	(*Membership)(nil),      // 4: holdfast.consensus.v1.Membership
-	(*DiskState)(nil),       // 5: holdfast.consensus.v1.DiskState
-	(*LogEnd)(nil),          // 6: holdfast.consensus.v1.LogEnd
-	(*Control)(nil),         // 7: holdfast.consensus.v1.Control
-	(*Hello)(nil),           // 8: holdfast.consensus.v1.Hello
-	(*Change)(nil),          // 9: holdfast.consensus.v1.Change
-	(*RelayedProposal)(nil), // 10: holdfast.consensus.v1.RelayedProposal
-	(*Relay)(nil),           // 11: holdfast.consensus.v1.Relay
-	(*Refusal)(nil),         // 12: holdfast.consensus.v1.Refusal
-	(*ReadRequest)(nil),     // 13: holdfast.consensus.v1.ReadRequest
-	(*ReadResponse)(nil),    // 14: holdfast.consensus.v1.ReadResponse
-	(*Resignation)(nil),     // 15: holdfast.consensus.v1.Resignation
-	(*TransferRequest)(nil), // 16: holdfast.consensus.v1.TransferRequest
-	(*Probe)(nil),           // 17: holdfast.consensus.v1.Probe
-	(*Report)(nil),          // 18: holdfast.consensus.v1.Report
-	(*JoinRequest)(nil),     // 19: holdfast.consensus.v1.JoinRequest
-	(*HealthProbe)(nil),     // 20: holdfast.consensus.v1.HealthProbe
-	(*Opinion)(nil),         // 21: holdfast.consensus.v1.Opinion
-	(*PaddedProbe)(nil),     // 22: holdfast.consensus.v1.PaddedProbe
+	(Condition)(0),             // 0: holdfast.consensus.v1.Condition
+	(Purpose)(0),               // 1: holdfast.consensus.v1.Purpose
+	(Reason)(0),                // 2: holdfast.consensus.v1.Reason
+	(*Member)(nil),             // 3: holdfast.consensus.v1.Member
+	(*Membership)(nil),         // 4: holdfast.consensus.v1.Membership
+	(*DiskState)(nil),          // 5: holdfast.consensus.v1.DiskState
+	(*LogEnd)(nil),             // 6: holdfast.consensus.v1.LogEnd
+	(*Control)(nil),            // 7: holdfast.consensus.v1.Control
+	(*Hello)(nil),              // 8: holdfast.consensus.v1.Hello
+	(*Change)(nil),             // 9: holdfast.consensus.v1.Change
+	(*RelayedProposal)(nil),    // 10: holdfast.consensus.v1.RelayedProposal
+	(*Relay)(nil),              // 11: holdfast.consensus.v1.Relay
+	(*Refusal)(nil),            // 12: holdfast.consensus.v1.Refusal
+	(*ReadRequest)(nil),        // 13: holdfast.consensus.v1.ReadRequest
+	(*Subscription)(nil),       // 14: holdfast.consensus.v1.Subscription
+	(*SubscriptionStatus)(nil), // 15: holdfast.consensus.v1.SubscriptionStatus
+	(*ReadResponse)(nil),       // 16: holdfast.consensus.v1.ReadResponse
+	(*Resignation)(nil),        // 17: holdfast.consensus.v1.Resignation
+	(*TransferRequest)(nil),    // 18: holdfast.consensus.v1.TransferRequest
+	(*Probe)(nil),              // 19: holdfast.consensus.v1.Probe
+	(*Report)(nil),             // 20: holdfast.consensus.v1.Report
+	(*JoinRequest)(nil),        // 21: holdfast.consensus.v1.JoinRequest
+	(*HealthProbe)(nil),        // 22: holdfast.consensus.v1.HealthProbe
+	(*Opinion)(nil),            // 23: holdfast.consensus.v1.Opinion
+	(*PaddedProbe)(nil),        // 24: holdfast.consensus.v1.PaddedProbe
 }
 var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	3,  // 0: holdfast.consensus.v1.Membership.members:type_name -> holdfast.consensus.v1.Member
@@ -2226,27 +2407,29 @@ var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	11, // 5: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
 	12, // 6: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
 	13, // 7: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
-	14, // 8: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
-	15, // 9: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
-	16, // 10: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
-	17, // 11: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
-	18, // 12: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
-	19, // 13: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
-	20, // 14: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
-	22, // 15: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
-	1,  // 16: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
-	3,  // 17: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
-	9,  // 18: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
-	10, // 19: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
-	2,  // 20: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
-	4,  // 21: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
-	4,  // 22: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
-	21, // 23: holdfast.consensus.v1.HealthProbe.opinions:type_name -> holdfast.consensus.v1.Opinion
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 8: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
+	17, // 9: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
+	18, // 10: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
+	19, // 11: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
+	20, // 12: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
+	21, // 13: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
+	22, // 14: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
+	24, // 15: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
+	14, // 16: holdfast.consensus.v1.Control.subscription:type_name -> holdfast.consensus.v1.Subscription
+	15, // 17: holdfast.consensus.v1.Control.subscription_status:type_name -> holdfast.consensus.v1.SubscriptionStatus
+	1,  // 18: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
+	3,  // 19: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
+	9,  // 20: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
+	10, // 21: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
+	2,  // 22: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
+	4,  // 23: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
+	4,  // 24: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
+	23, // 25: holdfast.consensus.v1.HealthProbe.opinions:type_name -> holdfast.consensus.v1.Opinion
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_schema_schema_proto_init() }
@@ -2267,6 +2450,8 @@ func file_internal_consensus_schema_schema_proto_init() {
 		(*Control_JoinRequest)(nil),
 		(*Control_HealthProbe)(nil),
 		(*Control_PaddedProbe)(nil),
+		(*Control_Subscription)(nil),
+		(*Control_SubscriptionStatus)(nil),
 	}
 	file_internal_consensus_schema_schema_proto_msgTypes[6].OneofWrappers = []any{
 		(*Change_Add)(nil),
@@ -2279,7 +2464,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_schema_schema_proto_rawDesc), len(file_internal_consensus_schema_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

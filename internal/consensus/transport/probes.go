@@ -30,13 +30,13 @@ type segmentCounter struct {
 	lastCounts health.SegmentCounts
 }
 
-// chooseLane returns false for a health probe to a peer of the first release, which
+// chooseLane returns false for a health probe or a subscription to a peer of the first release, which
 // would close the connection. The mutex must be held.
 func (t *Transport) chooseLane(name string, message schema.Message) (lane uint32, isAccepted bool) {
 	switch {
 	case message.Control.GetPaddedProbe() != nil:
 		return paddedLane, t.acceptsProbes[name]
-	case message.Control.GetHealthProbe() != nil:
+	case message.Control.GetHealthProbe() != nil || message.Control.GetSubscription() != nil:
 		return controlLane, t.acceptsProbes[name]
 	case message.IsBulk():
 		return bulkLane, true
