@@ -53,7 +53,7 @@ func (n *Node) GetStatus() Status {
 	last := n.lastStatus.Load()
 	status := Status{
 		Name: n.config.Name, ID: last.ID, ClusterID: last.ClusterID, State: StateProven, Detail: last.Detail,
-		Leader: last.Leader, Term: last.Term, LeaderChanges: last.LeaderChangeCount,
+		Leader: last.Leader, Upstream: last.Upstream, Term: last.Term, LeaderChanges: last.LeaderChangeCount,
 		FirstIndex: last.FirstIndex, LastIndex: last.LastIndex, CommitIndex: last.CommitIndex,
 		AppliedIndex: last.AppliedIndex, CheckpointIndex: last.CheckpointIndex,
 	}

@@ -130,7 +130,9 @@ type Status struct {
 	// Members is sorted by name and has one element per name.
 	Members []Member
 	// Leader is the leader's name, or empty when none is known.
-	Leader          string
+	Leader string
+	// Upstream is the follower that replicates to this non-voter, or "" if the leader does.
+	Upstream        string
 	Term            uint64
 	FirstIndex      uint64
 	LastIndex       uint64
