@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -13,6 +14,23 @@ import (
 // without duplicates. It reads only snapshot and uses neither a Store nor
 // dependencies, so it can check them. An unregistered hypervisor has an empty view.
 func Compute(snapshot *intent.Snapshot, hypervisor string) []entry.Record {
+	return NewComputer(snapshot).Compute(hypervisor)
+}
+
+// Computer computes many views of one snapshot, and reads each partition that they
+// share only once. It is safe for concurrent use.
+type Computer struct {
+	snapshot *intent.Snapshot
+	// partitions maps an entry.PartitionID to its sorted []entry.Record.
+	partitions sync.Map
+}
+
+// NewComputer returns a Computer for snapshot.
+func NewComputer(snapshot *intent.Snapshot) *Computer { return &Computer{snapshot: snapshot} }
+
+// Compute returns what the function Compute does for the snapshot.
+func (v *Computer) Compute(hypervisor string) []entry.Record {
+	snapshot := v.snapshot
 	registered := snapshot.FindResource(intent.KindHypervisor, hypervisor)
 	if registered == nil {
 		return nil
@@ -36,14 +54,24 @@ func Compute(snapshot *intent.Snapshot, hypervisor string) []entry.Record {
 			c.selectGroup(group.Number)
 		}
 	}
+	var parts [][]entry.Record
 	for _, partition := range slices.Sorted(maps.Keys(c.partitions)) {
-		start := len(c.records)
-		c.addPartition(partition)
-		added := c.records[start:]
-		slices.SortFunc(added, func(a, b entry.Record) int { return cmp.Compare(a.Key, b.Key) })
-		c.records = c.records[:start+len(slices.Compact(added))]
+		records, found := v.partitions.Load(partition)
+		if !found {
+			records = c.readPartition(partition)
+			v.partitions.Store(partition, records)
+		}
+		parts = append(parts, records.([]entry.Record))
 	}
-	return c.records
+	return slices.Concat(parts...)
+}
+
+// readPartition returns the entries of partition, sorted by key and without duplicates.
+func (c *computation) readPartition(partition entry.PartitionID) []entry.Record {
+	c.records = c.records[:0]
+	c.addPartition(partition)
+	slices.SortFunc(c.records, func(a, b entry.Record) int { return cmp.Compare(a.Key, b.Key) })
+	return slices.Clone(slices.Compact(c.records))
 }
 
 // computation selects the partitions of one view and then reads their entries.

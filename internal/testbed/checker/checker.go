@@ -8,6 +8,7 @@ package checker
 
 import (
 	"cmp"
+	"context"
 	"runtime"
 	"slices"
 	"sync"
@@ -31,11 +32,18 @@ type checker struct {
 	grants   map[string][]uint64
 	logs     map[string]*history.SwitchLog
 	tallies  []deliveryTally // Indexed by step.
+	phase    atomic.Pointer[progress]
 }
 
 // Check returns the verdict on run, which it does not modify. It uses all cores.
 func Check(run *history.Run, options Options) *Result {
 	c := &checker{run: run, options: options, grants: map[string][]uint64{}, logs: map[string]*history.SwitchLog{}}
+	ctx, stopLogging := context.WithCancel(context.Background())
+	var logging sync.WaitGroup
+	defer logging.Wait()
+	defer stopLogging()
+	logging.Go(func() { c.logProgress(ctx, progressInterval) })
+
 	c.indexEvidence()
 	c.orderCalls()
 	c.checkMajorityLosses()
@@ -47,19 +55,25 @@ func Check(run *history.Run, options Options) *Result {
 	c.result.Coverage.RecompiledTables = len(samples)
 	// Each snapshot that waits here retains the pages that the replay has replaced since.
 	sampledSteps := make(chan sampledStep, 4)
-	background.Go(func() {
-		for sampled := range sampledSteps {
-			c.recompileTables(sampled)
-		}
-	})
+	for range cap(sampledSteps) {
+		background.Go(func() {
+			for sampled := range sampledSteps {
+				c.recompileTables(sampled, &progress{})
+			}
+		})
+	}
 	replayed := c.replayTransactions(samples, sampledSteps)
 	close(sampledSteps)
 	background.Go(func() { c.checkFinalIntent(replayed.final) })
-	background.Go(func() { c.checkForwarding(replayed.final) })
-	c.checkSwitches(buildModel(replayed))
-	background.Wait()
-
+	c.checkSwitches(c.buildModel(replayed))
 	c.summarizeDeliveries()
+	if options.OnDeliveries != nil {
+		options.OnDeliveries(c.result.Deliveries)
+	}
+
+	background.Go(func() { c.checkForwarding(replayed.final) })
+	c.recompileTables(sampledStep{replayed.final, replayed.finalSamples}, c.startPhase("recompile the final tables", len(replayed.finalSamples)))
+	background.Wait()
 	c.checkWaits()
 	c.result.Coverage.RegisterCalls = len(run.Registers)
 	c.result.Violations, c.result.ViolationCounts = c.violations.listExamples(), c.violations.counts
@@ -92,7 +106,9 @@ func (c *checker) scanSwitchLogs() []tableSample {
 	var mutex sync.Mutex
 	var candidates sampleCandidates
 	var flowCount uint64
+	phase := c.startPhase("scan the switch logs", len(c.run.Switches))
 	forEachIndex(len(c.run.Switches), func(index int, batches *[]history.Batch) {
+		defer phase.doneCount.Add(1)
 		log := &c.run.Switches[index]
 		var err error
 		if *batches, err = log.AppendBatches((*batches)[:0]); err != nil {
@@ -140,7 +156,9 @@ func (c *checker) checkSwitches(subscriptions map[string][]subscription) {
 	}
 	var redundantWrites atomic.Uint64
 	c.tallies = make([]deliveryTally, len(c.transactions)+1)
+	phase := c.startPhase("compare the switches with the model", len(hypervisors))
 	forEachIndex(len(hypervisors), func(index int, own *buffers) {
+		defer phase.doneCount.Add(1)
 		hypervisor := hypervisors[index]
 		c.buildTimeline(&own.expected, subscriptions[hypervisor])
 		for _, state := range own.expected.states[1:] {

@@ -9,6 +9,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
+	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 func putPort(id, network, host, hypervisor string, groups ...string) *holdfastv1.Operation {
@@ -92,7 +93,7 @@ func TestSwitchViolations(t *testing.T) {
 		"an identical write": {func(s *simulation) { s.getLastBatch("hv-0").IdenticalWrites = 1 }, []Kind{KindRedundantWrite}},
 		"a missing flow": {func(s *simulation) {
 			s.addPort()
-			s.installTable("hv-0", compileTable(s.state.Snapshot(), "hv-0")[1:])
+			s.installTable("hv-0", compileTable(view.NewComputer(s.state.Snapshot()), "hv-0")[1:])
 			s.synchronizeAll()
 		}, []Kind{KindWrongTable, KindRedundantWrite}},
 		"a change that never arrives": {func(s *simulation) {

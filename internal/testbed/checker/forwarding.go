@@ -13,6 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/trace"
+	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 // entries to flows, so only this check can find a fault in that mapping. It
 // compiles the tables here, and recompileTables shows that the switches hold them.
 func (c *checker) checkForwarding(final *intent.Snapshot) {
-	expected := c.buildReachability()
+	expected, views := c.buildReachability(), view.NewComputer(final)
 	var hypervisors []string
 	for _, hypervisor := range c.run.Hypervisors {
 		if len(expected.portsByHypervisor[hypervisor]) > 0 {
@@ -41,7 +42,7 @@ func (c *checker) checkForwarding(final *intent.Snapshot) {
 	forEachIndex(min(4*len(hypervisors), tracedHypervisorCount), func(index int, _ *struct{}) {
 		t := &tracer{
 			violations: &c.violations, expected: expected, snapshot: final, switches: map[string]*trace.Switch{},
-			compile: func(hypervisor string) []flow.Flow { return compileTable(final, hypervisor) },
+			compile: func(hypervisor string) []flow.Flow { return compileTable(views, hypervisor) },
 			random:  rand.New(rand.NewPCG(c.options.Seed, uint64(index))),
 		}
 		t.traceHypervisor(hypervisors[index%len(hypervisors)])

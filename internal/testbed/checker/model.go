@@ -17,12 +17,14 @@ import (
 // change. A table is a union of fragments that many switches share, so the model
 // instead recompiles each fragment that a transaction touches, once.
 // No reference crosses tenants, so they are modeled in parallel.
-func buildModel(replayed *replay) map[string][]subscription {
+func (c *checker) buildModel(replayed *replay) map[string][]subscription {
 	tenants := slices.SortedFunc(maps.Values(replayed.tenants), func(a, b []resourceEvent) int { return cmp.Compare(len(b), len(a)) })
 	var mutex sync.Mutex
 	subscriptions := map[string][]subscription{}
 	addHostSubscriptions(replayed.hypervisorEvents, subscriptions)
+	phase := c.startPhase("model the tenants", len(tenants))
 	forEachIndex(len(tenants), func(index int, flows *[]flow.Flow) {
+		defer phase.doneCount.Add(1)
 		model := &tenantModel{
 			flows: flows, partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{},
 			hypervisors: map[uint32]*hypervisorView{}, references: map[[2]*partition]int{},

@@ -56,16 +56,18 @@ func (s *sampleCandidates) selectSamples() []tableSample {
 	return samples
 }
 
-func compileTable(snapshot *intent.Snapshot, hypervisor string) []flow.Flow {
-	return pipeline.New().Compile(slices.Values(view.Compute(snapshot, hypervisor)))
+func compileTable(views *view.Computer, hypervisor string) []flow.Flow {
+	return pipeline.New().Compile(slices.Values(views.Compute(hypervisor)))
 }
 
 // recompileTables compares each sample with the product's own from-scratch
 // computation of the whole table, which shares no state with the model.
-func (c *checker) recompileTables(sampled sampledStep) {
+func (c *checker) recompileTables(sampled sampledStep, phase *progress) {
+	views := view.NewComputer(sampled.snapshot)
 	forEachIndex(len(sampled.samples), func(index int, _ *struct{}) {
+		defer phase.doneCount.Add(1)
 		sample := sampled.samples[index]
-		flows := compileTable(sampled.snapshot, sample.hypervisor)
+		flows := compileTable(views, sample.hypervisor)
 		if digest := flow.ComputeDigest(flows); digest != sample.digest {
 			c.violations.addf(KindWrongTable, "%s has a table with digest %x at version %d, but its view compiles to %d flows with digest %x",
 				sample.hypervisor, sample.digest, sample.version, len(flows), digest)

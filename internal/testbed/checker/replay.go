@@ -34,9 +34,11 @@ type replay struct {
 	// hypervisorIDs maps numbers, which a run never uses twice, to IDs.
 	hypervisorIDs map[uint32]string
 	final         *intent.Snapshot
+	// finalSamples are the tables that switches held at the last step.
+	finalSamples []tableSample
 }
 
-// replayTransactions sends each step that has samples to sampledSteps as it passes it.
+// replayTransactions sends each step but the last that has samples to sampledSteps as it passes it.
 func (c *checker) replayTransactions(samples []tableSample, sampledSteps chan<- sampledStep) *replay {
 	result := &replay{tenants: map[uint32][]resourceEvent{}, hypervisorIDs: map[uint32]string{}}
 	samplesByStep := map[step][]tableSample{}
@@ -44,6 +46,9 @@ func (c *checker) replayTransactions(samples []tableSample, sampledSteps chan<- 
 		sampled := c.findStep(sample.version)
 		samplesByStep[sampled] = append(samplesByStep[sampled], sample)
 	}
+	result.finalSamples = samplesByStep[step(len(c.transactions))]
+	delete(samplesByStep, step(len(c.transactions)))
+	phase := c.startPhase("replay the transactions", len(c.transactions))
 	state := intent.NewStateAt(cmp.Or(c.run.InitialFeatureVersion, intent.SupportedFeatureVersion))
 	sendSamples := func(current step) {
 		if stepSamples := samplesByStep[current]; stepSamples != nil {
@@ -69,6 +74,7 @@ func (c *checker) replayTransactions(samples []tableSample, sampledSteps chan<- 
 			result.addEvent(resourceEvent{change.New, current, false, change.NewFeatureVersion})
 		}
 		sendSamples(current)
+		phase.doneCount.Add(1)
 	}
 	result.final = state.Snapshot()
 	return result

@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,10 @@ type Options struct {
 	ClockUncertainty time.Duration
 	// TimedApart lists the hypervisors that count for Delivery.ArrivedApart instead of Arrived.
 	TimedApart []string
+	// Logger, if set, receives the progress of a long check.
+	Logger *slog.Logger
+	// OnDeliveries, if set, receives Result.Deliveries before the checks that they do not depend on have finished.
+	OnDeliveries func([]Delivery)
 }
 
 // Kind names the check that found a violation.

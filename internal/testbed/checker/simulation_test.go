@@ -10,6 +10,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+	"github.com/nalora-cloud/holdfast/internal/view"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
@@ -93,7 +94,7 @@ func (s *simulation) acquire(hypervisor string) {
 
 // synchronize brings a switch to the current version, and reports whether its table changed.
 func (s *simulation) synchronize(hypervisor string) bool {
-	return s.installTable(hypervisor, compileTable(s.state.Snapshot(), hypervisor))
+	return s.installTable(hypervisor, compileTable(view.NewComputer(s.state.Snapshot()), hypervisor))
 }
 
 func (s *simulation) installTable(hypervisor string, flows []flow.Flow) bool {

@@ -2,44 +2,10 @@ package checker
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
-
-const lastStep = step(math.MaxUint32)
-
-// span is the steps from first up to, but excluding, end.
-type span struct{ first, end step }
-
-// lifetime says during which steps a fragment contains a flow.
-type lifetime struct {
-	flow flow.Flow
-	span
-}
-
-// fragment is a part of a table that is the same on every switch that has it:
-// the flows of one network, router, rule set, member set or local port. Its
-// lifetimes are in ascending order of first.
-type fragment struct {
-	lifetimes []lifetime
-	// isSubtracted says that a subscriber lacks the flows, which are among staticFlows.
-	isSubtracted bool
-}
-
-// subscription says during which steps a switch's table contains a fragment.
-type subscription struct {
-	fragment *fragment
-	span
-}
-
-// flowEvent is a flow's entry into or exit from one switch's table.
-type flowEvent struct {
-	flow    flow.Flow
-	step    step
-	removed bool
-}
 
 // tableState is one of the successive expected tables of a switch.
 type tableState struct {
@@ -47,65 +13,65 @@ type tableState struct {
 	version   uint64
 	digest    flow.Digest
 	flowCount uint64
-	// eventCount is the length of the prefix of timeline.events that produces the table.
-	eventCount int
+	// transitionCount is the length of the prefix of timeline.transitions that produces the table.
+	transitionCount int
 }
 
 // timeline is the expected history of one switch's table. Its buffers are
 // reused from switch to switch.
 type timeline struct {
-	// events is in ascending order of step.
-	events []flowEvent
+	// transitions is in ascending order of step.
+	transitions []transition
 	// states[0] has only the static flows. Consecutive states differ, so each
 	// later one stands for a transaction that affects the switch.
 	states []tableState
 
 	scratch  []flowEvent
+	unsorted []transition
 	sortKeys []uint64
 }
 
-var staticFlows = flow.AppendStatic(nil)
+var (
+	staticFlows  = flow.AppendStatic(nil)
+	staticDigest = flow.ComputeDigest(staticFlows)
+)
 
 // buildTimeline fills t for a switch with subscriptions.
 func (c *checker) buildTimeline(t *timeline, subscriptions []subscription) {
-	t.scratch = t.scratch[:0]
+	t.unsorted = t.unsorted[:0]
 	for _, subscribed := range subscriptions {
-		for _, contained := range subscribed.fragment.lifetimes {
-			if contained.first >= subscribed.end {
-				break
-			}
-			first, end := max(contained.first, subscribed.first), min(contained.end, subscribed.end)
-			if first >= end {
-				continue
-			}
-			t.scratch = append(t.scratch, flowEvent{contained.flow, first, subscribed.fragment.isSubtracted})
-			if end != lastStep {
-				t.scratch = append(t.scratch, flowEvent{contained.flow, end, !subscribed.fragment.isSubtracted})
-			}
+		if subscribed.first >= subscribed.end {
+			continue
+		}
+		f := subscribed.fragment
+		current := f.findRevision(subscribed.first)
+		if current != 0 {
+			t.unsorted = append(t.unsorted, transition{f, subscribed.first, 0, current})
+		}
+		for ; int(current)+1 < len(f.revisions) && f.revisions[current+1].step < subscribed.end; current++ {
+			t.unsorted = append(t.unsorted, transition{f, f.revisions[current+1].step, current, current + 1})
+		}
+		if current != 0 && subscribed.end != lastStep {
+			t.unsorted = append(t.unsorted, transition{f, subscribed.end, current, 0})
 		}
 	}
-	// Sorting 8-byte keys is several times faster than sorting the events.
+	// Sorting 8-byte keys is several times faster than sorting the transitions.
 	t.sortKeys = t.sortKeys[:0]
-	for index, event := range t.scratch {
-		t.sortKeys = append(t.sortKeys, uint64(event.step)<<32|uint64(index))
+	for index, next := range t.unsorted {
+		t.sortKeys = append(t.sortKeys, uint64(next.step)<<32|uint64(index))
 	}
 	slices.Sort(t.sortKeys)
 
-	digest, flowCount := flow.ComputeDigest(staticFlows), uint64(len(staticFlows))
-	t.events, t.states = t.events[:0], append(t.states[:0], tableState{digest: digest, flowCount: flowCount})
+	digest, flowCount := staticDigest, int64(len(staticFlows))
+	t.transitions, t.states = t.transitions[:0], append(t.states[:0], tableState{digest: digest, flowCount: uint64(flowCount)})
 	for position, key := range t.sortKeys {
-		event := t.scratch[uint32(key)]
-		t.events = append(t.events, event)
-		if event.removed {
-			digest.Remove(event.flow)
-			flowCount--
-		} else {
-			digest.Add(event.flow)
-			flowCount++
-		}
-		endsStep := position+1 == len(t.sortKeys) || step(t.sortKeys[position+1]>>32) != event.step
+		next := t.unsorted[uint32(key)]
+		t.transitions = append(t.transitions, next)
+		addedDigest, addedCount := next.getNetChange()
+		digest, flowCount = digest+addedDigest, flowCount+addedCount
+		endsStep := position+1 == len(t.sortKeys) || step(t.sortKeys[position+1]>>32) != next.step
 		if endsStep && digest != t.states[len(t.states)-1].digest {
-			t.states = append(t.states, tableState{event.step, c.versions[event.step], digest, flowCount, len(t.events)})
+			t.states = append(t.states, tableState{next.step, c.versions[next.step], digest, uint64(flowCount), len(t.transitions)})
 		}
 	}
 }
@@ -123,11 +89,20 @@ func (t *timeline) findState(version uint64, hint int) int {
 
 // countDifference returns the number of flow keys whose value differs between two states.
 func (t *timeline) countDifference(from, to int) uint64 {
-	events := t.events[t.states[min(from, to)].eventCount:t.states[max(from, to)].eventCount]
-	if !slices.ContainsFunc(events, func(event flowEvent) bool { return event.removed }) {
-		return uint64(len(events))
+	older, newer := t.states[min(from, to)], t.states[max(from, to)]
+	transitions := t.transitions[older.transitionCount:newer.transitionCount]
+	var eventCount uint64
+	for _, next := range transitions {
+		eventCount += uint64(next.getEventCount())
 	}
-	t.scratch = append(t.scratch[:0], events...)
+	// If all events are additions, or all are removals, each is of another key.
+	if newer.flowCount == older.flowCount+eventCount || older.flowCount == newer.flowCount+eventCount {
+		return eventCount
+	}
+	t.scratch = t.scratch[:0]
+	for _, next := range transitions {
+		t.scratch = next.appendEvents(t.scratch)
+	}
 	slices.SortFunc(t.scratch, compareEventsByKey)
 	var count uint64
 	for start, end := 0, 0; start < len(t.scratch); start = end {

@@ -12,9 +12,9 @@ func (c *checker) checkWrites(hypervisor string, batches []history.Batch, expect
 	previousState, previousExact := 0, true
 	for index, batch := range batches {
 		state := expected.findState(batch.Version, previousState)
-		difference := expected.countDifference(previousState, state)
-		if index == 0 {
-			difference = expected.states[state].flowCount
+		difference := expected.states[state].flowCount
+		if index > 0 {
+			difference = expected.countDifference(previousState, state)
 		}
 		exact := batch.Digest == expected.states[state].digest
 		if !exact {

@@ -116,7 +116,10 @@ func (r *run) checkEvidence() {
 	for _, offset := range r.clockOffsets {
 		clockUncertainty = max(clockUncertainty, offset.Uncertainty)
 	}
-	verdict := checker.Check(&r.evidence, checker.Options{Seed: r.Seed, ClockUncertainty: clockUncertainty, TimedApart: r.listOpenVSwitchHypervisors()})
+	verdict := checker.Check(&r.evidence, checker.Options{
+		Seed: r.Seed, ClockUncertainty: clockUncertainty, TimedApart: r.listOpenVSwitchHypervisors(),
+		Logger: r.Logger, OnDeliveries: r.measureLatencies,
+	})
 
 	result := &r.report
 	result.Violations = append(result.Violations, verdict.Violations...)
@@ -131,10 +134,19 @@ func (r *run) checkEvidence() {
 	if result.ProfileValid = err == nil; err != nil && !r.Scenario.Idle {
 		r.addWarning(err.Error())
 	}
+}
+
+// measureLatencies sets the report's latency and failover figures, and logs the main ones, because a large check takes longer.
+func (r *run) measureLatencies(deliveries []checker.Delivery) {
+	result := &r.report
 	result.AddTimeline(&report.Timeline{
 		Load: r.loadInterval, VoterCount: r.topology.GetVoterCount(), Events: r.events, Stalls: r.stalls, Elections: r.monitor.GetElections(),
-		Changes: r.measureChanges(verdict.Deliveries), OpenVSwitchChanges: r.measureOpenVSwitchChanges(verdict.Deliveries), Snapshots: r.measureSnapshots(),
+		Changes: r.measureChanges(deliveries), OpenVSwitchChanges: r.measureOpenVSwitchChanges(deliveries), Snapshots: r.measureSnapshots(),
 	})
+	format := func(d report.Distribution) string { return fmt.Sprintf("%g/%g/%g", d.P50, d.P99, d.Max) }
+	r.Logger.Info("latency in ms as p50/p99/max; the check continues",
+		"steady", format(result.LatencyMs.Steady), "fault", format(result.LatencyMs.Fault), "recovery", format(result.LatencyMs.Recovery),
+		"acknowledgement", format(result.AcknowledgementMs), "false_failovers", result.FalseFailovers)
 }
 
 // measureChanges sets the report's figures of the calls, and returns the latency samples.

@@ -1,0 +1,148 @@
+package checker
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+const lastStep = step(math.MaxUint32)
+
+// span is the steps from first up to, but excluding, end.
+type span struct{ first, end step }
+
+// lifetime says during which steps a fragment contains a flow.
+type lifetime struct {
+	flow flow.Flow
+	span
+}
+
+// fragment is a part of a table that is the same on every switch that has it:
+// the flows of one network, router, rule set, member set or local port. Its
+// lifetimes are in ascending order of first.
+type fragment struct {
+	lifetimes []lifetime
+	// isSubtracted says that a subscriber lacks the flows, which are among staticFlows.
+	isSubtracted bool
+
+	// indexOnce builds revisions and eventKeys from the complete lifetimes.
+	indexOnce sync.Once
+	// revisions is in ascending order of step, and starts with the empty fragment.
+	revisions []revision
+	// eventKeys has the start and the end of each lifetime in ascending order of
+	// step: the step, the index of the lifetime, and 1 in the lowest bit for an end.
+	eventKeys []uint64
+}
+
+// revision is the content of a fragment from step on. Every subscriber shares it, so
+// a switch costs the checker time per change and not per flow.
+type revision struct {
+	step      step
+	flowCount uint32
+	// eventCount is the length of the prefix of fragment.eventKeys that produces the content.
+	eventCount uint32
+	digest     flow.Digest
+}
+
+// subscription says during which steps a switch's table contains a fragment.
+type subscription struct {
+	fragment *fragment
+	span
+}
+
+// flowEvent is a flow's entry into or exit from one switch's table.
+type flowEvent struct {
+	flow    flow.Flow
+	step    step
+	removed bool
+}
+
+func (f *fragment) buildIndex() {
+	for index, contained := range f.lifetimes {
+		if contained.first >= contained.end {
+			continue
+		}
+		f.eventKeys = append(f.eventKeys, uint64(contained.first)<<32|uint64(index)<<1)
+		if contained.end != lastStep {
+			f.eventKeys = append(f.eventKeys, uint64(contained.end)<<32|uint64(index)<<1|1)
+		}
+	}
+	slices.Sort(f.eventKeys)
+	var current revision
+	f.revisions = []revision{current}
+	for position, key := range f.eventKeys {
+		event := f.decodeEvent(key)
+		if event.removed {
+			current.digest.Remove(event.flow)
+			current.flowCount--
+		} else {
+			current.digest.Add(event.flow)
+			current.flowCount++
+		}
+		if position+1 == len(f.eventKeys) || step(f.eventKeys[position+1]>>32) != event.step {
+			current.step, current.eventCount = event.step, uint32(position+1)
+			f.revisions = append(f.revisions, current)
+		}
+	}
+}
+
+func (f *fragment) decodeEvent(key uint64) flowEvent {
+	return flowEvent{f.lifetimes[uint32(key)>>1].flow, step(key >> 32), key&1 != 0}
+}
+
+// findRevision returns the index of the revision that is current at step at.
+func (f *fragment) findRevision(at step) uint32 {
+	f.indexOnce.Do(f.buildIndex)
+	return uint32(sort.Search(len(f.revisions)-1, func(index int) bool { return f.revisions[index+1].step > at }))
+}
+
+// transition takes a fragment from one revision to another in a switch's table, at one
+// step. The revisions are consecutive, or one is 0: a subscription starts or ends.
+type transition struct {
+	fragment *fragment
+	step     step
+	from, to uint32
+}
+
+// getNetChange returns what t adds to the digest and to the flow count of the table.
+func (t transition) getNetChange() (digest flow.Digest, flowCount int64) {
+	before, after := t.fragment.revisions[t.from], t.fragment.revisions[t.to]
+	if t.fragment.isSubtracted {
+		before, after = after, before
+	}
+	return after.digest - before.digest, int64(after.flowCount) - int64(before.flowCount)
+}
+
+// getEventCount returns the number of events that appendEvents appends.
+func (t transition) getEventCount() uint32 {
+	before, after := t.fragment.revisions[t.from], t.fragment.revisions[t.to]
+	if t.from == 0 || t.to == 0 {
+		return before.flowCount + after.flowCount
+	}
+	return after.eventCount - before.eventCount
+}
+
+func (t transition) appendEvents(events []flowEvent) []flowEvent {
+	f := t.fragment
+	if t.from != 0 && t.to != 0 {
+		for _, key := range f.eventKeys[f.revisions[t.from].eventCount:f.revisions[t.to].eventCount] {
+			event := f.decodeEvent(key)
+			event.removed = event.removed != f.isSubtracted
+			events = append(events, event)
+		}
+		return events
+	}
+	contentStep := f.revisions[t.from+t.to].step
+	for _, contained := range f.lifetimes {
+		if contained.first > contentStep {
+			break
+		}
+		if contained.end > contentStep {
+			events = append(events, flowEvent{contained.flow, t.step, (t.to == 0) != f.isSubtracted})
+		}
+	}
+	return events
+}
