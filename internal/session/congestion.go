@@ -18,26 +18,28 @@ const (
 	minSampleCount     = 24
 	// maxQueueingDelay applies to the second percentile of the round trips: a standing
 	// queue delays all of them, and a slow agent or a burst does not.
-	maxQueueingDelay = 2 * time.Millisecond
+	maxQueueingDelay = 4 * time.Millisecond
+	// A lower rate makes changes wait here instead, so 1/queueTimeDivisor of that wait is tolerated in addition.
+	queueTimeDivisor = 16
 	// baseDrift lets the base round trip follow a path that has become longer.
 	baseDrift = 2 * time.Microsecond
 	// maxExcessLoss is the loss ratio, above the baseline, that counts as congestion.
 	maxExcessLoss = 0.03
-	// lossWeight is that of one interval in the mean loss ratio.
-	lossWeight     = 1.0 / 64
+	// meanWeight is that of one interval in the mean loss ratio and the mean delay.
+	meanWeight     = 1.0 / 64
 	minPacketCount = 200
 
 	// The peak rate is left after onsetCount congested intervals in a row, since a stall of this host causes one or two.
 	onsetCount = 4
 	// A queue that shrinks by minDrain in an interval needs no further decrease.
 	minDrain     = time.Millisecond
-	rateDecrease = 0.85
+	rateDecrease = 0.9
 	rateIncrease = 1.02
 	// minPeakRate is the packet rate without congestion. It spreads the burst of one change.
-	minPeakRate = 100_000
+	minPeakRate = 56_000
 	// The rate is between one packet per session and maxQueueTime, and one per minQueueTime.
 	// maxQueueTime keeps a stall of 150 ms within the master timeout of agents with frequent heartbeats.
-	minQueueTime = 8 * time.Millisecond
+	minQueueTime = 14 * time.Millisecond
 	maxQueueTime = 80 * time.Millisecond
 	// minPacketRate applies to few sessions, which cannot congest a link.
 	minPacketRate = 2_000
@@ -59,12 +61,13 @@ type congestionControl struct {
 	// packetRate is 0 at the peak rate.
 	packetRate   float64
 	sessionCount int
-	// congestedCount counts the congested intervals in a row, and floorCount those at the lowest rate.
+	// congestedCount counts the congested intervals in a row, and floorCount those at the lowest rate since the rate was last twice that.
 	congestedCount, floorCount int
 
 	baseRoundTrip, lastRoundTrip time.Duration
-	// floorLoss is the loss ratio that the lowest rate did not end.
-	floorLoss, meanLoss float64
+	// floorLoss and floorDelay are what the lowest rate did not end. They are tolerated for as long as the means show them.
+	floorLoss, meanLoss   float64
+	floorDelay, meanDelay time.Duration
 	// The observations since intervalStart.
 	intervalStart        time.Time
 	roundTrips           []time.Duration
@@ -133,20 +136,27 @@ func (c *congestionControl) adjustRate(elapsed time.Duration) {
 	}
 	isDraining := c.lastRoundTrip-roundTrip >= minDrain
 	c.baseRoundTrip, c.lastRoundTrip = min(c.baseRoundTrip+baseDrift, roundTrip), roundTrip
-	c.meanLoss += lossWeight * (loss - c.meanLoss)
+	c.meanLoss += meanWeight * (loss - c.meanLoss)
+	delay := roundTrip - c.baseRoundTrip
+	c.meanDelay += time.Duration(meanWeight * float64(delay-c.meanDelay))
 	rate, floor := c.getRate(), c.getFloorRate()
+	sentRate := float64(c.sentCount) / elapsed.Seconds()
+	toleratedDelay := maxQueueingDelay + time.Duration(float64(c.sessionCount)/rate*float64(time.Second))/queueTimeDivisor
 	c.congestedCount++
 	switch {
-	case roundTrip-c.baseRoundTrip <= maxQueueingDelay && loss <= 2*min(c.floorLoss, c.meanLoss)+maxExcessLoss:
-		c.packetRate, c.congestedCount, c.floorCount = rate*rateIncrease, 0, 0
+	case delay <= 2*min(c.floorDelay, c.meanDelay)+toleratedDelay && loss <= 2*min(c.floorLoss, c.meanLoss)+maxExcessLoss:
+		c.packetRate, c.congestedCount = rate*rateIncrease, 0
+		if rate > 2*floor {
+			c.floorCount = 0
+		}
 	case isDraining, c.packetRate == 0 && c.congestedCount < onsetCount:
+	case sentRate < floor/2: // An idle controller causes no congestion.
 	case rate > floor:
-		sentRate := float64(c.sentCount) / elapsed.Seconds()
 		c.packetRate = max(floor, min(rate, max(sentRate, rate/2))*rateDecrease)
 	case c.floorCount < floorAdjustmentCount:
 		c.floorCount++
 	default:
-		c.baseRoundTrip, c.floorLoss, c.meanLoss = roundTrip, loss, loss
+		c.baseRoundTrip, c.floorLoss, c.meanLoss, c.floorDelay, c.meanDelay = roundTrip, loss, loss, delay, delay
 		c.packetRate, c.congestedCount, c.floorCount = 0, 0, 0
 	}
 	if c.packetRate >= c.getPeakRate() {

@@ -15,6 +15,8 @@ type bottleneck struct {
 	baseRoundTrip          time.Duration
 	// slowShare of the agents answer 30 ms late.
 	slowShare float64
+	// maxStall bounds a delay of all packets that changes every 30 ms, as on a host that lacks CPU time.
+	maxStall, stall time.Duration
 
 	control     congestionControl
 	now         time.Time
@@ -37,8 +39,11 @@ func (b *bottleneck) run(duration time.Duration) (throughput float64, delay time
 		for range int(overflow + sentCount*b.lossRatio + random.Float64()) {
 			b.control.addFeedback(b.now, 0, 1)
 		}
-		for range 3 {
-			roundTrip := b.baseRoundTrip + time.Duration((b.queueLength/b.packetRate+random.Float64()/1000)*float64(time.Second))
+		if b.now.UnixMilli()%30 == 0 {
+			b.stall = time.Duration(random.Float64() * float64(b.maxStall))
+		}
+		for range 2 {
+			roundTrip := b.baseRoundTrip + b.stall + time.Duration((b.queueLength/b.packetRate+random.Float64()/1000)*float64(time.Second))
 			if random.Float64() < b.slowShare {
 				roundTrip += 30 * time.Millisecond
 			}
@@ -70,6 +75,16 @@ func TestLimitedLinkKeepsAShortQueue(t *testing.T) {
 			b.run(4 * time.Second)
 			require.Equal(t, 1.0, b.control.getSlowdown())
 		}
+	}
+}
+
+func TestJitterDoesNotHoldTheLowestRate(t *testing.T) {
+	for _, maxStall := range []time.Duration{4 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond} {
+		b := newBottleneck()
+		b.maxStall = maxStall
+		b.run(5 * time.Second)
+		throughput, _, _ := b.run(time.Minute)
+		require.Greater(t, throughput, 0.8*offeredRate, "stalls of up to %s", maxStall)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 const DefaultMessageRate = 20_000
 
 const (
-	// baseHoldTime is how long a change waits above the message rate.
-	baseHoldTime = 9 * time.Millisecond
+	// baseHoldTime is how long the last delivery of a change waits above the message rate.
+	baseHoldTime = 14 * time.Millisecond
 	// pacingInterval is the time between two rounds while changes wait.
 	pacingInterval = time.Millisecond
 	// maxHoldTime bounds the delay that coalescing adds to a change, unless the network is congested.
@@ -22,7 +22,9 @@ const (
 	// messageBurst lets a controller with little load send one change to all its agents at once.
 	messageBurst = 1000
 	// packetBurstTime is the time for which unused packet rate accumulates.
-	packetBurstTime = 3 * time.Millisecond
+	packetBurstTime = 2 * time.Millisecond
+	// minPacketBurst lets a sender that wakes late still reach a low packet rate.
+	minPacketBurst = 64
 	// A follow-up is sent this long after a session's last delta, sooner while packets are being lost.
 	followUpDelay      = 60 * time.Millisecond
 	lossyFollowUpDelay = 20 * time.Millisecond
@@ -36,6 +38,7 @@ type pacer struct {
 	// messageRate is 0 without coalescing.
 	messageRate                 float64
 	messageTokens, packetTokens float64
+	packetRate                  float64
 	meanDeltaSize               float64
 	lastRefill                  time.Time
 }
@@ -43,15 +46,17 @@ type pacer struct {
 func (p *pacer) refillTokens(now time.Time, packetRate float64) {
 	elapsed := now.Sub(p.lastRefill).Seconds()
 	p.messageTokens = min(p.messageTokens+elapsed*p.messageRate, messageBurst)
-	p.packetTokens = min(p.packetTokens+elapsed*packetRate, packetBurstTime.Seconds()*packetRate)
-	p.lastRefill = now
+	p.packetTokens = min(p.packetTokens+elapsed*packetRate, max(packetBurstTime.Seconds()*packetRate, minPacketBurst))
+	p.lastRefill, p.packetRate = now, packetRate
 }
 
 func (p *pacer) hasPacketToken() bool { return p.packetTokens > 0 }
 
-// admitsChange reports whether a change that has waited for age is sent now.
-func (p *pacer) admitsChange(age time.Duration) bool {
-	return p.hasPacketToken() && (p.messageRate == 0 || p.messageTokens >= 1 || age >= p.getHoldTime())
+// admitsChange reports whether a change that has waited for age is sent now. A long
+// queue starts early, so that its end is in time without exceeding the packet rate.
+func (p *pacer) admitsChange(age time.Duration, queueLength int) bool {
+	drainTime := time.Duration(float64(queueLength) / p.packetRate * float64(time.Second))
+	return p.hasPacketToken() && (p.messageRate == 0 || p.messageTokens >= 1 || age+drainTime >= p.getHoldTime())
 }
 
 func (p *pacer) getHoldTime() time.Duration {

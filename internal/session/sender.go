@@ -124,7 +124,7 @@ func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
 			s.appendOutput(due.connection, now, status, true)
 		}
 	}
-	for !s.scheduled.isEmpty() && s.pacer.admitsChange(now.Sub(s.scheduled.getFirstTime())) {
+	for !s.scheduled.isEmpty() && s.pacer.admitsChange(now.Sub(s.scheduled.getFirstTime()), len(s.scheduled.items)) {
 		if next := s.scheduled.pop(); next.time.Equal(next.connection.scheduledTime) {
 			s.appendOutput(next.connection, now, status, false)
 		}
