@@ -54,14 +54,15 @@ func cutPowerAndLoseOne(r *run) {
 	r.start(c[0])
 }
 
-// restoreAllButOne leaves a single intact copy, which must win.
+// restoreAllButOne leaves a single intact copy, which must win. Without the reboot the
+// old disks would be known as such, and a lost majority needs a forced quorum.
 func restoreAllButOne(r *run) {
 	c := r.drawAnyControllers()
 	r.saveDisks(c...)
 	defer r.beginOutage()(recoveryAllowance)
 	intact := r.killWithKnownBestLog(c)
 	old := slices.DeleteFunc(slices.Clone(c), func(controller *cluster.Controller) bool { return controller == intact })
-	r.restoreDisks(r.random.IntN(2) == 0, old...)
+	r.restoreDisks(true, old...)
 	if r.random.IntN(2) == 0 {
 		r.powerOff(intact)
 	}
