@@ -25,7 +25,7 @@ func (d *Detector) measureSelf(progress Progress, lateness time.Duration) {
 	report := &schema.HealthProbe{
 		SyncDelay:       updateAverage(previous.SyncDelay, int64(max(0, progress.SyncDelay)), elapsed, averageTimeConstant),
 		ApplyDelay:      updateAverage(previous.ApplyDelay, int64(progress.ApplyDelay), elapsed, averageTimeConstant),
-		SchedulingDelay: updateAverage(previous.SchedulingDelay, int64(min(lateness, maxSchedulingSample)), elapsed, averageTimeConstant),
+		SchedulingDelay: updateAverage(previous.SchedulingDelay, int64(min(lateness, maxSchedulingSample)), min(elapsed, probeInterval+maxSchedulingSample), averageTimeConstant),
 		IsTransferring:  progress.IsTransferring,
 		Opinions:        previous.Opinions,
 	}

@@ -32,7 +32,7 @@ func getConfirmationTime(cause Cause) time.Duration {
 	case CauseSlowApply:
 		return 250 * time.Millisecond
 	case CauseStarved:
-		return 150 * time.Millisecond
+		return 100 * time.Millisecond
 	case CauseSlowLink:
 		return 60 * time.Millisecond
 	default:

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
 // startWrongVerdicts replaces the detectors with verdicts that have nothing to do with the faults, and
@@ -215,4 +216,16 @@ func TestRandomSchedulesWithSlowDisks(t *testing.T) {
 			return s.checkRecovery(stopLoad)
 		}
 	})
+}
+
+func TestMembershipChangeFinishesOnlyOnceItIsInEffect(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	for index, proposer := range []*simulatedNode{followers[0], leader} {
+		proposer.extraSyncDuration = 100 * time.Millisecond
+		removed := followers[3-index].name
+		require.NoError(t, s.waitForOutcome(s.propose(proposer, &schema.Change{Action: &schema.Change_Remove{Remove: removed}})))
+		require.Nil(t, proposer.replica.membership.FindMember(removed))
+		proposer.extraSyncDuration = 0
+		s.runFor(time.Second)
+	}
 }

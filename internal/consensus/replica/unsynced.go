@@ -41,6 +41,10 @@ func (r *Replica) findUnsyncedEntries(low uint64) []*raftpb.Entry {
 // takeUnsyncedEntries is findUnsyncedEntries for the state machine: it marks this replica's proposals as committed.
 func (r *Replica) takeUnsyncedEntries(low uint64) []*raftpb.Entry {
 	taken := r.findUnsyncedEntries(low)
+	// A membership takes effect only once it is durable here, and its proposal must not finish earlier.
+	if index := slices.IndexFunc(taken, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }); index >= 0 {
+		taken = taken[:index:index]
+	}
 	for _, entry := range taken {
 		if decoded := schema.MustDecodeEntry(entry); decoded.Nonce == r.nonce {
 			r.markProposalCommitted(decoded.Sequence, entry.GetIndex())
