@@ -59,7 +59,14 @@ differ between members and arrive up to 300 ms late.
 - *The leader's loop never stalls.* 70 ms after a paused member resumed, the leader was
   suspected, rightly: it was silent for about 100 ms. Reading the code gave the likely cause:
   400 queued heartbeat responses, each answered with an append. They are now thinned out.
-  The machine was busy, and I did not profile that stall.
+  The first fix missed a former leader, which had never answered its successor, and the false
+  election recurred. It has not since, in four resumes. I did not profile that stall.
+- *A loss score of 5.5 is out of reach at 0.5%.* It was reached once in 3 simulated hours.
+  7.5 was not in 24 (`-run Uniform -quiet-duration 24h`), and costs 20 ms.
+- *Applying ahead of the disk touches nothing else.* It had two defects. Two checkpoints could
+  compact entries that Raft had not read yet, and it panicked; a simulation found that. And a
+  removal was answered while the member was still listed; an end-to-end test found that.
+  Checkpoints and membership entries now wait for the disk.
 - *A 16 MiB entry only fills the link.* It also stalled the leader beyond the timeout, at a
   load average of 170. A transfer now raises the timeout.
 
@@ -73,9 +80,53 @@ Simulated, median of five seeds, from the fault to the verdict
 | Pause, isolation | 66 | 66 | 66 |
 | Receives nothing | 106 | 106 | 106 |
 | Black hole, inbound | 114 | 109 | 124 |
-| 10% of sent packets lost (worst) | 34 (69) | 74 (396) | 58 (266) |
+| 10% of sent packets lost (worst) | 54 (69) | 94 (436) | 58 (296) |
 | 10% of received packets lost | 64 | 536 | 416 |
 | 40 ms of delay | 156 | 156 | 156 |
-| Runs once in 25 ms | 206 | 206 | 206 |
+| Runs once in 25 ms | 156 | 156 | 156 |
 | Applies 200 ms late | 286 | 286 | 286 |
 | Syncs take 100 ms | 1,036 | 1,036 | 1,036 |
+
+## Measurements
+
+`holdfast bench --profile nalora --scenario NAME` at e9acda1, on a quiet 32-core AMD EPYC virtual
+machine, with agents and clients following the verdicts. One fault each and two pauses, so these
+are samples and not medians. No violation, false election or false failover. In ms:
+
+| Scenario | Steady p99 | Fault p99 | From the second second | Worst change | Last agent moved |
+|---|---|---|---|---|---|
+| `pause-leader` | 34 | 70 | 29 | 155 | 132 |
+| `mtu-leader` | 29 | 36 | 31 | 138 | 210 |
+| `slow-link-leader` | 27 | 86 | 31 | 148 | 176 |
+| `slow-disk-leader` | 25 | 34 | 32 | 66 | 1,147 |
+| `lossy-master` | 26 | 51 | 28 | 199 | 288 |
+| `starved-leader` | 24 | **243** | 26 | **306** | 309 |
+
+`starved-leader` misses its target. The verdict came after about 240 ms, for silence. My guess is
+that the throttle's first pauses are short, so timers are only a few milliseconds late while the
+throughput is already a tenth. The confirmation then went from 150 to 100 ms. Three runs each with 150
+and 70 ms, at `--scale 0.05` and a load average of 350, gave 130, 156 and 205 against 64, 89 and 212,
+which proves nothing. The age of the oldest unanswered API call would be a more direct signal.
+
+Stability, one run each on a busy machine, with 100 to 200 agents:
+
+| Run | Elections | False elections or failovers | p99 |
+|---|---|---|---|
+| `--packet-loss 0.5 --rate 2000`, 50 s | 0 | 0 | 27 |
+| `--sync-delay 60ms --round-trip 40ms`, 25 s | 0 | 0 | 246 |
+| `--rate 60000`, above capacity, 8 s | 0 | 0 | 9,944 |
+| `soak`, 50 s | 2 | 0 | 134 |
+| `soak` with `--failure-timeout 250ms` and `--master-timeout 250ms`, 50 s; no move at all | 0 | 0 | 148 |
+
+Replication packets per second at 10 changes/s (`--underlay --rate 10`, load average 120):
+
+| | Packets/s |
+|---|---|
+| With probes, and follow-up segments on the control lane | 11,013 |
+| Periodic reads confirmed every 12 ms instead of 5 | 9,758 |
+| And no follow-ups on the control lane, where a probe follows within 10 ms | 8,275 |
+
+## Open
+
+- A verdict that only a minority of voters observes lasts a few milliseconds and has no hold-down.
+- A dead member that a voter has not heard since its own start is not suspected by that voter.

@@ -6,6 +6,8 @@ The target is a p99 of 100 ms after a crash and 400 ms after a silent failure,
 with no election for a stall of 150 ms. Raft's randomized timeout of 250 to 500 ms
 misses the first by itself.
 
+The [failure detector](failure-detection.md) has since shortened the 220 ms below to about 60.
+
 ## Design
 
 - A follower forgets its leader when the leader's connection closes, when the
