@@ -107,8 +107,23 @@ func (c *Conn) GetSocket() syscall.RawConn { return c.socket }
 // EnableRepair protects every later write, for one more system call per read and write.
 // It also acknowledges each read at once, so that the peer sends follow-ups only after a loss.
 func (c *Conn) EnableRepair() {
-	if c.socket != nil && !c.isEnabled.Swap(true) {
+	if !c.isEnabled.Swap(true) {
+		c.LowerRetransmissionTimeout()
+	}
+}
+
+// LowerRetransmissionTimeout suits a connection whose peer acknowledges at once. It has no effect before Linux 6.15.
+func (c *Conn) LowerRetransmissionTimeout() {
+	if c.socket != nil {
 		setMinRetransmissionTimeout(c.socket, minRetransmissionTimeout)
+	}
+}
+
+// SendAcknowledgement ends the kernel's delay of an acknowledgement. Losses leave the
+// peer a congestion window of two or three segments, which that delay would close for 40 ms.
+func (c *Conn) SendAcknowledgement() {
+	if c.socket != nil {
+		sendAcknowledgement(c.socket)
 	}
 }
 
@@ -134,7 +149,7 @@ func (c *Conn) IsStalled() bool {
 func (c *Conn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if count > 0 && c.isEnabled.Load() {
-		sendAcknowledgement(c.socket)
+		c.SendAcknowledgement()
 	}
 	return count, err
 }
@@ -162,7 +177,7 @@ func (c *Conn) Write(records []byte) (int, error) {
 // In recovery, the kernel sends one segment for each that is acknowledged. With only one, it could
 // send nothing after the retransmission, and a loss of that would wait for the timeout.
 func (c *Conn) shouldSplit(now time.Time, size int) bool {
-	if c.minDelay == 0 { // The timer has seen everything acknowledged.
+	if c.minDelay == 0 { // There is no socket, or the timer has seen everything acknowledged.
 		return false
 	}
 	state := c.getState()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -34,7 +35,7 @@ func (t *Transport) Serve() {
 				_ = wait.Sleep(t.ctx, maxRedialDelay)
 				continue
 			}
-			t.goroutines.Go(func() { t.serveConnection(tls.Server(raw, serverConfig)) })
+			t.goroutines.Go(func() { t.serveConnection(tls.Server(lossrepair.Wrap(raw), serverConfig)) })
 		}
 	})
 }
@@ -109,7 +110,7 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 	if err := conn.SetReadDeadline(time.Time{}); err != nil {
 		return err
 	}
-	key := streamKey{name, hello.Lane}
+	key, repair := streamKey{name, hello.Lane}, lossrepair.Find(conn)
 	t.registerStream(key, conn.Conn, hello)
 	if key.lane != paddedLane {
 		t.Handler.ReportConnected(name)
@@ -126,6 +127,9 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 		message, err := reader.readMessage()
 		if err != nil {
 			return err
+		}
+		if message.IsBulk() {
+			repair.SendAcknowledgement()
 		}
 		if repeated := message.Control.GetHello(); repeated != nil {
 			hello = repeated

@@ -153,6 +153,9 @@ func (s *sender) stream(conn connection) error {
 		cancel(errors.Join(errors.New("peer closed the connection"), err))
 	})
 	repair := lossrepair.Find(conn)
+	if s.key.lane == bulkLane {
+		repair.LowerRetransmissionTimeout()
+	}
 	// The end of this stream reports a crash, and must not wait for thousands of agents' sockets.
 	if socket := repair.GetSocket(); socket != nil {
 		defer fastexit.CloseFirst(socket)()
