@@ -67,3 +67,24 @@ With the machine's load average near 100, the same runs at 2,000 calls/s gave 11
 | 8 | 43, 42, 40 | 83, 83, 161 ms |
 
 On one core, a call costs 119 µs for the client and an empty server together; write system calls are 17% of that and stack growth 11%.
+
+## Following verdicts
+
+A client alone cannot tell a degraded controller from an overloaded cluster, which is why its hedges need budgets. Reads were not hedged at all, so `apply --wait` stayed for 10 s on an endpoint with a stalled disk. The controllers can tell, and now say so on a `WatchRouting` stream. I did not put this into `ApplyStream`, which readers and commands never open, or into a long poll of `GetLocalStatus`, whose 512 calls would be used up by as many clients.
+
+- A verdict ends the attempts on the suspect as a closed connection would. Hedging them instead needs a budget, and leaves a call that every other endpoint has refused waiting on the stuck attempt, with no next round.
+- A paused controller's last message can name a suspect that has since recovered. A failing controller's verdicts on others are therefore ignored.
+- A wait may take minutes, so its own duration is no evidence. A read that has taken 25 ms triggers a probe, and only a late or lagging probe causes a hedge, within the speculative budget.
+- A controller's call to a suspected master ends when one of its hypervisors has moved. A plain timeout would never confirm a switch whose degraded master is the only one that it reaches.
+
+`go test -v -run TestCallsDoNotWaitForAStuckController ./internal/controller` logs the slowest call of each kind, with three controllers and nine agents. One run each, in ms, at a load average above 100, at which the detector probably used its longest timeout of 220 ms. The figures in parentheses are with the controllers and the command of `263e271`, and today's Go client.
+
+| Fault | Write | Read | Status | `apply --wait` |
+|---|---|---|---|---|
+| Paused leader | 235 (222) | 231 (219) | 224 (581) | 297 (1,025) |
+| Paused follower | 36 (14) | 36 (7) | 232 (502) | 280 (806) |
+| Stalled disk of the leader | 24 (30) | 13 (79) | 68 (10) | 404 (timeout at 2,500) |
+| Isolated leader | 213 (223) | 210 (231) | 56 (12) | 291 (375) |
+| Starved leader | 220 (198) | 227 (200) | 254 (197) | 498 (498) |
+| 80 ms on the leader's link | 172 (164) | 191 (240) | 205 (165) | 533 (726) |
+| 10% loss on it | 51 (35) | 88 (239) | 84 (212) | 120 (543) |
