@@ -286,3 +286,13 @@ func TestLargeClusterDetectsTheLossOfASiteAtBoundedCost(t *testing.T) {
 	require.Equal(t, expected, s.nodes[44].detector.GetSuspects())
 	require.Len(t, s.verdicts, len(expected), fmt.Sprint(s.verdicts))
 }
+
+func TestDegradedMembersDoNotDisplaceEachOtherRepeatedly(t *testing.T) {
+	s := newSimulation(1, 5, 0, nil)
+	for round := range 12 {
+		s.heal()
+		s.nodes[round%3].changeOutbound(func(p *path) { p.delay = 40 * ms })
+		s.runFor(600 * ms)
+	}
+	require.Len(t, s.verdicts, 2)
+}

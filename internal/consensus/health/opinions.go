@@ -132,20 +132,25 @@ func (d *Detector) isPersistent(m *member) bool {
 	return (m.symptom != "" && m.isDisconnected) || d.hasSymptom(m, persistenceTime)
 }
 
-// getPriority orders the candidates for the limited number of opinions. A member
-// that is certainly failing displaces one that only waits for its hold-down, and
-// one that makes no progress displaces one that is slow.
-func (d *Detector) getPriority(m *member) (priority int) {
-	if m.heldCause != "" {
-		priority++
+// getPriority orders the candidates for the limited number of opinions: one that makes no progress,
+// then one that is slow, then one that only waits for its hold-down. Within each class the current
+// suspect stays, and it counts as slow between its symptoms, so that two members do not alternate.
+func (d *Detector) getPriority(m *member) int {
+	isCurrent := m.isSuspected && m.heldCause != ""
+	class := 0
+	switch {
+	case d.isPersistent(m) && (m.symptom == CauseSilent || m.symptom == CauseBulkStalled):
+		class = 2
+	case d.isPersistent(m), isCurrent && d.now-m.failedAt < flapDuration:
+		class = 1
 	}
-	if d.isPersistent(m) {
-		priority += 2
-		if m.symptom == CauseSilent || m.symptom == CauseBulkStalled {
-			priority += 2
-		}
+	switch {
+	case isCurrent:
+		return 3*class + 2
+	case m.heldCause != "":
+		return 3*class + 1
 	}
-	return priority
+	return 3 * class
 }
 
 // limitSuspects keeps the first candidates, up to a minority of the voters and of all members.
