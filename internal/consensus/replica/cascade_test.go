@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 const cascadeVoterCount = 5
 
 // sentCounts counts what one node has sent to non-voters.
-type sentCounts struct{ entryCount, checkpointCount int }
+type sentCounts struct{ entryCount, byteCount, checkpointCount int }
 
 // cascadeSimulation has five voters and a load of 500 proposals a second.
 type cascadeSimulation struct {
@@ -28,10 +29,11 @@ func startCascade(t *testing.T, nonVoterCount int, configure func(*simulation)) 
 	s := &cascadeSimulation{simulation: newSimulation(1, cascadeVoterCount, nonVoterCount)}
 	s.nonVoters, s.checkpointInterval = s.nodes[cascadeVoterCount:], 1000
 	s.resetCounts()
-	s.onSend = func(from, to *simulatedNode, message *raftpb.Message) {
+	s.onSend = func(from, to *simulatedNode, message schema.Message) {
 		if slices.Contains(s.nonVoters, to) {
-			s.sent[from].entryCount += len(message.GetEntries())
-			if message.GetType() == raftpb.MsgSnap {
+			s.sent[from].byteCount += message.GetPayloadSize()
+			s.sent[from].entryCount += len(message.Raft.GetEntries())
+			if message.Raft.GetType() == raftpb.MsgSnap {
 				s.sent[from].checkpointCount++
 			}
 		}
@@ -195,6 +197,49 @@ func TestReturningSiteCatchesUpFromFollowers(t *testing.T) {
 	}
 }
 
+func TestCatchUpIsPaced(t *testing.T) {
+	s := startCascade(t, 6, nil)
+	s.commandPadding = strings.Repeat("x", 16<<10)
+	leader, upstream := s.findLeader(), s.findUpstream(s.nonVoters[0])
+	for _, n := range slices.Concat(s.nonVoters, s.nodes[:cascadeVoterCount]) {
+		if slices.Contains(s.nonVoters, n) {
+			n.crash(true)
+			continue
+		}
+		for _, subscriber := range s.nonVoters {
+			s.getLink(n, subscriber).isBlocked = n != leader && n != upstream
+		}
+	}
+	s.runFor(1500 * time.Millisecond)
+	upstream.replica.log.cache, upstream.replica.log.cacheBytes, s.commandPadding = nil, 0, ""
+	for _, n := range s.nonVoters {
+		n.start()
+		for _, voter := range s.nodes[:cascadeVoterCount] {
+			n.replica.getPeer(voter.name).isDisconnected = s.getLink(voter, n).isBlocked
+		}
+	}
+	s.runFor(100 * time.Millisecond)
+	s.resetCounts()
+	s.runFor(400 * time.Millisecond)
+	require.InDelta(t, 36e6, s.sent[upstream].byteCount, 5e6, "six subscribers share 100 MB/s")
+	require.Zero(t, s.sent[leader].byteCount)
+	s.runFor(time.Second)
+	require.LessOrEqual(t, s.measureLag(100*time.Millisecond, s.nonVoters), 5*time.Millisecond)
+}
+
+func TestSubscribersWorkBesideFirstRelease(t *testing.T) {
+	for name, isOldLeader := range map[string]bool{"old leader": true, "old followers": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startCascade(t, 4, func(s *simulation) {
+				s.isFirstRelease = func(n *simulatedNode) bool { return (n == s.findLeader()) == isOldLeader }
+			})
+			require.LessOrEqual(t, s.measureLag(time.Second, s.nonVoters), 5*time.Millisecond)
+			require.Equal(t, isOldLeader, s.nonVoters[0].replica.upstream != nil)
+			require.NotZero(t, s.sent[s.findLeader()].entryCount)
+		})
+	}
+}
+
 func TestFallbackAfterCompactionNeedsNoCheckpoint(t *testing.T) {
 	s := startCascade(t, 4, nil)
 	leader := s.findLeader()
@@ -246,6 +291,9 @@ func TestCascadedEntriesOfAnotherLeaderAreIgnored(t *testing.T) {
 func TestRandomCascadeSchedules(t *testing.T) {
 	runSchedules(t, 400, func(seed uint64) (*simulation, func() error) {
 		s := newScheduleWithLearners(seed, correctRules, minCascadedNonVoters+int(seed/4%2))
+		if seed%5 == 0 {
+			s.isFirstRelease = func(n *simulatedNode) bool { return n == s.nodes[0] || n == s.nodes[2] }
+		}
 		return s.simulation, s.run
 	})
 }

@@ -15,9 +15,10 @@ const (
 	subscriptionLifetime = leaderSilenceTimeout
 	// maxUpstreamLag is how long a follower may lack a confirmed entry before it refuses subscriptions.
 	maxUpstreamLag = 2 * tickInterval
-	// loadTimePerByte paces the entries that have left the cache at 33 MB/s per subscriber,
-	// twice what a state machine applies, so that they leave room for the current ones.
-	loadTimePerByte = 30 * time.Nanosecond
+	// Entries that have left the cache are paced, so that the link has room for the current ones and for this
+	// voter's acknowledgements: 33 MB/s per subscriber, twice what a state machine applies, and 100 MB/s in all.
+	loadTimePerByte       = 30 * time.Nanosecond
+	sharedLoadTimePerByte = 10 * time.Nanosecond
 	// transferTimePerByte, which is 10 MB/s, is the time that a subscriber allows for a large entry.
 	transferTimePerByte = 100 * time.Nanosecond
 )
@@ -122,8 +123,19 @@ func (r *Replica) serveSubscriber(s *subscriber) {
 // sendLoadedEntries passes the result of load to its subscriber, if that still needs it.
 func (r *Replica) sendLoadedEntries(load *Load) {
 	if s := load.peer.subscriber; s != nil && s.nextIndex == load.Low && s.request.Term == r.term && !s.inflights.Full() && r.canServeSubscribers() {
-		s.nextSendAt = r.now + time.Duration(min(r.sendCascadedEntries(s, load.Entries), maxAppendBytes))*loadTimePerByte
+		timePerByte := max(loadTimePerByte, time.Duration(r.countLoadingSubscribers())*sharedLoadTimePerByte)
+		size := r.sendCascadedEntries(s, load.Entries)
+		s.nextSendAt = r.now + time.Duration(min(size, maxAppendBytes))*timePerByte
 	}
+}
+
+func (r *Replica) countLoadingSubscribers() (count int) {
+	for _, p := range r.peers {
+		if s := p.subscriber; s != nil && s.nextIndex > r.log.compactedIndex && s.nextIndex < r.log.getFirstCachedIndex() {
+			count++
+		}
+	}
+	return count
 }
 
 // sendCascadedEntries sends a prefix of entries, which are committed and start at s.nextIndex, and returns its size.

@@ -191,8 +191,16 @@ func (n *simulatedNode) Send(name string, message schema.Message) bool {
 	if to.replica == nil && n.replica.getPeer(name).isDisconnected {
 		return false
 	}
-	if n.onSend != nil && message.Raft != nil {
-		n.onSend(n, to, message.Raft)
+	if n.isFirstRelease != nil && n.isFirstRelease(to) {
+		if message.Control.GetSubscription() != nil {
+			return false
+		}
+		if request := message.Control.GetReadRequest(); request != nil {
+			request.HasUpstream = false
+		}
+	}
+	if n.onSend != nil {
+		n.onSend(n, to, message)
 	}
 	hasCluster := n.replica.state.ClusterId != ""
 	transmit := n.transmit
@@ -213,7 +221,7 @@ func (n *simulatedNode) Send(name string, message schema.Message) bool {
 func (n *simulatedNode) SendCheckpoint(name string, message *raftpb.Message) {
 	to := n.findNode(name)
 	if n.onSend != nil {
-		n.onSend(n, to, message)
+		n.onSend(n, to, schema.Message{Raft: message})
 	}
 	isSent := n.transmit(n, to, func() { to.replica.Receive(n.name, schema.Message{Raft: message}) })
 	n.scheduleStep(20*time.Millisecond, func() { n.replica.ReportCheckpointSent(message.GetTo(), isSent) })

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
@@ -37,8 +35,12 @@ type simulation struct {
 	getVerdicts func(*simulatedNode) []health.Suspect
 	// checkpointInterval is the number of entries between checkpoints.
 	checkpointInterval uint64
-	// onSend, if set, observes every Raft message and checkpoint.
-	onSend func(from, to *simulatedNode, message *raftpb.Message)
+	// onSend, if set, observes every message and checkpoint.
+	onSend func(from, to *simulatedNode, message schema.Message)
+	// isFirstRelease, if set, selects the nodes that lack cascading replication.
+	isFirstRelease func(*simulatedNode) bool
+	// commandPadding lengthens every command.
+	commandPadding string
 
 	// history holds every entry that any state machine has applied.
 	history      map[uint64]appliedEntry
@@ -209,7 +211,7 @@ type request struct {
 
 func (s *simulation) propose(n *simulatedNode, change *schema.Change) *request {
 	s.proposalCount++
-	command, outcome := fmt.Sprint(s.proposalCount), &request{}
+	command, outcome := fmt.Sprint(s.proposalCount)+s.commandPadding, &request{}
 	proposal := &Proposal{Command: []byte(command), Change: change}
 	proposal.Finish = func(_ []byte, err error) {
 		checkInvariant(!outcome.isFinished, "command %s finished twice", command)

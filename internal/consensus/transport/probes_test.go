@@ -31,8 +31,12 @@ func TestProbesGoOnlyToAPeerThatAcceptsThem(t *testing.T) {
 	require.Equal(t, "b", receiveValue(t, unsupported))
 	require.False(t, sender.Send("b", probe))
 	require.False(t, sender.Send("b", padded))
+	subscription := schema.Message{Control: &schema.Control{Body: &schema.Control_Subscription{Subscription: &schema.Subscription{Term: 1}}}}
+	require.False(t, sender.Send("b", subscription))
 
 	connect(true)
+	sender.sendToB(t, subscription)
+	require.NotNil(t, receiveValue(t, receiver.messages).Control.GetSubscription())
 	sender.sendToB(t, probe)
 	require.NotNil(t, receiveValue(t, receiver.messages).Control.GetHealthProbe())
 	sender.sendToB(t, padded)
