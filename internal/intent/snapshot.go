@@ -46,9 +46,21 @@ func (s *Snapshot) FindResource(kind Kind, id string) Resource {
 // ScanResources iterates over the resources of kind in ID order.
 func (s *Snapshot) ScanResources(kind Kind) iter.Seq[Resource] { return s.scanResourcesFrom(kind, "") }
 
+// ScanResourceParts divides ScanResources into at most maxPartCount consecutive parts, for different goroutines.
+func (s *Snapshot) ScanResourceParts(kind Kind, maxPartCount int) (parts []iter.Seq[Resource]) {
+	for _, items := range s.tables[kind].AscendParts(maxPartCount) {
+		parts = append(parts, decodeResources(kind, items))
+	}
+	return parts
+}
+
 func (s *Snapshot) scanResourcesFrom(kind Kind, firstID string) iter.Seq[Resource] {
+	return decodeResources(kind, s.tables[kind].Ascend([]byte(firstID)))
+}
+
+func decodeResources(kind Kind, items iter.Seq2[[]byte, []byte]) iter.Seq[Resource] {
 	return func(yield func(Resource) bool) {
-		for id, stored := range s.tables[kind].Ascend([]byte(firstID)) {
+		for id, stored := range items {
 			if !yield(decodeResource(kind, string(id), stored)) {
 				return
 			}

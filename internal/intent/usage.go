@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 )
@@ -86,26 +87,27 @@ func (s *Snapshot) scanUsage() iter.Seq2[uint32, Usage] {
 
 // rebuildUsage fills tableUsage from the resources.
 func (s *Snapshot) rebuildUsage() {
-	var byKind [kindLimit]map[uint32]Usage
+	total := make(map[uint32]Usage, s.tables[tableTenants].Len())
+	var mutex sync.Mutex
 	var scans sync.WaitGroup
 	for kind := KindNetwork; kind < kindLimit; kind++ {
-		byKind[kind] = make(map[uint32]Usage, s.tables[tableTenants].Len())
-		scans.Go(func() {
-			resource := newResource(kind)
-			for _, stored := range s.tables[kind].Ascend(nil) {
-				decodeInto(resource, "", stored)
-				tenant := resource.GetMetadata().Tenant
-				byKind[kind][tenant] = byKind[kind][tenant].add(getUsage(resource), 1)
-			}
-		})
-	}
-	scans.Wait()
-	total := byKind[KindNetwork]
-	for _, usages := range byKind[KindNetwork+1:] {
-		for tenant, usage := range usages {
-			total[tenant] = total[tenant].add(usage, 1)
+		for _, part := range s.tables[kind].AscendParts(runtime.GOMAXPROCS(0)) {
+			scans.Go(func() {
+				resource, usages := newResource(kind), map[uint32]Usage{}
+				for _, stored := range part {
+					decodeInto(resource, "", stored)
+					tenant := resource.GetMetadata().Tenant
+					usages[tenant] = usages[tenant].add(getUsage(resource), 1)
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				for tenant, usage := range usages {
+					total[tenant] = total[tenant].add(usage, 1)
+				}
+			})
 		}
 	}
+	scans.Wait()
 	var value encoder
 	for _, tenant := range slices.Sorted(maps.Keys(total)) {
 		value.reset().writeUsage(total[tenant])

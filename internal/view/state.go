@@ -3,6 +3,7 @@ package view
 import (
 	"iter"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -42,18 +43,18 @@ func (b buckets[T]) takeBlocks(bucket entry.PartitionID, taken [][]T) [][]T {
 	return taken
 }
 
-// derivedKind is what all resources of one kind add to the views.
-type derivedKind struct {
+// derivedPart is what some resources add to the views.
+type derivedPart struct {
 	records buckets[entry.Record]
 	// dependencies are grouped by Child, because the parents of most are the few partitions of local ports.
 	dependencies buckets[Dependency]
 	roots        []Root
 }
 
-func deriveKind(snapshot *intent.Snapshot, kind intent.Kind) derivedKind {
-	derived := derivedKind{records: buckets[entry.Record]{}, dependencies: buckets[Dependency]{}}
-	added := derivation{featureVersion: snapshot.GetFeatureVersion()}
-	for resource := range snapshot.ScanResources(kind) {
+func derivePart(resources iter.Seq[intent.Resource], featureVersion uint32) derivedPart {
+	derived := derivedPart{records: buckets[entry.Record]{}, dependencies: buckets[Dependency]{}}
+	added := derivation{featureVersion: featureVersion}
+	for resource := range resources {
 		added.records, added.dependencies = added.records[:0], added.dependencies[:0]
 		added.addResource(resource)
 		for _, record := range added.records {
@@ -72,15 +73,19 @@ func deriveKind(snapshot *intent.Snapshot, kind intent.Kind) derivedKind {
 // the Store fills each table once, at its final size and while it is in the cache.
 func DeriveState(snapshot *intent.Snapshot) iter.Seq[*Update] {
 	return func(yield func(*Update) bool) {
-		kinds := make([]derivedKind, intent.KindPort-intent.KindHypervisor+1)
+		var scans []iter.Seq[intent.Resource]
+		for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+			scans = append(scans, snapshot.ScanResourceParts(kind, runtime.GOMAXPROCS(0))...)
+		}
+		parts := make([]derivedPart, len(scans))
 		var group sync.WaitGroup
-		for index := range kinds {
-			group.Go(func() { kinds[index] = deriveKind(snapshot, intent.KindHypervisor+intent.Kind(index)) })
+		for index, resources := range scans {
+			group.Go(func() { parts[index] = derivePart(resources, snapshot.GetFeatureVersion()) })
 		}
 		group.Wait()
 		var order []entry.PartitionID
 		var roots []Root
-		for _, derived := range kinds {
+		for _, derived := range parts {
 			order = slices.AppendSeq(slices.AppendSeq(order, maps.Keys(derived.records)), maps.Keys(derived.dependencies))
 			roots = append(roots, derived.roots...)
 		}
@@ -89,7 +94,7 @@ func DeriveState(snapshot *intent.Snapshot) iter.Seq[*Update] {
 		for _, bucket := range slices.Compact(order) {
 			var records [][]entry.Record
 			var dependencies [][]Dependency
-			for _, derived := range kinds {
+			for _, derived := range parts {
 				records, dependencies = derived.records.takeBlocks(bucket, records), derived.dependencies.takeBlocks(bucket, dependencies)
 			}
 			if sorted = sortBucket(records, sorted[:0]); !yield(&Update{Added: sorted}) {

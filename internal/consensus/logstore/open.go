@@ -78,11 +78,14 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 	} else if err != nil {
 		return replica.Disk{}, classifyError(err)
 	}
+	// Each of the two passes reads the whole log.
+	checked := make(chan error, 1)
+	go func() { checked <- store.db.CheckLevels(nil) }()
 	disk, err := store.load()
+	damage := <-checked
 	if err != nil {
 		return disk, errors.Join(err, store.Close())
 	}
-	damage := store.db.CheckLevels(nil)
 	if damage == nil {
 		return disk, store.Close()
 	}

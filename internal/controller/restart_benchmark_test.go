@@ -1,0 +1,50 @@
+package controller
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// BenchmarkRestart times the phases of a restart that follow the opening of the log: it
+// restores the imported intent of -profile, and replays 100,000 changes. Run it with -benchtime 1x.
+func BenchmarkRestart(b *testing.B) {
+	ConfigureRuntime()
+	go TuneGarbageCollector(b.Context())
+	profile, err := workload.ParseProfile(*benchmarkProfile)
+	require.NoError(b, err)
+	load := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: 20_000, Duration: 5 * time.Second})
+	log := benchmarkLog{machine: newStateMachine(), rate: profile.Rate}
+	log.machine.state = intent.NewState()
+	log.applyEntries(b, log.encodeEntries(b, slices.Collect(slices.Chunk(load.Initial, 1000))), 4)
+	var checkpoint bytes.Buffer
+	_, err = log.machine.state.Peek().WriteTo(&checkpoint)
+	require.NoError(b, err)
+	b.ReportMetric(float64(checkpoint.Len())/(1<<20), "checkpoint-MiB")
+	var changes [][]*holdfastv1.Operation
+	for _, change := range load.Changes {
+		changes = append(changes, change.Operations)
+	}
+	checkpointIndex, entries := log.lastIndex, log.encodeEntries(b, changes)
+
+	var state *intent.State
+	measurePhase(b, "decode", 1, func() { state, err = intent.ReadCheckpoint(bytes.NewReader(checkpoint.Bytes())) })
+	require.NoError(b, err)
+	measurePhase(b, "derive", 1, func() {
+		for range view.DeriveState(state.Peek()) {
+		}
+	})
+	measurePhase(b, "derive-and-store", 1, func() { view.NewStore(entry.NewSeed("cluster"), checkpointIndex, view.DeriveState(state.Peek())) })
+	log.machine = newBenchmarkMachine(b)
+	measurePhase(b, "restore", 1, func() { require.NoError(b, log.machine.Restore(checkpointIndex, &checkpoint)) })
+	measurePhase(b, "replay", len(entries), func() { log.applyEntries(b, entries, 500) })
+}
