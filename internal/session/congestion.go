@@ -39,7 +39,7 @@ const (
 	minPeakRate = 56_000
 	// The rate is between one packet per session and maxQueueTime, and one per minQueueTime.
 	// maxQueueTime keeps a stall of 150 ms within the master timeout of agents with frequent heartbeats.
-	minQueueTime = 14 * time.Millisecond
+	minQueueTime = 20 * time.Millisecond
 	maxQueueTime = 80 * time.Millisecond
 	// minPacketRate applies to few sessions, which cannot congest a link.
 	minPacketRate = 2_000
