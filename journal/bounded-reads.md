@@ -59,12 +59,27 @@ All runs shared 32 cores with other work, at load averages of 40 to 180. **No ru
 - No flood of reads caused an election. Some took a change past 1 s in one run and not in the next.
 - **Floods of writes and large bodies are not settled.** Run C, at a load average of about 44, had no election and at most 514 ms. B, D and E had elections. In D the load average was 150 to 180 during those floods, and in E the host had 155 to 228 runnable threads. The host is the likely cause, but that is not proved: `small-empty-operations` had an election in three of five runs. Repeat these on a quiet machine. The suspects are the wake-up of thousands of unary handlers after one commit, and the TLS and HTTP/2 reading of bodies, which no gate covers.
 
+### On a quiet machine
+
+`e680bb6`, 32 cores, 3 s per flood, three runs. **No flood caused an election or a failed change**, so the elections above came from the host. Without a flood the median change took 12 ms and the slowest 44.
+
+| Flood | Runs | Peak MiB | Median change, ms | Slowest change, ms |
+|---|---|---|---|---|
+| `small-transactions` | 3 | 1,069 | 41 to 67 | 333 |
+| `small-empty-operations` | 3 | 894 | 14 to 27 | 85 |
+| `largest-transactions` | 3 | 1,139 | 29 to 41 | 143 |
+| `large-status` | 3 | 907 | 12 to 25 | 120 |
+| `large-transactions`; `dry-runs`; `empty-json-routes` | 1 | 895; 941; 1,000 | 58; 15; 13 | 116; 57; 45 |
+| `wait`; `get`; `status`; `agents` | 1 | 901; 774; 775; 959 | 33; 23; 21; 18 | 434; 253; 111; 47 |
+| `list`; `backup` | 1 | 872; 898 | 15; 17 | 36; 30 |
+
 ## Design
 
 | Resource | Bound | Why this way |
 |---|---|---|
 | Request memory | Reserved as bytes arrive; elements are counted before decoding | `Content-Length` let four stalled uploads hold the pool. A limit on `operations` alone misses 60 routers of 16,384 empty routes. |
 | Response memory | Reserved before encoding | Failing in `Write` is too late: an empty body is a valid protobuf message. For the same reason an aborted response resets its stream. |
+| All pools together | Above 192 MiB, each pool but that of writes has a quarter of its limits | Their sum passed the target. One shared pool would let a flood of one class deny the others. |
 | Stalled transfers | Evicted when their pool is full | A short timeout breaks slow links, and a long one lets a client hold the pool. Eviction costs a slow client nothing until another call needs the memory. |
 | CPU time | Gates, held until the response is encoded | Encoding a page as JSON happens after the handler returns. |
 | The log | 256 KiB each of medium and of large commands | Every change waits for those before it, and the write pool alone admits 64 MiB. |
@@ -85,4 +100,4 @@ A table changes about 90 times a second, so pages read at different times would 
 - On Open vSwitch a delta waits for a read-back in progress, and on any switch for a `Verify` in progress. Queries run one at a time, with a pause, so it waits for one at most.
 - An agent's own frames may still have 64 MiB each, and no pool counts them.
 - `view.Compute` runs before its result is counted.
-- Floods of the peer service, and several floods at once, were not measured. The pools add up to more than the 1.5 GiB target if all are full together.
+- Floods of the peer service were not measured.

@@ -1,0 +1,32 @@
+# Fair admission
+
+## Problem
+
+Every limit on writes was per identity, and a cloud's control plane has one identity for all its tenants. One tenant could therefore hold the whole write pool, 8,192 calls, and every other change waited behind those in the log, or was refused with them. On a quiet machine, 9,000 callers of one tenant took the median change of another *identity* from 12 ms to 41 to 67 ms ([bounded-reads.md](bounded-reads.md)).
+
+## Design
+
+Package `admission` stands in front of the log on each controller. docs/api.md has the rules.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Who pays | The tenant of three sampled operations, from the local replica, cached for 1 s | A tenant field in the request: existing callers lack it. Resolving every operation: a refusal must cost less than the request. |
+| A name that does not exist | One account per identity | An account per name gives a flood of new names a new allowance each time. |
+| The unit | Call, operations and fan-out | Calls: a migration in a tenant on 4,000 hypervisors reaches 20 times the mean number of switches. The weights are estimates from [roofline.md](roofline.md), and were not fitted. |
+| Light tenants | Bypass the queue | One fair queue for all needs a window below the log's capacity, and that window then limits the throughput of everyone. |
+| Heavy tenants | Start-time fair queuing, with a window and a rate | A window alone bounds the delay in the log, but lets a wide tenant saturate senders and agents. |
+| When they are limited | While the log has light tenants' transactions | Local calls say nothing: a follower that only the flood calls would take the cluster for idle. |
+| Several controllers | Each takes its recent fraction of the heavy transactions in the log, at least 1/8 | Admission at the leader would relay a flood before refusing it, and need a new peer message. |
+| The code of a refusal | `resource_exhausted` only without a `request_id` | The first release's client takes that code as the outcome of the whole call. If a hedge were refused with it while the first attempt commits, the client would report an applied write as rejected. |
+
+None of the rejected options was built.
+
+The rate is a constant, not a feedback loop, because a controller sees commit latency but not the agents' load. The price: beside a busy cluster, a heavy tenant gets 20,000 units/s even if more would have been harmless. The scheduler is work-conserving only when no light tenant is active.
+
+## What the tests found
+
+- **A burst after a timeout.** In the simulation, a flood through five controllers delayed a light change by up to 104 ms. I first blamed the end of the test, and that was wrong. A whole queue expired at once, the tenant had saved allowance while it waited, and it burst on all five. A tenant now saves nothing while it has a queue, and the worst delay is below 20 ms.
+- **A queue counted in calls** held 7 s of wide migrations, more than the client's hedge delay and the queue's own timeout. It is now bounded by work too.
+- **The window of a lone tenant** was larger than a small write pool. It is now bounded in calls too.
+- **The client's mean latency** sets its send interval, so a heavy tenant's waiting would have added 4 ms to the others on that client. An attempt that a much later one has overtaken is no sample. This was reasoned, not measured.
+- **The benchmark** first let the 10,000 waiting calls of a flood finish after the load. The checker had not finished them after three minutes. A flood now ends with the load.
