@@ -115,10 +115,12 @@ type Hub struct {
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
 	// acquiring holds the connections with an open Hello, by nonce.
-	acquiring    map[uint64]*connection
-	acquireQueue []Acquire
-	commitDelay  commitDelay
-	statistics   Statistics
+	acquiring map[uint64]*connection
+	// subscriptionQueue is empty unless a goroutine runs subscribeQueued.
+	subscriptionQueue []queuedSubscription
+	acquireQueue      []Acquire
+	commitDelay       commitDelay
+	statistics        Statistics
 }
 
 // NewHub returns a hub without state. It refuses agents until Publish or Reset is called.

@@ -67,12 +67,7 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	// The view is traversed while the Acquire commits, which after a leader's crash takes an election.
 	// The changes meanwhile reach the agent as patches.
 	if hello.AcceptsPatches {
-		subscribed := make(chan struct{})
-		c.subscribed = subscribed
-		go func() {
-			defer close(subscribed)
-			h.subscribe(c)
-		}()
+		h.queueSubscription(c)
 	}
 	return nil
 }

@@ -60,6 +60,11 @@ func (h *Hub) subscribe(c *connection) {
 	defer h.subscriptionMutex.Unlock()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.subscribeLocked(c)
+}
+
+// subscribeLocked is subscribe for a caller that holds subscriptionMutex and mutex.
+func (h *Hub) subscribeLocked(c *connection) {
 	if (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil {
 		c.subscriber = h.store.Subscribe(c.hypervisor, c.inventory, c.schedule)
 		if c.inventory.HasMissedPatch() {
