@@ -230,6 +230,11 @@ func (c *connection) queueFrames(frames []byte) {
 
 // schedule queues the connection behind those with older changes. The caller holds Hub.mutex.
 func (c *connection) schedule() {
+	// A large delta takes longest to send and to apply, so it is not held for coalescing.
+	if c.state == stateStreaming && !c.transferring && c.subscriber.IsLarge() {
+		c.scheduleUrgently()
+		return
+	}
 	if sender := c.hub.sender; c.scheduledTime.IsZero() {
 		if sender.scheduled.isEmpty() {
 			wait.Signal(sender.signal)

@@ -9,13 +9,14 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 const (
 	// tickInterval is the period of the scan for due heartbeats and ended congestion.
 	tickInterval = 10 * time.Millisecond
 	// maxInlineSize is the size of the largest delta that the sender writes itself.
-	maxInlineSize = 16 << 10
+	maxInlineSize = view.MaxSmallQueueSize
 	// A packet costs up to 15 µs in the kernel, so a round has a writer for every outputsPerWriter outputs.
 	outputsPerWriter = 48
 	maxWriterCount   = 4

@@ -13,6 +13,8 @@ const (
 	// maxCopiedSize is the size in bytes of the largest change or partition that
 	// each queue copies. The queues share a larger one.
 	maxCopiedSize = 512
+	// MaxSmallQueueSize is the size in bytes above which a queue gains nothing from waiting for more changes.
+	MaxSmallQueueSize = 16 << 10
 )
 
 // Subscriber is the queue of changes to one hypervisor's view.
@@ -93,7 +95,7 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 // snapshot accounts for every partition, in the shortest form that inventory
 // allows. With the changes behind it, it is a snapshot of their version, so the
 // first TakeChanges may come at any time. Apply calls notify when the queue
-// stops being empty. A hypervisor may have several subscribers.
+// stops being empty, and while it is large. A hypervisor may have several subscribers.
 func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) *Subscriber {
 	subscriber := &Subscriber{hypervisor: &hypervisor, notify: notify}
 	s.subscribers.add(subscriber)
@@ -141,6 +143,9 @@ func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Change
 // HasChanges reports whether the queue is not empty.
 func (u *Subscriber) HasChanges() bool { return u.queue.GetSize() > 0 || u.overflowed }
 
+// IsLarge reports whether the queue exceeds MaxSmallQueueSize.
+func (u *Subscriber) IsLarge() bool { return u.queue.GetSize() > MaxSmallQueueSize }
+
 // HasOverflowed reports whether the queue grew larger than a new snapshot would be, and was discarded.
 func (u *Subscriber) HasOverflowed() bool { return u.overflowed }
 
@@ -160,7 +165,7 @@ func (u *Subscriber) queueChange(chunks []entry.Chunk, isShared bool, difference
 
 // finishChange follows each addition to the queue. wasEmpty is the negation of HasChanges before it.
 func (u *Subscriber) finishChange(wasEmpty bool) {
-	if wasEmpty {
+	if wasEmpty || u.IsLarge() {
 		u.notify()
 	}
 	if u.overflowed || u.queue.GetSize() > minQueueLimit+2*entry.EncodedSize*int(u.summary.Count) {
