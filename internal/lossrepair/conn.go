@@ -26,6 +26,8 @@ const (
 	PromptDelay = 2 * time.Millisecond
 	// delayedAcknowledgementTimeout is above the 40 ms for which Linux holds an acknowledgement.
 	delayedAcknowledgementTimeout = 50 * time.Millisecond
+	// minStallDuration is two ticks of Debian's kernel.
+	minStallDuration = 8 * time.Millisecond
 	// minRetransmissionTimeout replaces the kernel's 200 ms on Linux 6.15 and later.
 	minRetransmissionTimeout = 20 * time.Millisecond
 
@@ -45,6 +47,8 @@ type socketState struct {
 	// freeWindow is the number of segments that the congestion window admits now.
 	freeWindow  int
 	segmentSize int
+	// sendAge is the time since the last transmission of data, in whole kernel ticks.
+	sendAge time.Duration
 	// minRoundTrip excludes delayed acknowledgements, unlike the smoothed round-trip time.
 	minRoundTrip time.Duration
 }
@@ -136,14 +140,14 @@ func (c *Conn) ScheduleFollowUp(minDelay time.Duration) {
 	c.schedule(minDelay)
 }
 
-// IsStalled reports whether the repair of a loss holds back written bytes. If the retransmission
-// is lost too, that lasts until the kernel's timeout, and only another connection is faster.
+// IsStalled reports whether a loss or an overdue acknowledgement holds back written bytes.
+// After a second loss, that lasts until the kernel's timeout, and only another connection is faster.
 func (c *Conn) IsStalled() bool {
 	if c.socket == nil {
 		return false
 	}
 	state := getSocketState(c.socket)
-	return state.hasLoss && state.hasUnsent
+	return state.hasUnsent && (state.hasLoss || state.freeWindow <= 0 && state.sendAge >= minStallDuration+2*state.minRoundTrip)
 }
 
 func (c *Conn) Read(buffer []byte) (int, error) {

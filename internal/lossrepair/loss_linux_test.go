@@ -127,6 +127,17 @@ func TestConnectionIsStalledOnlyWhileALossHoldsBackWrites(t *testing.T) {
 	}, 10*time.Second, time.Millisecond)
 }
 
+func TestConnectionIsStalledWhileNoAcknowledgementArrives(t *testing.T) {
+	t.Parallel()
+	network := newLossyNetwork(t, "cubic", time.Minute)
+	client, _ := network.connect()
+	network.dropPackets("meta length 52", 1000)
+	require.Eventually(t, func() bool {
+		_, err := client.Write([]byte("a"))
+		return err == nil && Find(client).IsStalled()
+	}, 10*time.Second, time.Millisecond)
+}
+
 func TestDialStartsAnotherAttemptAfterALostSYN(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

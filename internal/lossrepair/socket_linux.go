@@ -27,6 +27,7 @@ func getSocketState(socket syscall.RawConn) (state socketState) {
 		state = socketState{
 			hasUnacknowledged: info.Unacked > 0 || info.Notsent_bytes > 0, hasUnsent: info.Notsent_bytes > 0,
 			hasLoss: info.Ca_state != congestionStateOpen, freeWindow: int(info.Snd_cwnd) - inFlight,
+			sendAge:     time.Duration(info.Last_data_sent) * time.Millisecond,
 			segmentSize: int(info.Snd_mss), minRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 		}
 	})
