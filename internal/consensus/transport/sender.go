@@ -164,44 +164,38 @@ func (s *sender) stream(conn connection) error {
 	messages := s.swapQueue(nil, true)
 	defer s.swapQueue(nil, false)
 
-	var buffer []byte
+	writer := &streamWriter{conn: conn, repair: repair, lane: s.key.lane}
 	var hello *schema.Hello
 	var copies mirror
 	for {
 		if hello == nil || hello.ClusterId != t.getClusterID() {
 			message := t.buildHello(schema.Purpose_PURPOSE_STREAM, s.key.lane)
 			hello = message.Control.GetHello()
-			if err := writeFrames(conn, message); err != nil {
+			if err := writer.writeMessages(message); err != nil {
 				return err
 			}
 		}
-		var err error
-		for i, message := range messages {
+		for _, message := range messages {
 			if probe := message.Control.GetPaddedProbe(); probe != nil {
 				probe.Padding = segmentPadding
 			}
-			if buffer, err = appendFrame(buffer, message); err == nil && (len(buffer) >= bufferSize || i == len(messages)-1) {
-				_, err = conn.Write(buffer)
-				buffer = buffer[:0]
-			}
-			if err != nil {
-				return err
-			}
 		}
-		if s.key.lane == bulkLane { // On the other lanes, the next probe reveals a loss.
-			repair.ScheduleFollowUp(lossrepair.PromptDelay)
+		if err := writer.writeMessages(messages...); err != nil {
+			return err
 		}
 		if s.key.lane != paddedLane {
-			copies.recordWrite(time.Now(), messages, repair.IsStalled(), s.sendCopy)
+			copies.recordWrite(time.Now(), messages, writer.isStalled, s.sendCopy)
 		}
-		if cap(buffer) > 16*bufferSize {
-			buffer = nil
+		var retry <-chan time.Time
+		if len(writer.buffer) > 0 {
+			retry = time.After(stallPollInterval)
 		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-s.wakeUp:
-			messages = s.swapQueue(messages, true)
+		case <-retry:
 		}
+		messages = s.swapQueue(messages, true)
 	}
 }
