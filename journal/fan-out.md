@@ -23,6 +23,8 @@ Snapshots and deltas above 16 KiB go to their own goroutine behind an admission 
 
 ## Pacing
 
+This section describes the first release. [datagrams.md](datagrams.md) replaces its rounds and senders.
+
 A round writes every session with changes, then waits in proportion to what it sent. An idle controller sends at once; a busy one keeps to a message rate.
 
 Single runs of 8 s at `nalora` on an otherwise idle machine, at 2,000 changes/s:
