@@ -42,6 +42,28 @@ Transactions return their version, so their order needs no search: it must only 
 
 The replay through `intent.State` is sequential and took about 3.6 s of a `nalora` check. Modeling 1.2 million changes (600 s of `nalora`) took 320 core-seconds and 4.9 GB, workload generation included. I did not run a one-hour history.
 
+## Ten times Nalora
+
+A full run had no report after four minutes. A profile of `BenchmarkCheck/nalora-2.5x` showed two costs that grow with flows × switches:
+
+| Cost | Change | CPU time |
+|---|---|---|
+| Each switch copied, hashed and sorted all flows of its fragments. | A fragment keeps its digest and flow count per revision, and a switch adds their differences. Flows are listed only for a batch that both adds and removes. | 37 to 7.3 s for 10,000 switches |
+| `view.Compute` was 95% of a recompiled table, and all 40,000 final tables read the same snapshot. | `view.Computer` reads each partition of a snapshot once. It is still from scratch, and shares nothing with the model. | Not measured by itself |
+
+The final tables are now recompiled after the latencies are logged, and the phase is logged every 5 s. No check or sample was removed.
+
+`holdfast bench --profile nalora-10x --agent-fraction 0.02 --controllers 3 --scenario crash-follower --duration 12s`, with 685,000 changes and a model of
+all 40,000 switches, one run at raised priority on 32 cores with a load average of 120 to 320:
+
+| Collect | Replay | Model and compare | Latencies logged | Report |
+|---|---|---|---|---|
+| 17 s | about 42 s | about 14 s | 56 s after the collection | about 73 s after it |
+
+The last 14 s were the packet traces, which then started after the latencies and now run beside the model. Only 800 switches had logs, so a full run adds the
+batches and final tables of the others, on all cores. The sequential replay is what remains. Modeling tenants during it would hide about 10 s, but
+would keep every tenant's working state in memory at once, and memory has ended this check before. Checking during the run would take the driver's CPU from the measurement.
+
 ## Planted defects
 
 The agent-side defects are wrappers around the recording switch under the real agent. They reproduce what such an agent would write at a real handover; they are not a second agent with faulty protocol logic. One run each, with 40 agents:

@@ -65,14 +65,15 @@ func Check(run *history.Run, options Options) *Result {
 	replayed := c.replayTransactions(samples, sampledSteps)
 	close(sampledSteps)
 	background.Go(func() { c.checkFinalIntent(replayed.final) })
+	background.Go(func() { c.checkForwarding(replayed.final) })
 	c.checkSwitches(c.buildModel(replayed))
 	c.summarizeDeliveries()
 	if options.OnDeliveries != nil {
 		options.OnDeliveries(c.result.Deliveries)
 	}
 
-	background.Go(func() { c.checkForwarding(replayed.final) })
 	c.recompileTables(sampledStep{replayed.final, replayed.finalSamples}, c.startPhase("recompile the final tables", len(replayed.finalSamples)))
+	c.startPhase("compare the final intent and trace packets", 1)
 	background.Wait()
 	c.checkWaits()
 	c.result.Coverage.RegisterCalls = len(run.Registers)
