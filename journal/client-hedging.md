@@ -88,3 +88,5 @@ A client alone cannot tell a degraded controller from an overloaded cluster, whi
 | Starved leader | 220 (198) | 227 (200) | 254 (197) | 498 (498) |
 | 80 ms on the leader's link | 172 (164) | 191 (240) | 205 (165) | 533 (726) |
 | 10% loss on it | 51 (35) | 88 (239) | 84 (212) | 120 (543) |
+
+`bench --underlay --profile small --rate 2000`, one fault each, at a high priority: `pause-leader` has a fault-window p99 of 20 ms and a worst change of 76 ms, with 56 hedges and 66 retries. `slow-link-leader` has 34 and 86 ms, and 12 ms from its second second. These include the detector's and the agents' parts.

@@ -153,7 +153,7 @@ func (s *sender) stream(conn connection) error {
 		cancel(errors.Join(errors.New("peer closed the connection"), err))
 	})
 	repair := lossrepair.Find(conn)
-	if s.key.lane == bulkLane {
+	if s.key.lane != paddedLane { // The acknowledgement of a padded probe is delayed.
 		repair.LowerRetransmissionTimeout()
 	}
 	// The end of this stream reports a crash, and must not wait for thousands of agents' sockets.
