@@ -14,7 +14,7 @@ Where it went, from CPU profiles of `BenchmarkApply` and `BenchmarkStore` at `na
 | Derive the views (two thirds of it sorting) | 28 to 32 |
 | `view.Store`, under the hub's lock | 43 without subscribers; 48 to 69 with 800 |
 
-Replication of the entry and sending were not measured apart. On a quiet machine the agents' share follows from the result below.
+Replication of the entry and sending were not measured apart.
 
 ## Options
 
@@ -31,7 +31,7 @@ The cost of the choice is that a conflict brings the stall back. Holding back th
 
 | Shared | Handling |
 |---|---|
-| Slots | They conflict in every run: 300 changes pass during one speculation. The commit allocates again on the hypervisors that those touched, and `view.ReviseUpdate` replaces the records of those ports. |
+| Slots | They conflict in every run: a few hundred changes pass during one speculation. The commit allocates again on the hypervisors that those touched, and `view.ReviseUpdate` replaces the records of those ports. |
 | The version, and a new port's number | Set at the commit. |
 | Numbers of networks, groups, routers and tenants | A conflict if both transactions write that table and the large one allocates. Reserving them would break the equivalence above. **A large transaction that creates networks therefore usually misses on a cluster where others create networks all the time.** |
 | Hypervisors, settings, quotas | Any change is a conflict. |
@@ -75,11 +75,11 @@ Single runs on a shared machine with a load average of 90 to 370, so only large 
 ## Wrong guesses
 
 - I took the router's deletion for cache misses. It was `closeGap`: the subscribers came in the slot order of another table with the same seed, so each shrink packed the remaining keys into one probe sequence.
-- I expected the commit to be short once execution had left it. Writing 44,000 precomputed keys still cost 30 ms of CPU, and the views more.
+- I expected the commit to be short once execution had left it. Writing the precomputed keys still cost 30 ms of CPU, and the views more.
 - I expected the client's stream to be blocked by the large request. It already sends those as unary calls.
 
 ## Tests
 
 `TestCommitOfAnUploadEqualsItsTransactionInAnySchedule` compares results, changes and checkpoints with direct execution, under random conflicts, repeated speculations and restores. Removing any one of five conflict rules (tenants, names, hypervisors, numbers, slots) makes it fail.
 
-The first version of the checker's test had a fault and a large transaction every 2 s. At load averages above 100 its faults overlapped, and it failed with late changes while the driver itself stalled for over 1 s. It now uses the workload's own 5 s.
+The first version of the checker's test had a fault and a large transaction every 2 s. At load averages above 100 its faults overlapped, and it failed with late changes while the driver itself stalled for over 1 s. The message of one earlier failure was not kept; its logs also show overlapping faults. The test now uses the workload's own 5 s.
