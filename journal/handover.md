@@ -69,4 +69,4 @@ At `small`, 30 s of `soak` had 57 moves on a verdict and none false. With `--mas
 
 An agent whose master and standby fall silent together asks the others 140 ms later under load, 640 ms when idle, and needs 100 ms more for each silent one. After the loss of a site, those agents follow the rest by 200 to 300 ms.
 
-During a cold start of 4,000 agents on the busy machine, a few left a healthy master as silent, before the load began. The cause is not known.
+In two cold starts of 4,000 agents on the busy machine, one agent each left a healthy master as silent, 3 to 4 s after its first snapshot and before the load began. The cause is not known.
