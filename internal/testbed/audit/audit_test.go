@@ -99,6 +99,10 @@ var (
 		{name: "overlap", options: cluster.Options{ProxyPeers: true, Disk: unsyncedWritesAreLost, ControllerArguments: frequentCheckpoints}, faults: []faultStep{
 			{"overlap faults", overlapFaults}, {"fail during large transactions", failDuringLargeTransactions}, {"overlap faults", overlapFaults},
 		}},
+		{name: "non-voters", options: cluster.Options{VoterCount: 3, NonVoterCount: 9, ProxyPeers: true, ControllerArguments: frequentCheckpoints}, faults: []faultStep{
+			{"kill the leader", killLeader}, {"fail non-voters", failNonVoters}, {"overlap faults", overlapFaults}, {"wipe a disk", wipeDisk},
+			{"kill two of three voters", killTwoVoters}, {"isolate the leader", isolateLeader},
+		}},
 		{name: "upgrade", startsReleased: true, faults: []faultStep{{"upgrade", upgradeWithFaults}}},
 		{name: "degraded", options: cluster.Options{InterceptSyncs: true}, faults: []faultStep{
 			{"slow disk", degrade(slowDisk)}, {"stalled disk", degrade(stallDisk)}, {"starve", degrade(starve)}, {"exceed the limits", exceedLimits},

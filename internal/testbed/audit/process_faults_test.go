@@ -366,3 +366,22 @@ func failDuringLargeTransactions(r *run) {
 		r.waitUntilReady()
 	}
 }
+
+// failNonVoters kills, pauses and isolates non-voters, through which others may receive the log.
+func failNonVoters(r *run) {
+	c := slices.DeleteFunc(r.drawAnyControllers(), func(controller *cluster.Controller) bool { return controller.Voter })
+	r.kill(c[:2]...)
+	defer r.start(c[:2]...)
+	defer r.pause(c[2:4]...)()
+	defer r.cluster.Isolate(c[4])()
+	time.Sleep(longFault)
+}
+
+// killTwoVoters leaves most members running, but no majority of three voters.
+func killTwoVoters(r *run) {
+	defer r.beginOutage()(startAllowance)
+	c := r.cluster.Controllers
+	r.kill(c[:2]...)
+	r.holdMajorityLoss(lossLength, c[2:])
+	r.start(c[:2]...)
+}
