@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"syscall"
 )
 
 const (
@@ -64,6 +65,9 @@ func (r *PortReservations) ReserveAddress(address string) error {
 	if err != nil {
 		return fmt.Errorf("address %s is reserved by another holdfast process: %w", address, err)
 	}
+	// A child that is forked while the probe is open would keep the port bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	probe, err := net.Listen("tcp", address)
 	if err != nil {
 		return errors.Join(err, lock.Close())
