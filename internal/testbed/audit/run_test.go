@@ -188,6 +188,9 @@ func (r *run) compareReplicas() {
 		request := &holdfastv1.ListFlowsRequest{Hypervisor: fmt.Sprintf("hv-%d", hypervisor), Desired: true}
 		tables := map[string][]string{}
 		for _, controller := range r.cluster.Controllers {
+			if len(r.failures) > 0 {
+				return // A cluster that has not recovered would cost a timeout for each call.
+			}
 			r.waitUntil(func(ctx context.Context) error {
 				response, err := holdfastv1connect.NewSwitchServiceClient(r.cluster.HTTPClient, controller.GetAPIURL()).ListFlows(ctx, connect.NewRequest(request))
 				if err == nil {
