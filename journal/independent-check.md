@@ -120,3 +120,78 @@ Two defects were planted to test the new checks:
 ## After the last fix
 
 The whole harness, old and new parts, was run again on `97a3a27` and found nothing. Only documents changed afterwards.
+
+## Third check: old disks, upgrades and degraded controllers
+
+Another model, which had written none of the code, ran this check. Its harness is `internal/testbed/audit`, and stays in the repository.
+
+```sh
+go test ./internal/testbed/audit -v -all -timeout 1h    # as root, with Open vSwitch and nftables
+```
+
+### Method
+
+Real controllers, two fleets and two agents on Open vSwitch take 200 writes/s through the Go client, 10 writes and 20 reads per second directly at each controller, and a transaction of 1,500 ports every 2 s, which is uploaded in slices. Each write gives ports a MAC that no other write uses, so a table's text names the writes that it holds. It also creates a resource that nothing overwrites. `/switches` is polled every 20 ms, and each process gives one whole table every 100 ms. The harness declares the outages from what it injected, never from what a controller reports. It shares only the launcher and the fault injection with the benchmark.
+
+| | Promise | Check |
+|---|---|---|
+| P1 | Nothing acknowledged is lost, and a request applies once | Each write's own resource is in the final `List` at its version. Repeats return that version. |
+| P1 | Linearizability | Versions follow real time, and each read equals the replay at its version. |
+| P1 | Delivery and availability within 5 s; a truthful wait | Polled versions, against the switches that the harness's model says are affected. |
+| P2 | No redundant write | No identical write. The counters rise by at most what the changes explain: nothing without a change. `ovs-ofctl monitor` sees no write on an idle tenant's switch, through agent restarts and the upgrade, until the raise. |
+| P3 | Fencing | Epoch and version only rise, and no batch is rejected. |
+| P4 | No wipe, and no fork | Each table has exactly the ports and locations of its version, and the same flow count for the same local ports. No hold without a cause. |
+| P5 | No write without a majority | Nothing is answered, running controllers refuse within 1 s, and no refused write appears. |
+| | Replicas agree | Every controller desires the same flows, and `verify` passes. |
+| | Bounded work | Over-limit requests fail, other tenants' writes take under 1 s, and no controller passes 1.5 GiB. |
+| | The manual's procedures work | Exit codes of `resume`, `force-quorum`, `adopt`, `member` and `feature-version raise`. Recovery without an operator otherwise. |
+
+| Schedule | Faults |
+|---|---|
+| `short`, `processes` | SIGKILL, SIGSTOP and SIGTERM of leaders, minorities, majorities and all; agents paused or restarted, also without controllers |
+| `partitions` | Isolation, one-way cuts, partial cuts, no majority, a replica that lags by 3 s |
+| `disks`, `three-voters` | Wiped, corrupt and old disks, with and without a reboot or the runtime directory; an intact copy that stays away; power cuts that drop unsynced writes; a true and a false `resume` |
+| `members`, `fork` | Disks of an earlier membership; a forced quorum on the worse and the better log; every disk restored, until the fork passes the switches' versions |
+| `overlap` | Random overlapping faults with frequent checkpoints; failures during conflicting uploads |
+| `non-voters` | Three voters and nine non-voters, with failures of both |
+| `upgrade` | From `263e271`, with a leader failure in each mixed state, and the raise |
+| `degraded`, `links`, `packet-loss` | Slow and stalled disks, starvation, over-limit requests; delay, loss, an MTU black hole, flapping and lost datagrams, also on top of 0.5% loss |
+
+The harness can fail. With two old disks, `263e271` violates 12 checks, lost writes and wrong tables among them, and a test requires two of those. The short run also corrupts its own record once for each of 23 checks.
+
+### Results
+
+No run on main broke a safety promise. The machine was shared, at load averages of 70 to 370, so runs are of two kinds.
+
+| Runs | Result |
+|---|---|
+| 17 at a high priority, with no stall of the harness; each schedule at least once | No violation. Slowest delivery 0.75 s, refusal 16 ms, write beside over-limit requests 0.12 s. The figures exclude declared outages. |
+| About 40 at the normal priority; in most, the harness itself was stalled for 15 to 50% of the time | Five missed a time bound: deliveries of 5.2 to 6.2 s, a controller that was not ready within 30 s, and 1.2 s beside over-limit requests. The same schedules and seeds pass at the high priority. |
+
+On the starved machine the failure detector's suspect alternated between two controllers six times in 0.4 s, which broke no promise. One start failed because a proxy's port was in use. The probable cause is a concurrent fork that inherited the launcher's probe socket, which the launcher now excludes.
+
+Harness errors, all corrected: it expected an agent's write counters to restart with the agent; it wrote the fork too slowly for its own timeout; and it expected an unattended recovery after four of five disks were restored without a reboot. Those disks are then known to be old and count as lost, so the cluster refuses and asks for a forced quorum, although every member answers. With a reboot the same disks recover unattended.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `TestOldDiskSchedules`: a removed and re-added member starts within 1.5 s | **A bug, not an assumption.** The member was in `peers`, and the model waits for every seed: the code had an exception that the model lacked. Without the narrowing, seed 350 and a new directed test lose a committed entry. `2324a61` removes the exception and the narrowing, and 2,000 schedules pass. The cost: with a stale `peers` entry, a power cut needs most agents or `resume`. The test that required the opposite now requires that. |
+| The same: a refused removal is accepted | Less strict, since every removal could have been refused. A repeat after 1 s must now succeed. |
+| The same: no recovery is required after a restore | Left. 280 of 2,000 schedules end in a refusal; in the eight that I read, voters' disks were from before their membership. Liveness after a restore rests on directed tests and on this harness. |
+| `TestRandomSchedules` | Stricter on safety, because receipts always miss every write. It no longer covers the wait for discovery. |
+| `TestPowerLossNeedsFourOfFiveAndTheAgents` | The rule changed. It asserts all that it did, and a refusal until receipts arrive. The `disks` schedule does it with real agents. |
+| The soak's false failovers | As specified: a stall explains only a move from that controller, or an election if it led. A fleet's stall explained a snapshot without a previous master; fixed. In one minute of 52 stalls on `small`, the defaults give no false failover or election, and `--master-timeout 250ms` with `--failure-timeout 250ms` gives no move and no election at all. No test or exit code enforces either count. |
+| Outage allowances | Stricter: they only shorten what the controllers' own status excused before. |
+| `TestOpenReportsOccupiedTunnelNumber`, removed | The agent now repairs that conflict, and `settings_test.go` asserts the repair. The trace test only gained a first write. |
+| `intent.txtar` | Stricter: a repeated `--wait` must exit with 7, where it used to exit with 0. |
+| Full snapshot, +2 to +7 entries | Exact: the host, one port zone, and three prefixes for tunnel IPs .1 to .4. |
+| Tests with addresses that are now rejected | Same assertions on valid addresses. The intent model gained the new rules. |
+| `TestFailoverDuration`, 100 to 500 trials in one case | Same limits on a superset of the seeds. Over 2,000 seeds the median is 59.2 ms, and 59.1 ms in `263e271`. |
+| `TestSubscribersReceiveTheComputedView`, seed 1 to 2 | Odd seeds now select the concurrent path. Seed 1 passes too. |
+| The checker's faster model | Its diff removes no check and no sample. |
+| `congestion_test.go`, rewritten | It has a counterpart for each old case except the heartbeat gap of a congested round. |
+
+### Not covered
+
+Twelve switches and about 300 writes/s, so nothing about scale. No packets, routers, deletions, backups or clock faults. The P2 bound is loose on the two switches of the large transactions, and a state that lasts under 20 ms is seen only through the counters. The benchmark's wait check leaves out its Open vSwitch agents; this one includes them.
