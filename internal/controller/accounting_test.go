@@ -78,15 +78,14 @@ func TestAcknowledgedWritesAreAuditedAfterAKill(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--audit-log", auditFile}})
 	service := f.dial(f.Controllers[0])
 	var acknowledged sync.Map
-	var requestCount atomic.Int64
+	var requestCount, successCount atomic.Int64
 	for range 3 {
 		var writers sync.WaitGroup
-		lastRequest := requestCount.Load() + 300
+		lastSuccess := successCount.Load() + 300
 		for index := range 8 {
 			writers.Go(func() {
-				for {
-					number := requestCount.Add(1)
-					request := client.NewApplyRequest(putNetwork(fmt.Sprint("network-", number), "10.0.0.0/24"))
+				for successCount.Load() < lastSuccess && f.ctx.Err() == nil {
+					request := client.NewApplyRequest(putNetwork(fmt.Sprint("network-", requestCount.Add(1)), "10.0.0.0/24"))
 					var err error
 					// The client uses ApplyStream, and retries until the controller has restarted.
 					if index%2 == 0 {
@@ -94,17 +93,15 @@ func TestAcknowledgedWritesAreAuditedAfterAKill(t *testing.T) {
 					} else {
 						_, err = tryCall(f, service.Apply, request)
 					}
-					if err == nil {
-						acknowledged.Store(request.RequestId, true)
+					if err != nil {
+						continue
 					}
-					if number == lastRequest {
+					acknowledged.Store(request.RequestId, true)
+					if successCount.Add(1) == lastSuccess {
 						f.Controllers[0].Kill()
 						if err := f.Controllers[0].Start(); err != nil {
 							t.Error(err)
 						}
-					}
-					if number >= lastRequest {
-						return
 					}
 				}
 			})
