@@ -70,13 +70,20 @@ Pacing and rare heartbeats save 150,000 packets/s, and datagrams another 90,000.
 | Baseline 5fe6a7e, quiet machine | | p99 222 to 226 | | | | 21 to 33 |
 | c04fe3d, leader crash, dedicated machine disturbed | 264,000 | 28 / 118 | 141 | 27 / 134 | 8 / 49 | 0 |
 | 0b1cd10, leader crash, load 480, with a stall of 1.5 s | 289,000 | 18 / 916 | 100 | 18 / 66 | 5 / 708 | 0 |
+| **5af6e12, datagrams**, load 57 | 312,000 | **14.4 / 38.3** | | | 3.6 / 7.0 | 0 |
+| 5af6e12, `--disable-datagrams`: TCP with a follow-up segment, load 152 | 424,000 | 18.0 / 245 | | | 4.9 / 12.6 | 0 |
+
+The last two ran one after the other. Changes with a fan-out above 1,000 always meet a loss: their median is 34 ms with datagrams and 105 with TCP. Datagrams are the default.
+
+Two runs at `--scale 0.25`, one per transport, ran at normal priority beside those. Their driver stalled for 0.7 s and acknowledgements took up to 7 s. They had 552 and 48 violations; the ten listed of each were late changes.
 
 ### A limited link
 
-Commit c04fe3d, before the thresholds below were raised. No run had a false failover or a violation.
+Commit c04fe3d, before the thresholds below were raised, except for the first row. No run had a false failover or a violation.
 
 | `--packet-rate` | Datagrams/s | Steady | Acknowledgement |
 |---|---|---|---|
+| 60,000 (5af6e12, shared machine, load 227) | 219,000 | 22 / 58 | 7 / 15 |
 | 60,000 | 186,000 | 35 / 125 | 12 / 48 |
 | 30,000 | 100,000 | 57 / 129 | 11 / 41 |
 | 25,000 (shared machine) | 75,000 | 78 / 131 | 11 / 37 |
