@@ -166,11 +166,11 @@ No run on main broke a safety promise. The machine was shared, at load averages 
 | Runs | Result |
 |---|---|
 | 17 at a high priority, with no stall of the harness; each schedule at least once | No violation. Slowest delivery 0.75 s, refusal 16 ms, write beside over-limit requests 0.12 s. The figures exclude declared outages. |
-| About 40 at the normal priority; in most, the harness itself was stalled for 15 to 50% of the time | Five missed a time bound: deliveries of 5.2 to 6.2 s, a controller that was not ready within 30 s, and 1.2 s beside over-limit requests. The same schedules and seeds pass at the high priority. |
+| 45 at the normal priority; in most, the harness itself was stalled for 15 to 50% of the time | Five missed a time bound: deliveries of 5.2 to 6.2 s, controllers that were not ready within 30 s, and 1.2 s beside over-limit requests. The same schedules and seeds pass at the high priority. |
 
-On the starved machine the failure detector's suspect alternated between two controllers six times in 0.4 s, which broke no promise. One start failed because a proxy's port was in use. The probable cause is a concurrent fork that inherited the launcher's probe socket, which the launcher now excludes.
+The last run, of eight schedules on `9e061c0`, passed. On the starved machine the failure detector's suspect alternated between two controllers six times in 0.4 s, which broke no promise. One start failed because a proxy's port was in use. The probable cause is a concurrent fork that inherited the launcher's probe socket, which the launcher now excludes.
 
-Harness errors, all corrected: it expected an agent's write counters to restart with the agent; it wrote the fork too slowly for its own timeout; and it expected an unattended recovery after four of five disks were restored without a reboot. Those disks are then known to be old and count as lost, so the cluster refuses and asks for a forced quorum, although every member answers. With a reboot the same disks recover unattended.
+Harness errors, all corrected: it expected an agent's write counters to restart with the agent; it wrote the fork too slowly for its own timeout (in those two starved runs, switches also stayed held past the allowance); and it expected an unattended recovery after four of five disks were restored without a reboot. Those disks are then known to be old and count as lost, so the cluster refuses and asks for a forced quorum, although every member answers. With a reboot the same disks recover unattended.
 
 ### Changed tests
 
