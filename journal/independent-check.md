@@ -190,6 +190,7 @@ Harness errors, all corrected: it expected an agent's write counters to restart 
 | `TestFailoverDuration`, 100 to 500 trials in one case | Same limits on a superset of the seeds. Over 2,000 seeds the median is 59.2 ms, and 59.1 ms in `263e271`. |
 | `TestSubscribersReceiveTheComputedView`, seed 1 to 2 | Odd seeds now select the concurrent path. Seed 1 passes too. |
 | The checker's faster model | Its diff removes no check and no sample. |
+| `TestAcknowledgedWritesAreAuditedAfterAKill` | As strict: each kill now follows 300 acknowledgements instead of 300 attempts, with the other writers still in flight. |
 | `congestion_test.go`, rewritten | It has a counterpart for each old case except the heartbeat gap of a congested round. |
 
 ### Not covered
