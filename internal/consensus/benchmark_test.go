@@ -50,7 +50,7 @@ func BenchmarkCommit(b *testing.B) {
 				learner := cluster.newMember()
 				require.NoError(b, cluster.members[0].AddMember(b.Context(), learner.describe(false)))
 				learner.start()
-				waitUntil(b, "the learner is current", func() bool { return learner.GetCurrency().CurrentFor > 0 })
+				waitUntil(b, "the learner is current", func() bool { return learner.GetReplicaLag().CurrentFor > 0 })
 			}
 			command, latencies := make([]byte, 200), make([]time.Duration, 3*c.rate)
 			var failureCount atomic.Int64
@@ -115,7 +115,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		learner := cluster.newMember()
 		require.NoError(b, leader.AddMember(b.Context(), learner.describe(false)))
 		learner.start()
-		waitUntil(b, "the learner is current", func() bool { return learner.GetCurrency().CurrentFor > 0 })
+		waitUntil(b, "the learner is current", func() bool { return learner.GetReplicaLag().CurrentFor > 0 })
 		learner.stop()
 	}
 	var group sync.WaitGroup

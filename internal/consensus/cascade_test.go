@@ -25,7 +25,7 @@ func TestNonVotersReplicateFromFollowers(t *testing.T) {
 			if index >= 0 {
 				upstream = running[index]
 			}
-			return index >= 0 && status.Upstream != status.Leader && member.GetCurrency().CurrentFor > 0
+			return index >= 0 && status.Upstream != status.Leader && member.GetReplicaLag().CurrentFor > 0
 		})
 		return upstream
 	}

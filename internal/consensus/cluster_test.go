@@ -266,7 +266,7 @@ func (c *testCluster) waitForLeader() (leader *testMember, followers []*testMemb
 	waitUntil(c.t, "a leader is current", func() bool {
 		followers = c.getRunningMembers()
 		for i, member := range followers {
-			if member.GetStatus().Leader == member.config.Name && member.GetCurrency().CurrentFor > 0 {
+			if member.GetStatus().Leader == member.config.Name && member.GetReplicaLag().CurrentFor > 0 {
 				leader, followers = member, slices.Delete(followers, i, i+1)
 				return true
 			}

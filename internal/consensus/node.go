@@ -50,7 +50,7 @@ type Node struct {
 	checkpointSlots chan struct{}
 
 	pendingCount, pendingBytes atomic.Int64
-	currency                   atomic.Pointer[replica.Currency]
+	replicaLag                 atomic.Pointer[replica.ReplicaLag]
 	clusterID                  atomic.Pointer[string]
 	leader                     atomic.Pointer[schema.Member]
 	lastStatus                 atomic.Pointer[replica.Status]
@@ -82,7 +82,7 @@ func Start(config Config) (*Node, error) {
 		n.cancel(err)
 		return nil, errors.Join(err, config.Listener.Close())
 	}
-	n.currency.Store(&replica.Currency{})
+	n.replicaLag.Store(&replica.ReplicaLag{})
 	n.clusterID.Store(new(n.directory.disk.State.ClusterId))
 	n.membersChanged.Store(new(make(chan struct{})))
 	n.leadership.Store(&Leadership{Changed: make(chan struct{})})
@@ -197,8 +197,8 @@ func (n *Node) runLoop() (err error) {
 			timer.Reset(deadline - time.Since(n.startedAt))
 			armedDeadline = deadline
 		}
-		if currency := n.replica.GetCurrency(); currency != *n.currency.Load() {
-			n.currency.Store(new(currency))
+		if replicaLag := n.replica.GetReplicaLag(); replicaLag != *n.replicaLag.Load() {
+			n.replicaLag.Store(new(replicaLag))
 		}
 		if leader := n.replica.GetLeader(); leader != n.leader.Load() {
 			n.leader.Store(leader)

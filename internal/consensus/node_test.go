@@ -92,7 +92,7 @@ func TestMajorityLossRefusesProposals(t *testing.T) {
 	stopMembers(followers[:3]...)
 	waitUntil(t, "the leader steps down", func() bool { return leader.GetStatus().Leader == "" })
 	requireRefusals(t, leader, followers[3])
-	require.Zero(t, leader.GetCurrency().CurrentFor)
+	require.Zero(t, leader.GetReplicaLag().CurrentFor)
 	followers[0].start()
 	c.propose(followers[3], 3)
 	require.NotContains(t, c.checkConvergence(), "refused")
@@ -144,7 +144,7 @@ func TestBlockedStateMachineDoesNotBlockReplication(t *testing.T) {
 	leader, followers := c.waitForLeader()
 	leader.machine.applyGate.Lock()
 	c.propose(followers[0], 20)
-	waitUntil(t, "the leader is not current", func() bool { return leader.GetCurrency().CurrentFor == 0 })
+	waitUntil(t, "the leader is not current", func() bool { return leader.GetReplicaLag().CurrentFor == 0 })
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	_, err := leader.WaitForRead(ctx)
@@ -206,7 +206,7 @@ func TestClockJumpsAffectOnlyEntryTime(t *testing.T) {
 		for _, member := range c.members {
 			require.WithinDuration(t, time.Now().Add(jump), member.machine.lastTime, time.Minute)
 			require.True(t, member.machine.lastTime.Equal(c.members[0].machine.lastTime))
-			waitUntil(t, "the member is current", func() bool { return member.GetCurrency().CurrentFor > 0 })
+			waitUntil(t, "the member is current", func() bool { return member.GetReplicaLag().CurrentFor > 0 })
 		}
 	}
 }

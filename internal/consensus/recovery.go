@@ -29,7 +29,7 @@ func (n *Node) ReportWitnesses(witnesses Witnesses) {
 // from a copy. It returns once this node is current with a majority, or ctx ends.
 func (n *Node) Resume(ctx context.Context) error {
 	// Only a round that began during this call shows that the majority still exists.
-	for startedAt := time.Now(); n.GetCurrency().Staleness > time.Since(startedAt); {
+	for startedAt := time.Now(); n.GetReplicaLag().Staleness > time.Since(startedAt); {
 		n.submit(n.replica.ConfirmDisks)
 		if err := wait.Sleep(ctx, confirmationInterval); err != nil {
 			return err

@@ -135,7 +135,7 @@ func TestPowerLossNeedsFourOfFiveAndTheAgents(t *testing.T) {
 		for _, member := range c.members[:4] {
 			member.ReportWitnesses(Witnesses{ExpectedCount: 3, PresentedCount: 2, HighestIndex: committedIndex, ClaimedIndex: committedIndex})
 		}
-		return c.members[0].GetCurrency().CurrentFor > 0
+		return c.members[0].GetReplicaLag().CurrentFor > 0
 	})
 	c.checkConvergence()
 	c.members[4].start()

@@ -136,15 +136,15 @@ func (n *Node) waitForOutcome(ctx context.Context, start func(finish func(Result
 	}
 }
 
-// GetCurrency returns the result of the periodic ReadIndex round. It is lock-free.
-func (n *Node) GetCurrency() Currency {
-	currency, now := n.currency.Load(), time.Since(n.startedAt)
-	if !currency.IsValid {
-		return Currency{Staleness: neverCurrentStaleness}
+// GetReplicaLag returns the result of the periodic ReadIndex round. It is lock-free.
+func (n *Node) GetReplicaLag() ReplicaLag {
+	replicaLag, now := n.replicaLag.Load(), time.Since(n.startedAt)
+	if !replicaLag.IsValid {
+		return ReplicaLag{Staleness: neverCurrentStaleness}
 	}
-	result := Currency{Staleness: now - currency.RoundStartedAt}
-	if result.Staleness <= replica.PromptTimeout {
-		result.CurrentFor = max(1, now-currency.CurrentSince)
+	result := ReplicaLag{Staleness: now - replicaLag.RoundStartedAt}
+	if result.Staleness <= replica.MaxStaleness {
+		result.CurrentFor = max(1, now-replicaLag.CurrentSince)
 	}
 	return result
 }

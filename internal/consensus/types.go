@@ -86,8 +86,8 @@ type Result struct {
 	Data []byte
 }
 
-// Currency says how far this node's state machine may lag behind the cluster.
-type Currency struct {
+// ReplicaLag says how far this node's state machine may lag behind the cluster.
+type ReplicaLag struct {
 	// Staleness is the time since the start of the last ReadIndex round that
 	// completed and was applied.
 	Staleness time.Duration

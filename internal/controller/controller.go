@@ -92,7 +92,7 @@ func runOnce(ctx context.Context, config Config) error {
 	c.hub = session.NewHub(session.Config{
 		DatagramSocket: openDatagramSocket(&config, sockets.agent),
 		Name:           config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
-		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.history.Load, GetCurrency: c.getCurrency, ProposeAcquire: c.proposeAcquire,
+		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.history.Load, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
 	})
 	c.metrics = monitor.NewMetrics(c.collectMetrics)
 	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c})
@@ -125,9 +125,9 @@ func startNode(ctx context.Context, config consensus.Config) (*consensus.Node, e
 	}
 }
 
-func (c *controller) getCurrency() (staleness, currentFor time.Duration) {
-	currency := c.node.GetCurrency()
-	return currency.Staleness, currency.CurrentFor
+func (c *controller) getReplicaLag() (staleness, currentFor time.Duration) {
+	replicaLag := c.node.GetReplicaLag()
+	return replicaLag.Staleness, replicaLag.CurrentFor
 }
 
 // serve runs the listeners and the background loops. They outlive ctx, because
@@ -158,7 +158,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { c.scheduler.Run(running) })
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { c.followSuspects(running) })
-	tasks.Go(func() { runPeriodically(running, drainInterval, c.giveUpDrainedLeadership) })
+	tasks.Go(func() { runPeriodically(running, drainInterval, c.resignDrainedLeadership) })
 	tasks.Go(func() { runPeriodically(running, witnessInterval, c.reportWitnesses) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleCluster) })

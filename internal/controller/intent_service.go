@@ -24,7 +24,7 @@ type intentService struct{ *controller }
 
 func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfastv1.ApplyRequest]) (*connect.Response[holdfastv1.ApplyResponse], error) {
 	if call.Msg.DryRun {
-		return s.runDry(ctx, call.Msg)
+		return s.executeDryRun(ctx, call.Msg)
 	}
 	requestBytes := call.Msg.SizeVT()
 	version, err := s.commitTransaction(ctx, call.Msg)
@@ -109,7 +109,7 @@ func (s intentService) getLeaderHint() string {
 	return ""
 }
 
-func (s intentService) runDry(ctx context.Context, request *holdfastv1.ApplyRequest) (*connect.Response[holdfastv1.ApplyResponse], error) {
+func (s intentService) executeDryRun(ctx context.Context, request *holdfastv1.ApplyRequest) (*connect.Response[holdfastv1.ApplyResponse], error) {
 	if _, _, err := s.encodeTransaction(request); err != nil {
 		return nil, err
 	}

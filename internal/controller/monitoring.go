@@ -37,7 +37,7 @@ func (c *controller) checkReady(status consensus.Status) error {
 		return errors.New("the controller is shutting down")
 	case status.State != consensus.StateProven:
 		return fmt.Errorf("the controller is %s: %s", status.State, status.Detail)
-	case !c.hasCaughtUp() || c.node.GetCurrency().Staleness > maxReadyStaleness:
+	case !c.hasCaughtUp() || c.node.GetReplicaLag().Staleness > maxReadyStaleness:
 		return errors.New("the replica is not current with a majority")
 	}
 	return nil
@@ -65,7 +65,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("applied_index", "The intent version of this replica.", float64(node.AppliedIndex))
 	scrape.AddGauge("checkpoint_index", "The log index of the last checkpoint.", float64(node.CheckpointIndex))
 	scrape.AddGauge("staleness_seconds", "Time since the replica was last known to be current.",
-		min(c.node.GetCurrency().Staleness, time.Since(c.startedAt)).Seconds())
+		min(c.node.GetReplicaLag().Staleness, time.Since(c.startedAt)).Seconds())
 	scrape.AddCounter("transactions", "Successful transactions that this replica has applied, log replay included.", c.machine.transactionCount.Load())
 	scrape.AddCounter("speculation_hits", "Large transactions that this replica executed beside other changes.", c.machine.speculationHitCount.Load())
 	scrape.AddCounter("speculation_misses", "Large transactions that this replica executed while other changes waited.", c.machine.speculationMissCount.Load())

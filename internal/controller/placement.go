@@ -79,8 +79,8 @@ func findMember(members []consensus.Member, name string) (member consensus.Membe
 	return members[position], true
 }
 
-// giveUpDrainedLeadership keeps a drained controller from leading while another voter can.
-func (c *controller) giveUpDrainedLeadership(ctx context.Context) {
+// resignDrainedLeadership keeps a drained controller from leading while another voter can.
+func (c *controller) resignDrainedLeadership(ctx context.Context) {
 	if settings := c.machine.settings.Load(); settings.GetController(c.config.Name).Drained {
 		suspects, _ := c.node.GetSuspects()
 		if successor := chooseSuccessor(c.node.GetStatus(), suspects, settings); successor != "" {

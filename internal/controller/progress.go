@@ -94,7 +94,7 @@ func (p *progressTracker) classifyAgent(now time.Time, info session.Info, stalen
 
 // listLocalAgents describes the agents that this controller masters, or refuses as outdated.
 func (c *controller) listLocalAgents() []*holdfastv1.AgentStatus {
-	now, staleness, sessions := time.Now(), c.node.GetCurrency().Staleness, c.hub.ListSessions()
+	now, staleness, sessions := time.Now(), c.node.GetReplicaLag().Staleness, c.hub.ListSessions()
 	agents := make([]*holdfastv1.AgentStatus, len(sessions))
 	for position, info := range sessions {
 		agents[position] = &holdfastv1.AgentStatus{

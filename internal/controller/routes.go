@@ -99,7 +99,7 @@ func (c *controller) checkAvailable() error {
 }
 
 func (c *controller) hasCaughtUp() bool {
-	if !c.caughtUp.Load() && c.node.GetCurrency().CurrentFor > 0 && !c.caughtUp.Swap(true) {
+	if !c.caughtUp.Load() && c.node.GetReplicaLag().CurrentFor > 0 && !c.caughtUp.Swap(true) {
 		c.logger.Info("controller has caught up", "cluster_id", c.node.GetClusterID())
 	}
 	return c.caughtUp.Load()

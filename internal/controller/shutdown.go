@@ -21,12 +21,12 @@ const (
 func (c *controller) handOver(ctx context.Context) {
 	c.stopping.Store(true)
 	c.logger.Info("handing over before shutdown", "agents", c.hub.GetStatistics().Sessions)
-	c.giveUpLeadership(ctx)
+	c.resignLeadership(ctx)
 	c.handOverAgents(ctx)
-	c.giveUpLeadership(ctx) // An election may have returned it.
+	c.resignLeadership(ctx) // An election may have returned it.
 }
 
-func (c *controller) giveUpLeadership(ctx context.Context) {
+func (c *controller) resignLeadership(ctx context.Context) {
 	status := c.node.GetStatus()
 	suspects, _ := c.node.GetSuspects()
 	// Without settings no voter counts as drained: a drained leader is better than an election.

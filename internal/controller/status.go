@@ -32,13 +32,13 @@ func (s clusterService) GetStatus(_ context.Context, _ *connect.Request[holdfast
 }
 
 func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
-	node, currency := c.node.GetStatus(), c.node.GetCurrency()
+	node, replicaLag := c.node.GetStatus(), c.node.GetReplicaLag()
 	status := &holdfastv1.LocalStatus{
 		Name: c.config.Name, ClusterId: node.ClusterID, Role: getRole(node), Leader: node.Leader, Term: node.Term,
 		CommitIndex: node.CommitIndex, AppliedIndex: node.AppliedIndex,
-		Current:      currency.CurrentFor > 0,
-		StalenessMs:  convertToMilliseconds(min(currency.Staleness, time.Since(c.startedAt))),
-		CurrentForMs: convertToMilliseconds(currency.CurrentFor),
+		Current:      replicaLag.CurrentFor > 0,
+		StalenessMs:  convertToMilliseconds(min(replicaLag.Staleness, time.Since(c.startedAt))),
+		CurrentForMs: convertToMilliseconds(replicaLag.CurrentFor),
 		SessionCount: uint32(c.hub.GetStatistics().Sessions),
 		Ready:        c.checkReady(node) == nil,
 		Draining:     c.stopping.Load() || c.machine.settings.Load().GetController(c.config.Name).Drained,

@@ -28,7 +28,7 @@ func (s peerService) ListWitnesses(context.Context, *connect.Request[peerapi.Lis
 
 // reportWitnesses tells a recovery how far the log went, according to the agents of all members.
 func (c *controller) reportWitnesses(ctx context.Context) {
-	if c.node.GetCurrency().Staleness <= protocol.LagLimit {
+	if c.node.GetReplicaLag().Staleness <= protocol.LagLimit {
 		return
 	}
 	status := c.node.GetStatus()

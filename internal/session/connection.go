@@ -203,7 +203,7 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 
 // getStatus returns the fields of a Status that are the same for all agents.
 func (h *Hub) getStatus() *protocol.Status {
-	staleness, currentFor := h.config.GetCurrency()
+	staleness, currentFor := h.config.GetReplicaLag()
 	if !h.hasState.Load() {
 		staleness, currentFor = time.Hour, 0
 	}

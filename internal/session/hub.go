@@ -45,9 +45,9 @@ type Config struct {
 	GetClusterID func() string
 	// GetHistory returns the history of at least the published versions. It must not block. Nil means no history.
 	GetHistory func() *loghistory.Table
-	// GetCurrency returns the time since the replica was last proved current,
+	// GetReplicaLag returns the time since the replica was last proved current,
 	// and for how long it has been current without a gap. It must not block.
-	GetCurrency func() (staleness, currentFor time.Duration)
+	GetReplicaLag func() (staleness, currentFor time.Duration)
 	// ProposeAcquire commits the requests as one log entry. After an error it is called again.
 	ProposeAcquire func(ctx context.Context, requests []Acquire) error
 	// DatagramSocket has the port of the listener, and Serve closes it. If it is nil, sessions use only TCP.

@@ -9,22 +9,22 @@ import (
 )
 
 const (
-	// strangerProbeInterval limits the probes to controllers that act on another membership.
-	strangerProbeInterval = 250 * time.Millisecond
-	divergedReason        = "its log has diverged from the cluster's; restart the controller to set its data directory aside and rejoin"
+	// nonMemberProbeInterval limits the probes to controllers that act on another membership.
+	nonMemberProbeInterval = 250 * time.Millisecond
+	divergedReason         = "its log has diverged from the cluster's; restart the controller to set its data directory aside and rejoin"
 )
 
-// probeStrangers asks for the membership of each controller that is not a member,
+// probeNonMembers asks for the membership of each controller that is not a member,
 // or that addresses another ID. A replica with a leader would not otherwise
 // learn that its own membership has been superseded.
-func (r *Replica) probeStrangers() {
-	if r.now < r.nextStrangerProbeAt {
+func (r *Replica) probeNonMembers() {
+	if r.now < r.nextNonMemberProbeAt {
 		return
 	}
-	r.nextStrangerProbeAt = r.now + strangerProbeInterval
+	r.nextNonMemberProbeAt = r.now + nonMemberProbeInterval
 	for _, p := range r.peers {
-		if p.isStranger {
-			p.isStranger = false
+		if p.hasOtherMembership {
+			p.hasOtherMembership = false
 			r.sendProbe(p)
 		}
 	}

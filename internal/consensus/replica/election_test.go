@@ -144,7 +144,7 @@ func TestImpairedFollowerDoesNotDisturbTheRest(t *testing.T) {
 			}
 			requireSameLeadership(t, s, leader, term)
 			impaired := followers[0].replica
-			require.Greater(t, impaired.realNow-impaired.GetCurrency().RoundStartedAt, 2*time.Second)
+			require.Greater(t, impaired.realNow-impaired.GetReplicaLag().RoundStartedAt, 2*time.Second)
 
 			// It ranks first, and must not block an election either.
 			leader.crash(true)

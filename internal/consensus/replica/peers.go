@@ -64,8 +64,8 @@ type peer struct {
 	reportAt    time.Duration
 	// confirmedNonce names the peer's process whose disk an operator has confirmed.
 	confirmedNonce uint64
-	// isStranger is set by a message that suggests another membership, until the next probe.
-	isStranger bool
+	// hasOtherMembership is set by a message that suggests another membership, until the next probe.
+	hasOtherMembership bool
 }
 
 type peerTable struct {

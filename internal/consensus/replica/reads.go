@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// PromptTimeout is the staleness beyond which a replica is not current.
-	PromptTimeout = 100 * time.Millisecond
+	// MaxStaleness is the staleness beyond which a replica is not current.
+	MaxStaleness = 100 * time.Millisecond
 	// confirmationInterval is the least time between confirmations that no caller waits for.
 	confirmationInterval = 12 * time.Millisecond
 	// confirmationTimeout is the time after which an unanswered ReadIndex is repeated. Raft
@@ -32,18 +32,18 @@ type Read struct {
 // readRound is one request for the commit index.
 type readRound struct {
 	sequence uint64
-	// startedAt is real time: currency must include the stalls of this process.
+	// startedAt is real time: the lag must include the stalls of this process.
 	startedAt time.Duration
 	// index is 0 until the leader has answered.
 	index uint64
 }
 
-// Currency describes the last completed round, in the time base of SetTime.
-type Currency struct {
+// ReplicaLag describes the last completed round, in the time base of SetTime.
+type ReplicaLag struct {
 	IsValid bool
 	// RoundStartedAt is a time at which nothing was committed that is not applied now.
 	RoundStartedAt time.Duration
-	// CurrentSince is the last time that staleness fell below PromptTimeout.
+	// CurrentSince is the last time that staleness fell below MaxStaleness.
 	CurrentSince time.Duration
 }
 
@@ -55,7 +55,7 @@ type readState struct {
 	readRounds        []readRound
 	lastRoundSequence uint64
 	needsReadRound    bool
-	currency          Currency
+	replicaLag        ReplicaLag
 
 	// confirming holds the requests that any confirmation from number firstConfirmation
 	// to confirmationCount answers: each of those started after all of them had arrived.
@@ -84,8 +84,8 @@ func (r *Replica) Read(read *Read) {
 	r.needsReadRound = true
 }
 
-// GetCurrency returns the result of the last completed round.
-func (r *Replica) GetCurrency() Currency { return r.currency }
+// GetReplicaLag returns the result of the last completed round.
+func (r *Replica) GetReplicaLag() ReplicaLag { return r.replicaLag }
 
 // startReadRound runs on every tick, so a lost request needs no retry of its own.
 func (r *Replica) startReadRound(isTick bool) {
@@ -130,10 +130,10 @@ func (r *Replica) completeReadRounds() {
 	for len(r.readRounds) > 0 && r.readRounds[0].index != 0 && r.readRounds[0].index <= r.appliedIndex {
 		round := r.readRounds[0]
 		r.readRounds = r.readRounds[1:]
-		if !r.currency.IsValid || r.realNow-r.currency.RoundStartedAt > PromptTimeout {
-			r.currency.CurrentSince = r.realNow
+		if !r.replicaLag.IsValid || r.realNow-r.replicaLag.RoundStartedAt > MaxStaleness {
+			r.replicaLag.CurrentSince = r.realNow
 		}
-		r.currency.IsValid, r.currency.RoundStartedAt = true, round.startedAt
+		r.replicaLag.IsValid, r.replicaLag.RoundStartedAt = true, round.startedAt
 		for len(r.reads) > 0 && r.reads[0].sequence <= round.sequence {
 			r.finishOldestRead(r.appliedIndex, nil)
 		}

@@ -42,9 +42,9 @@ type recoveryState struct {
 	witnessState
 	unprovenReason string
 	// recoveryDetail says what a recovery waits for.
-	recoveryDetail                                    string
-	nextProbeAt, nextStrangerProbeAt, discoveryEndsAt time.Duration
-	answeredSeeds                                     []string
+	recoveryDetail                                     string
+	nextProbeAt, nextNonMemberProbeAt, discoveryEndsAt time.Duration
+	answeredSeeds                                      []string
 	// isConfirmed is an operator's assertion that this process did not start on an old disk.
 	isConfirmed bool
 	// startedProven is set if the runtime record proved the disk.
@@ -93,7 +93,7 @@ func (r *Replica) ReportDiscovery(seed, clusterID string, membership *schema.Mem
 func (r *Replica) tickRecovery() {
 	if !r.IsSearching() {
 		r.recoveryDetail = ""
-		r.probeStrangers()
+		r.probeNonMembers()
 		return
 	}
 	if r.now >= r.nextProbeAt {

@@ -274,7 +274,7 @@ func (r *Replica) Receive(name string, message schema.Message) {
 	}
 	from.heardAt, from.isDisconnected = r.now, false
 	if message.Control.GetReport() == nil && (!from.isMember || (message.Raft != nil && message.Raft.GetTo() != r.self.id)) {
-		from.isStranger = true
+		from.hasOtherMembership = true
 	}
 	if message.IsCascaded() {
 		r.receiveCascaded(from, message.Raft)

@@ -41,7 +41,7 @@ func (t *Transport) Serve() {
 }
 
 func (t *Transport) serveConnection(tlsConnection *tls.Conn) {
-	conn, err := t.shakeHands(tlsConnection)
+	conn, err := t.performHandshake(tlsConnection)
 	if err != nil {
 		t.Logger.Debug("peer handshake failed", "address", conn.RemoteAddr(), "error", err)
 		return

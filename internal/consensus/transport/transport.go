@@ -177,8 +177,8 @@ func (c connection) Close() error {
 	return c.NetConn().Close()
 }
 
-// shakeHands completes the TLS handshake, and closes the connection if that fails.
-func (t *Transport) shakeHands(tlsConnection *tls.Conn) (connection, error) {
+// performHandshake completes the TLS handshake, and closes the connection if that fails.
+func (t *Transport) performHandshake(tlsConnection *tls.Conn) (connection, error) {
 	conn := connection{tlsConnection, context.AfterFunc(t.ctx, func() { tlsConnection.NetConn().Close() })}
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
@@ -200,5 +200,5 @@ func (t *Transport) dial(name, address string) (connection, error) {
 	if err != nil {
 		return connection{}, err
 	}
-	return t.shakeHands(tls.Client(lossrepair.Wrap(raw), t.Credentials.NewClientConfig(name)))
+	return t.performHandshake(tls.Client(lossrepair.Wrap(raw), t.Credentials.NewClientConfig(name)))
 }

@@ -19,9 +19,9 @@ import (
 const (
 	tracedHypervisorCount = 32
 	// Each traced hypervisor's ports send to this many ports of their own tenant, and of other tenants.
-	peersPerHypervisor     = 16
-	strangersPerHypervisor = 3
-	maxServicesPerPair     = 16
+	peersPerHypervisor            = 16
+	crossTenantPortsPerHypervisor = 3
+	maxServicesPerPair            = 16
 )
 
 // checkForwarding traces packets through the final tables and compares their
@@ -75,7 +75,7 @@ func (t *tracer) traceHypervisor(hypervisor string) {
 	senders := t.expected.portsByHypervisor[hypervisor]
 	peer := selectElement(t.random, t.expected.portsByTenant[t.expected.getTenant(selectElement(t.random, senders))])
 	targets := slices.Concat(senders, t.expected.portsByHypervisor[peer.Hypervisor])
-	peerCount, strangerCount := 0, 0
+	peerCount, crossTenantCount := 0, 0
 	for range 100 * peersPerHypervisor {
 		sender, target := selectElement(t.random, senders), selectElement(t.random, targets)
 		switch sameTenant := t.expected.getTenant(sender) == t.expected.getTenant(target); {
@@ -83,8 +83,8 @@ func (t *tracer) traceHypervisor(hypervisor string) {
 		case sameTenant && peerCount < peersPerHypervisor && (sender != target || peerCount == 0):
 			peerCount++
 			t.tracePair(sender, target)
-		case !sameTenant && strangerCount < strangersPerHypervisor:
-			strangerCount++
+		case !sameTenant && crossTenantCount < crossTenantPortsPerHypervisor:
+			crossTenantCount++
 			t.tracePair(sender, target)
 		}
 	}

@@ -148,7 +148,7 @@ func (c *controller) start(log *replicatedLog) {
 	hub := session.NewHub(session.Config{
 		DatagramSocket: listener.port,
 		Name:           c.name, Credentials: c.credentials, Logger: c.world.logger.With("controller", c.name),
-		GetClusterID: func() string { return log.clusterID }, GetHistory: log.getHistory, GetCurrency: c.getCurrency,
+		GetClusterID: func() string { return log.clusterID }, GetHistory: log.getHistory, GetReplicaLag: c.getReplicaLag,
 		ProposeAcquire: func(ctx context.Context, requests []session.Acquire) error { return c.propose(ctx, log, requests) },
 		Tuning:         session.Tuning{HoldDown: holdDown},
 	})
@@ -202,8 +202,8 @@ func (c *controller) applyLog(ctx context.Context, log *replicatedLog, hub *sess
 	}
 }
 
-// getCurrency is called by the hub at least every 10 ms.
-func (c *controller) getCurrency() (staleness, currentFor time.Duration) {
+// getReplicaLag is called by the hub at least every 10 ms.
+func (c *controller) getReplicaLag() (staleness, currentFor time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
