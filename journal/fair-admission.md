@@ -29,4 +29,27 @@ The rate is a constant, not a feedback loop, because a controller sees commit la
 - **A queue counted in calls** held 7 s of wide migrations, more than the client's hedge delay and the queue's own timeout. It is now bounded by work too.
 - **The window of a lone tenant** was larger than a small write pool. It is now bounded in calls too.
 - **The client's mean latency** sets its send interval, so a heavy tenant's waiting would have added 4 ms to the others on that client. An attempt that a much later one has overtaken is no sample. This was reasoned, not measured.
-- **The benchmark** first let the 10,000 waiting calls of a flood finish after the load. The checker had not finished them after three minutes. A flood now ends with the load.
+
+## Measurements
+
+One run each, at `67844aa` on a quiet machine of 32 cores: `holdfast bench --profile nalora --scenario steady --duration 10s`, with the options below. The target for the others' p99 is 30 ms.
+
+| Options | Others' p50 / p99 / max, ms |
+|---|---|
+| `--fairness --bulk-load list` (12 complete listings) | 13.5 / 28.4 / 55 |
+| `--fairness --bulk-load backup` (39 backups) | 13.4 / 25.0 / 63 |
+| `--controller-flag=--checkpoint-log-bytes=1` (only one checkpoint fell within the load) | 13.4 / 27.6 / 47 |
+| `--fairness --bulk-load flood`, `large-flood` | No result: the limit of 42 s per run that I had set ended both. |
+
+On a shared machine at a load average of 70 to 100, `flood` with 1,000 agents gave 11.1 / **48.8** / 145 and no violation, while 1,454 of the flood's changes were applied in 7 s. There was no control run. **The target is not shown for either flood.**
+
+`internal/testbed/overload` on the quiet machine, 4 s per flood. In the `tenant` rows the probe has the flood's identity. Without a flood its median is about 12 ms.
+
+| Flood | Median change, ms | Slowest, ms | Failed changes | Elections | Peak MiB |
+|---|---|---|---|---|---|
+| `tenant-calls` (9,000 unary callers; 9,473 served, 18,380 refused) | 12 | 136 | 0 | 0 | 838 |
+| `tenant-streams` (two streams without a backoff) | 11 | 26 | 0 | 0 | 936 |
+| `tenant-large` (none served, for a reason not examined) | 12 | 53 | 0 | 0 | 1,017 |
+| `combined` (nine floods, about 13,000 callers) | **1,871** | **2,187** | **4** | **1** | 1,351 |
+
+`combined` keeps the memory bound and breaks the other two. It was not profiled. The gates bound each class's CPU time, but nothing bounds their sum, or the TLS and HTTP/2 work before them, on the eight threads that Raft shares.
