@@ -27,7 +27,7 @@ const (
 	// A tenant's queue is full at any of these limits. maxTenantWork is half a second at minHeavyRate,
 	// below the delay of a client's hedge. It applies during contention, from minTenantCallCount calls on.
 	maxTenantCallCount = 1024
-	minTenantCallCount = 4
+	minTenantCallCount = 16
 	maxTenantWork      = minHeavyRate / 2
 	maxTenantBytes     = 4 << 20
 	maxTotalBytes      = 8 << 20
