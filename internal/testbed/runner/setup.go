@@ -113,6 +113,11 @@ func (r *run) importIntent(ctx context.Context) error {
 	if len(existing.Msg.Resources) > 0 {
 		return errors.New("the cluster holds intent already; a run needs a new cluster")
 	}
+	status, err := r.api.Cluster().GetStatus(ctx, connect.NewRequest(&holdfastv1.GetStatusRequest{}))
+	if err != nil {
+		return err
+	}
+	r.evidence.InitialFeatureVersion = status.Msg.FeatureVersion
 	bulkClient, err := r.newClient(true)
 	if err != nil {
 		return err
