@@ -31,6 +31,12 @@ func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status) bool
 	return true
 }
 
+// mustLeaveQueue reports whether a connection whose changes have waited for queueTime is served by this scan.
+// An agent that relies on its own timer counts from its last heartbeat, which may precede those changes.
+func mustLeaveQueue(queueTime, heartbeatAge time.Duration, needsFrequentHeartbeats bool) bool {
+	return queueTime >= maxQueueTime || needsFrequentHeartbeats && heartbeatAge >= maxQueueTime
+}
+
 // needsFrequentHeartbeats reports whether c's agent either relies on its own timer or may be about to move.
 func (c *connection) needsFrequentHeartbeats(status *protocol.Status) bool {
 	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || c.state != stateStreaming || c.leaving ||

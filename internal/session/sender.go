@@ -138,7 +138,7 @@ func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
 				continue
 			}
 			// A queued connection keeps its position, unless that would delay its heartbeat too long.
-			if c.scheduledTime.IsZero() || now.Sub(c.scheduledTime) >= maxQueueTime {
+			if c.scheduledTime.IsZero() || mustLeaveQueue(now.Sub(c.scheduledTime), now.Sub(c.lastStatus), c.needsFrequentHeartbeats(status)) {
 				s.appendOutput(c, now, status, false)
 			}
 		}

@@ -1,6 +1,8 @@
 package runner_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,6 +25,13 @@ func TestLargeTransactionsWithAFaultBetweenUploadAndCommit(t *testing.T) {
 		{Action: workload.ActionKill, Target: workload.TargetFollower, At: 120 * time.Millisecond},
 		{Action: workload.ActionPause, Target: workload.TargetLeader, At: 200 * time.Millisecond},
 	}
+	// The large transactions, and with them the faults, come 2 s apart instead of 5.
+	for index := range generated.Changes {
+		if change := &generated.Changes[index]; change.Bulk {
+			change.At = change.At * 2 / 5
+		}
+	}
+	slices.SortStableFunc(generated.Changes, func(a, b workload.Change) int { return cmp.Compare(a.At, b.At) })
 	// Each At is the delay after the start of one large transaction.
 	for _, change := range generated.Changes {
 		if change.Bulk {
