@@ -2,6 +2,7 @@ package runner_test
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -25,9 +26,10 @@ func TestLargeTransactionsWithAFaultBetweenUploadAndCommit(t *testing.T) {
 		{Action: workload.ActionKill, Target: workload.TargetFollower, At: 120 * time.Millisecond},
 		{Action: workload.ActionPause, Target: workload.TargetLeader, At: 200 * time.Millisecond},
 	}
-	// The large transactions, and with them the faults, come 2 s apart instead of 5.
+	// The large transactions, and with them the faults, come 2 s apart instead of 5,
+	// unless five controllers that execute and replay them would exhaust the cores.
 	for index := range generated.Changes {
-		if change := &generated.Changes[index]; change.Bulk {
+		if change := &generated.Changes[index]; change.Bulk && runtime.GOMAXPROCS(0) >= 8 {
 			change.At = change.At * 2 / 5
 		}
 	}
