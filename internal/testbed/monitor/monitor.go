@@ -73,9 +73,8 @@ type Monitor struct {
 type controllerState struct {
 	sample      Sample
 	transitions []Transition
-	// ledUntil is the time of the last sample in which the controller led.
-	ledUntil time.Time
-	usage    Usage
+	name        string
+	usage       Usage
 }
 
 // Start polls each voter every interval, and each non-voter no more often, until Close.
@@ -83,6 +82,7 @@ func Start(cluster *topology.Topology, httpClient *http.Client, interval time.Du
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Monitor{cancel: cancel, controllers: make([]controllerState, len(cluster.Controllers))}
 	for index, controller := range cluster.Controllers {
+		m.controllers[index].name = controller.Name
 		service := holdfastv1connect.NewClusterServiceClient(httpClient, controller.GetAPIURL())
 		interval := interval
 		if !controller.Voter {
@@ -150,16 +150,13 @@ func (m *Monitor) recordSample(index int, sample Sample) {
 		case sample.Condition == Stale && state.sample.Condition == Healthy:
 			transition.Time = transition.Time.Add(-getStaleness(sample.Status))
 		}
-		transition.WasLeader = transition.Time.Sub(state.ledUntil) < 100*time.Millisecond
+		transition.WasLeader = m.getLeaderAt(transition.Time) == state.name
 		state.transitions = append(state.transitions, transition)
 	}
 	state.sample = sample
-	if sample.IsLeader() {
-		state.ledUntil = sample.SentAt
-		if sample.Status.Term > m.leaderTerm {
-			m.leaderTerm = sample.Status.Term
-			m.elections, m.leaders = append(m.elections, time.Now()), append(m.leaders, sample.Status.Name)
-		}
+	if sample.IsLeader() && sample.Status.Term > m.leaderTerm {
+		m.leaderTerm = sample.Status.Term
+		m.elections, m.leaders = append(m.elections, time.Now()), append(m.leaders, state.name)
 	}
 }
 
@@ -192,6 +189,10 @@ func (m *Monitor) GetElections() []time.Time {
 func (m *Monitor) GetLeaderAt(instant time.Time) string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.getLeaderAt(instant)
+}
+
+func (m *Monitor) getLeaderAt(instant time.Time) string {
 	if count, _ := slices.BinarySearchFunc(m.elections, instant, time.Time.Compare); count > 0 {
 		return m.leaders[count-1]
 	}
