@@ -40,3 +40,7 @@ The first version also scanned the main thread on the kernel datapath, and kept 
 ## A panic under systemd
 
 Go exits with 2 on a panic, and 2 is also the usage error that the units do not restart. `debug.SetTraceback("crash")` would end a panic with SIGABRT, but it first prints every goroutine, thousands in a controller, while the connections stay open (not measured). A daemon under `Type=notify` now exits with 78 on a usage error instead, and keeps 2 in a shell.
+
+## Fifty new seeds
+
+On `7ec2d18`, `-seed 1000 -seeds 50 -parallel 12` passed on both datapaths at the first attempt, in 472 s on 32 cores, with the oracle unchanged.

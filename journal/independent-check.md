@@ -172,6 +172,8 @@ The last run, of eight schedules on `9e061c0`, passed. On the starved machine th
 
 Harness errors, all corrected: it expected an agent's write counters to restart with the agent; it wrote the fork too slowly for its own timeout (in those two starved runs, switches also stayed held past the allowance); and it expected an unattended recovery after four of five disks were restored without a reboot. Those disks are then known to be old and count as lost, so the cluster refuses and asks for a forced quorum, although every member answers. With a reboot the same disks recover unattended.
 
+On `7ec2d18`, the last change of product code, all 13 schedules ran once, by mistake beside the whole test suite (load 150). None broke P1 to P5. In `degraded`, three writes beside over-limit requests took up to 1.7 s, while the harness itself was stalled for 3.8 s in all. The same schedule and seed alone gave 69 ms. Two tests of the benchmark runner had late changes in the same overlap, and passed alone.
+
 ### Changed tests
 
 | Test | Verdict |
@@ -191,7 +193,8 @@ Harness errors, all corrected: it expected an agent's write counters to restart 
 | `TestSubscribersReceiveTheComputedView`, seed 1 to 2 | Odd seeds now select the concurrent path. Seed 1 passes too. |
 | The checker's faster model | Its diff removes no check and no sample. |
 | `TestAcknowledgedWritesAreAuditedAfterAKill` | As strict: each kill now follows 300 acknowledgements instead of 300 attempts, with the other writers still in flight. |
-| `congestion_test.go`, rewritten | It has a counterpart for each old case except the heartbeat gap of a congested round. |
+| `congestion_test.go`, rewritten | It has a counterpart for each old case except the heartbeat gap of a congested round. Restoring that case found a gap of up to 130 ms behind a long queue; `9061477` fixes it. |
+| `TestLargeTransactionsWithAFaultBetweenUploadAndCommit`, new | Its author widened the faults from 2 s to 5 s apart after failures on a starved machine. They are 2 s apart again with 8 cores or more. On two cores that saturates the machine, and three changes took 5.1 s, so it keeps 5 s there. No third reader checked this. |
 
 ### Not covered
 
