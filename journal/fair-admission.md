@@ -53,3 +53,16 @@ On a shared machine at a load average of 70 to 100, `flood` with 1,000 agents ga
 | `combined` (nine floods, about 13,000 callers) | **1,871** | **2,187** | **4** | **1** | 1,351 |
 
 `combined` keeps the memory bound and breaks the other two. It was not profiled. The gates bound each class's CPU time, but nothing bounds their sum, or the TLS and HTTP/2 work before them, on the eight threads that Raft shares.
+
+### The floods on the final code
+
+One run each of 8 s at `7ec2d18`, on an idle machine of 32 cores, `--profile nalora --scenario steady --fairness`:
+
+| `--bulk-load` | Others' p50 / p99 | False failovers | Violations |
+|---|---|---|---|
+| `flood` | 19 / 208 | 0 | 0 |
+| `large-flood` | 15,285 / 42,484 | 1,521 | 4,066; the six that I read were late changes |
+| `large-flood --agent-fraction 0.1` | 4.9 / 346 | 3 | 0 |
+| `both` | 15 / 2,740; acknowledgement p99 30 | 77 | 0 |
+
+The difference between the second and third rows points to the fleets: each transaction is tens of millions of flow writes on the cores that 4,000 agents share. It was not profiled. Admission's rate is a constant and does not see that backlog; feedback from the sessions' queues is the next design to try.
