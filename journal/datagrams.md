@@ -118,3 +118,15 @@ The queues are samples, except in the fourth row.
 | 1.2 controller cores | 1.5 to 1.8 | A follower's profile has 37% in `sendmmsg`, 11% in applying (5% views), 5% in the sender under the hub's lock, and 3% in acknowledgements. Only fewer packets lower the first. |
 
 A smaller share of agents for the leader was not tried. It should gain on links below 40,000 packets/s, where replication takes a third of the leader's rate.
+
+## The cap and the hold do not explain the slower steady state
+
+Without loss, the final code's steady p99 is 29 to 36 ms against the release's 20 to 28 ([one-machine-series.md](one-machine-series.md)). I expected the pacer's constants to be the cause. One run each of 12 s with `--underlay`, on an idle machine:
+
+| Peak rate; hold | Packets/s | Steady p50 / p99 | Acknowledgement p99 |
+|---|---|---|---|
+| 56,000; 14 ms (the default) | 288,000 | 14.9 / 37.8 | 9.4 |
+| 100,000; 14 ms | 267,000 | 16.7 / 32.6 | 10.1 |
+| 100,000; 11 ms | 287,000 | 14.2 / 35.5 | 10.2 |
+
+Neither returns to the release's figure, and the differences are within the noise of single runs. The cause is not established. No run has yet separated the cost of the agents saving their input from that of the transport.
