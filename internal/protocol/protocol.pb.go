@@ -44,6 +44,8 @@ const (
 	Refusal_REASON_RESYNCHRONIZE Refusal_Reason = 4
 	// The Hello can never succeed.
 	Refusal_REASON_INVALID Refusal_Reason = 5
+	// Version 3. The controller is healthy, but admits no further session before retry_after_ms.
+	Refusal_REASON_OVERLOADED Refusal_Reason = 6
 )
 
 // Enum value maps for Refusal_Reason.
@@ -55,6 +57,7 @@ var (
 		3: "REASON_SUPERSEDED",
 		4: "REASON_RESYNCHRONIZE",
 		5: "REASON_INVALID",
+		6: "REASON_OVERLOADED",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -63,6 +66,7 @@ var (
 		"REASON_SUPERSEDED":    3,
 		"REASON_RESYNCHRONIZE": 4,
 		"REASON_INVALID":       5,
+		"REASON_OVERLOADED":    6,
 	}
 )
 
@@ -647,8 +651,13 @@ type Status struct {
 	// Version 2. Every controller is monitored by the others and reports suspects.
 	// Heartbeats are then rare, if the last Probe accepts that.
 	DetectsFailures bool `protobuf:"varint,10,opt,name=detects_failures,json=detectsFailures,proto3" json:"detects_failures,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Version 3. It grows while the controller's queue of snapshots and large
+	// deltas advances. It is 0 unless this session has one that waits or is being sent.
+	TransferProgress uint64 `protobuf:"varint,20,opt,name=transfer_progress,json=transferProgress,proto3" json:"transfer_progress,omitempty"`
+	// Version 3. This session's own snapshot or large delta is being sent, so its bytes should arrive.
+	IsTransferring bool `protobuf:"varint,21,opt,name=is_transferring,json=isTransferring,proto3" json:"is_transferring,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -747,6 +756,20 @@ func (x *Status) GetSuspects() []*Suspect {
 func (x *Status) GetDetectsFailures() bool {
 	if x != nil {
 		return x.DetectsFailures
+	}
+	return false
+}
+
+func (x *Status) GetTransferProgress() uint64 {
+	if x != nil {
+		return x.TransferProgress
+	}
+	return 0
+}
+
+func (x *Status) GetIsTransferring() bool {
+	if x != nil {
+		return x.IsTransferring
 	}
 	return false
 }
@@ -958,10 +981,12 @@ func (x *Hello) GetAcceptsDatagrams() bool {
 
 // Refusal rejects a Hello or ends a session.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=holdfast.protocol.v1.Refusal_Reason" json:"reason,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=holdfast.protocol.v1.Refusal_Reason" json:"reason,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Detail string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Version 3. The agent should not send this controller another Hello sooner. 0 means no advice.
+	RetryAfterMs  uint32 `protobuf:"varint,20,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1040,13 @@ func (x *Refusal) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Refusal) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 type SnapshotBegin struct {
@@ -1653,7 +1685,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xe4\x02\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xba\x03\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -1666,7 +1698,9 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\areceipt\x18\b \x01(\fR\areceipt\x129\n" +
 	"\bsuspects\x18\t \x03(\v2\x1d.holdfast.protocol.v1.SuspectR\bsuspects\x12)\n" +
 	"\x10detects_failures\x18\n" +
-	" \x01(\bR\x0fdetectsFailures\"B\n" +
+	" \x01(\bR\x0fdetectsFailures\x12+\n" +
+	"\x11transfer_progress\x18\x14 \x01(\x04R\x10transferProgress\x12'\n" +
+	"\x0fis_transferring\x18\x15 \x01(\bR\x0eisTransferring\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x8f\x04\n" +
@@ -1689,18 +1723,20 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\tR\fbuildVersion\x12%\n" +
 	"\x0eswitch_version\x18\v \x01(\x04R\rswitchVersion\x12)\n" +
 	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\x12+\n" +
-	"\x11accepts_datagrams\x18\x0e \x01(\bR\x10acceptsDatagrams\"\x87\x02\n" +
+	"\x11accepts_datagrams\x18\x0e \x01(\bR\x10acceptsDatagrams\"\xc4\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x8f\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12$\n" +
+	"\x0eretry_after_ms\x18\x14 \x01(\rR\fretryAfterMs\"\xa6\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_EPOCH\x10\x01\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x02\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x03\x12\x18\n" +
 	"\x14REASON_RESYNCHRONIZE\x10\x04\x12\x12\n" +
-	"\x0eREASON_INVALID\x10\x05\"\x82\x01\n" +
+	"\x0eREASON_INVALID\x10\x05\x12\x15\n" +
+	"\x11REASON_OVERLOADED\x10\x06\"\x82\x01\n" +
 	"\rSnapshotBegin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +

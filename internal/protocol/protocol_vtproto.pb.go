@@ -151,6 +151,8 @@ func (m *Status) CloneVT() *Status {
 	r.RequestsProbe = m.RequestsProbe
 	r.Diverged = m.Diverged
 	r.DetectsFailures = m.DetectsFailures
+	r.TransferProgress = m.TransferProgress
+	r.IsTransferring = m.IsTransferring
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -237,6 +239,7 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.Reason = m.Reason
 	r.Epoch = m.Epoch
 	r.Detail = m.Detail
+	r.RetryAfterMs = m.RetryAfterMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -647,6 +650,12 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.DetectsFailures != that.DetectsFailures {
 		return false
 	}
+	if this.TransferProgress != that.TransferProgress {
+		return false
+	}
+	if this.IsTransferring != that.IsTransferring {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -759,6 +768,9 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 		return false
 	}
 	if this.Detail != that.Detail {
+		return false
+	}
+	if this.RetryAfterMs != that.RetryAfterMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1425,6 +1437,25 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsTransferring {
+		i--
+		if m.IsTransferring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.TransferProgress != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferProgress))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.DetectsFailures {
 		i--
 		if m.DetectsFailures {
@@ -1732,6 +1763,13 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetryAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Detail) > 0 {
 		i -= len(m.Detail)
@@ -2434,6 +2472,12 @@ func (m *Status) SizeVT() (n int) {
 	if m.DetectsFailures {
 		n += 2
 	}
+	if m.TransferProgress != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransferProgress))
+	}
+	if m.IsTransferring {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2525,6 +2569,9 @@ func (m *Refusal) SizeVT() (n int) {
 	l = len(m.Detail)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetryAfterMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3879,6 +3926,45 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DetectsFailures = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferProgress", wireType)
+			}
+			m.TransferProgress = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransferProgress |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTransferring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTransferring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4521,6 +4607,25 @@ func (m *Refusal) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Detail = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMs", wireType)
+			}
+			m.RetryAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,10 +7,12 @@ const (
 	Version1 uint32 = 1
 	// Version2 adds the fields and frames that protocol.proto marks with it.
 	Version2 uint32 = 2
+	// Version3 adds the fields and frames that protocol.proto marks with it.
+	Version3 uint32 = 3
 
 	// MinVersion and Version are the lowest and the highest that this release speaks.
 	MinVersion = Version1
-	Version    = Version2
+	Version    = Version3
 )
 
 // SupportedFeatureVersion is the highest feature version whose views this

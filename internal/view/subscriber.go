@@ -143,6 +143,9 @@ func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Change
 // HasChanges reports whether the queue is not empty.
 func (u *Subscriber) HasChanges() bool { return u.queue.GetSize() > 0 || u.overflowed }
 
+// GetQueuedSize returns the number of bytes in the queue.
+func (u *Subscriber) GetQueuedSize() int { return u.queue.GetSize() }
+
 // IsLarge reports whether the queue exceeds MaxSmallQueueSize.
 func (u *Subscriber) IsLarge() bool { return u.queue.GetSize() > MaxSmallQueueSize }
 

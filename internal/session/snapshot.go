@@ -1,0 +1,106 @@
+package session
+
+import (
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+// transferContent is a snapshot or a large delta: the frames first, the blocks in chunks, and the frames last.
+type transferContent struct {
+	first, last []byte
+	chunks      []entry.Chunk
+}
+
+// appendNext appends the next whole frames, at most about 64 KiB, and reports whether they are the last.
+func (t *transferContent) appendNext(buffer []byte) (frames []byte, isLast bool) {
+	buffer, t.chunks = protocol.AppendBlocks(append(buffer, t.first...), t.chunks)
+	if t.first = nil; len(t.chunks) > 0 {
+		return buffer, false
+	}
+	return append(buffer, t.last...), true
+}
+
+// estimateSnapshotSize returns the expected size of c's snapshot in bytes, which orders the transfers.
+// It waits until subscribed is closed, unless that is nil.
+func (h *Hub) estimateSnapshotSize(c *connection, subscribed <-chan struct{}) int {
+	const unknownSize = 1 << 20
+	// A second call of subscribe would queue behind all later Hellos.
+	if subscribed != nil {
+		<-subscribed
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if c.subscriber == nil {
+		return unknownSize
+	}
+	return c.subscriber.GetQueuedSize()
+}
+
+// takeSnapshot returns the view at the current version, which is at least c's
+// epoch, or nil if the session has ended. It is called when the transfer starts.
+func (h *Hub) takeSnapshot(c *connection) *transferContent {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for c.state == stateSnapshot && (c.subscriber == nil || c.subscriber.HasOverflowed()) {
+		c.releaseSubscriber()
+		h.mutex.Unlock()
+		h.subscribe(c)
+		h.mutex.Lock()
+	}
+	if c.state != stateSnapshot {
+		return nil
+	}
+	snapshot := h.store.TakeChanges(c.subscriber, nil)
+	c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
+	h.statistics.SnapshotBytes += uint64(snapshot.Size)
+	begin := &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(h.getHistoryID(c.switchVersion))}
+	return &transferContent{
+		first: protocol.AppendMessage(nil, begin), chunks: snapshot.Chunks,
+		last: protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, h.getHistoryID(snapshot.Version), snapshot.Summary),
+	}
+}
+
+// subscribe gives c a subscriber if it has an open or granted Hello and no subscriber.
+func (h *Hub) subscribe(c *connection) {
+	h.subscriptionMutex.Lock()
+	defer h.subscriptionMutex.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.subscribeLocked(c)
+}
+
+// subscribeLocked is subscribe for a caller that holds subscriptionMutex and mutex.
+func (h *Hub) subscribeLocked(c *connection) {
+	if (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil {
+		c.subscriber = h.store.Subscribe(c.hypervisor, c.inventory, c.schedule)
+		if c.inventory.HasMissedPatch() {
+			h.recordSnapshotFallback(c, "the history lacks a change of a version that it should cover")
+		}
+	}
+}
+
+// recordSnapshotFallback reports a snapshot that a defect makes longer than
+// necessary. The result is still right, so nothing else would show it before
+// a failover at peak load does. The caller holds Hub.mutex.
+func (h *Hub) recordSnapshotFallback(c *connection, reason string) {
+	h.statistics.SnapshotFallbacks++
+	// Powers of two keep a whole fleet's fallbacks from flooding the log.
+	if count := h.statistics.SnapshotFallbacks; count&(count-1) == 0 {
+		h.config.Logger.Warn("sending whole partitions instead of patches", "hypervisor", c.hypervisor, "reason", reason, "count", count)
+	}
+}
+
+// releaseSubscriber unsubscribes c in the background. The caller holds Hub.mutex.
+func (c *connection) releaseSubscriber() {
+	h, store, subscriber := c.hub, c.hub.store, c.subscriber
+	if c.subscriber = nil; subscriber == nil {
+		return
+	}
+	go func() {
+		h.subscriptionMutex.Lock()
+		defer h.subscriptionMutex.Unlock()
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		store.Unsubscribe(subscriber)
+	}()
+}
