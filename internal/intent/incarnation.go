@@ -16,9 +16,9 @@ import (
 // the same. See journal/incarnation-numbers.md.
 
 // NewBeginIncarnationCommand returns the first command of a new incarnation.
-// Like any new cluster, that starts at FeatureVersion2 or above.
+// That keeps the active feature version, or raises it to FeatureVersion2, which has network tags.
 func NewBeginIncarnationCommand() *Command {
-	return NewSettingsCommand(&SettingsChange{BeginIncarnation: true, FeatureVersion: FeatureVersion2})
+	return NewSettingsCommand(&SettingsChange{BeginIncarnation: true})
 }
 
 // BeginIncarnation is the effect of NewBeginIncarnationCommand, for the state of a backup.

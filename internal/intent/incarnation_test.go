@@ -46,3 +46,12 @@ func TestIncarnationsFromOneStateIssueDifferentNumbers(t *testing.T) {
 	require.Equal(t, tag, findPort(restored, "new").NetworkTag)
 	require.Zero(t, findPort(restored, "a").NetworkTag)
 }
+
+func TestBeginIncarnationKeepsLaterFeatureVersion(t *testing.T) {
+	for version := intent.FeatureVersion1; version <= intent.SupportedFeatureVersion; version++ {
+		state := intent.NewStateAt(version)
+		require.Nil(t, state.Apply(1, time.Unix(1, 0), intent.NewBeginIncarnationCommand()).Result.Error)
+		require.Equal(t, max(version, intent.FeatureVersion2), state.Peek().GetFeatureVersion())
+		require.True(t, state.Peek().GetSettings().IncarnationPending)
+	}
+}

@@ -55,7 +55,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	requirePreviousReleaseCompiles(d, upgraded)
 
 	d.waitForOutput(`cannot raise .* to 2: the agents of these hypervisors do not support 2: hv-0, hv-1, `, raiseThroughFirst...)
-	d.waitForOutput(`feature version: 1 active, 2 supported\nraise blocked: the agents .* hv-0, `, "status")
+	d.waitForOutput(`feature version: 1 active, 3 supported\nraise blocked: the agents .* hv-0, `, "status")
 	previousFleet.Kill()
 	fleets := []*cluster.Fleet{d.startFleet(d.current, 0, previousAgentCount), currentFleet}
 	beforeRaise := d.readSwitches(fleets...)
@@ -66,9 +66,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	d.Controllers[2].Kill()
 	d.waitForOutput(`cannot raise .* to 2: controller controller-2 does not answer`, raiseThroughFirst...)
 	require.NoError(t, d.Controllers[2].Start())
-	d.waitForOutput(`to finish the upgrade, run: holdfast feature-version raise 2`, "status")
+	d.waitForOutput(`to finish the upgrade, run: holdfast feature-version raise 3`, "status")
 	d.waitForOutput(`can be raised from 1 to 2`, append(raiseThroughFirst, "--dry-run")...)
-	d.waitForOutput(`cannot raise .* to 3: controller controller-0 supports up to 2`, "feature-version", "raise", "3")
+	d.waitForOutput(`cannot raise .* to 4: controller controller-0 supports up to 3`, "feature-version", "raise", "4")
 	require.Contains(t, d.runCommand(d.current, raiseThroughFirst...), "raised the feature version from 1 to 2")
 	raised := d.readSwitches(fleets...)
 	require.NotZero(t, d.requireExactWrites(beforeRaise, raised))
@@ -79,7 +79,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	load.runDuring(func() { replaceDisk(1) }, func() { d.replaceController(0, d.current) })
 	writes = d.requireExactWrites(raised, d.readSwitches(fleets...))
 	require.Equal(t, writeCounts{adds: writes.adds}, writes, "the load only adds flows")
-	d.waitForOutput(`feature version: 2 active, 2 supported`, "status", "--endpoints", d.Controllers[1].APIAddress)
+	d.waitForOutput(`feature version: 2 active, 3 supported`, "status", "--endpoints", d.Controllers[1].APIAddress)
 	require.Contains(t, d.runCommand(d.previous, "verify"), "switches match")
 
 	requirePreviousReleaseStops(d, d.Controllers[2])
