@@ -139,18 +139,6 @@ func TestPromises(t *testing.T) {
 	}
 }
 
-// The first release lets two old disks outvote the absent intact copy.
-func TestFirstReleaseLosesWritesOnTwoOldDisks(t *testing.T) {
-	if !*runsAll {
-		t.Skip("needs -all: the switches never converge, so the run waits for its timeouts")
-	}
-	clustertest.RunInParallel(t)
-	_, result := runSchedule(t, schedule{startsReleased: true, faults: []faultStep{twoOldDisks}}, *firstSeed)
-	t.Log("violated:", slices.Sorted(maps.Keys(result.violations)))
-	assert.Contains(t, result.violations, "P1 write is kept")
-	assert.Contains(t, result.violations, "P5 no answer without a majority")
-}
-
 func runSchedule(t *testing.T, s schedule, seed uint64) (*run, *verdict) {
 	if s.startsReleased {
 		s.options.Binary = release.GetBinary(t)

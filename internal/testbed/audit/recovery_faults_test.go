@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
@@ -302,7 +303,7 @@ func upgradeWithFaults(r *run) {
 		}
 	}
 	for _, group := range r.agentGroups {
-		if exitCode, output := r.tryCommand("feature-version", "raise", "2"); exitCode == 0 {
+		if exitCode, output := r.tryCommand("feature-version", "raise", fmt.Sprint(intent.SupportedFeatureVersion)); exitCode == 0 {
 			r.expectSuccess(fmt.Errorf("%s runs the previous release: %s", group.name, output))
 		}
 		endOutage := r.beginInterval(&r.record.agentOutages)
@@ -314,7 +315,7 @@ func upgradeWithFaults(r *run) {
 	}
 	r.record.idleWrites = r.takeIdleWrites()
 	r.record.raiseAfter = r.commitVersion()
-	r.runCommand(0, "feature-version", "raise", "2")
+	r.runCommand(0, "feature-version", "raise", fmt.Sprint(intent.SupportedFeatureVersion))
 	r.record.raiseBy = r.commitVersion()
 	failLeader()
 	r.waitUntil(func(context.Context) error {

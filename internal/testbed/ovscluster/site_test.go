@@ -29,10 +29,11 @@ type site struct {
 
 func getTunnelIP(index int) string { return fmt.Sprintf("172.31.0.%d", index+1) }
 
-func newSiteWithoutAgents(t *testing.T) *site { return newSiteOfBinary(t, clustertest.GetBinary(t)) }
+func newSiteWithoutAgents(t *testing.T) *site { return newSiteWithOptions(t, cluster.Options{}) }
 
-// newSiteOfBinary starts no agents.
-func newSiteOfBinary(t *testing.T, binary string) *site {
+// newSiteWithOptions starts no agents.
+func newSiteWithOptions(t *testing.T, options cluster.Options) *site {
+	options.VoterCount = GetVoterCount()
 	namespaces := [2]*ovstest.Namespace{ovstest.NewNamespace(t), ovstest.NewNamespace(t)}
 	namespaces[0].MustRun(t, "ip link add underlay type veth peer name underlay netns %s", namespaces[1].GetPath())
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
@@ -47,7 +48,7 @@ func newSiteOfBinary(t *testing.T, binary string) *site {
 		operations = append(operations, intenttest.Put(&holdfastv1.Hypervisor{Id: fmt.Sprint("hv-", index), TunnelIp: getTunnelIP(index)}))
 	}
 	var err error
-	s.Deployment, err = New(clustertest.Start(t, cluster.Options{Binary: binary, VoterCount: GetVoterCount()}))
+	s.Deployment, err = New(clustertest.Start(t, options))
 	require.NoError(t, err)
 	t.Cleanup(s.Client.Close)
 	s.applyIntent(t, operations...)

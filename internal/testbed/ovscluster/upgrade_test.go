@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
@@ -70,19 +71,28 @@ func (o *switchObserver) requireNoWrites(t *testing.T, step string) {
 	require.Zero(t, writeCount, step)
 }
 
-func (o *switchObserver) requireOneExactBatch(t *testing.T) {
+// requireOneExactBatch requires the net difference in one batch, or no batch if the table is unchanged.
+func (o *switchObserver) requireOneExactBatch(t *testing.T, minDifferenceCount int) {
 	t.Helper()
 	writeCount, differenceCount, batchCount := o.takeWrites(t)
-	require.Positive(t, differenceCount)
+	require.GreaterOrEqual(t, differenceCount, minDifferenceCount)
 	require.Equal(t, differenceCount, writeCount)
-	require.Equal(t, 1, batchCount)
+	require.Equal(t, min(1, differenceCount), batchCount)
+}
+
+func TestUpgradeFromThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	t.Run("feature_version_1", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion1, 1) })
+	t.Run("feature_version_2", func(t *testing.T) { testUpgrade(t, release.FeatureVersion, 0) })
 }
 
 // The agent of hv-0 is upgraded before the raise. That of hv-1 is down during it, and returns with the previous release.
-func TestUpgradeFromThePreviousRelease(t *testing.T) {
+// The raise changes at least minDifferenceCount flows on each switch.
+func testUpgrade(t *testing.T, initialFeatureVersion uint32, minDifferenceCount int) {
+	target := fmt.Sprint(intent.SupportedFeatureVersion)
 	clustertest.RunInParallel(t)
 	previous, current := release.GetBinary(t), clustertest.GetBinary(t)
-	s := newSiteOfBinary(t, previous)
+	s := newSiteWithOptions(t, cluster.Options{Binary: previous, FeatureVersion: initialFeatureVersion})
 	s.startAgents(t)
 	s.applyIntent(t, newTenant("red")...)
 	machines := [2]*machine{s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-2", "10.0.2.10", "red-open")}
@@ -125,7 +135,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 		restartAgent(s.Agents[0], binary)
 		waitForAgents(s.Agents...)
 	}
-	waitForOutput("do not support 2: hv-1\n", "feature-version", "raise", "2")
+	waitForOutput("do not support "+target+": hv-1\n", "feature-version", "raise", target)
 	waitForOutput("2 of 2 switches match", "verify")
 	for _, observer := range observers {
 		observer.requireNoWrites(t, "before the raise")
@@ -133,9 +143,10 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 
 	require.NoError(t, s.Agents[1].Stop(s.ctx, time.Minute))
 	waitForOutput("unconnected (1): hv-1", "status")
-	require.Regexp(t, `unconnected agents were not checked.*: hv-1\nraised the feature version from 1 to 2`, runCommand("feature-version", "raise", "2"))
+	require.Regexp(t, fmt.Sprintf(`unconnected agents were not checked.*: hv-1\nraised the feature version from %d to %s`, initialFeatureVersion, target),
+		runCommand("feature-version", "raise", target))
 	waitForAgents(s.Agents[0])
-	observers[0].requireOneExactBatch(t)
+	observers[0].requireOneExactBatch(t, minDifferenceCount)
 
 	s.Binary = previous
 	startedAt := time.Now()
@@ -145,7 +156,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	ovstest.WaitUntil(t, "the agent has logged two refusals", func() bool {
 		log, err := os.ReadFile(filepath.Join(s.Topology.Directory, "hv-1.log"))
 		require.NoError(t, err)
-		refusalCount = strings.Count(string(log), `detail="the cluster is at feature version 2`)
+		refusalCount = strings.Count(string(log), `detail="the cluster is at feature version `+target)
 		return refusalCount >= 2
 	})
 	require.LessOrEqual(t, time.Duration(refusalCount)*2*time.Second, time.Since(startedAt), "at most one attempt in 2 s")
@@ -153,7 +164,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 
 	restartAgent(s.Agents[1], current)
 	waitForAgents(s.Agents...)
-	observers[1].requireOneExactBatch(t)
+	observers[1].requireOneExactBatch(t, minDifferenceCount)
 	observers[0].requireNoWrites(t, "after the raise")
 	waitForOutput("2 of 2 switches match", "verify")
 	require.NotContains(t, runCommand("status"), "outdated")

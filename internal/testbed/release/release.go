@@ -16,9 +16,11 @@ import (
 
 const (
 	// Commit is the previous release.
-	Commit = "263e271c454c41ee9fdf864ac2b24935d7c546f8"
+	Commit = "abd01865eab25545570642788b3897f40c52e07c"
 	// BuildVersion is what its binary reports as its version.
-	BuildVersion = "263e271"
+	BuildVersion = "abd0186"
+	// FeatureVersion is the highest feature version that it supports.
+	FeatureVersion uint32 = 2
 )
 
 // GetBinary returns the path of the previous release's holdfast, which must not

@@ -18,16 +18,21 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
-// fixtureDirectory holds files that the previous release wrote. They stay when
-// that release is no longer built, because its data must open for good.
-const fixtureDirectory = "testdata/" + release.BuildVersion
+// fixture names a directory in testdata, whose files the release buildVersion wrote at featureVersion.
+// They stay when that release is no longer built, because its data must open in every later one.
+type fixture struct {
+	buildVersion   string
+	featureVersion uint32
+}
 
-var writeFixtures = flag.Bool("write-fixtures", false, "create "+fixtureDirectory+" with the previous release")
+var fixtures = []fixture{{"263e271", 1}, {"abd0186", 2}}
 
-func getFixturePath(name string) string { return filepath.Join(fixtureDirectory, name) }
+var writeFixtures = flag.Bool("write-fixtures", false, "create testdata/"+release.BuildVersion+" with the previous release")
 
-func readFixture(t *testing.T, name string) string {
-	content, err := os.ReadFile(getFixturePath(name))
+func (f fixture) getPath(name string) string { return filepath.Join("testdata", f.buildVersion, name) }
+
+func (f fixture) readFile(t *testing.T, name string) string {
+	content, err := os.ReadFile(f.getPath(name))
 	require.NoError(t, err)
 	return string(content)
 }
@@ -48,9 +53,10 @@ func TestWriteFixtures(t *testing.T) {
 	if !*writeFixtures {
 		t.Skip("needs -write-fixtures")
 	}
-	require.NoError(t, os.MkdirAll(fixtureDirectory, 0o755))
+	f := fixture{release.BuildVersion, release.FeatureVersion}
+	require.NoError(t, os.MkdirAll(f.getPath(""), 0o755))
 	write := func(name, content string) {
-		require.NoError(t, os.WriteFile(getFixturePath(name), []byte(content), 0o644))
+		require.NoError(t, os.WriteFile(f.getPath(name), []byte(content), 0o644))
 	}
 	d := startDeployment(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--checkpoint-log-bytes=16384"}})
 	agent, err := d.AddAgent(ovstest.NewHost(t, ovstest.NewNamespace(t)))
@@ -62,7 +68,7 @@ func TestWriteFixtures(t *testing.T) {
 	require.NoError(t, d.WaitForVersion(d.ctx, 1))
 	d.newLoad(0, intenttest.HypervisorCount)
 	require.NoError(t, d.ApplyAndWait(d.ctx, buildEmptyChange()))
-	d.runCommand(d.previous, "backup", getFixturePath("intent.backup"))
+	d.runCommand(d.previous, "backup", f.getPath("intent.backup"))
 	write("resources.yaml", d.runCommand(d.previous, "get", "all", "-o", "yaml"))
 	write("flows.txt", d.listDesiredFlows(d.previous))
 	flows, err := agent.ListFlows(d.ctx, agent.Name)
@@ -70,57 +76,67 @@ func TestWriteFixtures(t *testing.T) {
 	write("agent-flows.txt", flows)
 	agent.Kill()
 	d.Controllers[0].Kill()
-	require.NoError(t, os.CopyFS(getFixturePath("data"), os.DirFS(d.Controllers[0].DataDirectory)))
-	require.NoError(t, os.CopyFS(getFixturePath("agent"), os.DirFS(agent.RuntimeDirectory)))
+	require.NoError(t, os.CopyFS(f.getPath("data"), os.DirFS(d.Controllers[0].DataDirectory)))
+	require.NoError(t, os.CopyFS(f.getPath("agent"), os.DirFS(agent.RuntimeDirectory)))
 }
 
-func startCurrentDeployment(t *testing.T) *deployment {
+// runWithEachFixture gives test a new cluster of the current release for each fixture.
+func runWithEachFixture(t *testing.T, test func(*testing.T, *deployment, fixture)) {
 	t.Parallel()
-	return startDeploymentOf(t, clustertest.GetBinary(t), cluster.Options{VoterCount: 1})
+	for _, f := range fixtures {
+		t.Run(f.buildVersion, func(t *testing.T) {
+			t.Parallel()
+			test(t, startDeploymentOf(t, clustertest.GetBinary(t), cluster.Options{VoterCount: 1}), f)
+		})
+	}
 }
 
-func (d *deployment) requireFixtureIntent() {
-	require.Equal(d.t, readFixture(d.t, "resources.yaml"), d.runCommand(d.current, "get", "all", "-o", "yaml"))
+func (d *deployment) requireFixtureIntent(f fixture) {
+	require.Equal(d.t, f.readFile(d.t, "resources.yaml"), d.runCommand(d.current, "get", "all", "-o", "yaml"))
 	require.Contains(d.t, d.runCommand(d.current, "status"), "revoked identities: operator/former")
 }
 
 // The directory has a checkpoint, a table and a WAL with every kind of command.
-func TestDataDirectoryOfThePreviousReleaseOpens(t *testing.T) {
-	d := startCurrentDeployment(t)
-	controller := d.Controllers[0]
-	require.NoError(t, controller.PowerOff())
-	require.NoError(t, controller.WipeDisk())
-	require.NoError(t, os.CopyFS(controller.DataDirectory, os.DirFS(getFixturePath("data"))))
-	d.startController(d.current)
-	d.requireFixtureIntent()
-	require.Contains(t, d.runCommand(d.current, "status"), "feature version: 1 active")
-	require.Equal(t, readFixture(t, "flows.txt"), d.listDesiredFlows(d.current))
+func TestDataDirectoryOfEachReleaseOpens(t *testing.T) {
+	runWithEachFixture(t, func(t *testing.T, d *deployment, f fixture) {
+		controller := d.Controllers[0]
+		require.NoError(t, controller.PowerOff())
+		require.NoError(t, controller.WipeDisk())
+		require.NoError(t, os.CopyFS(controller.DataDirectory, os.DirFS(f.getPath("data"))))
+		d.startController(d.current)
+		d.requireFixtureIntent(f)
+		require.Contains(t, d.runCommand(d.current, "status"), fmt.Sprintf("feature version: %d active", f.featureVersion))
+		require.Equal(t, f.readFile(t, "flows.txt"), d.listDesiredFlows(d.current))
+	})
 }
 
-func TestBackupOfThePreviousReleaseRestores(t *testing.T) {
-	d := startCurrentDeployment(t)
-	d.restoreBackup(d.current, getFixturePath("intent.backup"))
-	d.requireFixtureIntent()
+func TestBackupOfEachReleaseRestores(t *testing.T) {
+	runWithEachFixture(t, func(_ *testing.T, d *deployment, f fixture) {
+		d.restoreBackup(d.current, f.getPath("intent.backup"))
+		d.requireFixtureIntent(f)
+	})
 }
 
 // The agent reaches no controller, so its table can only come from the retained input and the state file.
-func TestAgentStateOfThePreviousReleaseOpens(t *testing.T) {
-	d := startCurrentDeployment(t)
-	d.Controllers[0].Kill()
-	host := ovstest.NewHost(t, ovstest.NewNamespace(t))
-	require.NoError(t, os.CopyFS(filepath.Join(host.Directory, "agent"), os.DirFS(getFixturePath("agent"))))
-	started, err := d.AddAgent(host)
-	require.NoError(t, err)
-	var report agent.SwitchReport
-	require.NoError(t, cluster.WaitUntil(d.ctx, func() error {
-		if report, err = started.GetSwitch(d.ctx); err == nil && report.FlowCount == 0 {
-			return fmt.Errorf("the table is empty: %+v", report)
-		}
-		return err
-	}))
-	require.Empty(t, report.HoldReason)
-	require.NotZero(t, report.Epoch)
-	flows, err := started.ListFlows(d.ctx, started.Name)
-	require.NoError(t, err)
-	require.Equal(t, readFixture(t, "agent-flows.txt"), flows)
+func TestAgentStateOfEachReleaseOpens(t *testing.T) {
+	runWithEachFixture(t, func(t *testing.T, d *deployment, f fixture) {
+		d.Controllers[0].Kill()
+		host := ovstest.NewHost(t, ovstest.NewNamespace(t))
+		require.NoError(t, os.CopyFS(filepath.Join(host.Directory, "agent"), os.DirFS(f.getPath("agent"))))
+		started, err := d.AddAgent(host)
+		require.NoError(t, err)
+		var report agent.SwitchReport
+		require.NoError(t, cluster.WaitUntil(d.ctx, func() error {
+			report, err = started.GetSwitch(d.ctx)
+			if err == nil && report.FlowCount == 0 {
+				return fmt.Errorf("the table is empty: %+v", report)
+			}
+			return err
+		}))
+		require.Empty(t, report.HoldReason)
+		require.NotZero(t, report.Epoch)
+		flows, err := started.ListFlows(d.ctx, started.Name)
+		require.NoError(t, err)
+		require.Equal(t, f.readFile(t, "agent-flows.txt"), flows)
+	})
 }

@@ -1,6 +1,7 @@
 package upgradetest
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,79 +11,148 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
+const (
+	// All but two agents start with the previous release, so each release's agents meet each release's controllers.
+	previousAgentCount, currentAgentCount = intenttest.HypervisorCount + 2, 2
+	targetFeatureVersion                  = intent.SupportedFeatureVersion
+)
+
+// upgrade is a cluster of the previous release with its fleets and its load.
+type upgrade struct {
+	*load
+	initialFeatureVersion uint32
+	fleets                []*cluster.Fleet
+}
+
 func TestRollingUpgradeUnderLoad(t *testing.T) {
+	t.Parallel()
+	t.Run("controllers_first", func(t *testing.T) {
+		u := startUpgrade(t, release.FeatureVersion)
+		u.upgradeControllers()
+		u.requireAgentsBlockRaise()
+		u.upgradeAgents()
+		u.raiseFeatureVersion()
+	})
+	t.Run("agents_first", func(t *testing.T) {
+		u := startUpgrade(t, release.FeatureVersion)
+		u.upgradeAgents()
+		u.upgradeControllers()
+		u.raiseFeatureVersion()
+	})
+	// The operator never finished the upgrade before this one.
+	t.Run("from_feature_version_1", func(t *testing.T) {
+		u := startUpgrade(t, intent.FeatureVersion1)
+		u.upgradeControllers()
+		u.upgradeAgents()
+		require.NotZero(t, u.raiseFeatureVersion(), "feature version 2 changes flows")
+	})
+}
+
+func startUpgrade(t *testing.T, featureVersion uint32) *upgrade {
 	clustertest.RunInParallel(t)
 	// Frequent checkpoints make each release read, and send, those of the other.
-	d := startDeployment(t, cluster.Options{VoterCount: 3, ControllerArguments: []string{"--checkpoint-log-bytes=16384", "--hold-down=200ms"}})
+	d := startDeployment(t, cluster.Options{
+		VoterCount: 3, FeatureVersion: featureVersion, ControllerArguments: []string{"--checkpoint-log-bytes=16384", "--hold-down=200ms"},
+	})
 	d.applyRandomHistory(400)
-	const previousAgentCount, currentAgentCount = intenttest.HypervisorCount + 2, 2
-	load := d.newLoad(intenttest.HypervisorCount, 2+currentAgentCount)
-	previousFleet, currentFleet := d.startFleet(d.previous, 0, previousAgentCount), d.startFleet(d.current, previousAgentCount, currentAgentCount)
-	initial := d.readSwitches(previousFleet, currentFleet)
+	u := &upgrade{load: d.newLoad(intenttest.HypervisorCount, 2+currentAgentCount), initialFeatureVersion: featureVersion}
+	u.fleets = []*cluster.Fleet{d.startFleet(d.previous, 0, previousAgentCount), d.startFleet(d.current, previousAgentCount, currentAgentCount)}
+	return u
+}
+
+func (u *upgrade) replaceDisk(index int) {
+	require.NoError(u.t, u.Controllers[index].WipeDisk())
+	require.NoError(u.t, u.Controllers[index].Start())
+	u.waitForOutput(`(?s)(controller-\d +(leader|follower) +current.*){3}`, "status")
+}
+
+func (u *upgrade) buildRaiseArguments(flags ...string) []string {
+	return append([]string{"feature-version", "raise", fmt.Sprint(targetFeatureVersion), "--endpoints", u.Controllers[0].APIAddress}, flags...)
+}
+
+func (u *upgrade) waitForRaiseRefusal(reasonPattern string) {
+	u.t.Helper()
+	u.waitForOutput(fmt.Sprintf(`cannot raise .* to %d: %s`, targetFeatureVersion, reasonPattern), u.buildRaiseArguments()...)
+}
+
+// runUnderLoad requires that the switches get exactly the load's flows during steps.
+func (u *upgrade) runUnderLoad(steps ...func()) map[string]switchState {
+	before := u.readSwitches(u.fleets...)
+	u.runDuring(steps...)
+	after := u.readSwitches(u.fleets...)
+	writes := u.requireExactWrites(before, after)
+	require.Equal(u.t, writeCounts{adds: writes.adds}, writes, "the load only adds flows")
+	return after
+}
+
+func (u *upgrade) upgradeControllers() {
 	listOtherResources := func() []string {
-		documents := strings.Split(d.runCommand(d.previous, "get", "all", "-o", "yaml"), "---\n")
+		documents := strings.Split(u.runCommand(u.previous, "get", "all", "-o", "yaml"), "---\n")
 		return slices.DeleteFunc(documents, func(document string) bool { return strings.Contains(document, "id: load") })
 	}
 	initialResources := listOtherResources()
-
-	raiseThroughFirst := []string{"feature-version", "raise", "2", "--endpoints", d.Controllers[0].APIAddress}
-	replaceDisk := func(index int) {
-		require.NoError(t, d.Controllers[index].WipeDisk())
-		require.NoError(t, d.Controllers[index].Start())
-		d.waitForOutput(`(?s)(controller-\d +(leader|follower) +current.*){3}`, "status")
-	}
-	load.runDuring(
-		func() { d.replaceController(0, d.current) },
+	upgraded := u.runUnderLoad(
+		func() { u.replaceController(0, u.current) },
 		func() {
-			d.waitForOutput(`cannot raise .* to 2: controller controller-1 supports up to 1; controller controller-2 supports up to 1`, raiseThroughFirst...)
+			u.waitForRaiseRefusal(fmt.Sprintf(`controller controller-1 supports up to %[1]d; controller controller-2 supports up to %[1]d`, release.FeatureVersion))
 		},
-		func() { replaceDisk(0) }, // The current release joins the previous one,
-		func() { d.replaceController(1, d.current) },
-		func() { replaceDisk(2) }, // and the previous one joins the current one.
-		func() { d.replaceController(2, d.current) },
-		func() { d.replaceController(0, d.previous) },
-		func() { d.replaceController(0, d.current) },
+		func() { u.replaceDisk(0) }, // The current release joins the previous one,
+		func() { u.replaceController(1, u.current) },
+		func() { u.replaceDisk(2) }, // and the previous one joins the current one.
+		func() { u.replaceController(2, u.current) },
+		func() { u.replaceController(0, u.previous) },
+		func() { u.replaceController(0, u.current) },
 	)
-	upgraded := d.readSwitches(previousFleet, currentFleet)
-	writes := d.requireExactWrites(initial, upgraded)
-	require.Equal(t, writeCounts{adds: writes.adds}, writes, "the load only adds flows")
-	require.Equal(t, initialResources, listOtherResources())
-	requirePreviousReleaseCompiles(d, upgraded)
-
-	d.waitForOutput(`cannot raise .* to 2: the agents of these hypervisors do not support 2: hv-0, hv-1, `, raiseThroughFirst...)
-	d.waitForOutput(`feature version: 1 active, 3 supported\nraise blocked: the agents .* hv-0, `, "status")
-	previousFleet.Kill()
-	fleets := []*cluster.Fleet{d.startFleet(d.current, 0, previousAgentCount), currentFleet}
-	beforeRaise := d.readSwitches(fleets...)
-	for hypervisor, state := range beforeRaise {
-		require.Equal(t, upgraded[hypervisor].flows, state.flows, "the agents of both releases compile the same table for %s", hypervisor)
+	require.Equal(u.t, initialResources, listOtherResources())
+	if u.initialFeatureVersion == release.FeatureVersion { // A restore starts at that feature version.
+		requirePreviousReleaseCompiles(u.deployment, upgraded)
 	}
+}
 
-	d.Controllers[2].Kill()
-	d.waitForOutput(`cannot raise .* to 2: controller controller-2 does not answer`, raiseThroughFirst...)
-	require.NoError(t, d.Controllers[2].Start())
-	d.waitForOutput(`to finish the upgrade, run: holdfast feature-version raise 3`, "status")
-	d.waitForOutput(`can be raised from 1 to 2`, append(raiseThroughFirst, "--dry-run")...)
-	d.waitForOutput(`cannot raise .* to 4: controller controller-0 supports up to 3`, "feature-version", "raise", "4")
-	require.Contains(t, d.runCommand(d.current, raiseThroughFirst...), "raised the feature version from 1 to 2")
-	raised := d.readSwitches(fleets...)
-	require.NotZero(t, d.requireExactWrites(beforeRaise, raised))
-	require.Contains(t, d.runCommand(d.current, raiseThroughFirst...), "already active")
-	d.waitForOutput(`cannot be lowered`, "feature-version", "raise", "1")
+func (u *upgrade) requireAgentsBlockRaise() {
+	u.waitForRaiseRefusal(fmt.Sprintf(`the agents of these hypervisors do not support %d: hv-0, hv-1, `, targetFeatureVersion))
+	u.waitForOutput(fmt.Sprintf(`feature version: %d active, %d supported\nraise blocked: the agents .* hv-0, `, u.initialFeatureVersion, targetFeatureVersion), "status")
+}
+
+func (u *upgrade) upgradeAgents() {
+	before := u.readSwitches(u.fleets...)
+	u.fleets[0].Kill()
+	u.fleets[0] = u.startFleet(u.current, 0, previousAgentCount)
+	for hypervisor, state := range u.readSwitches(u.fleets...) {
+		require.Equal(u.t, before[hypervisor].flows, state.flows, "the agents of both releases compile the same table for %s", hypervisor)
+	}
+}
+
+// raiseFeatureVersion returns the writes that the raise causes.
+func (u *upgrade) raiseFeatureVersion() writeCounts {
+	beforeRaise := u.readSwitches(u.fleets...)
+	u.Controllers[2].Kill()
+	u.waitForRaiseRefusal(`controller controller-2 does not answer`)
+	require.NoError(u.t, u.Controllers[2].Start())
+	u.waitForOutput(fmt.Sprint(`to finish the upgrade, run: holdfast feature-version raise `, targetFeatureVersion), "status")
+	transition := fmt.Sprintf("from %d to %d", u.initialFeatureVersion, targetFeatureVersion)
+	u.waitForOutput(`can be raised `+transition, u.buildRaiseArguments("--dry-run")...)
+	u.waitForOutput(fmt.Sprintf(`cannot raise .* to %d: controller controller-0 supports up to %d`, targetFeatureVersion+1, targetFeatureVersion),
+		"feature-version", "raise", fmt.Sprint(targetFeatureVersion+1))
+	require.Contains(u.t, u.runCommand(u.current, u.buildRaiseArguments()...), "raised the feature version "+transition)
+	writes := u.requireExactWrites(beforeRaise, u.readSwitches(u.fleets...))
+	require.Contains(u.t, u.runCommand(u.current, u.buildRaiseArguments()...), "already active")
+	u.waitForOutput(`cannot be lowered`, "feature-version", "raise", fmt.Sprint(u.initialFeatureVersion))
 
 	// A controller that derives its views anew, from a checkpoint, agrees with those that applied the raise.
-	load.runDuring(func() { replaceDisk(1) }, func() { d.replaceController(0, d.current) })
-	writes = d.requireExactWrites(raised, d.readSwitches(fleets...))
-	require.Equal(t, writeCounts{adds: writes.adds}, writes, "the load only adds flows")
-	d.waitForOutput(`feature version: 2 active, 3 supported`, "status", "--endpoints", d.Controllers[1].APIAddress)
-	require.Contains(t, d.runCommand(d.previous, "verify"), "switches match")
+	u.runUnderLoad(func() { u.replaceDisk(1) }, func() { u.replaceController(0, u.current) })
+	u.waitForOutput(fmt.Sprintf(`feature version: %[1]d active, %[1]d supported`, targetFeatureVersion), "status", "--endpoints", u.Controllers[1].APIAddress)
+	require.Contains(u.t, u.runCommand(u.previous, "verify"), "switches match")
 
-	requirePreviousReleaseStops(d, d.Controllers[2])
+	requirePreviousReleaseStops(u.deployment, u.Controllers[2])
+	return writes
 }
 
 // requirePreviousReleaseCompiles restores a backup of the current release with
