@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/hugepage"
-	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
+	"github.com/nalora-cloud/holdfast/internal/testbed/baseline"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
@@ -30,7 +30,7 @@ import (
 // benchFlags holds the flags of bench that runner.Options does not take as they are.
 type benchFlags struct {
 	runner.Options
-	profile, scenario, baseline          string
+	profile, scenario                    string
 	workloadDirectory, topologyDirectory string
 	faultLogFile                         string
 	plotFile                             string
@@ -106,7 +106,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.BoolVar(&f.Fairness, "fairness", false, "add a 10,000-port tenant, and a 10,000-operation transaction every 5 s")
 	flags.StringVar((*string)(&f.BulkLoad), "bulk-load", "", "`part` of --fairness to add: tenant, transaction, both, flood, large-flood, list or backup (default both)")
 	flags.StringVar(&f.workloadDirectory, "workload-directory", "", "replay the JSON Lines files in `directory` instead of a profile and a scenario")
-	flags.StringVar(&f.baseline, "baseline", "", "flush: agents flush and reinstall their tables on failover")
+	flags.StringVar(&f.Baseline, "baseline", "", "flush: agents flush and reinstall their tables on failover")
 	flags.Float64Var(&f.AgentFraction, "agent-fraction", 1, "share of the hypervisors that get an agent; the intent stays whole")
 	flags.IntVar(&f.OpenVSwitchCount, "open-vswitch-agents", 0, "number of agents that write to a real Open vSwitch, and are timed apart")
 
@@ -138,8 +138,8 @@ func (f *benchFlags) resolveOptions(flags *pflag.FlagSet) (err error) {
 	if f.Local.VoterCount < 1 || f.FaultCount < 1 || f.AgentFraction == 0 {
 		return fmt.Errorf("--controllers (%d), --fault-count (%d) and --agent-fraction (%v) must be positive", f.Local.VoterCount, f.FaultCount, f.AgentFraction)
 	}
-	if f.Defect = planted.Defect(f.baseline); f.Defect != "" && f.Defect != planted.Flush {
-		return fmt.Errorf("invalid --baseline %q: expected %s", f.baseline, planted.Flush)
+	if f.Baseline != "" && f.Baseline != baseline.Flush {
+		return fmt.Errorf("invalid --baseline %q: expected %s", f.Baseline, baseline.Flush)
 	}
 	if flags.Changed("voter-weight") {
 		f.VoterWeight = &f.voterWeight

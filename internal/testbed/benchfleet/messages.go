@@ -9,7 +9,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
-	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 )
 
 // The control endpoint's paths. Each takes a POST with a JSON body. The prefix is the protocol's version.
@@ -33,7 +32,7 @@ type Settings struct {
 	// OpenVSwitch lists the hypervisors whose agents also write to a real Open vSwitch.
 	OpenVSwitch []string
 	Tuning      agent.Tuning
-	Defect      planted.Defect
+	Baseline    string
 }
 
 // Progress sums up the agents and the processes of one fleet or of all.

@@ -22,9 +22,9 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/baseline"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/link"
-	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
@@ -174,7 +174,7 @@ func (s *server) configureHost(h *host, hypervisor string, settings Settings, au
 	for _, controller := range s.topology.Controllers {
 		h.config.Controllers = append(h.config.Controllers, agent.Controller{Name: controller.Name, Address: controller.AgentAddress})
 	}
-	if err := planted.ConfigureAgent(settings.Defect, &h.config); err != nil || !slices.Contains(settings.OpenVSwitch, hypervisor) {
+	if err := baseline.ConfigureAgent(settings.Baseline, &h.config, h.recorder); err != nil || !slices.Contains(settings.OpenVSwitch, hypervisor) {
 		return err
 	}
 	mirrored, stop, err := mirrorToOpenVSwitch(s.lifetime, h.config.Switch)

@@ -14,6 +14,7 @@ import (
 // transactions that no profile generates, such as a port that changes tenant or
 // a hypervisor that is deleted under its agent.
 func TestArbitraryTransactionsCauseNoViolation(t *testing.T) {
+	clustertest.RunInParallel(t)
 	generator, replay := intenttest.NewGenerator(1), &workload.Workload{}
 	for index := range 600 {
 		change := workload.Change{At: time.Duration(index) * 10 * time.Millisecond, OrderingKey: "all"}

@@ -39,8 +39,8 @@ func ConfigureDisk(defect Defect, disk *cluster.DiskOptions) {
 	}
 }
 
-// ConfigureRestarts plants SlowRestart in running, and ignores other defects.
-func ConfigureRestarts(defect Defect, running *cluster.Cluster) {
+// configureRestarts plants SlowRestart in running, and ignores other defects.
+func configureRestarts(defect Defect, running *cluster.Cluster) {
 	if defect == SlowRestart {
 		for _, controller := range running.Controllers {
 			controller.Command = append([]string{"sh", "-c", `sleep 12; exec "$0" "$@"`}, controller.Command...)
@@ -48,9 +48,9 @@ func ConfigureRestarts(defect Defect, running *cluster.Cluster) {
 	}
 }
 
-// WrapService plants StaleList, PrematureWait or SlowRefusal in the answers of
+// wrapService plants StaleList, PrematureWait or SlowRefusal in the answers of
 // service, and ignores other defects. The result is for one sequential caller.
-func WrapService(defect Defect, service holdfastv1connect.IntentServiceClient) holdfastv1connect.IntentServiceClient {
+func wrapService(defect Defect, service holdfastv1connect.IntentServiceClient) holdfastv1connect.IntentServiceClient {
 	return &defectiveService{IntentServiceClient: service, defect: defect, pages: map[string]*connect.Response[holdfastv1.ListResponse]{}}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/testbed/baseline"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
@@ -17,7 +18,7 @@ type eagerSwitch struct{ *history.Recorder }
 
 func (s *eagerSwitch) Apply(batch *vswitch.Batch) error {
 	current := s.GetState().Fence
-	if !isHandover(current, batch.Fence) {
+	if !baseline.IsHandover(current, batch.Fence) {
 		return s.Recorder.Apply(batch)
 	}
 	if err := s.Recorder.Apply(&vswitch.Batch{Fence: current, Puts: batch.Puts}); err != nil {
@@ -46,7 +47,7 @@ func (s *laggingSwitch) Apply(batch *vswitch.Batch) error {
 		flows, state := s.CopyFlows()
 		s.older, s.newer = s.newer, savedTable{flows, state.Fence.Version, time.Now()}
 	}
-	if !isHandover(s.GetState().Fence, batch.Fence) || s.older.version == 0 {
+	if !baseline.IsHandover(s.GetState().Fence, batch.Fence) || s.older.version == 0 {
 		return s.Recorder.Apply(batch)
 	}
 	table, _ := s.CopyFlows()
@@ -55,7 +56,7 @@ func (s *laggingSwitch) Apply(batch *vswitch.Batch) error {
 	if _, err := s.Synchronize(stale, s.older.flows, vswitch.Adopt); err != nil {
 		return err
 	}
-	_, err := s.Synchronize(batch.Fence, applyBatch(table, batch), vswitch.Fenced)
+	_, err := s.Synchronize(batch.Fence, baseline.ApplyBatch(table, batch), vswitch.Fenced)
 	return err
 }
 
@@ -69,10 +70,10 @@ type unfencedSwitch struct {
 func (s *unfencedSwitch) Apply(batch *vswitch.Batch) error {
 	delayed := s.last
 	s.last = vswitch.Batch{Fence: batch.Fence, Puts: slices.Clone(batch.Puts), Deletes: slices.Clone(batch.Deletes)}
-	if err := s.Recorder.Apply(batch); err != nil || !isHandover(delayed.Fence, batch.Fence) {
+	if err := s.Recorder.Apply(batch); err != nil || !baseline.IsHandover(delayed.Fence, batch.Fence) {
 		return err
 	}
 	table, _ := s.CopyFlows()
-	_, err := s.Synchronize(delayed.Fence, applyBatch(table, &delayed), vswitch.Adopt)
+	_, err := s.Synchronize(delayed.Fence, baseline.ApplyBatch(table, &delayed), vswitch.Adopt)
 	return err
 }

@@ -2,18 +2,38 @@ package planted_test
 
 import (
 	"cmp"
+	"os"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/cli"
 	"github.com/nalora-cloud/holdfast/internal/testbed/checker"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
+	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "bench" { // A run has started this binary as its fleet.
+		planted.RegisterAgentDefects()
+		os.Exit(cli.Main())
+	}
+	clustertest.Main(m)
+}
+
+func runWithDefect(t *testing.T, defect planted.Defect, options runner.Options) *report.Report {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	options.Local = runner.LocalOptions{Binary: clustertest.GetBinary(t), Directory: t.TempDir(), VoterCount: 3}
+	result, err := runner.Run(t.Context(), planted.ConfigureRun(defect, executable, options))
+	require.NoError(t, err)
+	return result
+}
 
 // Every run has the same load and faults: two of three controllers die for
 // 1.5 s, and later a few agents miss two seconds of changes. Their partition
@@ -21,6 +41,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 // in a snapshot and not on the old session. The run without a defect shows that
 // the defect alone causes the violations.
 func TestEachDefectIsCaught(t *testing.T) {
+	t.Parallel()
 	profile, err := workload.ParseProfile("nalora-0.01x")
 	if err != nil {
 		t.Fatal(err)
@@ -43,12 +64,8 @@ func TestEachDefectIsCaught(t *testing.T) {
 		planted.AcknowledgeBeforeCommit: {checker.KindNoMajority, checker.KindLostChange},
 	} {
 		t.Run(cmp.Or(string(defect), "none"), func(t *testing.T) {
-			result, err := runner.Run(t.Context(), runner.Options{
-				Replay: replay, Defect: defect, Local: runner.LocalOptions{Binary: clustertest.GetBinary(t), VoterCount: 3},
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
+			clustertest.RunInParallel(t)
+			result := runWithDefect(t, defect, runner.Options{Replay: replay})
 			t.Logf("violations: %v; redundant writes: %d", result.ViolationCounts, result.RedundantWrites)
 			if defect == "" && len(result.Violations) > 0 {
 				t.Errorf("the run without a defect has violations: %v", result.Violations)
@@ -82,13 +99,7 @@ func TestEachDefectOfAScenarioIsCaught(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			result, err := runner.Run(t.Context(), runner.Options{
-				Profile: profile, Scenario: selected, Seed: 1, Rate: 50, Defect: defect,
-				Local: runner.LocalOptions{Binary: clustertest.GetBinary(t), VoterCount: 3},
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
+			result := runWithDefect(t, defect, runner.Options{Profile: profile, Scenario: selected, Seed: 1, Rate: 50})
 			t.Logf("violations: %v", result.ViolationCounts)
 			if result.ViolationCounts[tested.expected] == 0 {
 				t.Errorf("no violation of kind %s among %v", tested.expected, result.Violations)

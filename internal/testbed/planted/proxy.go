@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -15,25 +16,24 @@ import (
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 )
 
 // commitTimeout is how long the proxy waits for a commit before it acknowledges without one.
 const commitTimeout = 500 * time.Millisecond
 
-// APIProxy plants AcknowledgeBeforeCommit. Like a leader that acknowledges what
+// startAPIProxy plants AcknowledgeBeforeCommit. Like a leader that acknowledges what
 // is only in its own log, it is right as long as the commit follows, and loses
-// the write when no majority exists.
-type APIProxy struct {
-	// Address is the loopback address on which the proxy serves Apply and Get.
-	Address string
-	server  *http.Server
-}
-
-// StartAPIProxy serves administrators with a controller's credentials, and forwards to cluster.
-func StartAPIProxy(cluster *client.Client, credentials *pki.Credentials) (*APIProxy, error) {
+// the write when no majority exists. It serves Apply and Get on a loopback
+// address with a controller's credentials, and forwards to cluster.
+func startAPIProxy(cluster *client.Client, running *topology.Topology) (address string, proxy io.Closer, err error) {
+	credentials, err := pki.LoadCredentials(running.GetServerFiles(running.Controllers[0].Name))
+	if err != nil {
+		return "", nil, err
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
 	handler := http.NewServeMux()
 	handler.Handle(holdfastv1connect.NewIntentServiceHandler(&prematureService{cluster: cluster}))
@@ -41,13 +41,10 @@ func StartAPIProxy(cluster *client.Client, credentials *pki.Credentials) (*APIPr
 	handler.Handle(holdfastv1connect.NewClusterServiceHandler(holdfastv1connect.UnimplementedClusterServiceHandler{}))
 	config := credentials.NewServerConfig(pki.RoleAdmin)
 	config.NextProtos = []string{"h2"}
-	proxy := &APIProxy{listener.Addr().String(), &http.Server{Handler: handler}}
-	go func() { _ = proxy.server.Serve(tls.NewListener(listener, config)) }() // Serve returns after Close.
-	return proxy, nil
+	server := &http.Server{Handler: handler}
+	go func() { _ = server.Serve(tls.NewListener(listener, config)) }() // Serve returns after Close.
+	return listener.Addr().String(), server, nil
 }
-
-// Close stops the proxy.
-func (p *APIProxy) Close() error { return p.server.Close() }
 
 type prematureService struct {
 	holdfastv1connect.UnimplementedIntentServiceHandler

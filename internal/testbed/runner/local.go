@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -80,7 +79,9 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	}
 	defer r.cluster.Close()
 	r.topology = r.cluster.Topology
-	planted.ConfigureRestarts(r.Defect, r.cluster)
+	if r.Hooks.OnClusterStarted != nil {
+		r.Hooks.OnClusterStarted(r.cluster)
+	}
 	for _, controller := range r.cluster.Controllers {
 		controller.DelaySyncs(r.Local.SyncDelay)
 		if r.Local.RoundTrip > 0 {

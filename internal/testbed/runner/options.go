@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
-	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
@@ -45,8 +44,9 @@ type Options struct {
 
 	AgentTuning    agent.Tuning
 	DisableHedging bool
-	// Defect replaces a part of the product with a faulty one.
-	Defect planted.Defect
+	// Baseline, if set, names a variant of package baseline for the agents.
+	Baseline string
+	Hooks    Hooks
 
 	// Topology, if set, describes running controllers and fleets, and Local must be zero.
 	Topology *topology.Topology

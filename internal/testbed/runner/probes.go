@@ -11,7 +11,6 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
-	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -53,13 +52,13 @@ func (r *run) listProbedControllers() []topology.Controller {
 func (r *run) runProbes(ctx context.Context, sampler waitSampler) {
 	services := map[string]holdfastv1connect.IntentServiceClient{}
 	for _, controller := range r.listProbedControllers() {
-		services[controller.Name] = planted.WrapService(r.Defect, holdfastv1connect.NewIntentServiceClient(r.httpClient, controller.GetAPIURL()))
+		services[controller.Name] = r.Hooks.wrapService(holdfastv1connect.NewIntentServiceClient(r.httpClient, controller.GetAPIURL()))
 	}
 	var routed, direct []history.RegisterCall
 	var group sync.WaitGroup
 	group.Go(func() { routed = workload.RunProbe(ctx, sampler.clients[0]) })
 	group.Go(func() { direct = workload.RunDirectProbe(ctx, services, len(r.workload.Initial) <= maxListedResources) })
-	r.runWaits(ctx, planted.WrapService(r.Defect, r.api.Intent()), sampler.versions)
+	r.runWaits(ctx, r.Hooks.wrapService(r.api.Intent()), sampler.versions)
 	group.Wait()
 	r.evidence.Registers = slices.Concat(routed, direct)
 }

@@ -61,7 +61,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	}
 	r := &run{Options: options, origin: time.Now(), originRecord: history.Now()}
 	r.report = report.Report{
-		Profile: r.Profile.Name, Scenario: r.Scenario.Name, Baseline: string(r.Defect), Seed: r.Seed,
+		Profile: r.Profile.Name, Scenario: r.Scenario.Name, Baseline: r.Baseline, Seed: r.Seed,
 		Warnings: []string{}, Violations: []checker.Violation{}, ViolationCounts: make(map[checker.Kind]int),
 	}
 	if err := r.prepareWorkload(); err != nil {
@@ -75,7 +75,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 		if cleanUp, err = r.createDirectory(); err != nil {
 			return nil, err
 		}
-		defer func() { cleanUp(err != nil || r.report.CountViolations() > 0 && r.Defect == "") }()
+		defer func() { cleanUp(err != nil || r.report.CountViolations() > 0 && r.Baseline == "") }()
 		err = r.runLocally(ctx, r.gatherEvidence)
 	}
 	if err != nil {

@@ -149,7 +149,7 @@ func (r *run) listOpenVSwitchHypervisors() []string {
 }
 
 func (r *run) startAgents(ctx context.Context) (err error) {
-	settings := benchfleet.Settings{Hypervisors: r.hypervisors, OpenVSwitch: r.listOpenVSwitchHypervisors(), Tuning: r.AgentTuning, Defect: r.Defect}
+	settings := benchfleet.Settings{Hypervisors: r.hypervisors, OpenVSwitch: r.listOpenVSwitchHypervisors(), Tuning: r.AgentTuning, Baseline: r.Baseline}
 	if r.Scenario.SelectPartitionable != nil {
 		settings.Partitionable = r.Scenario.SelectPartitionable(r.hypervisors)
 	}

@@ -1,4 +1,4 @@
-package planted
+package baseline
 
 import (
 	"slices"
@@ -11,14 +11,12 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
-const sweepDelay = 500 * time.Millisecond
-
 // wipingSwitch deletes its flows delay after the master is lost, unless a batch
 // comes first, and reinstalls them with the next batch.
 type wipingSwitch struct {
 	*history.Recorder
-	delay       time.Duration
-	keepsStatic bool
+	delay     time.Duration
+	keptFlows []flow.Flow
 	// lastReader is the connection that delivered data last. At the time of a
 	// batch, that is the master's.
 	lastReader atomic.Pointer[observedConnection]
@@ -49,24 +47,21 @@ func (s *wipingSwitch) wipe() {
 		return
 	}
 	var state vswitch.State
-	var kept []flow.Flow
-	if s.table, state = s.CopyFlows(); s.keepsStatic {
-		kept = flow.AppendStatic(nil)
-	}
-	_, _ = s.Recorder.Synchronize(state.Fence, kept, vswitch.Fenced) // The switch admits its own fence.
+	s.table, state = s.CopyFlows()
+	_, _ = s.Recorder.Synchronize(state.Fence, slices.Clone(s.keptFlows), vswitch.Fenced) // The switch admits its own fence.
 }
 
 func (s *wipingSwitch) Apply(batch *vswitch.Batch) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.delay == 0 && isHandover(s.GetState().Fence, batch.Fence) {
+	if s.delay == 0 && IsHandover(s.GetState().Fence, batch.Fence) {
 		s.wipe() // In case a standby's data was mistaken for the master's.
 	}
 	s.master = s.lastReader.Load()
 	if s.table == nil {
 		return s.Recorder.Apply(batch)
 	}
-	table := applyBatch(s.table, batch)
+	table := ApplyBatch(s.table, batch)
 	s.table = nil
 	_, err := s.Recorder.Synchronize(batch.Fence, table, vswitch.Fenced)
 	return err
@@ -81,13 +76,13 @@ func (s *wipingSwitch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mod
 	return s.Recorder.Synchronize(fence, desired, mode)
 }
 
-// isHandover reports whether a batch at next is the sweep under a new master.
-func isHandover(current, next vswitch.Fence) bool {
+// IsHandover reports whether a batch at next is the sweep under a new master.
+func IsHandover(current, next vswitch.Fence) bool {
 	return current.IsPinned() && next.Epoch > current.Epoch
 }
 
-// applyBatch returns the table that batch makes of table, which it overwrites.
-func applyBatch(table []flow.Flow, batch *vswitch.Batch) []flow.Flow {
+// ApplyBatch returns the table that batch makes of table, which it overwrites.
+func ApplyBatch(table []flow.Flow, batch *vswitch.Batch) []flow.Flow {
 	written := make(map[flow.Key]bool, len(batch.Puts)+len(batch.Deletes))
 	for _, key := range batch.Deletes {
 		written[key] = true
