@@ -5,6 +5,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"slices"
 	"strings"
@@ -92,6 +93,25 @@ func TestImportsFollowTheDataFlow(t *testing.T) {
 			if isViolation(edge) {
 				t.Errorf("%s imports %s, but %s", edge.file, edge.imported, rule)
 			}
+		}
+	}
+}
+
+func TestBinaryLinksNoTestCode(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", modulePrefix+"cmd/holdfast").Output()
+	require.NoError(t, err)
+	linked := strings.Fields(strings.ReplaceAll(string(output), modulePrefix, ""))
+	require.Contains(t, linked, "internal/testbed/runner", "bench is a command of the product")
+	testOnly := []string{
+		"internal/testbed/planted", "internal/testbed/qemutest", "internal/testbed/clustertest", "internal/testbed/release",
+		"internal/intent/intenttest", "internal/vswitch/vswitchtest",
+	}
+	for _, name := range testOnly {
+		require.DirExists(t, path.Join("../..", name))
+	}
+	for _, name := range linked {
+		if isWithin(name, "github.com/stretchr/testify/require") || isWithin(name, testOnly...) {
+			t.Errorf("cmd/holdfast links %s, which is only for tests", name)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
 var (
@@ -31,7 +31,7 @@ func TestPacketsFollowTheIntent(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			ovstest.RunOnBothDatapaths(t, func(t *testing.T) { runSeed(t, seed) }, clustertest.GetBinaryVariable(t))
+			qemutest.RunOnBothDatapaths(t, func(t *testing.T) { runSeed(t, seed) }, clustertest.GetBinaryVariable(t))
 		})
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
 func TestHostStackIsClosedToGuests(t *testing.T) {
@@ -60,7 +61,7 @@ func TestHostStackIsClosedToGuests(t *testing.T) {
 
 func TestTenantCannotFillConntrack(t *testing.T) {
 	t.Parallel()
-	ovstest.RunOnBothDatapaths(t, testConntrackLimits, clustertest.GetBinaryVariable(t))
+	qemutest.RunOnBothDatapaths(t, testConntrackLimits, clustertest.GetBinaryVariable(t))
 }
 
 func testConntrackLimits(t *testing.T) {

@@ -1,10 +1,12 @@
 package ovstest
 
 import (
+	"os"
 	"testing"
-
-	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
+
+// GuestVariable is set in the environment of a guest of qemutest, whose kernel has the Open vSwitch datapath.
+const GuestVariable = "HOLDFAST_TEST_GUEST"
 
 // The values of a bridge's datapath_type.
 const (
@@ -19,18 +21,11 @@ func (h *Host) GetDatapathType() string {
 	switch {
 	case h.Namespace == nil:
 		return DummyDatapath
-	case qemutest.IsGuest():
+	case os.Getenv(GuestVariable) != "":
 		return KernelDatapath
 	default:
 		return UserspaceDatapath
 	}
-}
-
-// RunOnBothDatapaths runs test as the subtests "userspace" and "kernel". See
-// qemutest.Run for the second, and for environment.
-func RunOnBothDatapaths(t *testing.T, test func(t *testing.T), environment ...string) {
-	t.Run("userspace", test)
-	t.Run("kernel", func(t *testing.T) { qemutest.Run(t, test, environment...) })
 }
 
 // AttachUnderlay makes device the host's path to other hypervisors, with the address prefix, such as 172.31.0.1/24.

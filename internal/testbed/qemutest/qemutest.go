@@ -20,16 +20,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-)
 
-const guestVariable = "HOLDFAST_TEST_GUEST"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+)
 
 // The default clock source, an emulated HPET, makes every clock read a system call.
 // Without address randomization, QEMU reuses the code that it translated for a program.
 const kernelParameters = "console=ttyS0 quiet panic=-1 tsc=reliable clocksource=tsc no_timer_check norandmaps mitigations=off cryptomgr.notests"
 
 // IsGuest reports whether this process runs in a guest that Run has started.
-func IsGuest() bool { return os.Getenv(guestVariable) != "" }
+func IsGuest() bool { return os.Getenv(ovstest.GuestVariable) != "" }
 
 // Run calls test in a new guest, and fails t if it fails there. The guest
 // executes the test binary again, with the same flags, so the code before this
@@ -67,6 +67,13 @@ func Run(t *testing.T, test func(t *testing.T), environment ...string) {
 	require.True(t, strings.Contains(string(log), "--- PASS: "+t.Name()+" ("), "the guest skipped %s", t.Name())
 }
 
+// RunOnBothDatapaths runs test as the subtests "userspace" and "kernel". See
+// Run for the second, and for environment.
+func RunOnBothDatapaths(t *testing.T, test func(t *testing.T), environment ...string) {
+	t.Run("userspace", test)
+	t.Run("kernel", func(t *testing.T) { Run(t, test, environment...) })
+}
+
 // requireKernel skips the test if the host cannot start a guest. With CI=true it fails instead.
 func requireKernel(t *testing.T) kernel {
 	t.Helper()
@@ -94,7 +101,7 @@ func buildJob(t *testing.T, environment []string) string {
 	require.NoError(t, err)
 	workingDirectory, err := os.Getwd()
 	require.NoError(t, err)
-	words := append([]string{"env", guestVariable + "=true", "CI=true", "TMPDIR=/run/tmp", "PATH=" + os.Getenv("PATH")}, environment...)
+	words := append([]string{"env", ovstest.GuestVariable + "=true", "CI=true", "TMPDIR=/run/tmp", "PATH=" + os.Getenv("PATH")}, environment...)
 	words = append(words, executable, "-test.v", "-test.run="+buildRunPattern(t.Name(), flag.Lookup("test.run").Value.String()))
 	if deadline, hasDeadline := t.Deadline(); hasDeadline {
 		// The guest times out first, so that its stack traces are reported.
