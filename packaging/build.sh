@@ -27,7 +27,7 @@ CGO_ENABLED=0 GOOS=linux go build -trimpath -o "$output_directory/holdfast" \
 unset GOOS GOARCH
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
-cp -R packaging docs examples "$output_directory/holdfast" "$staging_directory"
+cp -R packaging docs examples CHANGELOG.md "$output_directory/holdfast" "$staging_directory"
 for shell in bash zsh fish; do
 	CGO_ENABLED=0 go run -trimpath ./cmd/holdfast completion "$shell" >"$staging_directory/completion.$shell"
 done

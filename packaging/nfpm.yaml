@@ -24,6 +24,7 @@ contents:
   - {src: packaging/config/client.yaml, dst: /usr/share/doc/holdfast/examples/client.yaml}
   - {src: packaging/alerts.yaml, dst: /usr/share/doc/holdfast/examples/alerts.yaml}
   - {src: examples/intent.yaml, dst: /usr/share/doc/holdfast/examples/intent.yaml}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/holdfast/CHANGELOG.md}
   - {src: docs/*.md, dst: /usr/share/doc/holdfast/}
   - {dst: /etc/holdfast/pki, type: dir}
   - {src: completion.bash, dst: /usr/share/bash-completion/completions/holdfast}
