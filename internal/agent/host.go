@@ -20,8 +20,16 @@ const (
 
 func collectRequirements(input *reconcile.Input) (requirements vswitch.Requirements) {
 	tenants := map[uint16]uint32{}
+	// Only a view of feature version 1 lacks the registered peers, and so needs those of its ports.
+	portLocations := map[entry.IP]bool{}
 	for record := range input.All() {
 		switch record.Kind() {
+		case entry.KindTunnelPeers:
+			requirements.Peers = append(requirements.Peers, record.TunnelPeers().Prefix)
+		case entry.KindMACLocation:
+			if len(requirements.Peers) == 0 {
+				portLocations[record.MACLocation().TunnelIP] = true
+			}
 		case entry.KindHost:
 			requirements.TunnelIP = record.Host().TunnelIP
 		case entry.KindPortNetwork:
@@ -30,6 +38,12 @@ func collectRequirements(input *reconcile.Input) (requirements vswitch.Requireme
 			requirements.Ports = append(requirements.Ports, vswitch.LocalPort{Slot: record.PortName().Slot, Name: record.PortName().Name})
 		}
 	}
+	if len(requirements.Peers) == 0 {
+		for address := range portLocations {
+			requirements.Peers = append(requirements.Peers, entry.Prefix{IP: address, Length: 32})
+		}
+	}
+	slices.SortFunc(requirements.Peers, func(a, b entry.Prefix) int { return cmp.Compare(a.IP, b.IP) })
 	for index, port := range requirements.Ports {
 		requirements.Ports[index].Tenant = tenants[port.Slot]
 	}
@@ -39,7 +53,7 @@ func collectRequirements(input *reconcile.Input) (requirements vswitch.Requireme
 
 func affectsRequirements(record entry.Record) bool {
 	kind := record.Kind()
-	return kind == entry.KindHost || kind == entry.KindPortNetwork || kind == entry.KindPortName
+	return kind == entry.KindHost || kind == entry.KindTunnelPeers || kind == entry.KindPortNetwork || kind == entry.KindPortName
 }
 
 // updateRequirements precedes the write of change, so that the Probe that

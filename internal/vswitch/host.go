@@ -13,12 +13,17 @@ type Host interface {
 	GetHealth() *Health
 	// Inspect examines the host now, and judges it by requirements.
 	Inspect(requirements Requirements) Inspection
+	// CheckFeatureVersion examines the host now, and returns what would break at
+	// featureVersion. requirements must hold what a view of that version would demand.
+	CheckFeatureVersion(featureVersion uint32, requirements Requirements) []Problem
 }
 
 // Requirements is what a view demands of its Host.
 type Requirements struct {
 	// TunnelIP is 0 if the view does not contain it.
 	TunnelIP entry.IP
+	// Peers covers the tunnel IPs to which the switch may send. It may cover the host's own.
+	Peers []entry.Prefix
 	// Ports is sorted by slot.
 	Ports []LocalPort
 }

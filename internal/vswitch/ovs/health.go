@@ -55,18 +55,24 @@ func (o *observation) setAddresses(addresses map[entry.IP]net.Interface, databas
 	}
 }
 
-// judge returns the health of the observed host for requirements.
-func (o *observation) judge(requirements vswitch.Requirements) vswitch.Health {
-	health := vswitch.Health{Problems: slices.Clone(o.problems)}
-	if o.addressDefects != nil && requirements.TunnelIP != 0 {
-		defect, found := o.addressDefects[requirements.TunnelIP]
-		if !found {
-			defect = "is not an address of this host"
-		}
-		if defect != "" {
-			health.Problems = append(health.Problems, newProblem(vswitch.ScopeTunnel, "tunnel_ip %s %s", requirements.TunnelIP, defect))
-		}
+// listTunnelProblems returns why the host cannot use the tunnel IP of requirements.
+func (o *observation) listTunnelProblems(requirements vswitch.Requirements) []vswitch.Problem {
+	if o.addressDefects == nil || requirements.TunnelIP == 0 {
+		return nil
 	}
+	defect, found := o.addressDefects[requirements.TunnelIP]
+	if !found {
+		defect = "is not an address of this host"
+	}
+	if defect == "" {
+		return nil
+	}
+	return []vswitch.Problem{newProblem(vswitch.ScopeTunnel, "tunnel_ip %s %s", requirements.TunnelIP, defect)}
+}
+
+// computeHealth returns the health of the observed host for requirements.
+func (o *observation) computeHealth(requirements vswitch.Requirements) vswitch.Health {
+	health := vswitch.Health{Problems: slices.Concat(o.problems, o.listTunnelProblems(requirements))}
 	groups := groupByPort(o.interfaces)
 	for _, port := range requirements.Ports {
 		group := groups[port.Name]
@@ -86,7 +92,7 @@ func (s *Switch) updateHealth(update func()) {
 	s.healthMutex.Lock()
 	defer s.healthMutex.Unlock()
 	update()
-	previous, next := s.health.Load(), s.observation.judge(s.requirements)
+	previous, next := s.health.Load(), s.observation.computeHealth(s.requirements)
 	if reflect.DeepEqual(*previous, next) {
 		return
 	}
@@ -122,7 +128,7 @@ func (s *Switch) GetHealth() *vswitch.Health { return s.health.Load() }
 func (s *Switch) Inspect(requirements vswitch.Requirements) vswitch.Inspection {
 	observed := s.maintainHost(true)
 	return vswitch.Inspection{
-		Health: observed.judge(requirements), SetupChanges: observed.setupChanges,
+		Health: observed.computeHealth(requirements), SetupChanges: observed.setupChanges,
 		UnknownInterfaces: listUnknownInterfaces(s.config.Bridge, observed.interfaces, requirements.Ports),
 	}
 }
