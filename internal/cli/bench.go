@@ -57,7 +57,7 @@ Scenarios:` + scenarioHelp.String(),
 	}
 	values, format := addBenchFlags(command.Flags()), addFormatFlag(command)
 	command.MarkFlagsMutuallyExclusive("profile", "scale")
-	for _, name := range []string{"controllers", "non-voters", "fleets", "round-trip", "sync-delay", "controller-flag", "keep-directory", "underlay", "packet-loss", "packet-rate", "binary"} {
+	for _, name := range []string{"controllers", "non-voters", "fleets", "round-trip", "sync-delay", "controller-flag", "keep-directory", "underlay", "packet-loss", "packet-rate", "link-rate", "binary"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -103,6 +103,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.IntVar(&f.ClientCount, "clients", 0, "number of API clients that share the load (default: one per 2,000 changes/s)")
 	flags.DurationVar(&f.Duration, "duration", 0, "least duration of the load (default: the scenario's)")
 	flags.IntVar(&f.FaultCount, "fault-count", 1, "repetitions of the scenario's fault")
+	flags.DurationVar(&f.Outage, "outage", 0, "length of the fault of agent-partition (default 20s) or site-loss (default 10s)")
 	flags.BoolVar(&f.Fairness, "fairness", false, "add a 10,000-port tenant, and a 10,000-operation transaction every 5 s")
 	flags.StringVar((*string)(&f.BulkLoad), "bulk-load", "", "`part` of --fairness to add: tenant, transaction, both, flood, large-flood, list or backup (default both)")
 	flags.StringVar(&f.workloadDirectory, "workload-directory", "", "replay the JSON Lines files in `directory` instead of a profile and a scenario")
@@ -119,6 +120,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.BoolVar(&f.usesUnderlay, "underlay", false, "give each controller a network namespace, and count packets by cause; needs root")
 	flags.Float64Var(&f.conditions.LossPercent, "packet-loss", 0, "`percent` of all packets to drop; implies --underlay")
 	flags.IntVar(&f.conditions.PacketRate, "packet-rate", 0, "packets per second that each controller can send; implies --underlay")
+	flags.Float64Var(&f.conditions.LinkMbit, "link-rate", 0, "`Mbit/s` that each controller can send, through one FIFO queue; implies --underlay")
 	flags.StringVar(&f.Local.Binary, "binary", "", "`path` of another holdfast build for the controllers and the fleets")
 	flags.StringArrayVar(&f.Local.ControllerArguments, "controller-flag", nil, "`flag` for every controller, as --name=value; repeatable")
 	addAgentTuningFlags(flags, &f.AgentTuning)
@@ -178,6 +180,9 @@ func (f *benchFlags) resolveOptions(flags *pflag.FlagSet) (err error) {
 func (f *benchFlags) resolveUnderlay() error {
 	if loss := f.conditions.LossPercent; !(loss >= 0 && loss < 100) || f.conditions.PacketRate < 0 {
 		return fmt.Errorf("--packet-loss (%v) must be at least 0 and below 100, and --packet-rate (%d) must not be negative", loss, f.conditions.PacketRate)
+	}
+	if rate := f.conditions.LinkMbit; rate != 0 && !(rate >= 1 && rate <= 100_000) {
+		return fmt.Errorf("--link-rate (%v) must be from 1 to 100000 Mbit/s", rate)
 	}
 	isRequired := f.usesUnderlay || f.conditions != underlay.Conditions{} || f.Scenario.NeedsUnderlay
 	if f.Topology != nil || !isRequired && !f.Scenario.PrefersUnderlay {

@@ -34,6 +34,7 @@ const (
 	RestartAgent    Action = "restart_agent"
 	PartitionAgents Action = "partition_agents"
 	RestrictAgents  Action = "restrict_agents" // The agents reach only some controllers.
+	ColdStart       Action = "cold_start"      // The agents have never run, and start at the end.
 )
 
 // The actions of faults that were detected, not injected.
@@ -49,7 +50,7 @@ func (a Action) NeedsProxies() bool {
 
 // TargetsAgents reports whether the action applies to agents and not to a controller.
 func (a Action) TargetsAgents() bool {
-	return a == RestartAgent || a == PartitionAgents || a == RestrictAgents
+	return a == RestartAgent || a == PartitionAgents || a == RestrictAgents || a == ColdStart
 }
 
 // IsCrash reports whether the action ends the process, so that connections to it are refused.

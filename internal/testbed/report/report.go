@@ -64,6 +64,10 @@ type Report struct {
 	FalseElections  int     `json:"false_elections"`
 	FalseFailovers  int     `json:"false_failovers"`
 	NoMajorityMs    float64 `json:"no_majority_ms"`
+	// ConvergenceMs is the highest of the faults'.
+	ConvergenceMs float64 `json:"convergence_ms"`
+	// LongestCommitGapMs is the longest time during the load in which no change was acknowledged.
+	LongestCommitGapMs float64 `json:"longest_commit_gap_ms"`
 	// StallMs describes the stalls that the soak scenario injected.
 	StallMs Distribution `json:"stall_ms,omitzero"`
 
@@ -134,18 +138,28 @@ type Fault struct {
 	// CatchUpMs runs from a controller's return until it is current, and RebalanceMs until its last agent is back.
 	CatchUpMs   float64 `json:"catch_up_ms"`
 	RebalanceMs float64 `json:"rebalance_ms"`
+
+	// ConvergenceMs runs from the fault's end until every switch is within 1 s of the intent, and
+	// stays there. Unless ConvergedUnderLoad, the load ended first, so it is a lower bound.
+	ConvergenceMs      float64 `json:"convergence_ms"`
+	ConvergedUnderLoad bool    `json:"converged_under_load"`
+	// These two cover that time, and at least 1 s.
+	ConvergenceAcknowledgementMs Distribution `json:"convergence_acknowledgement_ms"`
+	ConvergenceElections         int          `json:"convergence_elections"`
 }
 
 // FaultSummary gives each per-fault figure's median and worst over the faults.
 type FaultSummary struct {
-	Count                 int    `json:"count"`
-	FaultP99Ms            Spread `json:"fault_p99_ms"`
-	SettledP99Ms          Spread `json:"settled_p99_ms"`
-	WorstChangeMs         Spread `json:"worst_change_ms"`
-	RecoveryP99Ms         Spread `json:"recovery_p99_ms"`
-	ResyncMs              Spread `json:"resync_ms"`
-	SnapshotBytesPerAgent Spread `json:"snapshot_bytes_per_agent"`
-	CatchUpMs             Spread `json:"catch_up_ms"`
+	Count                           int    `json:"count"`
+	FaultP99Ms                      Spread `json:"fault_p99_ms"`
+	SettledP99Ms                    Spread `json:"settled_p99_ms"`
+	WorstChangeMs                   Spread `json:"worst_change_ms"`
+	RecoveryP99Ms                   Spread `json:"recovery_p99_ms"`
+	ResyncMs                        Spread `json:"resync_ms"`
+	SnapshotBytesPerAgent           Spread `json:"snapshot_bytes_per_agent"`
+	CatchUpMs                       Spread `json:"catch_up_ms"`
+	ConvergenceMs                   Spread `json:"convergence_ms"`
+	ConvergenceAcknowledgementP99Ms Spread `json:"convergence_acknowledgement_p99_ms"`
 }
 
 // Spread is the median and the highest of some values.

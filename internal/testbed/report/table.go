@@ -45,6 +45,14 @@ func (r *Report) WriteTable(output io.Writer) error {
 		printCounts("  causes", r.PacketsPerSecondByCause)
 	}
 	printLine("Snapshots\t%d entries, %d bytes", r.SnapshotEntries, r.SnapshotBytes)
+	for _, f := range r.Faults {
+		if f.ConvergenceMs > 0 {
+			printLine("Convergence\t%s", f.formatConvergence())
+		}
+	}
+	if r.LongestCommitGapMs > 0 {
+		printLine("Without a commit\t%.0f ms at most", r.LongestCommitGapMs)
+	}
 	if r.StallMs.Count > 0 {
 		printLine("Stalls\t%d, the longest %.0f ms", r.StallMs.Count, r.StallMs.Max)
 	}
@@ -105,4 +113,13 @@ func (f Fault) formatLabel() string {
 		label += " (leader)"
 	}
 	return label
+}
+
+func (f Fault) formatConvergence() string {
+	text := fmt.Sprintf("%.0f ms after %s; meanwhile %d elections, acknowledgement p99 %.0f ms",
+		f.ConvergenceMs, f.formatLabel(), f.ConvergenceElections, f.ConvergenceAcknowledgementMs.P99)
+	if !f.ConvergedUnderLoad {
+		return "NOT UNDER LOAD: " + text
+	}
+	return text
 }

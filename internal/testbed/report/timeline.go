@@ -43,11 +43,12 @@ type Timeline struct {
 // Change is one latency sample.
 type Change struct {
 	Scheduled time.Time
-	Latency   time.Duration
-	FanOut    int
+	// Latency ends at the last switch, and Acknowledgement when the call returned.
+	Latency, Acknowledgement time.Duration
+	FanOut                   int
 }
 
-// Snapshot is a verified snapshot of an agent that had had a master before.
+// Snapshot is a verified snapshot of one agent. PreviousMaster is empty for a switch's first.
 type Snapshot struct {
 	Hypervisor             string
 	SweptAt                time.Time
@@ -58,7 +59,9 @@ type Snapshot struct {
 	EntryCount, ByteCount uint64
 }
 
-func (s Snapshot) isMove() bool { return s.PreviousMaster != s.Master }
+func (s Snapshot) isFirst() bool { return s.PreviousMaster == "" }
+
+func (s Snapshot) isMove() bool { return !s.isFirst() && s.PreviousMaster != s.Master }
 
 // AddTimeline sets the latency and failover figures.
 func (r *Report) AddTimeline(t *Timeline) {
@@ -66,10 +69,9 @@ func (r *Report) AddTimeline(t *Timeline) {
 	r.Faults = []Fault{}
 	for _, events := range groupEvents(t.Events) {
 		faultWindows = append(faultWindows, getFaultWindow(events[0]))
-		for _, event := range events {
-			recoveryWindows = append(recoveryWindows, t.getRecoveryWindow(event))
-		}
-		described := t.describeFault(events)
+		described, windows := t.describeFault(events)
+		recoveryWindows = append(recoveryWindows, windows...)
+		r.ConvergenceMs = max(r.ConvergenceMs, described.ConvergenceMs)
 		r.Faults = append(r.Faults, described)
 		r.ResyncMsMax = max(r.ResyncMsMax, described.ResyncMs)
 	}
@@ -78,14 +80,16 @@ func (r *Report) AddTimeline(t *Timeline) {
 	r.WideLatencyMs = splitWindows(t.Changes, faultWindows, recoveryWindows, wideFanOut)
 	r.LatencySeries = t.buildSeries()
 	r.FaultSummary = FaultSummary{
-		Count:                 len(r.Faults),
-		FaultP99Ms:            newSpread(r.Faults, func(f Fault) float64 { return f.LatencyMs.P99 }),
-		SettledP99Ms:          newSpread(r.Faults, func(f Fault) float64 { return f.SettledLatencyMs.P99 }),
-		WorstChangeMs:         newSpread(r.Faults, func(f Fault) float64 { return f.WorstChangeMs }),
-		RecoveryP99Ms:         newSpread(r.Faults, func(f Fault) float64 { return f.RecoveryLatencyMs.P99 }),
-		ResyncMs:              newSpread(r.Faults, func(f Fault) float64 { return f.ResyncMs }),
-		SnapshotBytesPerAgent: newSpread(r.Faults, func(f Fault) float64 { return f.SnapshotBytesPerAgent }),
-		CatchUpMs:             newSpread(r.Faults, func(f Fault) float64 { return f.CatchUpMs }),
+		Count:                           len(r.Faults),
+		FaultP99Ms:                      newSpread(r.Faults, func(f Fault) float64 { return f.LatencyMs.P99 }),
+		SettledP99Ms:                    newSpread(r.Faults, func(f Fault) float64 { return f.SettledLatencyMs.P99 }),
+		WorstChangeMs:                   newSpread(r.Faults, func(f Fault) float64 { return f.WorstChangeMs }),
+		RecoveryP99Ms:                   newSpread(r.Faults, func(f Fault) float64 { return f.RecoveryLatencyMs.P99 }),
+		ResyncMs:                        newSpread(r.Faults, func(f Fault) float64 { return f.ResyncMs }),
+		SnapshotBytesPerAgent:           newSpread(r.Faults, func(f Fault) float64 { return f.SnapshotBytesPerAgent }),
+		ConvergenceMs:                   newSpread(r.Faults, func(f Fault) float64 { return f.ConvergenceMs }),
+		ConvergenceAcknowledgementP99Ms: newSpread(r.Faults, func(f Fault) float64 { return f.ConvergenceAcknowledgementMs.P99 }),
+		CatchUpMs:                       newSpread(r.Faults, func(f Fault) float64 { return f.CatchUpMs }),
 	}
 	var stallDurations []time.Duration
 	for _, stall := range t.Stalls {
@@ -107,12 +111,16 @@ func groupEvents(events []fault.Event) (groups [][]fault.Event) {
 	return groups
 }
 
+// getFaultWindow covers all of a fault of agents, whose changes wait for its end.
 func getFaultWindow(event fault.Event) fault.Interval {
+	if event.Controller == "" && event.End.Sub(event.Start) > faultWindow {
+		return fault.Interval{Start: event.Start, End: event.End}
+	}
 	return fault.Interval{Start: event.Start, End: event.Start.Add(faultWindow)}
 }
 
 func (t *Timeline) getRecoveryWindow(event fault.Event) fault.Interval {
-	return fault.Interval{Start: event.End, End: event.End.Add(max(minRecoveryWindow, t.measureRebalancing(event)))}
+	return fault.Interval{Start: event.End, End: event.End.Add(max(minRecoveryWindow, t.measureRebalancing(event), t.measureConvergence(event.End)))}
 }
 
 // selectSnapshots returns each agent's first snapshot that satisfies accept,
@@ -163,14 +171,15 @@ func (t *Timeline) selectDepartures(event fault.Event) []Snapshot {
 	})
 }
 
-func (t *Timeline) describeFault(events []fault.Event) Fault {
+func (t *Timeline) describeFault(events []fault.Event) (described Fault, recoveryWindows []fault.Interval) {
 	first := events[0]
-	described := Fault{Action: first.Action, AtMs: ToMilliseconds(first.Start.Sub(t.Load.Start))}
-	var recoveryWindows []fault.Interval
+	described = Fault{Action: first.Action, AtMs: ToMilliseconds(first.Start.Sub(t.Load.Start))}
+	end := slices.MaxFunc(events, func(a, b fault.Event) int { return a.End.Compare(b.End) }).End
+	described.EndMs = ToMilliseconds(end.Sub(t.Load.Start))
+	t.describeConvergence(&described, end)
 	var snapshotCount, byteCount uint64
 	for _, event := range events {
 		recoveryWindows = append(recoveryWindows, t.getRecoveryWindow(event))
-		described.EndMs = max(described.EndMs, ToMilliseconds(event.End.Sub(t.Load.Start)))
 		if event.Controller == "" {
 			described.Targets = append(described.Targets, fmt.Sprintf("%d agents", len(event.Hypervisors)))
 			continue
@@ -201,7 +210,7 @@ func (t *Timeline) describeFault(events []fault.Event) Fault {
 		return c.Scheduled.Add(c.Latency).After(first.Start) &&
 			slices.ContainsFunc(recoveryWindows, func(recovery fault.Interval) bool { return c.Scheduled.Before(recovery.End) })
 	}).Max
-	return described
+	return described, recoveryWindows
 }
 
 func isInAny(intervals []fault.Interval, instant time.Time) bool {
@@ -264,7 +273,7 @@ func (r *Report) countFailovers(t *Timeline) {
 	if len(t.Events) > 0 {
 		since = getEffectPeriod(t.Events[0]).Start
 	}
-	moved := make(map[string]bool)
+	moved, lastSweeps := make(map[string]bool), make(map[string]time.Time)
 	r.MoveReasons, r.FalseFailoverReasons = map[string]int{}, map[string]int{}
 	for _, snapshot := range t.Snapshots {
 		if snapshot.SweptAt.After(since) {
@@ -274,12 +283,14 @@ func (r *Report) countFailovers(t *Timeline) {
 				moved[snapshot.Hypervisor] = true
 			}
 		}
-		if !snapshot.SweptAt.After(t.Load.Start) {
+		previousSweep := lastSweeps[snapshot.Hypervisor]
+		lastSweeps[snapshot.Hypervisor] = snapshot.SweptAt
+		if !snapshot.SweptAt.After(t.Load.Start) || snapshot.isFirst() {
 			continue
 		}
 		reason := cmp.Or(snapshot.Reason, "unknown")
 		r.MoveReasons[reason]++
-		if !isInAny(unsettled, snapshot.SweptAt) && t.isFalseFailover(snapshot) {
+		if !isInAny(unsettled, snapshot.SweptAt) && t.isFalseFailover(snapshot, previousSweep) {
 			r.FalseFailovers++
 			r.FalseFailoverReasons[reason]++
 		}
@@ -300,12 +311,14 @@ func (r *Report) countFailovers(t *Timeline) {
 
 // isFalseFailover reports whether a healthy agent gave up a healthy master,
 // other than to rebalance. Leaving and returning to the same master counts too.
-func (t *Timeline) isFalseFailover(snapshot Snapshot) bool {
+// A fault of the agent also explains the first sweep after its start, however long that took.
+func (t *Timeline) isFalseFailover(snapshot Snapshot, previousSweep time.Time) bool {
 	hasStalledMaster := t.hasStall(snapshot.SweptAt, func(stall fault.Event) bool {
 		return stall.Controller != "" && stall.Controller == snapshot.PreviousMaster
 	})
 	return !snapshot.Upgrade && !hasStalledMaster && !slices.ContainsFunc(t.Events, func(event fault.Event) bool {
-		return getEffectPeriod(event).Contains(snapshot.SweptAt) &&
+		isFirstAfter := event.Controller == "" && fault.Interval{Start: previousSweep, End: snapshot.SweptAt}.Contains(event.Start)
+		return (isFirstAfter || getEffectPeriod(event).Contains(snapshot.SweptAt)) &&
 			(event.Controller == snapshot.PreviousMaster || slices.Contains(event.Hypervisors, snapshot.Hypervisor))
 	})
 }

@@ -104,7 +104,8 @@ func (r *run) driveLoad(ctx context.Context) error {
 	if r.report.DriverStallMs = report.ToMilliseconds(longestStall); longestStall > stallWarningLimit {
 		r.addWarning(fmt.Sprintf("the driver itself did not run for %v: the machine is overloaded, and the latencies include that", longestStall.Round(time.Millisecond)))
 	}
-	if r.cluster == nil {
+	// Overload looks like a fault to the polls, and must not excuse the recovery from an injected one.
+	if r.cluster == nil && !r.Scenario.PartitionsAllAgents && !r.Scenario.StartsAgents {
 		if err := r.addExternalEvents(); err != nil {
 			return err
 		}
@@ -143,8 +144,8 @@ func (r *run) addExternalEvents() error {
 func (r *run) runScenario(ctx context.Context) {
 	environment := &scenario.Environment{
 		Topology: r.topology, Cluster: r.cluster, Fleets: r.fleetProcesses,
-		Injector: fault.NewInjector(r.cluster, r.monitor, r.fleets, r.Seed, r.Logger), Agents: r.fleets,
-		Hypervisors: r.hypervisors, Placement: r.buildPlacement(), WaitForBalance: r.waitForBalance,
+		Injector: fault.NewInjector(r.cluster, r.monitor, r, r.Seed, r.Logger), Agents: r.fleets,
+		Hypervisors: r.hypervisors, Placement: r.buildPlacement(), WaitForBalance: r.waitForBalance, WaitForConvergence: r.waitForConvergence,
 		Random: rand.New(rand.NewPCG(r.Seed, 1)),
 		Start:  r.loadInterval.Start, Duration: r.Duration, FaultCount: r.FaultCount,
 	}

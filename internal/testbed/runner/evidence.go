@@ -146,11 +146,12 @@ func (r *run) measureLatencies(deliveries []checker.Delivery) {
 	format := func(d report.Distribution) string { return fmt.Sprintf("%g/%g/%g", d.P50, d.P99, d.Max) }
 	r.Logger.Info("latency in ms as p50/p99/max; the check continues",
 		"steady", format(result.LatencyMs.Steady), "fault", format(result.LatencyMs.Fault), "recovery", format(result.LatencyMs.Recovery),
-		"acknowledgement", format(result.AcknowledgementMs), "false_failovers", result.FalseFailovers)
+		"acknowledgement", format(result.AcknowledgementMs), "convergence", result.ConvergenceMs, "false_failovers", result.FalseFailovers)
 }
 
 // measureChanges sets the report's figures of the calls, and returns the latency samples.
 func (r *run) measureChanges(deliveries []checker.Delivery) (changes []report.Change) {
+	var commitTimes []time.Time
 	var sendDelays, acknowledgements, bulkLatencies []time.Duration
 	start := r.toRecordTime(r.loadInterval.Start)
 	lastReturn, now := start, history.Now()
@@ -160,6 +161,7 @@ func (r *run) measureChanges(deliveries []checker.Delivery) (changes []report.Ch
 		if call.Outcome == history.Acknowledged {
 			acknowledgements = append(acknowledgements, call.Returned.Sub(call.Scheduled))
 			lastReturn = max(lastReturn, call.Returned)
+			commitTimes = append(commitTimes, r.fromRecordTime(call.Returned))
 		}
 		finished := delivery.Arrived
 		switch {
@@ -174,11 +176,16 @@ func (r *run) measureChanges(deliveries []checker.Delivery) (changes []report.Ch
 		if r.workload.Changes[index].Bulk {
 			bulkLatencies = append(bulkLatencies, latency)
 		} else {
-			changes = append(changes, report.Change{Scheduled: r.fromRecordTime(call.Scheduled), Latency: latency, FanOut: delivery.FanOut})
+			changes = append(changes, report.Change{Scheduled: r.fromRecordTime(call.Scheduled), Latency: latency, Acknowledgement: call.Returned.Sub(call.Scheduled), FanOut: delivery.FanOut})
 		}
 	}
 	result := &r.report
 	result.SendDelayMs, result.AcknowledgementMs = report.NewDistribution(sendDelays), report.NewDistribution(acknowledgements)
+	if len(sendDelays) > 0 {
+		result.LongestCommitGapMs = report.ToMilliseconds(report.FindLongestGap(commitTimes, fault.Interval{
+			Start: r.loadInterval.Start, End: r.fromRecordTime(r.evidence.Calls[len(r.evidence.Calls)-1].Scheduled),
+		}))
+	}
 	result.BulkLatencyMs = report.NewDistribution(bulkLatencies)
 	result.DurationMs = report.ToMilliseconds(r.loadInterval.End.Sub(r.loadInterval.Start))
 	if result.ChangesAcknowledged = len(acknowledgements); result.ChangesAcknowledged > 0 {
@@ -197,13 +204,12 @@ func (r *run) measureOpenVSwitchChanges(deliveries []checker.Delivery) (changes 
 	return changes
 }
 
-// measureSnapshots sets the cold start time from each switch's first snapshot, and returns the others.
+// measureSnapshots also sets the cold start time, from each switch's first snapshot.
 func (r *run) measureSnapshots() (snapshots []report.Snapshot) {
 	for _, snapshot := range r.snapshots {
 		sweptAt := r.fromRecordTime(snapshot.SweptAt)
 		if snapshot.PreviousMaster == "" {
 			r.report.ColdStartMs = max(r.report.ColdStartMs, report.ToMilliseconds(sweptAt.Sub(r.agentsStart)))
-			continue
 		}
 		preference := r.preferences[snapshot.Hypervisor]
 		snapshots = append(snapshots, report.Snapshot{

@@ -68,6 +68,7 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		if options.Underlay, err = underlay.Build(options.VoterCount+options.NonVoterCount, *r.Local.Underlay); err != nil {
 			return err
 		}
+		r.hosts = options.Underlay
 	} else if r.Scenario.PrefersUnderlay {
 		r.addWarning("the scenario leaves out the faults of links, which need root, iproute2 and nftables")
 	}

@@ -30,6 +30,8 @@ type Options struct {
 	ClientCount int
 	// Duration is the least duration of the load. Default: the scenario's.
 	Duration time.Duration
+	// Outage is the length of the fault, where the scenario has a default for it.
+	Outage time.Duration
 	// FaultCount is the number of repetitions of the scenario's fault. Default: 1.
 	FaultCount int
 	// Fairness and BulkLoad are those of workload.Options.
@@ -90,6 +92,12 @@ func (o *Options) applyDefaults() error {
 	setDefault(&o.AgentFraction, 1)
 	setDefault(&o.Local.VoterCount, 5)
 	setDefault(&o.Logger, slog.New(slog.DiscardHandler))
+	if o.Outage != 0 {
+		if o.Outage < 0 || o.Scenario.Outage == 0 {
+			return fmt.Errorf("an outage (%v) must be positive, and needs scenario agent-partition or site-loss, not %s", o.Outage, o.Scenario.Name)
+		}
+		o.Scenario.Outage = o.Outage
+	}
 	if o.Scenario.FullSnapshots {
 		o.AgentTuning.SnapshotEncoding = agent.SnapshotFull
 	}
@@ -108,6 +116,8 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("scenario %s needs at least %d voting controllers, not %d", o.Scenario.Name, o.Scenario.MinVoterCount, voterCount)
 	case o.Topology != nil && !o.Scenario.Remote:
 		return fmt.Errorf("scenario %s injects faults into controllers, which a run with a topology cannot do; use scenario external", o.Scenario.Name)
+	case o.Scenario.StartsAgents && o.FaultCount > 1:
+		return fmt.Errorf("scenario %s cannot be repeated %d times, because the switches are empty only once", o.Scenario.Name, o.FaultCount)
 	case o.Scenario.NeedsUnderlay && o.Local.Underlay == nil:
 		return fmt.Errorf("scenario %s needs an underlay", o.Scenario.Name)
 	case o.Topology != nil && len(o.Topology.Fleets) == 0:

@@ -17,6 +17,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
@@ -32,12 +33,14 @@ type run struct {
 	// cluster and fleetProcesses are nil with Options.Topology.
 	cluster        *cluster.Cluster
 	fleetProcesses []*process.Process
-	topology       *topology.Topology
-	httpClient     *http.Client
-	api            *client.Client
-	loadClients    clientPool
-	monitor        *monitor.Monitor
-	fleets         *benchfleet.Client
+	// hosts is nil without an underlay.
+	hosts       []*underlay.Host
+	topology    *topology.Topology
+	httpClient  *http.Client
+	api         *client.Client
+	loadClients clientPool
+	monitor     *monitor.Monitor
+	fleets      *benchfleet.Client
 
 	// origin and originRecord are one instant on the two time scales.
 	origin       time.Time
@@ -126,7 +129,7 @@ func (r *run) gatherEvidence(ctx context.Context) (err error) {
 		return err
 	}
 
-	for _, runPhase := range []func(context.Context) error{r.assignWeights, r.importIntent, r.startAgents, r.driveLoad, r.collectEvidence} {
+	for _, runPhase := range []func(context.Context) error{r.assignWeights, r.importIntent, r.prepareAgents, r.driveLoad, r.collectEvidence} {
 		if err := runPhase(ctx); err != nil {
 			return err
 		}

@@ -112,6 +112,10 @@ func TestScenarios(t *testing.T) {
 				if result.StallMs.Count == 0 {
 					t.Error("no process was stalled")
 				}
+			case "agent-partition", "cold-start":
+				if len(result.Faults) != 1 || result.ConvergenceMs == 0 || !result.Faults[0].ConvergedUnderLoad || result.SnapshotBytes == 0 {
+					t.Errorf("the faults are %+v, with %d snapshot bytes; expected one that converges under load, through snapshots", result.Faults, result.SnapshotBytes)
+				}
 			case "majority-loss", "majority-partition", "power-loss", "old-disk":
 				if result.NoMajorityMs == 0 || result.Coverage.RefusedWrites == 0 {
 					t.Errorf("no majority for %v ms and %d refused writes, expected both above 0", result.NoMajorityMs, result.Coverage.RefusedWrites)

@@ -17,7 +17,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/load"
 	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
-	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -140,48 +139,6 @@ func (r *run) importIntent(ctx context.Context) error {
 			}
 		}
 		return nil
-	})
-}
-
-// startAgents returns when the cold start is over and the cluster is at rest.
-func (r *run) listOpenVSwitchHypervisors() []string {
-	return r.hypervisors[:min(r.OpenVSwitchCount, len(r.hypervisors))]
-}
-
-func (r *run) startAgents(ctx context.Context) (err error) {
-	settings := benchfleet.Settings{Hypervisors: r.hypervisors, OpenVSwitch: r.listOpenVSwitchHypervisors(), Tuning: r.AgentTuning, Baseline: r.Baseline}
-	if r.Scenario.SelectPartitionable != nil {
-		settings.Partitionable = r.Scenario.SelectPartitionable(r.hypervisors)
-	}
-	if err := r.fleets.Configure(ctx, settings); err != nil {
-		return err
-	}
-	if r.clockOffsets, err = r.measureClockOffsets(ctx); err != nil {
-		return err
-	}
-	r.Logger.Info("starting the agents", "agents", len(r.hypervisors))
-	r.agentsStart = time.Now()
-	if err := r.fleets.StartAgents(ctx); err != nil {
-		return err
-	}
-	if err := r.waitForSwitches(ctx, setupTimeout, 1); err != nil {
-		return err
-	}
-	if err := r.waitForBalance(ctx); err != nil {
-		return err
-	}
-	// The agents open their standby connections within this time.
-	return wait.Sleep(ctx, 1500*time.Millisecond)
-}
-
-// waitForSwitches returns when every agent has a master and every switch has version.
-func (r *run) waitForSwitches(ctx context.Context, timeout time.Duration, version uint64) error {
-	return waitUntil(ctx, timeout, "the switches", func(ctx context.Context) error {
-		progress, err := r.fleets.GetProgress(ctx)
-		if err == nil && (progress.MasterlessCount > 0 || progress.MinVersion < version) {
-			return fmt.Errorf("%d agents have no master, and the lowest version is %d of %d", progress.MasterlessCount, progress.MinVersion, version)
-		}
-		return err
 	})
 }
 

@@ -61,6 +61,14 @@ var All = []Scenario{
 	newDegradation("flapping-follower", "a follower's link is down for 400 ms of each second", fault.FlapLink, fault.Follower),
 	newDegradation("partial-master", "half of the paths between a follower and the agents drop everything", fault.PartitionPaths, fault.Follower),
 	{
+		Name: "agent-partition", Description: "For 20 s, or --outage, no agent reaches any controller.",
+		Outage: 20 * time.Second, PartitionsAllAgents: true, Remote: true, runFault: runAgentPartition, faultDuration: ConvergenceTimeout,
+	},
+	{
+		Name: "cold-start", Description: "All agents start with empty switches while the load runs.",
+		StartsAgents: true, Remote: true, runScript: runColdStart, faultDuration: leadIn + ConvergenceTimeout + recoveryAllowance,
+	},
+	{
 		Name: "chaos", Description: "Every fault action once, in a seeded order, overlapping.",
 		MinVoterCount: 5, NeedsProxies: true, PrefersUnderlay: true, NeedsSyncDelay: true,
 		NeedsOldDisks: true, LosesUnsyncedWrites: true, SelectPartitionable: selectChaosHypervisors,
@@ -76,8 +84,8 @@ var All = []Scenario{
 		MinVoterCount: 3, NeedsOldDisks: true, runFault: runOldDisk, faultDuration: 10 * time.Second,
 	},
 	{
-		Name: "site-loss", Description: "40% of the controllers, the leader among them, are silent for 10 s and then reboot.",
-		MinVoterCount: 5, runFault: runSiteLoss, faultDuration: 2 * silenceDuration,
+		Name: "site-loss", Description: "40% of the controllers, the leader among them, are silent for 10 s, or --outage, and then reboot.",
+		MinVoterCount: 5, Outage: silenceDuration, runFault: runSiteLoss, faultDuration: ConvergenceTimeout,
 	},
 	{
 		Name: "external", Description: "With --topology: detect the faults that you inject.",
@@ -247,7 +255,27 @@ func runSiteLoss(ctx context.Context, e *Environment) error {
 		return err
 	}
 	nonVoters := e.Cluster.Controllers[voterCount:]
-	return e.injectTogether(ctx, fault.PowerOff, slices.Concat(victims, nonVoters[:(len(nonVoters)*2+2)/5]), silenceDuration, 0)
+	if err := e.injectTogether(ctx, fault.PowerOff, slices.Concat(victims, nonVoters[:(len(nonVoters)*2+2)/5]), e.Outage, 0); err != nil {
+		return err
+	}
+	return e.WaitForConvergence(ctx)
+}
+
+func runAgentPartition(ctx context.Context, e *Environment) error {
+	if err := e.Injector.InjectAgents(ctx, fault.PartitionAgents, e.Hypervisors, nil, e.Outage); err != nil {
+		return err
+	}
+	return e.WaitForConvergence(ctx)
+}
+
+func runColdStart(ctx context.Context, e *Environment) error {
+	if err := e.Injector.InjectAgents(ctx, fault.ColdStart, e.Hypervisors, nil, leadIn); err != nil {
+		return err
+	}
+	if err := e.WaitForConvergence(ctx); err != nil {
+		return err
+	}
+	return e.waitForRecovery(ctx)
 }
 
 // runRollingRestart proceeds as an operator would: to the next controller once the last has its agents back.

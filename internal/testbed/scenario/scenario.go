@@ -23,6 +23,8 @@ const (
 	RecoveryWindow = 5 * time.Second
 	// recoveryAllowance is a generous estimate of a controller's start, its hold-down time and the rebalancing.
 	recoveryAllowance = 25 * time.Second
+	// ConvergenceTimeout is how long the load goes on after an outage of all agents, if the switches stay behind.
+	ConvergenceTimeout = 65 * time.Second
 )
 
 // Scenario is a script of faults, and what it needs from the run.
@@ -32,6 +34,12 @@ type Scenario struct {
 	DefaultDuration time.Duration
 	// MinVoterCount is the least number of voters for which the script makes sense.
 	MinVoterCount int
+	// Outage is the length of the fault, in the scenarios that let the user change it. It is 0 in the others.
+	Outage time.Duration
+	// StartsAgents says that the agents first start during the load.
+	StartsAgents bool
+	// PartitionsAllAgents drops real packets if the run has an underlay. Otherwise every agent gets a relay.
+	PartitionsAllAgents bool
 	// Idle runs without load.
 	Idle bool
 	// FullSnapshots streams every entry of every snapshot.
@@ -53,7 +61,7 @@ type Scenario struct {
 	// once, in about faultDuration, and returns when all controllers are back.
 	runFault      func(context.Context, *Environment) error
 	faultDuration time.Duration
-	// runScript starts with the load.
+	// runScript starts with the load, and takes up to faultDuration or the duration of the run.
 	runScript func(context.Context, *Environment) error
 }
 
@@ -71,13 +79,17 @@ type Environment struct {
 	Placement map[string][]string
 	// WaitForBalance returns when every agent is on its first choice.
 	WaitForBalance func(context.Context) error
-	Random         *rand.Rand
+	// WaitForConvergence returns when every switch keeps up with the load, or after ConvergenceTimeout.
+	WaitForConvergence func(context.Context) error
+	Random             *rand.Rand
 
 	// Start is the start of the load, which lasts at least Duration.
 	Start    time.Time
 	Duration time.Duration
 	// FaultCount is the number of repetitions of the fault.
 	FaultCount int
+	// Outage is that of the Scenario.
+	Outage time.Duration
 
 	// Stalls receives each stall of the soak scenario. That of a fleet has no Controller.
 	Stalls []fault.Event
@@ -99,13 +111,14 @@ func Find(name string) (Scenario, error) {
 // EstimateMaxDuration returns how much load to prepare. Run normally returns much earlier.
 func (s Scenario) EstimateMaxDuration(duration time.Duration, faultCount int) time.Duration {
 	if s.runFault == nil {
-		return duration
+		return max(duration, s.faultDuration)
 	}
-	return max(duration, leadIn+recoveryAllowance+time.Duration(faultCount)*(s.faultDuration+recoveryAllowance*3/4))
+	return max(duration, leadIn+recoveryAllowance+time.Duration(faultCount)*(s.Outage+s.faultDuration+recoveryAllowance*3/4))
 }
 
 // Run runs the scenario beside the load, and returns when the load may stop.
 func (s Scenario) Run(ctx context.Context, environment *Environment) error {
+	environment.Outage = s.Outage
 	run := s.runScript
 	if run == nil {
 		run = s.repeatFault

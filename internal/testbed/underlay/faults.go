@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/netns"
@@ -54,6 +55,21 @@ func (h *Host) DropAll() (undo func() error, err error) { return h.dropPackets("
 func (h *Host) DropHalfOfAgents() (undo func() error, err error) {
 	return h.dropPackets(
 		fmt.Sprintf("th sport %d th dport & 2 == 2 drop", agentPort), fmt.Sprintf("th dport %d th sport & 2 == 2 drop", agentPort))
+}
+
+// PartitionAgents drops every packet between hosts and the agents, with no ICMP error.
+func PartitionAgents(hosts []*Host) (undo func() error, err error) {
+	const table = "agents"
+	runEverywhere := func(hostScript, routerScript string) error {
+		var group errgroup.Group
+		for _, host := range hosts {
+			group.Go(func() error { return runNFT(host.Namespace, hostScript) })
+		}
+		group.Go(func() error { return runNFT(nil, routerScript) })
+		return group.Wait()
+	}
+	undo = func() error { return runEverywhere("delete table ip "+table, "delete table ip "+table) }
+	return undo, runEverywhere(formatTable(table, fmt.Sprintf("th dport %d drop", agentPort)), formatTable(table, fmt.Sprintf("th sport %d drop", agentPort)))
 }
 
 // DelaySent delays every packet that the host sends. Not every kernel has netem, so

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +31,11 @@ const (
 	isolatedVariable = "HOLDFAST_BENCH_ISOLATED"
 	// queueLength is the number of packets that wait for a link with a packet rate.
 	queueLength = 500
-	frameSize   = 1514
+	// A link with a bit rate queues for queueDuration, and at least minQueueLength packets.
+	// Linux's default queue of 1,000 packets holds 30 ms at 400 Mbit/s.
+	queueDuration  = 50 * time.Millisecond
+	minQueueLength = 32
+	frameSize      = 1514
 )
 
 // CheckAvailable returns why this process cannot build an underlay, or nil.
@@ -69,6 +74,8 @@ type Conditions struct {
 	LossPercent float64
 	// PacketRate, unless 0, is the number of packets per second that each controller can send.
 	PacketRate int
+	// LinkMbit, unless 0, is the number of megabits per second that each controller can send.
+	LinkMbit float64
 }
 
 // Host is the network stack of one controller.
@@ -108,7 +115,7 @@ func Build(hostCount int, conditions Conditions) (hosts []*Host, err error) {
 		host := &Host{Address: address.String(), link: fmt.Sprintf("host%d", index)}
 		if host.Namespace, err = netns.New(); err == nil {
 			// The router has already had its chance to drop what another host sent.
-			err = errors.Join(host.connect(), host.limitPacketRate(conditions.PacketRate),
+			err = errors.Join(host.connect(), host.limitRates(conditions),
 				runNFT(host.Namespace, formatTable("loss", "ip saddr "+RouterAddress+" "+lossRule)))
 		}
 		hosts = append(hosts, host)
@@ -124,15 +131,26 @@ func (h *Host) connect() error {
 		"link set lo up\nlink set eth0 up\naddress add %s/32 dev eth0\nroute add default via %s dev eth0 onlink metric 2", h.Address, RouterAddress))
 }
 
-// limitPacketRate makes every packet count as a full frame, which turns a limit on bytes into one on packets.
-func (h *Host) limitPacketRate(packetRate int) error {
-	if packetRate == 0 {
+// limitRates puts one FIFO queue in front of the host's link, with no priority for any traffic.
+func (h *Host) limitRates(conditions Conditions) error {
+	if conditions.PacketRate == 0 && conditions.LinkMbit == 0 {
 		return nil
 	}
-	burstLength := max(2, packetRate/2000)
-	_, err := runProgram(h.Namespace, fmt.Sprintf("qdisc add dev eth0 root stab mpu %[1]d tsize 2048 tbf rate %[2]dbps burst %[3]d limit %[4]d\n",
-		frameSize, packetRate*frameSize, burstLength*frameSize, queueLength*frameSize), "tc", "-batch", "-")
+	_, err := runProgram(h.Namespace, "qdisc add dev eth0 root "+conditions.formatQdisc()+"\n", "tc", "-batch", "-")
 	return err
+}
+
+// formatQdisc returns a token bucket filter. It limits packets by counting each as at least mpu bytes.
+func (c Conditions) formatQdisc() string {
+	byteRate, queueBytes := c.PacketRate*frameSize, queueLength*frameSize
+	if linkByteRate := int(c.LinkMbit * 1e6 / 8); linkByteRate > 0 && (byteRate == 0 || linkByteRate < byteRate) {
+		byteRate, queueBytes = linkByteRate, max(int(float64(linkByteRate)*queueDuration.Seconds()), minQueueLength*frameSize)
+	}
+	qdisc := fmt.Sprintf("tbf rate %dbps burst %d limit %d", byteRate, max(2*frameSize, byteRate/2000), queueBytes)
+	if c.PacketRate == 0 {
+		return qdisc
+	}
+	return fmt.Sprintf("stab mpu %d tsize 2048 %s", byteRate/c.PacketRate, qdisc)
 }
 
 func runIP(namespace *netns.Namespace, format string, arguments ...any) error {

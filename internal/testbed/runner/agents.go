@@ -1,0 +1,90 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/benchfleet"
+	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
+	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// catchUpTimeout is the time in which a switch that keeps up gets a version, also one that does not affect it.
+const catchUpTimeout = 2 * time.Second
+
+func (r *run) listOpenVSwitchHypervisors() []string {
+	return r.hypervisors[:min(r.OpenVSwitchCount, len(r.hypervisors))]
+}
+
+// prepareAgents returns when the cold start is over and the cluster is at rest, unless the scenario starts the agents.
+func (r *run) prepareAgents(ctx context.Context) (err error) {
+	settings := benchfleet.Settings{Hypervisors: r.hypervisors, OpenVSwitch: r.listOpenVSwitchHypervisors(), Tuning: r.AgentTuning, Baseline: r.Baseline}
+	if r.Scenario.PartitionsAllAgents && r.Local.Underlay == nil {
+		settings.Partitionable = r.hypervisors
+	} else if r.Scenario.SelectPartitionable != nil {
+		settings.Partitionable = r.Scenario.SelectPartitionable(r.hypervisors)
+	}
+	if err := r.fleets.Configure(ctx, settings); err != nil {
+		return err
+	}
+	if r.clockOffsets, err = r.measureClockOffsets(ctx); err != nil || r.Scenario.StartsAgents {
+		return err
+	}
+	if err := r.startAgents(ctx); err != nil {
+		return err
+	}
+	if err := r.waitForSwitches(ctx, setupTimeout, 1); err != nil {
+		return err
+	}
+	if err := r.waitForBalance(ctx); err != nil {
+		return err
+	}
+	// The agents open their standby connections within this time.
+	return wait.Sleep(ctx, 1500*time.Millisecond)
+}
+
+func (r *run) startAgents(ctx context.Context) error {
+	r.Logger.Info("starting the agents", "agents", len(r.hypervisors))
+	r.agentsStart = time.Now()
+	return r.fleets.StartAgents(ctx)
+}
+
+// InjectFault implements fault.Agents.
+func (r *run) InjectFault(ctx context.Context, action fault.Action, hypervisors, reachable []string) (undo func() error, err error) {
+	switch {
+	case action == fault.ColdStart:
+		return func() error { return r.startAgents(ctx) }, nil
+	case action == fault.PartitionAgents && len(hypervisors) == len(r.hypervisors) && r.hosts != nil:
+		return underlay.PartitionAgents(r.hosts)
+	}
+	return r.fleets.InjectFault(ctx, action, hypervisors, reachable)
+}
+
+// waitForSwitches returns when every agent has a master and every switch has version.
+func (r *run) waitForSwitches(ctx context.Context, timeout time.Duration, version uint64) error {
+	return waitUntil(ctx, timeout, "the switches", func(ctx context.Context) error {
+		progress, err := r.fleets.GetProgress(ctx)
+		if err == nil && (progress.MasterlessCount > 0 || progress.MinVersion < version) {
+			return fmt.Errorf("%d agents have no master, and the lowest version is %d of %d", progress.MasterlessCount, progress.MinVersion, version)
+		}
+		return err
+	})
+}
+
+// waitForConvergence only decides how long the load goes on. The report's
+// convergence comes from the evidence, and the checker judges late changes.
+func (r *run) waitForConvergence(ctx context.Context) (err error) {
+	for start := time.Now(); time.Since(start) < scenario.ConvergenceTimeout && ctx.Err() == nil; {
+		var version uint64
+		for _, sample := range r.monitor.GetSamples() {
+			version = max(version, sample.Status.GetAppliedIndex())
+		}
+		if err = r.waitForSwitches(ctx, catchUpTimeout, version); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("no convergence in %v: %w", scenario.ConvergenceTimeout, err)
+}
