@@ -235,7 +235,7 @@ func (c *call) recordResult(source *endpoint, result *attemptResult) (isDone boo
 		c.denialError = result.err
 	case outcomeOverloaded: // Every controller relays to the same leader, so the round ends.
 		c.failed = slices.Clone(c.client.pool.getEndpoints())
-		if delay := time.Duration(findRefusal(result.err).GetRetryAfterMs()) * time.Millisecond; delay > 0 {
+		if delay := time.Duration(holdfastv1.FindRefusal(result.err).GetRetryAfterMs()) * time.Millisecond; delay > 0 {
 			c.isThrottled, c.throttleBackoff = true, min(max(2*c.throttleBackoff, delay), maximumThrottleBackoff/2)
 		}
 	}

@@ -19,7 +19,6 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/client"
-	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -178,7 +177,7 @@ func (c *fakeController) runStreamedCall(ctx context.Context, call *holdfastv1.A
 	result := &holdfastv1.ApplyResult{CallId: call.CallId}
 	message := &holdfastv1.ApplyStreamResponse{Results: []*holdfastv1.ApplyResult{result}}
 	if response, err := c.Apply(ctx, connect.NewRequest(call.Request)); err != nil {
-		result.Error = &holdfastv1.ApplyError{Code: uint32(connect.CodeOf(err)), Message: err.Error(), Refused: apiserver.FindRefusal(err)}
+		result.Error = &holdfastv1.ApplyError{Code: uint32(connect.CodeOf(err)), Message: err.Error(), Refused: holdfastv1.FindRefusal(err)}
 	} else {
 		result.Version, message.LeaderAddress = response.Msg.Version, response.Header().Get("Holdfast-Leader")
 	}

@@ -61,6 +61,12 @@ func classifyAttempt(err error) attemptOutcome {
 	if !connect.IsWireError(err) || !errors.As(err, &wireError) {
 		return outcomeUnknown
 	}
+	// A refusal concerns one attempt, whatever its code.
+	if refused := holdfastv1.FindRefusal(err); refused.GetReason() == "overloaded" {
+		return outcomeOverloaded
+	} else if refused != nil {
+		return outcomeRefused
+	}
 	switch wireError.Code() {
 	case connect.CodeInvalidArgument, connect.CodeFailedPrecondition, connect.CodeResourceExhausted:
 		return outcomeFinal
@@ -68,25 +74,6 @@ func classifyAttempt(err error) attemptOutcome {
 		return outcomeDenied
 	case connect.CodeOutOfRange:
 		return outcomeExpired
-	case connect.CodeUnavailable:
-		if refused := findRefusal(err); refused.GetReason() == "overloaded" {
-			return outcomeOverloaded
-		} else if refused != nil {
-			return outcomeRefused
-		}
 	}
 	return outcomeUnknown
-}
-
-// findRefusal returns the Refused detail of err, or nil.
-func findRefusal(err error) *holdfastv1.Refused {
-	if failure, ok := errors.AsType[*connect.Error](err); ok {
-		for _, detail := range failure.Details() {
-			value, _ := detail.Value() // A detail that does not decode is not a refusal.
-			if refused, ok := value.(*holdfastv1.Refused); ok {
-				return refused
-			}
-		}
-	}
-	return nil
 }

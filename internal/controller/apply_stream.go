@@ -48,7 +48,7 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 			return nil
 		case err != nil && s.closed.Load():
 			return newError(connect.CodeUnavailable, "the controller is shutting down")
-		case apiserver.FindRefusal(err) != nil:
+		case holdfastv1.FindRefusal(err) != nil:
 			return newError(connect.CodeUnavailable, "the controller is overloaded: %v", err)
 		case err != nil:
 			return err
@@ -163,7 +163,7 @@ func (q *resultQueue) addResult(callID, version uint64, err error) {
 func newApplyError(err error) *holdfastv1.ApplyError {
 	failure, _ := errors.AsType[*connect.Error](err)
 	failure = cmp.Or(failure, connect.NewError(connect.CodeUnknown, err))
-	return &holdfastv1.ApplyError{Code: uint32(failure.Code()), Message: strings.ToValidUTF8(failure.Message(), "\uFFFD"), Refused: apiserver.FindRefusal(err)}
+	return &holdfastv1.ApplyError{Code: uint32(failure.Code()), Message: strings.ToValidUTF8(failure.Message(), "\uFFFD"), Refused: holdfastv1.FindRefusal(err)}
 }
 
 // close announces that reserveResults is not called again.

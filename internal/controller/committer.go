@@ -30,8 +30,8 @@ type commit struct {
 	finish func(version uint64, err error)
 	// charge is set for a transaction.
 	charge tenantCharge
-	// needsTrial makes startTransactions call startAfterTrial.
-	needsTrial bool
+	// needsPreflight makes startTransactions call startAfterPreflight.
+	needsPreflight bool
 	// blocker, unless it is nil, makes startTransactions call startAfterBlocker.
 	blocker <-chan struct{}
 

@@ -67,13 +67,14 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	if request.IssuedAt == nil {
 		request.IssuedAt = timestamppb.New(started)
 	}
-	command, operationCount, err := s.encodeTransaction(request)
+	command, proposal, err := s.encodeTransaction(request)
 	if err != nil {
 		return nil, err
 	}
-	charge.cost.OperationCount, charge.cost.ByteCount = operationCount, len(command)
+	charge.cost.OperationCount, charge.cost.ByteCount = proposal.OperationCount, len(command)
 	requestID, operations := request.RequestId, describeOperations(request.Operations)
-	return &commit{ctx: ctx, command: command, requestID: requestID, charge: charge, needsTrial: s.needsTrial(request), blocker: s.machine.findBlocker(request), finish: func(version uint64, err error) {
+	needsPreflight := proposal.ExceedsBudget || s.failsInlinePreflight(request)
+	return &commit{ctx: ctx, command: command, requestID: requestID, charge: charge, needsPreflight: needsPreflight, blocker: s.machine.findBlocker(request), finish: func(version uint64, err error) {
 		if _, isThrottled := errors.AsType[*throttleError](err); !isThrottled {
 			s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
 		}
@@ -84,21 +85,22 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	}}, nil
 }
 
-// encodeTransaction returns the command for request, unless request is invalid or too large in every state.
-func (s intentService) encodeTransaction(request *holdfastv1.ApplyRequest) (command []byte, operationCount int, err error) {
+// encodeTransaction returns the command for request, unless request is invalid in every state.
+// Its error is final without a record in the log, so it must not depend on settings or resources.
+func (s intentService) encodeTransaction(request *holdfastv1.ApplyRequest) (command []byte, proposal intent.Proposal, err error) {
 	command, err = intent.NewTransactionCommand(request).MarshalVT()
 	if err != nil {
-		return nil, 0, connect.NewError(connect.CodeInternal, err)
+		return nil, proposal, connect.NewError(connect.CodeInternal, err)
 	}
 	// The request is the command's only field.
 	if err := checkUnknownFields(command[len(command)-request.SizeVT():]); err != nil {
-		return nil, 0, err
+		return nil, proposal, err
 	}
-	operationCount, err = intent.CheckProposal(request, s.machine.settings.Load())
+	proposal, err = intent.CheckProposal(request, s.machine.settings.Load())
 	if err != nil {
-		return nil, 0, convertError(err)
+		return nil, proposal, convertError(err)
 	}
-	return command, operationCount, nil
+	return command, proposal, nil
 }
 
 // getLeaderHint returns the leader's API address if another controller leads.

@@ -39,7 +39,7 @@ type callLimits struct {
 	lookupGate, waitGate                *apiserver.Gate
 	verifyGate, listingGate, backupGate *apiserver.Gate
 	mediumCommandGate, largeCommandGate *apiserver.Gate
-	trialGate                           *apiserver.Gate
+	preflightGate                       *apiserver.Gate
 }
 
 func newCallLimits(maxConcurrentWrites int64) *callLimits {
@@ -65,7 +65,7 @@ func newCallLimits(maxConcurrentWrites int64) *callLimits {
 		backupGate:        apiserver.NewGate("backups", 2),
 		mediumCommandGate: apiserver.NewGate("transactions", logBacklogBytes),
 		largeCommandGate:  apiserver.NewGate("large transactions", logBacklogBytes),
-		trialGate:         apiserver.NewGate("large transactions", 1),
+		preflightGate:     apiserver.NewGate("large transactions", 1),
 	}
 }
 
@@ -76,8 +76,8 @@ func (c *controller) startTransactions(transactions ...*commit) {
 		switch size := len(transaction.command); {
 		case transaction.blocker != nil:
 			go c.startAfterBlocker(transaction)
-		case transaction.needsTrial:
-			go c.startAfterTrial(transaction)
+		case transaction.needsPreflight:
+			go c.startAfterPreflight(transaction)
 		case size > maxMediumCommandBytes:
 			go c.startThroughGate(transaction, c.limits.largeCommandGate)
 		case size > maxSmallCommandBytes:

@@ -53,18 +53,26 @@ func newBudgetError(budget *quotaDefinition, value, limit int) *Error {
 // a transaction whose operations may be admitted in several transactions.
 func IsBudgetError(err error) bool { return err != nil && strings.Contains(err.Error(), budgetAdvice) }
 
-// CheckProposal is CheckRequest together with the part of BudgetWork that needs no state.
-// operationCount is the number of typical operations that have as much work as request.
-func CheckProposal(request *holdfastv1.ApplyRequest, settings *Settings) (operationCount int, err error) {
+// Proposal describes a request that passes CheckRequest.
+type Proposal struct {
+	// OperationCount is the number of typical operations that have as much work as the request.
+	OperationCount int
+	// ExceedsBudget predicts a rejection, from the part of BudgetWork that needs no state.
+	// It is not an outcome: the settings may be outdated, and the request may have been applied under others.
+	ExceedsBudget bool
+}
+
+// CheckProposal is CheckRequest, and describes request under settings.
+func CheckProposal(request *holdfastv1.ApplyRequest, settings *Settings) (Proposal, error) {
 	var p parser
 	p.parseRequest(request, nil)
 	if p.err != nil {
-		return 0, p.err
+		return Proposal{}, p.err
 	}
-	if limit := settings.getLimit("", budgetWork); p.work > limit {
-		return 0, newBudgetError(budgetWork, p.work, limit)
+	if p.work > settings.getLimit("", budgetWork) {
+		return Proposal{OperationCount: len(request.Operations), ExceedsBudget: true}, nil // Its work will not be done.
 	}
-	return max(len(request.Operations), p.work/typicalPortWork), nil
+	return Proposal{OperationCount: max(len(request.Operations), p.work/typicalPortWork)}, nil
 }
 
 // enforcement is the state of the rules that FeatureVersion2 adds: budgets, quotas and usable addresses.
@@ -216,16 +224,16 @@ func (t *transaction) boundViewChanges() (bound int) {
 	return bound
 }
 
-// ErrTrialTooLarge means that a trial was abandoned, and says nothing about the request.
-var ErrTrialTooLarge = errors.New("the transaction exceeds the work limit of the trial")
+// ErrPreflightTooLarge means that a preflight check was abandoned, and says nothing about the request.
+var ErrPreflightTooLarge = errors.New("the transaction exceeds the work limit of the preflight check")
 
 // TryRequest executes request under the rules of FeatureVersion2 and reverts it.
-// It lets a cluster at FeatureVersion1 refuse a request before it is proposed.
+// It lets a controller commit a NewRejectionCommand instead of the request.
 // The error is an *Error, for which isViolation says that FeatureVersion1 has no such
-// rule, or ErrTrialTooLarge once the work exceeds maxWork.
+// rule, or ErrPreflightTooLarge once the work exceeds maxWork.
 func (s *State) TryRequest(request *holdfastv1.ApplyRequest, maxWork int) (isViolation bool, err error) {
 	if len(request.GetOperations()) > maxWork/resourceWork || request.SizeVT()/MaxNameLength > maxWork {
-		return false, ErrTrialTooLarge
+		return false, ErrPreflightTooLarge
 	}
 	t := &s.transaction
 	s.prepared.Prepare(NewTransactionCommand(request))
@@ -241,7 +249,7 @@ func (s *State) TryRequest(request *holdfastv1.ApplyRequest, maxWork int) (isVio
 	case failure == nil:
 		return false, nil
 	case t.work > maxWork:
-		return false, ErrTrialTooLarge
+		return false, ErrPreflightTooLarge
 	}
 	return t.hasViolation, failure
 }

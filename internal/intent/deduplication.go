@@ -81,11 +81,14 @@ type requestIdentity struct {
 	hasIssuedAt bool
 	issuedAt    int64
 	payloadHash uint64
+	// callerPayloadHash is payloadHash, or for a rejection marker that of the request that it rejects.
+	callerPayloadHash uint64
 }
 
 // newRequestIdentity takes the canonical form of the request's payload.
 func newRequestIdentity(id string, issuedAt *timestamppb.Timestamp, payload []byte) requestIdentity {
 	identity := requestIdentity{id: id, hasIssuedAt: issuedAt != nil, issuedAt: issuedAt.GetSeconds(), payloadHash: xxh3.Hash(payload)}
+	identity.callerPayloadHash = identity.payloadHash
 	if id != "" {
 		identity.digest = hashRequestID(id)
 	}
@@ -107,7 +110,7 @@ func (s *State) executeOnce(request requestIdentity, execute func() *Error) *Res
 		record.status = retention.classifyIssuedAt(record.issuedAt)
 	}
 	if key, recorded, found := s.findRequest(request.digest); found {
-		result := s.repeatOutcome(request.id, recorded, request.payloadHash)
+		result := s.repeatOutcome(request, recorded)
 		// If the client stamps each attempt anew, keep the record until this attempt is too old as well.
 		if record.hasIssuedAt && record.status == statusApplied && record.issuedAt > recorded.issuedAt {
 			recorded.hasIssuedAt, recorded.issuedAt = true, record.issuedAt
@@ -122,6 +125,9 @@ func (s *State) executeOnce(request requestIdentity, execute func() *Error) *Res
 	} else if result = s.newResult(execute()); result.Error != nil {
 		record.status = statusFailed
 		record.failure, _ = result.Error.MarshalVT() // It fails only for a buffer that is too small.
+		if marker, isMarker := findMarkerInFailure(result.Error); isMarker {
+			result.Error = marker.rejection
+		}
 	}
 	if request.id != "" {
 		record.version = result.Version
@@ -130,18 +136,26 @@ func (s *State) executeOnce(request requestIdentity, execute func() *Error) *Res
 	return result
 }
 
-// repeatOutcome returns the outcome in recorded for another attempt with requestID.
-func (s *State) repeatOutcome(requestID string, recorded requestRecord, payloadHash uint64) *Result {
-	if recorded.payloadHash != payloadHash {
-		return &Result{Error: newError(Code_INVALID_ARGUMENT, "request_id", requestID,
-			"was already used for a request with a different payload")}
-	}
+// repeatOutcome returns the outcome in recorded for request, which has the same request_id.
+func (s *State) repeatOutcome(request requestIdentity, recorded requestRecord) *Result {
 	result := &Result{Version: recorded.version, Duplicate: true}
-	if recorded.status == statusFailed {
+	isSameRequest := recorded.payloadHash == request.callerPayloadHash
+	switch recorded.status {
+	case statusApplied:
+	case statusFailed:
 		result.Error = &Error{}
 		_ = result.Error.UnmarshalVT(recorded.failure) // The bytes come from MarshalVT.
-	} else if recorded.status != statusApplied {
+		if marker, isMarker := findMarkerInFailure(result.Error); isMarker {
+			result.Error, isSameRequest = marker.rejection, marker.payloadHash == request.callerPayloadHash
+		}
+	default:
 		result.Error = s.current.retention.newIssuedAtError(recorded)
+		// The record may be that of a rejection marker, which was not executed and so has no failure to decode.
+		isSameRequest = isSameRequest || request.hasIssuedAt && request.issuedAt == recorded.issuedAt
+	}
+	if !isSameRequest {
+		return &Result{Error: newError(Code_INVALID_ARGUMENT, "request_id", request.id,
+			"was already used for a request with a different payload")}
 	}
 	return result
 }

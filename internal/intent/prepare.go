@@ -48,6 +48,9 @@ func (p *Prepared) Prepare(command *Command) {
 		return
 	}
 	p.identity = newRequestIdentity(request.RequestId, request.IssuedAt, p.parser.canonical.buffer)
+	if marker, isMarker := findMarkerInOperations(p.operations); isMarker {
+		p.identity.callerPayloadHash = marker.payloadHash
+	}
 	const typicalReferenceCount = 3
 	p.references = slices.Grow(p.references, typicalReferenceCount*len(p.operations))
 	for i := range p.operations {

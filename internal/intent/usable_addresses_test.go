@@ -44,9 +44,9 @@ func TestUnusableAddressesAreRejectedOnlyAsNewValues(t *testing.T) {
 			err := intenttest.Apply(current, request).Result.Error
 			require.NotNil(t, err)
 			require.ErrorContains(t, err, test.expected)
-			isViolation, trialError := released.TryRequest(request, math.MaxInt)
+			isViolation, preflightError := released.TryRequest(request, math.MaxInt)
 			require.True(t, isViolation)
-			require.EqualError(t, trialError, err.Error())
+			require.EqualError(t, preflightError, err.Error())
 
 			// What feature version 1 stored can be restored, written again and deleted.
 			applyValid(t, released, test.request)

@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -35,23 +34,10 @@ func GetOutcome(err error) string {
 	if err == nil {
 		return "ok"
 	}
-	if refused := FindRefusal(err); refused != nil {
+	if refused := holdfastv1.FindRefusal(err); refused != nil {
 		return refused.Reason
 	}
 	return connect.CodeOf(err).String()
-}
-
-// FindRefusal returns the Refused detail of err, or nil.
-func FindRefusal(err error) *holdfastv1.Refused {
-	if failure, ok := errors.AsType[*connect.Error](err); ok {
-		for _, detail := range failure.Details() {
-			value, _ := detail.Value() // A detail that does not decode is not a refusal.
-			if refused, ok := value.(*holdfastv1.Refused); ok {
-				return refused
-			}
-		}
-	}
-	return nil
 }
 
 func newOverloadRefusal(format string, arguments ...any) error {

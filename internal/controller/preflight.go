@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"errors"
+	"math"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// At feature version 1 the state machine must accept whatever the first release
+// accepts. A controller therefore executes each transaction in advance under the
+// budgets, quotas and address rules of version 2. At later versions it does so
+// only to keep a transaction that seems to exceed the work budget out of the log.
+// For one that breaks a rule, it commits the rejection instead.
+
+// maxInlinePreflightWork bounds a preflight check that blocks Apply, to about 0.1 ms. It
+// also bounds the growth that concurrent transactions can hide from each other's checks.
+const maxInlinePreflightWork = 512
+
+// tryInline is intent.State.TryRequest on the local replica, which may lag.
+func (m *stateMachine) tryInline(request *holdfastv1.ApplyRequest) (isViolation bool, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.TryRequest(request, maxInlinePreflightWork)
+}
+
+// failsInlinePreflight reports whether feature version 1 requires startAfterPreflight for request.
+func (c *controller) failsInlinePreflight(request *holdfastv1.ApplyRequest) bool {
+	if c.machine.settings.Load().FeatureVersion >= intent.FeatureVersion2 {
+		return false
+	}
+	_, err := c.machine.tryInline(request)
+	return err != nil
+}
+
+// startAfterPreflight starts transaction, or its rejection if it breaks a rule of feature version 2 in the current state.
+func (c *controller) startAfterPreflight(transaction *commit) {
+	isViolation, err := c.runPreflight(transaction)
+	rejection, isRejection := errors.AsType[*intent.Error](err)
+	switch {
+	case isViolation:
+		err = transaction.replaceWithRejection(rejection)
+	case isRejection: // The state machine records any other rejection itself.
+		err = nil
+	}
+	if err != nil {
+		transaction.finish(0, err)
+		return
+	}
+	transaction.needsPreflight = false
+	c.startTransactions(transaction)
+}
+
+// replaceWithRejection makes the commit record rejection for its request_id, unless that already has an outcome.
+func (c *commit) replaceWithRejection(rejection *intent.Error) error {
+	request, err := c.decodeRequest()
+	if err != nil {
+		return err
+	}
+	c.command, err = intent.NewRejectionCommand(request, rejection).MarshalVT()
+	return err
+}
+
+func (c *commit) decodeRequest() (*holdfastv1.ApplyRequest, error) {
+	var command intent.Command
+	if err := command.UnmarshalVT(c.command); err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err)
+	}
+	return command.GetTransaction(), nil
+}
+
+func (c *controller) runPreflight(transaction *commit) (isViolation bool, err error) {
+	if len(transaction.command) <= maxSmallCommandBytes {
+		isViolation, err = c.tryCurrent(transaction, c.machine.tryInline)
+		if !errors.Is(err, intent.ErrPreflightTooLarge) {
+			return isViolation, err
+		}
+	}
+	// The gate is held until the commit ends, so that the next check sees its effect.
+	leave, err := c.limits.preflightGate.Enter(transaction.ctx, 1)
+	if err != nil {
+		return false, err
+	}
+	finish := transaction.finish
+	transaction.finish = func(version uint64, err error) {
+		leave()
+		finish(version, err)
+	}
+	return c.tryCurrent(transaction, func(request *holdfastv1.ApplyRequest) (bool, error) {
+		snapshot, release := c.machine.shareSnapshot()
+		defer release()
+		return snapshot.Fork().TryRequest(request, math.MaxInt)
+	})
+}
+
+// tryCurrent calls try with the request of transaction, after waitForRead.
+func (c *controller) tryCurrent(transaction *commit, try func(*holdfastv1.ApplyRequest) (bool, error)) (isViolation bool, err error) {
+	if err := c.waitForRead(transaction.ctx); err != nil {
+		return false, err
+	}
+	request, err := transaction.decodeRequest()
+	if err != nil {
+		return false, err
+	}
+	return try(request)
+}
