@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/netns"
+	"github.com/nalora-cloud/holdfast/internal/netns"
 	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 )
 

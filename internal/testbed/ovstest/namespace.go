@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/netns"
+	"github.com/nalora-cloud/holdfast/internal/netns"
 )
 
 // Namespace is a network namespace that ends with its test.

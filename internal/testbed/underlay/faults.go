@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/netns"
+	"github.com/nalora-cloud/holdfast/internal/netns"
 )
 
 // formatTable returns a table with one rule for arriving packets. A packet must be

@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/netns"
+	"github.com/nalora-cloud/holdfast/internal/netns"
 )
 
 // RouterAddress is in the range that RFC 2544 reserves for benchmarks.

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"runtime"
 	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/netns"
 )
 
 // runInSwitchNamespace calls function in the network namespace of ovs-vswitchd,
@@ -22,35 +21,10 @@ func runInSwitchNamespace(runDirectory string, function func() error) error {
 	if err != nil {
 		return fmt.Errorf("identify ovs-vswitchd: %w", err)
 	}
-	target, err := os.Open(fmt.Sprintf("/proc/%d/ns/net", processID))
-	if err != nil {
-		return fmt.Errorf("open the network namespace of ovs-vswitchd, which must be in the agent's PID namespace: %w", err)
+	if processID == 0 {
+		return errors.New("ovs-vswitchd is outside the agent's PID namespace")
 	}
-	defer target.Close()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	original, err := os.Open("/proc/thread-self/ns/net")
-	if err != nil {
-		return err
-	}
-	defer original.Close()
-	targetInfo, targetError := target.Stat()
-	originalInfo, originalError := original.Stat()
-	if err := errors.Join(targetError, originalError); err != nil {
-		return err
-	}
-	if os.SameFile(targetInfo, originalInfo) {
-		return function() // Unlike setns, this needs no CAP_SYS_ADMIN.
-	}
-	if err := unix.Setns(int(target.Fd()), unix.CLONE_NEWNET); err != nil {
-		return fmt.Errorf("enter the network namespace of ovs-vswitchd: %w", err)
-	}
-	defer func() {
-		if err := unix.Setns(int(original.Fd()), unix.CLONE_NEWNET); err != nil {
-			panic(fmt.Sprintf("return to the agent's network namespace: %v", err))
-		}
-	}()
-	return function()
+	return netns.RunInProcessNamespace(int(processID), function)
 }
 
 // getSwitchProcessID asks the kernel, because the number in a stale pidfile may belong to any process.

@@ -1,5 +1,4 @@
-// Package netns creates and enters anonymous network namespaces. Only a file
-// descriptor refers to one, so it does not outlive a process that crashes.
+// Package netns creates and enters network namespaces.
 package netns
 
 import (
@@ -17,13 +16,39 @@ type Namespace struct {
 	file *os.File
 }
 
-// New creates a namespace, which needs root.
+// New creates a namespace, which needs root. Only a file descriptor refers to
+// it, so it does not outlive a process that crashes.
 func New() (*Namespace, error) {
 	namespace := &Namespace{}
 	return namespace, runOnSwitchedThread(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, func() (err error) {
 		namespace.file, err = os.Open(threadNamespacePath)
 		return err
 	})
+}
+
+// RunInProcessNamespace calls function in the namespace of the process with
+// processID. If that is the caller's own, it needs no capability.
+func RunInProcessNamespace(processID int, function func() error) error {
+	// Each namespace has its own inodes under net/, which anyone may read, unlike the links under ns/.
+	target, err := os.Stat(fmt.Sprintf("/proc/%d/net/dev", processID))
+	if err != nil {
+		return err
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	own, err := os.Stat("/proc/thread-self/net/dev")
+	if err != nil {
+		return err
+	}
+	if os.SameFile(target, own) {
+		return function()
+	}
+	file, err := os.Open(fmt.Sprintf("/proc/%d/ns/net", processID))
+	if err != nil {
+		return fmt.Errorf("open the other network namespace of process %d, which needs CAP_SYS_PTRACE: %w", processID, err)
+	}
+	defer file.Close()
+	return (&Namespace{file}).Enter(function)
 }
 
 // Close releases the namespace, which ends with its last process and socket.
@@ -43,7 +68,12 @@ func (n *Namespace) Enter(function func() error) error {
 }
 
 // MoveThread moves the calling thread, which the caller has locked, into the namespace.
-func (n *Namespace) MoveThread() error { return unix.Setns(int(n.file.Fd()), unix.CLONE_NEWNET) }
+func (n *Namespace) MoveThread() error {
+	if err := unix.Setns(int(n.file.Fd()), unix.CLONE_NEWNET); err != nil {
+		return fmt.Errorf("enter another network namespace, which needs CAP_SYS_ADMIN: %w", err)
+	}
+	return nil
+}
 
 func runOnSwitchedThread(switchNamespace, function func() error) error {
 	runtime.LockOSThread()
