@@ -98,10 +98,7 @@ func TestImportsFollowTheDataFlow(t *testing.T) {
 }
 
 func TestBinaryLinksNoTestCode(t *testing.T) {
-	output, err := exec.Command("go", "list", "-deps", modulePrefix+"cmd/holdfast").Output()
-	require.NoError(t, err)
-	linked := strings.Fields(strings.ReplaceAll(string(output), modulePrefix, ""))
-	require.Contains(t, linked, "internal/testbed/runner", "bench is a command of the product")
+	const testify = "github.com/stretchr/testify"
 	testOnly := []string{
 		"internal/testbed/planted", "internal/testbed/qemutest", "internal/testbed/clustertest", "internal/testbed/release",
 		"internal/intent/intenttest", "internal/vswitch/vswitchtest",
@@ -109,9 +106,19 @@ func TestBinaryLinksNoTestCode(t *testing.T) {
 	for _, name := range testOnly {
 		require.DirExists(t, path.Join("../..", name))
 	}
-	for _, name := range linked {
-		if isWithin(name, "github.com/stretchr/testify/require") || isWithin(name, testOnly...) {
-			t.Errorf("cmd/holdfast links %s, which is only for tests", name)
+	output, err := exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, modulePrefix+"cmd/holdfast").Output()
+	require.NoError(t, err)
+	require.Contains(t, string(output), "internal/testbed/runner", "bench is a command of the product")
+	for line := range strings.Lines(strings.ReplaceAll(string(output), modulePrefix, "")) {
+		names := strings.Fields(line)
+		// libovsdb imports testify's assert in client/api_test_model.go, which lacks the suffix of a test file.
+		if isWithin(names[0], testify, "github.com/ovn-org/libovsdb/client") {
+			continue
+		}
+		for _, imported := range names[1:] {
+			if isWithin(imported, testify) || isWithin(imported, testOnly...) {
+				t.Errorf("cmd/holdfast links %s through %s, but it is only for tests", imported, names[0])
+			}
 		}
 	}
 }

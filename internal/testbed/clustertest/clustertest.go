@@ -5,12 +5,15 @@
 package clustertest
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -26,15 +29,39 @@ const binaryVariable = "HOLDFAST_TEST_BINARY"
 
 var binaryDirectory string
 
-// Main runs the tests and then removes the binary that GetBinary built.
+// Main runs the tests and then removes the binary that GetBinary built. Under
+// the race detector that binary has it too, and a race in any child process fails the package.
 func Main(m *testing.M) {
-	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "holdfast-test-"); err != nil {
+	if err := runTests(m); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+func runTests(m *testing.M) (err error) {
+	if binaryDirectory, err = os.MkdirTemp("", "holdfast-test-"); err != nil {
+		return err
+	}
 	defer os.RemoveAll(binaryDirectory)
+	slotDirectory = cmp.Or(os.Getenv(slotVariable), binaryDirectory)
+	reportPrefix := filepath.Join(binaryDirectory, "race")
+	// A test process that a test starts runs within its parent's slot.
+	if err := errors.Join(os.Unsetenv(slotVariable), os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+reportPrefix)); err != nil {
+		return err
+	}
 	m.Run()
+	reportPaths, _ := filepath.Glob(reportPrefix + ".*") // The pattern is valid.
+	for _, path := range reportPaths {
+		report, readErr := os.ReadFile(path)
+		err = errors.Join(err, readErr, fmt.Errorf("a child process has a data race:\n%s", report))
+	}
+	return err
+}
+
+// HasRaceDetector reports whether this process, and the binary that GetBinary builds, have the race detector.
+func HasRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {
@@ -42,23 +69,13 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return filepath.Abs(path)
 	}
 	path := filepath.Join(binaryDirectory, "holdfast")
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/nalora-cloud/holdfast/cmd/holdfast").CombinedOutput()
+	output, err := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", HasRaceDetector()), "-o", path,
+		"github.com/nalora-cloud/holdfast/cmd/holdfast").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build holdfast: %w\n%s", err, output)
 	}
 	return path, nil
 })
-
-// A loaded cluster keeps about three cores busy, and more while it is checked.
-var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/6))
-
-// RunInParallel is t.Parallel for a test that puts load on a cluster. It limits
-// their number, because no delivery bound holds for processes that do not run.
-func RunInParallel(t *testing.T) {
-	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
-}
 
 // GetBinary returns the path of holdfast, which the first call builds.
 func GetBinary(t testing.TB) string {
