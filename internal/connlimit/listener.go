@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,7 +27,7 @@ type Limits struct {
 
 // Listener is a TCP listener with Limits.
 type Listener struct {
-	*net.TCPListener
+	net.Listener
 	limits       Limits
 	droppedCount atomic.Uint64
 
@@ -37,13 +38,15 @@ type Listener struct {
 	protectedCounts map[string]int
 }
 
-// Listen opens a listener on a TCP address.
-func Listen(address string, limits Limits) (*Listener, error) {
-	inner, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return &Listener{TCPListener: inner.(*net.TCPListener), limits: limits, protectedCounts: map[string]int{}}, nil
+// socket is a *net.TCPConn, or a simulated one.
+type socket interface {
+	net.Conn
+	syscall.Conn
+}
+
+// NewListener applies limits to inner, whose connections must implement syscall.Conn.
+func NewListener(inner net.Listener, limits Limits) *Listener {
+	return &Listener{Listener: inner, limits: limits, protectedCounts: map[string]int{}}
 }
 
 // GetDroppedCount returns the number of connections that were closed because of the limits.
@@ -56,11 +59,11 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if limiter := l.limits.AcceptLimiter; limiter != nil {
 			time.Sleep(limiter.Reserve().Delay())
 		}
-		socket, err := l.AcceptTCP()
+		inner, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		accepted := &conn{TCPConn: socket, listener: l}
+		accepted := &conn{socket: inner.(socket), listener: l}
 		dropped := l.addConnection(accepted)
 		if dropped != nil {
 			l.droppedCount.Add(1)
@@ -83,9 +86,9 @@ func (l *Listener) addConnection(added *conn) (dropped *conn) {
 	return nil
 }
 
-// conn keeps the methods of its socket, such as SyscallConn.
+// conn keeps the SyscallConn method of its socket.
 type conn struct {
-	*net.TCPConn
+	socket
 	listener *Listener
 
 	// Listener.mutex guards the following fields. element is nil if the connection is protected or closed.
@@ -95,7 +98,7 @@ type conn struct {
 }
 
 func (c *conn) Close() error {
-	err := c.TCPConn.Close()
+	err := c.socket.Close()
 	l := c.listener
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -17,8 +17,9 @@ type fixture struct {
 }
 
 func startListener(t *testing.T, limits Limits) *fixture {
-	listener, err := Listen("127.0.0.1:0", limits)
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	listener := NewListener(inner, limits)
 	t.Cleanup(func() { listener.Close() })
 	f := &fixture{t, listener, make(chan net.Conn, 16)}
 	go func() {

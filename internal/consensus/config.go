@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -42,6 +43,8 @@ type Config struct {
 	CheckpointLogBytes int64
 	// FileSystem holds DataDirectory; nil means the operating system's.
 	FileSystem vfs.FS
+	// DialerAdapter is nil on the operating system's network.
+	DialerAdapter lossrepair.DialerAdapter
 	// GetWallTime stamps entries; nil means time.Now. No timer depends on it.
 	GetWallTime func() time.Time
 }

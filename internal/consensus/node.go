@@ -95,6 +95,7 @@ func Start(config Config) (*Node, error) {
 		Logger:      config.Logger,
 		GetReport:   n.buildReport,
 
+		DialerAdapter:       config.DialerAdapter,
 		OnProbesUnsupported: func(name string) { n.submit(func() { n.replica.ReportProbesUnsupported(name) }) },
 	})
 	n.transport.SetMembership(n.GetClusterID(), nil)

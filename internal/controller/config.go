@@ -50,6 +50,8 @@ type Config struct {
 	GetDroppedLogCount func() uint64
 	// OnStarted is called once the listeners are open and the disk is loaded.
 	OnStarted func()
+
+	Network Network
 }
 
 func (c *Config) validate() error {
@@ -75,13 +77,16 @@ type listeners struct {
 
 func openListeners(config *Config) (opened listeners, err error) {
 	limits, err := getConnectionLimits()
-	listen := func(purpose, address string, limits connlimit.Limits) (listener *connlimit.Listener) {
-		if err == nil {
-			if listener, err = connlimit.Listen(address, limits); err != nil {
-				err = fmt.Errorf("open the %s listener: %w", purpose, err)
-			}
+	listen := func(purpose, address string, limits connlimit.Limits) *connlimit.Listener {
+		if err != nil {
+			return nil
 		}
-		return listener
+		inner, listenErr := config.Network.Listen("tcp", address)
+		if listenErr != nil {
+			err = fmt.Errorf("open the %s listener: %w", purpose, listenErr)
+			return nil
+		}
+		return connlimit.NewListener(inner, limits)
 	}
 	opened.api = listen("API", config.APIAddress, limits.api)
 	opened.peer = listen("peer", config.PeerAddress, limits.peer)

@@ -59,6 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	config.Network.setDefaults()
 	err := runOnce(ctx, config)
 	// Opening the data directory again repairs it or sets it aside. Damage that
 	// recurs within one process is the supervisor's and the operator's to handle.
@@ -81,7 +82,7 @@ func runOnce(ctx context.Context, config Config) error {
 	c.node, err = startNode(ctx, consensus.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
-		StateMachine: c.machine, Logger: config.Logger,
+		StateMachine: c.machine, Logger: config.Logger, DialerAdapter: config.Network.DialerAdapter,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown,
 	})
@@ -95,7 +96,7 @@ func runOnce(ctx context.Context, config Config) error {
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.history.Load, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
 	})
 	c.metrics = monitor.NewMetrics(c.collectMetrics)
-	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c})
+	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c}, config.Network.DialerAdapter)
 	c.api = c.newAPIServer()
 	c.machine.attach(c.hub, c.applySettings)
 	return errors.Join(c.serve(ctx, sockets), c.node.Close())

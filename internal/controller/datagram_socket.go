@@ -12,7 +12,7 @@ func openDatagramSocket(config *Config, listener net.Listener) datagram.Socket {
 	if config.Tuning.DisableDatagrams {
 		return nil
 	}
-	socket, err := datagram.Listen(listener.Addr())
+	socket, err := config.Network.ListenDatagrams(listener.Addr())
 	if err != nil {
 		config.Logger.Warn("cannot open the UDP port for agents; sessions use only TCP", "error", err)
 	}

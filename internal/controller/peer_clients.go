@@ -35,6 +35,7 @@ type peerClients struct {
 	localName   string
 	credentials *pki.Credentials
 	local       peerClient
+	dialer      lossrepair.Dialer
 
 	mutex   sync.Mutex
 	remotes map[string]remotePeer
@@ -46,8 +47,9 @@ type remotePeer struct {
 	client    peerClient
 }
 
-func newPeerClients(localName string, credentials *pki.Credentials, local peerClient) *peerClients {
-	return &peerClients{localName: localName, credentials: credentials, local: local, remotes: map[string]remotePeer{}}
+func newPeerClients(localName string, credentials *pki.Credentials, local peerClient, adapter lossrepair.DialerAdapter) *peerClients {
+	dialer := adapter.Adapt(&net.Dialer{Timeout: connectionTimeout})
+	return &peerClients{localName: localName, credentials: credentials, local: local, dialer: dialer, remotes: map[string]remotePeer{}}
 }
 
 // getClient returns the client of member. That of this controller uses no connection.
@@ -60,7 +62,7 @@ func (p *peerClients) getClient(member consensus.Member) peerClient {
 	remote := p.remotes[member.Name]
 	if remote.address != member.APIAddress {
 		transport := &http.Transport{
-			DialContext:         lossrepair.NewHTTPDialer(&net.Dialer{Timeout: connectionTimeout}),
+			DialContext:         lossrepair.NewHTTPDialer(p.dialer),
 			TLSClientConfig:     p.credentials.NewClientConfig(member.Name),
 			TLSHandshakeTimeout: connectionTimeout,
 			ForceAttemptHTTP2:   true,

@@ -13,8 +13,24 @@ const (
 	maxDialCount      = 4
 )
 
+// Dialer is a *net.Dialer, or that of a simulated network.
+type Dialer interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// DialerAdapter returns the Dialer to use in place of a *net.Dialer, with its settings.
+type DialerAdapter func(*net.Dialer) Dialer
+
+// Adapt returns dialer itself if a is nil.
+func (a DialerAdapter) Adapt(dialer *net.Dialer) Dialer {
+	if a == nil {
+		return dialer
+	}
+	return a(dialer)
+}
+
 // NewHTTPDialer returns an http.Transport.DialContext for HTTPS, whose connections have repair enabled.
-func NewHTTPDialer(dialer *net.Dialer) func(ctx context.Context, network, address string) (net.Conn, error) {
+func NewHTTPDialer(dialer Dialer) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, _, address string) (net.Conn, error) {
 		socket, err := Dial(ctx, dialer, address)
 		if err != nil {
@@ -27,7 +43,7 @@ func NewHTTPDialer(dialer *net.Dialer) func(ctx context.Context, network, addres
 }
 
 // Dial connects to a TCP address. It returns the result of the attempt that ends first.
-func Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+func Dial(ctx context.Context, dialer Dialer, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type dialResult struct {

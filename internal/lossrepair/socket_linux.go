@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
 )
 
 // Control fails only on a closed connection, which the next read or write reports.
@@ -17,21 +19,18 @@ const (
 )
 
 // getSocketState returns the zero value unless socket is an open TCP socket.
-func getSocketState(socket syscall.RawConn) (state socketState) {
-	_ = socket.Control(func(descriptor uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err != nil {
-			return
-		}
-		inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)
-		state = socketState{
-			hasUnacknowledged: info.Unacked > 0 || info.Notsent_bytes > 0, hasUnsent: info.Notsent_bytes > 0,
-			hasLoss: info.Ca_state != congestionStateOpen, freeWindow: int(info.Snd_cwnd) - inFlight,
-			sendAge:     time.Duration(info.Last_data_sent) * time.Millisecond,
-			segmentSize: int(info.Snd_mss), minRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
-		}
-	})
-	return state
+func getSocketState(socket syscall.RawConn) socketState {
+	info, err := tcpinfo.Get(socket)
+	if err != nil {
+		return socketState{}
+	}
+	inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)
+	return socketState{
+		hasUnacknowledged: info.Unacked > 0 || info.Notsent_bytes > 0, hasUnsent: info.Notsent_bytes > 0,
+		hasLoss: info.Ca_state != congestionStateOpen, freeWindow: int(info.Snd_cwnd) - inFlight,
+		sendAge:     time.Duration(info.Last_data_sent) * time.Millisecond,
+		segmentSize: int(info.Snd_mss), minRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+	}
 }
 
 // holdSegment queues data as a segment of its own, which leaves together with the

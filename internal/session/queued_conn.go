@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
 )
 
 // queuedConn is a net.Conn whose Write never blocks: what the socket does not
@@ -85,16 +85,15 @@ func (q *queuedConn) drainQueue() {
 func (q *queuedConn) isCongested() bool { return q.congested.Load() }
 
 // getLostCount returns the number of retransmitted segments that the peer did not report as duplicates.
-func (q *queuedConn) getLostCount() (count int) {
+func (q *queuedConn) getLostCount() int {
 	if q.socket == nil {
 		return 0
 	}
-	_ = q.socket.Control(func(descriptor uintptr) { // It fails only on a closed connection.
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			count = int(info.Total_retrans) - int(info.Dsack_dups)
-		}
-	})
-	return count
+	info, err := tcpinfo.Get(q.socket)
+	if err != nil { // The connection is closed.
+		return 0
+	}
+	return int(info.Total_retrans) - int(info.Dsack_dups)
 }
 
 // HasQueuedBytes implements lossrepair.Queue.

@@ -1,22 +1,16 @@
 package transport
 
 import (
-	"errors"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
 )
 
 func getSocketInfo(socket syscall.RawConn) (socketInfo, error) {
-	var info *unix.TCPInfo
-	var optionErr error
-	err := socket.Control(func(descriptor uintptr) {
-		info, optionErr = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	})
-	if err != nil || optionErr != nil {
-		return socketInfo{}, errors.Join(err, optionErr)
+	info, err := tcpinfo.Get(socket)
+	if err != nil {
+		return socketInfo{}, err
 	}
 	// A retransmission that the receiver reports as a duplicate was not a loss.
 	counts := health.SegmentCounts{Sent: int(info.Data_segs_out), Lost: int(info.Total_retrans) - int(info.Dsack_dups)}

@@ -54,6 +54,8 @@ type Config struct {
 	Routes  map[string]string
 	Handler Handler
 	Logger  *slog.Logger
+	// DialerAdapter is optional.
+	DialerAdapter lossrepair.DialerAdapter
 	// GetReport, if set, describes the replica in the answer to a discovery. It may block.
 	GetReport func() *schema.Report
 	// OnProbesUnsupported, if set, is called when a peer that lacks health probes connects. It may block.
@@ -196,7 +198,7 @@ func (t *Transport) dial(name, address string) (connection, error) {
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3},
 		Control:         func(_, _ string, socket syscall.RawConn) error { return setUnacknowledgedTimeout(socket) },
 	}
-	raw, err := lossrepair.Dial(t.ctx, &dialer, address)
+	raw, err := lossrepair.Dial(t.ctx, t.DialerAdapter.Adapt(&dialer), address)
 	if err != nil {
 		return connection{}, err
 	}

@@ -1,0 +1,23 @@
+// Package tcpinfo reads the kernel's state of a TCP connection, or that of a simulated one.
+package tcpinfo
+
+import (
+	"cmp"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Simulated is a socket without a descriptor.
+type Simulated interface{ GetTCPInfo() *unix.TCPInfo }
+
+// Get returns TCP_INFO. It fails unless socket is an open TCP socket.
+func Get(socket syscall.RawConn) (info *unix.TCPInfo, err error) {
+	if simulated, isSimulated := socket.(Simulated); isSimulated {
+		return simulated.GetTCPInfo(), nil
+	}
+	controlErr := socket.Control(func(descriptor uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	})
+	return info, cmp.Or(controlErr, err)
+}
