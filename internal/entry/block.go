@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 )
 
@@ -21,7 +22,24 @@ const (
 	OperationPut
 	// OperationDelete carries keys.
 	OperationDelete
+	// OperationPackedPut and OperationPackedDelete are shorter forms of the two
+	// above, from agent protocol 3 on. A Decoder returns the plain ones.
+	OperationPackedPut
+	OperationPackedDelete
+
+	operationLimit
 )
+
+// getItemSize returns the number of payload bytes per count of a plain block.
+func (o Operation) getItemSize() int {
+	switch o {
+	case OperationPut:
+		return EncodedSize
+	case OperationDelete:
+		return keySize
+	}
+	return 0
+}
 
 const (
 	// EncodedSize is the size of an entry in a block. Wider entries, such as
@@ -38,7 +56,8 @@ const (
 // chunks. A chunk from Encoder.Finish is immutable, so sessions can share it.
 //
 // A block is a varint of its partition and operation, a varint count (except
-// for OperationKeep), and count little-endian entries or keys.
+// for OperationKeep), and count little-endian entries or keys. packed.go
+// defines the payload of the packed operations.
 type Chunk = []byte
 
 // Encoder builds chunks of bounded size. The zero value is empty.
@@ -64,6 +83,11 @@ func (e *Encoder) beginBlock(operation Operation, partition PartitionID, payload
 	const typicalHeaderSize = 8
 	e.open = slices.Grow(e.open, typicalHeaderSize+payloadSize)
 	e.open = binary.AppendUvarint(e.open, uint64(partition)<<operationBits|uint64(operation))
+}
+
+func (e *Encoder) beginCountedBlock(operation Operation, partition PartitionID, count, payloadSize int) {
+	e.beginBlock(operation, partition, payloadSize)
+	e.open = binary.AppendUvarint(e.open, uint64(count))
 }
 
 func (e *Encoder) closeChunk() {
@@ -94,16 +118,14 @@ func (e *Encoder) Keep(partition PartitionID) { e.beginBlock(OperationKeep, part
 
 // Replace adds the blocks that make entries the whole content of partition.
 func (e *Encoder) Replace(partition PartitionID, entries []Entry) {
-	e.beginBlock(OperationReplace, partition, 0)
-	e.open = binary.AppendUvarint(e.open, uint64(len(entries)))
+	e.beginCountedBlock(OperationReplace, partition, len(entries), 0)
 	e.Put(partition, entries)
 }
 
 // Put adds OperationPut blocks.
 func (e *Encoder) Put(partition PartitionID, entries []Entry) {
 	for block := range slices.Chunk(entries, maxBlockCount) {
-		e.beginBlock(OperationPut, partition, len(block)*EncodedSize)
-		e.open = binary.AppendUvarint(e.open, uint64(len(block)))
+		e.beginCountedBlock(OperationPut, partition, len(block), len(block)*EncodedSize)
 		for _, entry := range block {
 			e.open = binary.LittleEndian.AppendUint64(e.open, entry.Key)
 			e.open = binary.LittleEndian.AppendUint64(e.open, entry.Value)
@@ -114,11 +136,36 @@ func (e *Encoder) Put(partition PartitionID, entries []Entry) {
 // Delete adds OperationDelete blocks.
 func (e *Encoder) Delete(partition PartitionID, keys []uint64) {
 	for block := range slices.Chunk(keys, maxBlockCount) {
-		e.beginBlock(OperationDelete, partition, len(block)*keySize)
-		e.open = binary.AppendUvarint(e.open, uint64(len(block)))
+		e.beginCountedBlock(OperationDelete, partition, len(block), len(block)*keySize)
 		for _, key := range block {
 			e.open = binary.LittleEndian.AppendUint64(e.open, key)
 		}
+	}
+}
+
+// addSorted adds blocks of OperationPut or OperationDelete for entries, whose keys
+// ascend strictly. With isPacked, each block takes the shorter of the two forms.
+func (e *Encoder) addSorted(operation Operation, partition PartitionID, entries []Entry, isPacked bool) {
+	if len(entries) == 0 {
+		return
+	}
+	hasValues, payload := operation == OperationPut, make([]byte, 0, maxChunkSize)
+	for block := range slices.Chunk(entries, maxBlockCount) {
+		form := operation + OperationPackedPut - OperationPut
+		if isPacked {
+			payload = appendRuns(payload[:0], block, hasValues)
+		}
+		if !isPacked || len(payload) >= len(block)*operation.getItemSize() {
+			form, payload = operation, payload[:0]
+			for _, entry := range block {
+				payload = binary.LittleEndian.AppendUint64(payload, entry.Key)
+				if hasValues {
+					payload = binary.LittleEndian.AppendUint64(payload, entry.Value)
+				}
+			}
+		}
+		e.beginCountedBlock(form, partition, len(block), len(payload))
+		e.open = append(e.open, payload...)
 	}
 }
 
@@ -155,7 +202,7 @@ func GetSize(chunks []Chunk) int {
 	return size
 }
 
-// Block is one decoded block. It refers to the bytes that it was decoded from.
+// Block is one decoded block. It refers to the bytes that it was decoded from, or to its Decoder's.
 type Block struct {
 	Operation Operation
 	Partition PartitionID
@@ -177,11 +224,39 @@ func (b *Block) GetKey(index int) uint64 {
 // ErrMalformed reports bytes that are not a sequence of valid blocks.
 var ErrMalformed = errors.New("malformed block")
 
+// Decoder decodes blocks. The zero value is ready to use.
+type Decoder struct {
+	// unpacked holds the payloads of the packed blocks since the last Reset.
+	unpacked []byte
+}
+
+// Reset invalidates the decoded blocks, to reuse their memory.
+func (d *Decoder) Reset() { d.unpacked = d.unpacked[:0] }
+
+// DecodeBlocks iterates over the blocks of chunks, which must come from an Encoder.
+func DecodeBlocks(chunks []Chunk) iter.Seq[Block] {
+	return func(yield func(Block) bool) {
+		var decoder Decoder
+		for _, chunk := range chunks {
+			for len(chunk) > 0 {
+				block, remaining, err := decoder.DecodeBlock(chunk)
+				if err != nil {
+					panic(err)
+				}
+				if !yield(block) {
+					return
+				}
+				chunk = remaining
+			}
+		}
+	}
+}
+
 // DecodeBlock decodes the first block of chunk and returns the remaining bytes.
-func DecodeBlock(chunk Chunk) (Block, Chunk, error) {
+func (d *Decoder) DecodeBlock(chunk Chunk) (Block, Chunk, error) {
 	header, size := binary.Uvarint(chunk)
 	block := Block{Operation: Operation(header & (1<<operationBits - 1)), Partition: PartitionID(header >> operationBits)}
-	if size <= 0 || block.Partition == 0 || block.Operation < OperationKeep || block.Operation > OperationDelete {
+	if size <= 0 || block.Partition == 0 || block.Operation < OperationKeep || block.Operation >= operationLimit {
 		return Block{}, nil, fmt.Errorf("%w: header %#x", ErrMalformed, header)
 	}
 	chunk = chunk[size:]
@@ -193,16 +268,26 @@ func DecodeBlock(chunk Chunk) (Block, Chunk, error) {
 		return Block{}, nil, fmt.Errorf("%w: count %d in partition %#x", ErrMalformed, count, block.Partition)
 	}
 	chunk, block.Count = chunk[size:], int(count)
-	payloadSize := 0
-	switch block.Operation {
-	case OperationPut:
-		payloadSize = block.Count * EncodedSize
-	case OperationDelete:
-		payloadSize = block.Count * keySize
+	if block.Operation == OperationPackedPut || block.Operation == OperationPackedDelete {
+		return d.unpackBlock(block, chunk)
 	}
+	payloadSize := block.Count * block.Operation.getItemSize()
 	if payloadSize > len(chunk) {
 		return Block{}, nil, fmt.Errorf("%w: %d bytes of %d in partition %#x", ErrMalformed, len(chunk), payloadSize, block.Partition)
 	}
 	block.payload = chunk[:payloadSize]
 	return block, chunk[payloadSize:], nil
+}
+
+func (d *Decoder) unpackBlock(block Block, payload []byte) (Block, Chunk, error) {
+	block.Operation -= OperationPackedPut - OperationPut
+	reader, start := runReader{remaining: payload, isInvalid: block.Count > maxBlockCount}, len(d.unpacked)
+	if !reader.isInvalid {
+		d.unpacked = reader.appendUnpacked(d.unpacked, block.Count, block.Operation == OperationPut)
+	}
+	if reader.isInvalid {
+		return Block{}, nil, fmt.Errorf("%w: invalid runs of %d entries in partition %#x", ErrMalformed, block.Count, block.Partition)
+	}
+	block.payload = d.unpacked[start:]
+	return block, reader.remaining, nil
 }

@@ -55,7 +55,7 @@ func TestLargePartitionIsSplitIntoBoundedChunks(t *testing.T) {
 			t.Errorf("a chunk has %d bytes, expected at most 16 KiB", len(chunk))
 		}
 		for len(chunk) > 0 {
-			block, rest, err := DecodeBlock(chunk)
+			block, rest, err := new(Decoder).DecodeBlock(chunk)
 			if err != nil || block.Partition != partition {
 				t.Fatalf("got block %+v, error %v", block, err)
 			}
@@ -75,7 +75,7 @@ func TestTruncatedBlockIsRejected(t *testing.T) {
 	encoder.Put(NewPartitionID(PartitionNetwork, 1000), []Entry{Neighbor{IP: 1, MAC: 2}.Encode()})
 	chunk := encoder.Finish()[0]
 	for length := range chunk {
-		if _, _, err := DecodeBlock(chunk[:length]); !errors.Is(err, ErrMalformed) {
+		if _, _, err := new(Decoder).DecodeBlock(chunk[:length]); !errors.Is(err, ErrMalformed) {
 			t.Errorf("length %d: got error %v, expected ErrMalformed", length, err)
 		}
 	}

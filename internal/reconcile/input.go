@@ -178,10 +178,11 @@ func (in *Input) stageBlocks(chunk entry.Chunk) (entryCount int, err error) {
 	in.acquireStage()
 	for len(chunk) > 0 {
 		blocks := in.stage.blocks[:0]
+		in.stage.decoder.Reset()
 		for len(chunk) > 0 && len(blocks) < cap(blocks) {
 			blocks = blocks[:len(blocks)+1]
 			block := &blocks[len(blocks)-1]
-			if *block, chunk, err = entry.DecodeBlock(chunk); err != nil {
+			if *block, chunk, err = in.stage.decoder.DecodeBlock(chunk); err != nil {
 				return entryCount, err
 			}
 			in.partitions.Prefetch(key{uint64(block.Partition)})

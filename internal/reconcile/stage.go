@@ -16,8 +16,9 @@ type stage struct {
 	indexes    hashtable.Table[key, int]
 	partitions []stagedPartition
 	change     Change
-	// blocks is the scratch space of Input.stageBlocks.
-	blocks [32]entry.Block
+	// decoder and blocks are the scratch space of Input.stageBlocks.
+	decoder entry.Decoder
+	blocks  [32]entry.Block
 }
 
 // prefetchDistance is the number of a block's entries whose cache misses overlap.

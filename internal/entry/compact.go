@@ -1,0 +1,87 @@
+package entry
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
+
+// keyedChange is a put or a deletion of one key. position orders those of equal keys.
+type keyedChange struct {
+	Entry
+	position   int32
+	isDeletion bool
+}
+
+// compactor is the scratch space of Compact.
+type compactor struct {
+	blocks          []Block
+	changes         []keyedChange
+	puts, deletions []Entry
+}
+
+var compactorPool = sync.Pool{New: func() any { return new(compactor) }}
+
+// Compact returns blocks with the same effect as chunks, in which each key
+// occurs once and each partition is contiguous. chunks must come from an
+// Encoder. With isPacked the result may have packed blocks. It omits the
+// partitions for which isOmitted, which may be nil, is true.
+func Compact(chunks []Chunk, isPacked bool, isOmitted func(PartitionID) bool) []Chunk {
+	c := compactorPool.Get().(*compactor)
+	defer compactorPool.Put(c)
+	c.blocks = slices.AppendSeq(c.blocks[:0], DecodeBlocks(chunks))
+	defer clear(c.blocks)
+	slices.SortStableFunc(c.blocks, func(a, b Block) int { return cmp.Compare(a.Partition, b.Partition) })
+	var encoder Encoder
+	for start, end := 0, 1; start < len(c.blocks); start, end = end, end+1 {
+		for ; end < len(c.blocks) && c.blocks[end].Partition == c.blocks[start].Partition; end++ {
+			if c.blocks[end].Operation == OperationReplace {
+				start = end
+			}
+		}
+		if isOmitted == nil || !isOmitted(c.blocks[start].Partition) {
+			c.encodePartition(c.blocks[start:end], isPacked, &encoder)
+		}
+	}
+	return encoder.Finish()
+}
+
+// encodePartition adds the net effect of one partition's blocks, of which only the first may be a Replace.
+func (c *compactor) encodePartition(blocks []Block, isPacked bool, encoder *Encoder) {
+	c.changes, c.puts, c.deletions = c.changes[:0], c.puts[:0], c.deletions[:0]
+	for _, block := range blocks {
+		for index := range block.Count {
+			switch position := int32(len(c.changes)); block.Operation {
+			case OperationPut:
+				c.changes = append(c.changes, keyedChange{block.GetEntry(index), position, false})
+			case OperationDelete:
+				c.changes = append(c.changes, keyedChange{Entry{Key: block.GetKey(index)}, position, true})
+			}
+		}
+	}
+	slices.SortFunc(c.changes, func(a, b keyedChange) int {
+		if a.Key != b.Key {
+			return cmp.Compare(a.Key, b.Key)
+		}
+		return cmp.Compare(a.position, b.position)
+	})
+	for index, change := range c.changes {
+		switch {
+		case index+1 < len(c.changes) && c.changes[index+1].Key == change.Key:
+		case change.isDeletion:
+			c.deletions = append(c.deletions, change.Entry)
+		default:
+			c.puts = append(c.puts, change.Entry)
+		}
+	}
+	partition := blocks[0].Partition
+	switch {
+	case blocks[0].Operation == OperationReplace:
+		encoder.beginCountedBlock(OperationReplace, partition, len(c.puts), 0)
+		c.deletions = c.deletions[:0]
+	case len(c.changes) == 0: // Any other block unmarks the partition too.
+		encoder.Keep(partition)
+	}
+	encoder.addSorted(OperationDelete, partition, c.deletions, isPacked)
+	encoder.addSorted(OperationPut, partition, c.puts, isPacked)
+}

@@ -1,0 +1,140 @@
+package entry
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// partitionModel has the entries of the partitions that blocks have accounted for.
+type partitionModel map[PartitionID]map[uint64]uint64
+
+// applyBlocks starts every partition with the keys 1 to 50, and returns the number of keys in chunks.
+func applyBlocks(chunks []Chunk) (model partitionModel, keyCount int) {
+	model = partitionModel{}
+	for block := range DecodeBlocks(chunks) {
+		if model[block.Partition] == nil {
+			model[block.Partition] = map[uint64]uint64{}
+			for key := range uint64(50) {
+				model[block.Partition][key+1] = key
+			}
+		}
+		entries := model[block.Partition]
+		if block.Operation == OperationReplace {
+			clear(entries)
+			continue
+		}
+		keyCount += block.Count
+		for index := range block.Count {
+			if block.Operation == OperationPut {
+				entries[block.GetEntry(index).Key] = block.GetEntry(index).Value
+			} else {
+				delete(entries, block.GetKey(index))
+			}
+		}
+	}
+	return model, keyCount
+}
+
+// generateChunks returns random blocks, whose keys and values vary in random bits, and the number of distinct keys.
+func generateChunks(random *rand.Rand) (chunks []Chunk, distinctCount int) {
+	masks := []uint64{0, 63, 0xffff, 1<<48 - 1, 0xf000_0000_0000_00ff, 1<<64 - 1, random.Uint64()}
+	keyMask, valueMask := masks[random.IntN(len(masks))], masks[random.IntN(len(masks))]
+	var encoder Encoder
+	distinct := map[Record]bool{}
+	for range random.IntN(30) {
+		partition := PartitionID(1 + random.IntN(5))
+		var entries []Entry
+		var keys []uint64
+		for range random.IntN(1 << random.IntN(12)) {
+			key := random.Uint64() & keyMask
+			entries, keys = append(entries, Entry{key, ^(random.Uint64() & valueMask)}), append(keys, key)
+			distinct[Record{partition, Entry{Key: key}}] = true
+		}
+		switch random.IntN(8) {
+		case 0:
+			encoder.Keep(partition)
+		case 1:
+			encoder.Replace(partition, entries)
+		case 2, 3:
+			encoder.Delete(partition, keys)
+		default:
+			encoder.Put(partition, entries)
+		}
+	}
+	return encoder.Finish(), len(distinct)
+}
+
+func TestCompactKeepsTheEffectAndNeverGrows(t *testing.T) {
+	for seed := range uint64(200) {
+		chunks, distinctCount := generateChunks(rand.New(rand.NewPCG(seed, 0)))
+		expected, _ := applyBlocks(chunks)
+		plain, packed := Compact(chunks, false, nil), Compact(chunks, true, nil)
+		for _, compacted := range [][]Chunk{plain, packed} {
+			actual, keyCount := applyBlocks(compacted)
+			require.True(t, maps.EqualFunc(expected, actual, maps.Equal), "seed %d", seed)
+			require.LessOrEqual(t, keyCount, distinctCount, "seed %d", seed)
+		}
+		require.LessOrEqual(t, GetSize(packed), GetSize(plain), "seed %d", seed)
+		require.LessOrEqual(t, GetSize(plain), GetSize(chunks), "seed %d", seed)
+	}
+}
+
+func TestPackedEntriesTakeOnlyTheBitsThatVary(t *testing.T) {
+	const entryCount = 10_000
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, test := range map[string]struct {
+		newEntry     func(index int) Entry
+		maxEntrySize float64
+	}{
+		"members": {func(index int) Entry { return Member{IP: IP(0x0a000000 + index), Tenant: 7, GroupIndex: 3}.Encode() }, 0.1},
+		"neighbors with random MACs": {func(index int) Entry {
+			return Neighbor{IP: IP(0x0a000000 + 2*index), MAC: 0xfa163e<<24 | MAC(random.IntN(1<<24))}.Encode()
+		}, 3.3},
+	} {
+		entries := make([]Entry, entryCount)
+		for position, index := range random.Perm(entryCount) {
+			entries[position] = test.newEntry(index)
+		}
+		var encoder Encoder
+		encoder.Replace(1, entries)
+		require.Less(t, float64(GetSize(Compact(encoder.Finish(), true, nil)))/entryCount, test.maxEntrySize, name)
+	}
+}
+
+func TestTruncatedPackedBlocksAreMalformed(t *testing.T) {
+	var entries []Entry
+	for index := range uint64(300) {
+		entries = append(entries, Entry{1 + index*index, index * 7})
+	}
+	var encoder Encoder
+	encoder.addSorted(OperationPut, 1, entries, true)
+	chunk := encoder.Finish()[0]
+	require.EqualValues(t, OperationPackedPut, chunk[0]&(1<<operationBits-1))
+	for length := range chunk {
+		_, _, err := new(Decoder).DecodeBlock(chunk[:length])
+		require.ErrorIs(t, err, ErrMalformed, "length %d", length)
+	}
+}
+
+func FuzzDecodeBlock(f *testing.F) {
+	for seed := range uint64(4) {
+		chunks, _ := generateChunks(rand.New(rand.NewPCG(seed, 0)))
+		for _, chunk := range Compact(chunks, true, nil) {
+			f.Add(chunk)
+		}
+	}
+	f.Fuzz(func(t *testing.T, chunk []byte) {
+		var decoder Decoder
+		for len(chunk) > 0 {
+			block, remaining, err := decoder.DecodeBlock(chunk)
+			if err != nil {
+				return
+			}
+			require.Len(t, block.payload, block.Count*block.Operation.getItemSize())
+			chunk = remaining
+		}
+	})
+}
