@@ -89,7 +89,6 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("duplicate_agents", "Mastered agents whose identity another agent also uses.", float64(agents.DuplicateCount))
 	scrape.AddCounter("sessions_started", "Epochs granted to agents by this controller.", hub.SessionsStarted)
 	scrape.AddCounter("hellos_refused", "Agents' requests for an epoch that were refused.", hub.HellosRefused)
-	scrape.AddCounter("session_overflows", "Sessions that fell so far behind that they needed a new snapshot.", hub.QueueOverflows)
 	scrape.AddCounter("agent_messages_sent", "Messages sent to agents.", hub.MessagesSent)
 	for cause, count := range hub.MessagesByCause {
 		scrape.WithLabels(map[string]string{"cause": cause}).AddCounter("agent_messages_by_cause", "Messages sent to agents, by cause.", count)

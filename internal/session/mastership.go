@@ -65,10 +65,7 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	h.acquireQueue = append(h.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
 	wait.Signal(h.acquireSignal)
 	// The view is traversed while the Acquire commits, which after a leader's crash takes an election.
-	// The changes meanwhile reach the agent as patches.
-	if hello.AcceptsPatches {
-		h.queueSubscription(c)
-	}
+	h.queueSubscription(c)
 	return nil
 }
 

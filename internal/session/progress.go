@@ -38,7 +38,6 @@ type Statistics struct {
 
 	SessionsStarted uint64
 	HellosRefused   uint64
-	QueueOverflows  uint64
 	MessagesSent    uint64
 	MessagesByCause map[string]uint64
 	DatagramsSent   uint64

@@ -155,10 +155,6 @@ func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Sta
 		return
 	}
 	c.scheduledTime = time.Time{}
-	if c.state == stateStreaming && !c.transferring && c.subscriber.HasOverflowed() {
-		h.statistics.QueueOverflows++
-		c.end(&protocol.Refusal{Reason: protocol.Refusal_REASON_RESYNCHRONIZE, Detail: "the session's queue overflowed"})
-	}
 	start, delivery, cause := len(s.frames), datagram.DeliveryDeferred, causeHeartbeat
 	if !c.transport.isCongested() {
 		probedVersion := c.probedVersion

@@ -3,6 +3,7 @@ package session
 import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 // transferContent is a snapshot or a large delta: the frames first, the blocks in chunks, and the frames last.
@@ -21,17 +22,13 @@ func (t *transferContent) appendNext(buffer []byte) (frames []byte, isLast bool)
 }
 
 // estimateSnapshotSize returns the expected size of c's snapshot in bytes, which orders the transfers.
-// It waits until subscribed is closed, unless that is nil.
+// It waits until subscribed is closed.
 func (h *Hub) estimateSnapshotSize(c *connection, subscribed <-chan struct{}) int {
-	const unknownSize = 1 << 20
-	// A second call of subscribe would queue behind all later Hellos.
-	if subscribed != nil {
-		<-subscribed
-	}
+	<-subscribed
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if c.subscriber == nil {
-		return unknownSize
+	if c.state != stateSnapshot {
+		return 0
 	}
 	return c.subscriber.GetQueuedSize()
 }
@@ -39,37 +36,39 @@ func (h *Hub) estimateSnapshotSize(c *connection, subscribed <-chan struct{}) in
 // takeSnapshot returns the view at the current version, which is at least c's
 // epoch, or nil if the session has ended. It is called when the transfer starts.
 func (h *Hub) takeSnapshot(c *connection) *transferContent {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for c.state == stateSnapshot && (c.subscriber == nil || c.subscriber.HasOverflowed()) {
-		c.releaseSubscriber()
-		h.mutex.Unlock()
-		h.subscribe(c)
-		h.mutex.Lock()
-	}
-	if c.state != stateSnapshot {
+	begin, snapshot := h.startStreaming(c)
+	if begin == nil {
 		return nil
 	}
-	snapshot := h.store.TakeChanges(c.subscriber, nil)
-	c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
+	snapshot = c.compactChanges(snapshot)
+	h.mutex.Lock()
 	h.statistics.SnapshotBytes += uint64(snapshot.Size)
-	begin := &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(h.getHistoryID(c.switchVersion))}
+	h.mutex.Unlock()
 	return &transferContent{
 		first: protocol.AppendMessage(nil, begin), chunks: snapshot.Chunks,
 		last: protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, h.getHistoryID(snapshot.Version), snapshot.Summary),
 	}
 }
 
-// subscribe gives c a subscriber if it has an open or granted Hello and no subscriber.
-func (h *Hub) subscribe(c *connection) {
-	h.subscriptionMutex.Lock()
-	defer h.subscriptionMutex.Unlock()
+// startStreaming takes the snapshot from c's queue. The message is nil if the session has ended.
+func (h *Hub) startStreaming(c *connection) (*protocol.SnapshotBegin, view.Changes) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.subscribeLocked(c)
+	if c.state != stateSnapshot {
+		return nil, view.Changes{}
+	}
+	snapshot := h.store.TakeChanges(c.subscriber, nil)
+	c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
+	return &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(h.getHistoryID(c.switchVersion))}, snapshot
 }
 
-// subscribeLocked is subscribe for a caller that holds subscriptionMutex and mutex.
+// compactChanges returns changes in the shortest form that c's agent decodes.
+// c has a session, so c.release is constant. The caller should not hold Hub.mutex.
+func (c *connection) compactChanges(changes view.Changes) view.Changes {
+	return changes.Compact(c.release.ProtocolVersion >= protocol.Version3)
+}
+
+// subscribeLocked gives c a subscriber if it has an open or granted Hello and no subscriber. The caller holds subscriptionMutex and mutex.
 func (h *Hub) subscribeLocked(c *connection) {
 	if (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil {
 		c.subscriber = h.store.Subscribe(c.hypervisor, c.inventory, c.schedule)

@@ -31,7 +31,7 @@ func (h *Hub) sendSnapshot(c *connection, subscribed <-chan struct{}) {
 func (h *Hub) sendLargeDelta(c *connection, baseVersion uint64, changes view.Changes) {
 	h.transferGate.enter()
 	defer h.transferGate.leave()
-	h.transfer(c, &transferContent{chunks: changes.Chunks, last: protocol.AppendDelta(nil, baseVersion, changes.Version, h.getHistoryID(changes.Version), changes.Summary)})
+	h.transfer(c, &transferContent{chunks: c.compactChanges(changes).Chunks, last: protocol.AppendDelta(nil, baseVersion, changes.Version, h.getHistoryID(changes.Version), changes.Summary)})
 }
 
 // transfer sends content, and then returns c

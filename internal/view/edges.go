@@ -1,7 +1,5 @@
 package view
 
-import "github.com/nalora-cloud/holdfast/internal/entry"
-
 // minGroupedSubscriberCount is the number of subscribers from which changeViews walks the graph once for all of them.
 const minGroupedSubscriberCount = 8
 
@@ -71,17 +69,12 @@ func (s *Store) appendSubscribers(indexes []uint32, index partitionIndex) []uint
 	return indexes
 }
 
-// changeViews is extendView (difference is 1) or reduceView (-1) for each of
-// subscriberIndexes. For many of them it visits and encodes each partition once,
-// while its table of subscribers is in the CPU cache.
+// changeViews is changeView for each of subscriberIndexes. For many of them it
+// visits each partition once, while its table of subscribers is in the CPU cache.
 func (s *Store) changeViews(subscriberIndexes []uint32, index partitionIndex, difference int32) {
 	if len(subscriberIndexes) < minGroupedSubscriberCount {
 		for _, subscriberIndex := range subscriberIndexes {
-			if subscriber := s.subscribers.byIndex[subscriberIndex]; difference > 0 {
-				s.extendView(subscriber, index)
-			} else {
-				s.reduceView(subscriber, index)
-			}
+			s.changeView(s.subscribers.byIndex[subscriberIndex], index, difference)
 		}
 		return
 	}
@@ -108,29 +101,4 @@ func (s *Store) changeViews(subscriberIndexes []uint32, index partitionIndex, di
 		}
 	}
 	s.crossedSubscribers = s.crossedSubscribers[:start]
-}
-
-// queuePartition queues the content (difference is 1) or the drop (-1) of a partition, unless it is empty.
-func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex, difference int32) {
-	p := s.partitions.get(index)
-	if p.entries.Len() == 0 {
-		return
-	}
-	var summary entry.Summary
-	if difference > 0 {
-		summary.Add(p.getSummary())
-		s.encodePartitions([]partitionIndex{index}, &s.encoder)
-	} else {
-		summary.Subtract(p.getSummary())
-		s.encoder.Replace(p.getID(), nil)
-	}
-	isShared := s.encoder.GetSize() > maxCopiedSize
-	if isShared {
-		s.chunks = s.encoder.Finish()
-	} else {
-		s.chunks = s.encoder.Flush(s.chunks[:0])
-	}
-	for _, subscriberIndex := range subscriberIndexes {
-		s.subscribers.byIndex[subscriberIndex].queueChange(s.chunks, isShared, summary)
-	}
 }

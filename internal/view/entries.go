@@ -116,9 +116,9 @@ func (s *Store) applyContributions(p *partition, changed entry.Record, countDiff
 // its subscribers. Chunks above maxCopiedSize must be immutable if it has any.
 func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
 	p := s.partitions.get(index)
-	if p.isEncoded {
-		p.isEncoded = false
-		delete(s.encoded, index)
+	if p.hasImage {
+		p.hasImage = false
+		delete(s.images, index)
 	}
 	if p.entries.Len() == 0 {
 		s.reduced = append(s.reduced, index)
@@ -127,7 +127,7 @@ func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
 	isShared := entry.GetSize(effect.chunks) > maxCopiedSize
 	for _, slot := range s.links.GetSlots(p.subscribers) {
 		if slot.Key != 0 {
-			s.subscribers.byIndex[slot.Key].queueChange(effect.chunks, isShared, effect.difference)
+			s.subscribers.byIndex[slot.Key].queueChange(p, effect.chunks, isShared, effect.difference)
 		}
 	}
 }

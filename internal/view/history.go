@@ -162,15 +162,19 @@ const (
 // encodePatch adds to encoder the changes of p since it last had digest, unless
 // they are larger than p. Matching by digest instead of by version makes a
 // patch apply to exactly the content that the agent has. version, at which the
-// agent got that content, only tells the two failures apart.
-func (h *history) encodePatch(p *partition, digest, version uint64, encoder *entry.Encoder) patchOutcome {
+// agent got that content, only tells the two failures apart. The search
+// ends at searchedVersion, up to which the caller has ruled the digest out.
+func (h *history) encodePatch(p *partition, digest, version, searchedVersion uint64, encoder *entry.Encoder) patchOutcome {
 	outcome := patchNotFound
-	remainingSize := p.entries.Len() * entry.EncodedSize
+	remainingSize := p.getSize()
 	// isOverdue is set at a change that the agent has, before which the digest should have matched.
 	isOverdue := false
 	for sequence := p.lastRecord; sequence >= h.firstSequence && outcome != patchEncoded; {
 		index := int(sequence - h.firstSequence)
 		change := h.getRecord(index)
+		if change.version <= searchedVersion {
+			break
+		}
 		isOverdue = isOverdue || change.version <= version
 		if remainingSize -= int(change.payloadSize); remainingSize < 0 {
 			outcome = patchUnsuitable

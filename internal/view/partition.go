@@ -22,8 +22,8 @@ type partition struct {
 	number     uint32
 	// kind is 0 if the partition's index is free.
 	kind entry.PartitionKind
-	// isRoot and isEncoded tell whether Store.hypervisors and Store.encoded have the partition.
-	isRoot, isEncoded bool
+	// isRoot and hasImage tell whether Store.hypervisors and Store.images have the partition.
+	isRoot, hasImage bool
 }
 
 func (p *partition) getID() entry.PartitionID { return entry.NewPartitionID(p.kind, p.number) }
@@ -31,6 +31,9 @@ func (p *partition) getID() entry.PartitionID { return entry.NewPartitionID(p.ki
 func (p *partition) isUsed() bool {
 	return p.entries.Len()+p.children.Len()+p.parents.Len() > 0 || p.isRoot
 }
+
+// getSize returns the number of bytes that the entries take in plain blocks.
+func (p *partition) getSize() int { return p.entries.Len() * entry.EncodedSize }
 
 func (p *partition) getSummary() entry.Summary {
 	return entry.Summary{Count: uint64(p.entries.Len()), DigestHigh: p.digestHigh, DigestLow: p.digestLow}

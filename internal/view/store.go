@@ -22,9 +22,9 @@ type Store struct {
 	// duplicates has the number of contributions to a partition's key beyond the first, unless that is 0.
 	// It is indexed by getShard.
 	duplicates [shardCount]hashtable.Table[[2]uint64, int]
-	// encoded caches the blocks that replace a large partition.
-	encoded map[partitionIndex][]entry.Chunk
-	roots   map[string]partitionIndex
+	// images caches the content of large partitions until they change.
+	images map[partitionIndex]*image
+	roots  map[string]partitionIndex
 	// hypervisors is the inverse of roots.
 	hypervisors map[entry.PartitionID]string
 	tunnelPeers prefixSet
@@ -51,11 +51,11 @@ func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
 		partitions:  partitionSet{directory: arena.New[uint32]()},
 		entries:     arena.New[uint64](),
 		links:       arena.New[uint32](),
-		encoded:     map[partitionIndex][]entry.Chunk{},
+		images:      map[partitionIndex]*image{},
 		roots:       map[string]partitionIndex{},
 		hypervisors: map[entry.PartitionID]string{},
 		tunnelPeers: prefixSet{},
-		subscribers: subscriberSet{byHypervisor: map[string][]*Subscriber{}, byIndex: []*Subscriber{nil}},
+		subscribers: subscriberSet{byHypervisor: map[string][]*Subscriber{}, hypervisors: map[*Subscriber]string{}, byIndex: []*Subscriber{nil}},
 		history:     history{disabled: true},
 
 		minConcurrentSize: 4096,
@@ -133,8 +133,8 @@ func (s *Store) applyRoots(update *Update) {
 			s.roots[hypervisor] = root
 		}
 		for _, subscriber := range s.subscribers.byHypervisor[hypervisor] {
-			s.extendView(subscriber, root)
-			s.reduceView(subscriber, previous)
+			s.changeView(subscriber, root, 1)
+			s.changeView(subscriber, previous, -1)
 		}
 		if previous != 0 {
 			s.reduced = append(s.reduced, previous)

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// minQueueLimit is the size in bytes up to which a subscriber's queue may always grow.
-	minQueueLimit = 4 << 20
 	// maxCopiedSize is the size in bytes of the largest change or partition that
 	// each queue copies. The queues share a larger one.
 	maxCopiedSize = 512
@@ -20,35 +18,38 @@ const (
 // Subscriber is the queue of changes to one hypervisor's view.
 type Subscriber struct {
 	// The struct is two cache lines, and a change writes only the first.
-	overflowed bool
+	// backlog is nil while queue is small and has all changes.
+	backlog *backlog
+	summary entry.Summary
+	queue   entry.Encoder
+	notify  func()
 	// index identifies the subscriber in partition.subscribers.
-	index      uint32
-	summary    entry.Summary
-	queue      entry.Encoder
-	notify     func()
-	hypervisor *string
+	index uint32
 }
 
 type subscriberSet struct {
 	byHypervisor map[string][]*Subscriber
+	// hypervisors is the inverse of byHypervisor.
+	hypervisors map[*Subscriber]string
 	// byIndex has nil at 0 and at freeIndexes.
 	byIndex     []*Subscriber
 	freeIndexes []uint32
 }
 
-func (s *subscriberSet) add(subscriber *Subscriber) {
+func (s *subscriberSet) add(hypervisor string, subscriber *Subscriber) {
 	if last := len(s.freeIndexes) - 1; last >= 0 {
 		subscriber.index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
 	} else {
 		subscriber.index, s.byIndex = uint32(len(s.byIndex)), append(s.byIndex, nil)
 	}
 	s.byIndex[subscriber.index] = subscriber
-	s.byHypervisor[*subscriber.hypervisor] = append(s.byHypervisor[*subscriber.hypervisor], subscriber)
+	s.byHypervisor[hypervisor], s.hypervisors[subscriber] = append(s.byHypervisor[hypervisor], subscriber), hypervisor
 }
 
 func (s *subscriberSet) remove(subscriber *Subscriber) {
 	s.byIndex[subscriber.index], s.freeIndexes = nil, append(s.freeIndexes, subscriber.index)
-	hypervisor := *subscriber.hypervisor
+	hypervisor := s.hypervisors[subscriber]
+	delete(s.hypervisors, subscriber)
 	s.byHypervisor[hypervisor] = slices.DeleteFunc(s.byHypervisor[hypervisor], func(other *Subscriber) bool { return other == subscriber })
 	if len(s.byHypervisor[hypervisor]) == 0 {
 		delete(s.byHypervisor, hypervisor)
@@ -63,6 +64,31 @@ type Changes struct {
 	Version uint64
 	// Summary describes the whole view at Version.
 	Summary entry.Summary
+	// Chunks ends with the chunks of images, from the index imageStart.
+	images     []*image
+	imageStart int
+}
+
+// Compact returns equivalent changes without repeated keys, and with packed blocks if
+// isPacked is set. It leaves small changes as they are. It does not use the Store, so
+// call it outside of the Store's lock: it takes about a millisecond for a whole view.
+func (c Changes) Compact(isPacked bool) Changes {
+	if c.Size <= MaxSmallQueueSize {
+		return c
+	}
+	isReplaced := make(map[entry.PartitionID]bool, len(c.images))
+	for _, whole := range c.images {
+		isReplaced[whole.id] = true
+	}
+	chunks := entry.Compact(c.Chunks[:c.imageStart], isPacked, func(id entry.PartitionID) bool { return isReplaced[id] })
+	for _, whole := range c.images {
+		if isPacked {
+			chunks = append(chunks, whole.getPacked()...)
+		} else {
+			chunks = append(chunks, whole.chunks...)
+		}
+	}
+	return Changes{Chunks: chunks, Size: entry.GetSize(chunks), Version: c.Version, Summary: c.Summary, imageStart: len(chunks)}
 }
 
 // Inventory is what an agent already has. The zero value asks for every entry.
@@ -97,12 +123,14 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 // first TakeChanges may come at any time. Apply calls notify when the queue
 // stops being empty, and while it is large. A hypervisor may have several subscribers.
 func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) *Subscriber {
-	subscriber := &Subscriber{hypervisor: &hypervisor, notify: notify}
-	s.subscribers.add(subscriber)
+	subscriber := &Subscriber{notify: notify}
+	s.subscribers.add(hypervisor, subscriber)
 
+	if !inventory.acceptsPatches {
+		subscriber.backlog = &backlog{declinesPatches: true}
+	}
 	snapshot := &subscriber.queue
 	entered := s.changeReferences(subscriber, s.roots[hypervisor], 1)
-	missing := entered[:0]
 	var hasKept, hasMissed bool
 	for _, index := range entered {
 		p := s.partitions.get(index)
@@ -115,49 +143,65 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 		}
 		outcome := patchUnsuitable
 		if known && inventory.acceptsPatches {
-			outcome = s.history.encodePatch(p, digest, inventory.Version, snapshot)
+			outcome = s.history.encodePatch(p, digest, inventory.Version, 0, snapshot)
 		}
 		if outcome != patchEncoded {
-			missing, hasMissed = append(missing, index), hasMissed || outcome == patchNotFound
+			deferred := subscriber.deferPartition(p, true)
+			if known && inventory.acceptsPatches {
+				deferred.digest, deferred.searchedVersion = digest, s.version
+			}
+			hasMissed = hasMissed || outcome == patchNotFound
 		}
 	}
 	// An equal digest shows that the agent's content is from this cluster incarnation.
 	inventory.hasMissedPatch = hasMissed && hasKept && s.history.horizon < inventory.Version && inventory.Version <= s.version
-	s.encodePartitions(missing, snapshot)
 	return subscriber
 }
 
 // Unsubscribe removes subscriber. Call it once.
 func (s *Store) Unsubscribe(subscriber *Subscriber) {
-	s.changeReferences(subscriber, s.roots[*subscriber.hypervisor], -1)
+	s.changeReferences(subscriber, s.roots[s.subscribers.hypervisors[subscriber]], -1)
 	s.subscribers.remove(subscriber)
 }
 
-// TakeChanges empties subscriber's queue, appending its chunks to buffer. They
-// are valid until the next call for subscriber, which must not have overflowed.
+// TakeChanges empties subscriber's queue, appending its chunks to buffer, which
+// must be empty. They are valid until the next call for subscriber.
 func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Changes {
-	size := subscriber.queue.GetSize()
-	return Changes{subscriber.queue.Flush(buffer), size, s.version, subscriber.summary}
+	changes := Changes{Version: s.version, Summary: subscriber.summary}
+	if subscriber.backlog != nil {
+		changes.images, subscriber.backlog = s.encodeDeferred(subscriber), nil
+	}
+	changes.Chunks = subscriber.queue.Flush(buffer)
+	changes.imageStart = len(changes.Chunks)
+	for _, whole := range changes.images {
+		changes.Chunks = append(changes.Chunks, whole.chunks...)
+	}
+	changes.Size = entry.GetSize(changes.Chunks)
+	return changes
 }
 
 // HasChanges reports whether the queue is not empty.
-func (u *Subscriber) HasChanges() bool { return u.queue.GetSize() > 0 || u.overflowed }
-
-// GetQueuedSize returns the number of bytes in the queue.
-func (u *Subscriber) GetQueuedSize() int { return u.queue.GetSize() }
+func (u *Subscriber) HasChanges() bool { return u.queue.GetSize() > 0 || u.backlog != nil }
 
 // IsLarge reports whether the queue exceeds MaxSmallQueueSize.
-func (u *Subscriber) IsLarge() bool { return u.queue.GetSize() > MaxSmallQueueSize }
+func (u *Subscriber) IsLarge() bool { return u.GetQueuedSize() > MaxSmallQueueSize }
 
-// HasOverflowed reports whether the queue grew larger than a new snapshot would be, and was discarded.
-func (u *Subscriber) HasOverflowed() bool { return u.overflowed }
+// GetQueuedSize estimates the number of bytes that TakeChanges would return.
+func (u *Subscriber) GetQueuedSize() int {
+	if u.backlog == nil {
+		return u.queue.GetSize()
+	}
+	return u.queue.GetSize() + u.backlog.deferredSize
+}
 
-// queueChange adds chunks, which change the view's summary by difference. isShared says that they are immutable and large.
-func (u *Subscriber) queueChange(chunks []entry.Chunk, isShared bool, difference entry.Summary) {
+// queueChange adds chunks, which change p and the view's summary by difference. isShared says that they are immutable and large.
+func (u *Subscriber) queueChange(p *partition, chunks []entry.Chunk, isShared bool, difference entry.Summary) {
 	wasEmpty := !u.HasChanges()
-	if isShared {
+	switch {
+	case u.isLagging() && !u.admitChange(p, entry.GetSize(chunks)):
+	case isShared:
 		u.queue.ShareChunks(chunks)
-	} else {
+	default:
 		for _, chunk := range chunks {
 			u.queue.CopyChunk(chunk)
 		}
@@ -171,36 +215,47 @@ func (u *Subscriber) finishChange(wasEmpty bool) {
 	if wasEmpty || u.IsLarge() {
 		u.notify()
 	}
-	if u.overflowed || u.queue.GetSize() > minQueueLimit+2*entry.EncodedSize*int(u.summary.Count) {
-		u.queue, u.overflowed = entry.Encoder{}, true
+}
+
+// changeView adds difference, 1 or -1, to the references to a partition, and queues those that thereby enter or leave the view.
+func (s *Store) changeView(subscriber *Subscriber, referenced partitionIndex, difference int32) {
+	crossed := s.changeReferences(subscriber, referenced, difference)
+	if difference > 0 {
+		prefetchStart(crossed, s.prefetchContent)
+	}
+	for _, index := range crossed {
+		s.queuePartition([]uint32{subscriber.index}, index, difference)
 	}
 }
 
-// extendView adds a reference to a partition and queues those that thereby enter the view.
-func (s *Store) extendView(subscriber *Subscriber, referenced partitionIndex) {
-	entered, wasEmpty := s.changeReferences(subscriber, referenced, 1), !subscriber.HasChanges()
-	if len(entered) == 0 {
+// queuePartition queues the content (difference is 1) or the drop (-1) of a partition, unless it is empty.
+func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex, difference int32) {
+	p := s.partitions.get(index)
+	if p.entries.Len() == 0 {
 		return
 	}
-	for _, index := range entered {
-		subscriber.summary.Add(s.partitions.get(index).getSummary())
+	isEntering := difference > 0
+	// The content of a small partition is collected once, for the first subscriber that copies it.
+	var entries []entry.Entry
+	for _, subscriberIndex := range subscriberIndexes {
+		subscriber := s.subscribers.byIndex[subscriberIndex]
+		wasEmpty := !subscriber.HasChanges()
+		switch {
+		case subscriber.isLagging() || isEntering && p.getSize() > maxCopiedSize:
+			subscriber.deferCrossing(p, isEntering)
+		case isEntering && entries == nil:
+			entries = s.collectEntries(p)
+			fallthrough
+		default:
+			subscriber.queue.Replace(p.getID(), entries)
+		}
+		if isEntering {
+			subscriber.summary.Add(p.getSummary())
+		} else {
+			subscriber.summary.Subtract(p.getSummary())
+		}
+		subscriber.finishChange(wasEmpty)
 	}
-	s.encodePartitions(entered, &subscriber.queue)
-	subscriber.finishChange(wasEmpty)
-}
-
-// reduceView removes a reference to a partition and queues the drop of those that thereby leave the view.
-func (s *Store) reduceView(subscriber *Subscriber, referenced partitionIndex) {
-	left, wasEmpty := s.changeReferences(subscriber, referenced, -1), !subscriber.HasChanges()
-	if len(left) == 0 {
-		return
-	}
-	for _, index := range left {
-		p := s.partitions.get(index)
-		subscriber.summary.Subtract(p.getSummary())
-		subscriber.queue.Replace(p.getID(), nil)
-	}
-	subscriber.finishChange(wasEmpty)
 }
 
 // changeReferences adds difference, 1 or -1, to subscriber's references to
@@ -233,27 +288,4 @@ func (s *Store) changeReferences(subscriber *Subscriber, first partitionIndex, d
 	}
 	s.pending, s.crossed = pending, crossed
 	return crossed
-}
-
-// encodePartitions adds the blocks that replace the partitions at indexes to encoder.
-func (s *Store) encodePartitions(indexes []partitionIndex, encoder *entry.Encoder) {
-	prefetchEntries := func(index *partitionIndex) {
-		if p := s.partitions.get(*index); !p.isEncoded {
-			s.entries.PrefetchSlots(p.entries)
-		}
-	}
-	prefetchStart(indexes, prefetchEntries)
-	applyWithLookahead(indexes, prefetchEntries, func(index *partitionIndex) {
-		p := s.partitions.get(*index)
-		if p.entries.Len()*entry.EncodedSize <= maxCopiedSize {
-			encoder.Replace(p.getID(), s.collectEntries(p))
-			return
-		}
-		if !p.isEncoded {
-			var whole entry.Encoder
-			whole.Replace(p.getID(), s.collectEntries(p))
-			s.encoded[*index], p.isEncoded = whole.Finish(), true
-		}
-		encoder.ShareChunks(s.encoded[*index])
-	})
 }

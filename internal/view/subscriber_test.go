@@ -48,7 +48,7 @@ func (a *modelAgent) applyChanges(t *testing.T, changes view.Changes, previous m
 	for _, chunk := range changes.Chunks {
 		require.Less(t, len(chunk), 17<<10)
 		for len(chunk) > 0 {
-			block, remaining, err := entry.DecodeBlock(chunk)
+			block, remaining, err := new(entry.Decoder).DecodeBlock(chunk)
 			require.NoError(t, err)
 			if block.Partition == lastKept {
 				a.patchCount++
@@ -93,7 +93,7 @@ func (a *modelAgent) subscribe(store *view.Store) {
 func (a *modelAgent) takeSnapshot(t *testing.T, store *view.Store) {
 	previous := a.partitions
 	a.partitions, a.isNotified, a.isStreaming, a.taken = map[entry.PartitionID]map[uint64]uint64{}, false, true, view.Changes{}
-	a.applyChanges(t, store.TakeChanges(a.subscriber, nil), previous)
+	a.applyChanges(t, takeCompacted(store, a.subscriber), previous)
 }
 
 // takeChanges applies the previous result only now, the latest time that TakeChanges allows.
@@ -102,7 +102,16 @@ func (a *modelAgent) takeChanges(t *testing.T, store *view.Store) {
 		a.applyChanges(t, a.taken, nil)
 	}
 	require.Equal(t, a.isNotified, a.subscriber.HasChanges())
-	a.taken, a.isNotified = store.TakeChanges(a.subscriber, nil), false
+	a.taken, a.isNotified = takeCompacted(store, a.subscriber), false
+}
+
+// takeCompacted returns the queued changes, the plain compacted ones or the packed ones, depending on the version.
+func takeCompacted(store *view.Store, subscriber *view.Subscriber) view.Changes {
+	changes := store.TakeChanges(subscriber, nil)
+	if changes.Version%3 == 0 {
+		return changes
+	}
+	return changes.Compact(changes.Version%3 == 1)
 }
 
 // checkSubscribers applies requests while agents take changes, disconnect and subscribe at random.

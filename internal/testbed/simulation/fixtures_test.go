@@ -8,19 +8,22 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
-// portCount gives hv-0 a full snapshot of about 32 KB.
+// portCount gives hv-0 a full snapshot of about 11 KB.
 const portCount = 1000
 
 func putPort(index int, hypervisor string) *holdfastv1.Operation {
+	// An odd factor scatters the MACs and keeps them distinct. Consecutive ones would pack into a few bytes.
+	mac := entry.MAC(2<<40 | uint64(index)*0x9e3779b97f%(1<<40))
 	return intenttest.Put(&holdfastv1.Port{
 		Id: fmt.Sprintf("port-%d", index), Network: "net", Hypervisor: hypervisor,
-		Mac: fmt.Sprintf("02:00:00:%02x:%02x:%02x", byte(index>>16), byte(index>>8), byte(index)),
+		Mac: mac.String(),
 		Ips: []string{fmt.Sprintf("10.%d.%d.%d", 1+index>>16, byte(index>>8), byte(index))},
 	})
 }
@@ -104,7 +107,7 @@ func (h *hypervisor) interruptSnapshot(c *controller, interrupt func()) (wasInte
 	r, done := h.routes[c.name], false
 	r.configure(func(r *route) {
 		r.onDownstream = func(total int) {
-			if total > 20000 {
+			if total > 8000 {
 				r.configure(func(r *route) { r.onDownstream, done = nil, true })
 				interrupt()
 			}

@@ -130,9 +130,9 @@ func TestSnapshotThatStallsPastEveryTimeoutSweepsNothing(t *testing.T) {
 func TestSlowSnapshotThatProgressesIsNotRestarted(t *testing.T) {
 	runScenario(t, useFullSnapshots, func(w *world, h *hypervisor) {
 		ranked := w.rankControllers(h)
-		w.apply(putPorts(portCount, 15000, "hv-2")...)
+		w.apply(putPorts(portCount, 20000, "hv-2")...)
 		w.waitForDelivery(time.Second)
-		h.routes[ranked[1].name].configure(func(r *route) { r.bytesPerSecond = 200_000 })
+		h.routes[ranked[1].name].configure(func(r *route) { r.bytesPerSecond = 85_000 })
 		ranked[0].kill()
 		w.waitForDelivery(deliveryBound)
 		h.expectMaster(ranked[1])
@@ -342,10 +342,13 @@ func TestBlockedAgentDelaysNobodyAndItsQueueIsBounded(t *testing.T) {
 			w.apply(deletions...)
 			w.waitForDelivery(100*time.Millisecond, healthy)
 		}
+		before := c.getHub().GetStatistics()
 		blocked.routes[c.name].down.open()
 		w.waitForDelivery(deliveryBound)
-		if statistics := c.getHub().GetStatistics(); statistics.QueueOverflows != 1 {
-			w.t.Errorf("got statistics %+v, expected one overflow", statistics)
+		// A transfer of 30,000 entries may be in progress. The rest of the backlog is at most the view.
+		const maxBacklogSize = (30_000 + 2000) * 16
+		if after := c.getHub().GetStatistics(); after.SessionsStarted != 2 || after.BytesSent-before.BytesSent > maxBacklogSize {
+			w.t.Errorf("got statistics %+v after %+v, expected no new session and at most %d more bytes", after, before, maxBacklogSize)
 		}
 	})
 }

@@ -1,0 +1,148 @@
+package view
+
+import (
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/hashtable"
+)
+
+// backlog bounds the queue of a subscriber that lags. A partition's changes are
+// queued until they exceed its size. From then on the partition is deferred:
+// nothing more is queued for it, and TakeChanges sends its content at that time.
+// So a subscriber holds at most about one view, however long it waits.
+type backlog struct {
+	partitions hashtable.Table[[1]uint64, backlogPartition]
+	// deferredSize is the sum of the sizes of the deferred partitions.
+	deferredSize int
+	// declinesPatches defers a partition at its first change.
+	declinesPatches bool
+}
+
+type backlogPartition struct {
+	// size counts the queued bytes, or is the partition's size when it was last deferred.
+	size       int
+	isDeferred bool
+	// isAbsent means that the agent needs no drop if the partition leaves the view.
+	isAbsent bool
+	// digest, unless 0, is that of the agent's content. The partition did not have
+	// it before searchedVersion, as far as the history tells.
+	digest, searchedVersion uint64
+}
+
+// image is the immutable content of a large partition, which subscribers share.
+type image struct {
+	id entry.PartitionID
+	// chunks and the result of getPacked replace the partition.
+	chunks    []entry.Chunk
+	getPacked func() []entry.Chunk
+}
+
+func (u *Subscriber) isLagging() bool {
+	return u.backlog != nil || u.queue.GetSize() > MaxSmallQueueSize
+}
+
+// trackPartition returns the state of p, which is valid until the next call.
+func (u *Subscriber) trackPartition(p *partition) *backlogPartition {
+	if u.backlog == nil {
+		u.backlog = &backlog{}
+	}
+	tracked, _ := u.backlog.partitions.Insert([1]uint64{uint64(p.getID())})
+	return tracked
+}
+
+// admitChange reports whether a change of p with size bytes should be queued. If not, p is deferred.
+func (u *Subscriber) admitChange(p *partition, size int) bool {
+	tracked := u.trackPartition(p)
+	if !tracked.isDeferred && !u.backlog.declinesPatches && tracked.size+size <= p.getSize() {
+		tracked.size += size
+		return true
+	}
+	u.deferPartition(p, false)
+	return false
+}
+
+// deferPartition defers p, or updates its size if it is deferred already.
+func (u *Subscriber) deferPartition(p *partition, isAbsent bool) *backlogPartition {
+	tracked := u.trackPartition(p)
+	if !tracked.isDeferred {
+		*tracked = backlogPartition{isDeferred: true, isAbsent: isAbsent}
+	}
+	u.backlog.resizeDeferred(tracked, p.getSize())
+	return tracked
+}
+
+func (b *backlog) resizeDeferred(deferred *backlogPartition, size int) {
+	b.deferredSize, deferred.size = b.deferredSize+size-deferred.size, size
+}
+
+// deferCrossing defers p, which enters or leaves the view.
+func (u *Subscriber) deferCrossing(p *partition, isEntering bool) {
+	deferred := u.deferPartition(p, isEntering)
+	if isEntering {
+		return
+	}
+	u.backlog.resizeDeferred(deferred, 0)
+	if deferred.isAbsent {
+		u.backlog.partitions.Delete([1]uint64{uint64(p.getID())})
+	}
+}
+
+// encodeDeferred queues the deferred partitions of subscriber. It returns the large ones instead.
+func (s *Store) encodeDeferred(subscriber *Subscriber) (images []*image) {
+	var missing []partitionIndex
+	for id, deferred := range subscriber.backlog.partitions.All() {
+		if !deferred.isDeferred {
+			continue
+		}
+		index := s.findSubscribed(subscriber, entry.PartitionID(id[0]))
+		if index == 0 {
+			subscriber.queue.Replace(entry.PartitionID(id[0]), nil)
+			continue
+		}
+		// The agent's content may be from a version that the store had not reached at Subscribe.
+		switch p := s.partitions.get(index); {
+		case deferred.digest == 0:
+			missing = append(missing, index)
+		case deferred.digest == p.digestLow:
+			subscriber.queue.Keep(p.getID())
+		case s.history.encodePatch(p, deferred.digest, 0, deferred.searchedVersion, &subscriber.queue) != patchEncoded:
+			missing = append(missing, index)
+		}
+	}
+	prefetchStart(missing, s.prefetchContent)
+	applyWithLookahead(missing, s.prefetchContent, func(index *partitionIndex) {
+		if p := s.partitions.get(*index); p.getSize() <= maxCopiedSize {
+			subscriber.queue.Replace(p.getID(), s.collectEntries(p))
+		} else {
+			images = append(images, s.getImage(*index))
+		}
+	})
+	return images
+}
+
+// findSubscribed returns the index of the partition with id, or 0 unless it is in subscriber's view.
+func (s *Store) findSubscribed(subscriber *Subscriber, id entry.PartitionID) partitionIndex {
+	index := s.partitions.findIndex(id)
+	if index == 0 || s.links.Find(s.partitions.get(index).subscribers, subscriber.index) == nil {
+		return 0
+	}
+	return index
+}
+
+func (s *Store) prefetchContent(index *partitionIndex) {
+	if p := s.partitions.get(*index); p.getSize() <= maxCopiedSize {
+		s.entries.PrefetchSlots(p.entries)
+	}
+}
+
+func (s *Store) getImage(index partitionIndex) *image {
+	if p := s.partitions.get(index); !p.hasImage {
+		var encoder entry.Encoder
+		encoder.Replace(p.getID(), s.collectEntries(p))
+		chunks := encoder.Finish()
+		s.images[index] = &image{p.getID(), chunks, sync.OnceValue(func() []entry.Chunk { return entry.Compact(chunks, true, nil) })}
+		p.hasImage = true
+	}
+	return s.images[index]
+}

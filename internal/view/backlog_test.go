@@ -1,0 +1,57 @@
+package view_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+func TestLaggingSubscriberCostsAboutOneView(t *testing.T) {
+	t.Parallel()
+	profile, err := workload.ParseProfile("small")
+	require.NoError(t, err)
+	generated := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: 1000, Duration: 80 * time.Second})
+	state, store := intent.NewState(), view.NewStore(1, 0, nil)
+	var update view.Update
+	apply := func(operations []*holdfastv1.Operation) {
+		view.DeriveUpdate(intenttest.Apply(state, intenttest.NewRequest(operations...)).Changes, &update)
+		store.Apply(state.GetVersion(), &update, time.Unix(1, 0))
+	}
+	for operations := range slices.Chunk(generated.Initial, 1000) {
+		apply(operations)
+	}
+	hypervisor := generated.ListHypervisors()[0]
+	prompt, lagging, waiting := &modelAgent{hypervisor: hypervisor}, &modelAgent{hypervisor: hypervisor}, &modelAgent{hypervisor: hypervisor}
+	for _, agent := range []*modelAgent{prompt, lagging} {
+		agent.subscribe(store)
+		agent.takeSnapshot(t, store)
+	}
+	waiting.subscribe(store)
+
+	promptSize, maxViewSize := 0, 0
+	for _, change := range generated.Changes {
+		apply(change.Operations)
+		changes := store.TakeChanges(prompt.subscriber, nil)
+		promptSize, maxViewSize = promptSize+changes.Size, max(maxViewSize, int(changes.Summary.Count)*entry.EncodedSize)
+		require.LessOrEqual(t, lagging.subscriber.GetQueuedSize(), view.MaxSmallQueueSize+2*maxViewSize)
+	}
+	require.Greater(t, promptSize, 5*maxViewSize, "the changes exceed the view")
+
+	changes := store.TakeChanges(lagging.subscriber, nil).Compact(false)
+	require.Less(t, changes.Size, maxViewSize*5/4)
+	lagging.applyChanges(t, changes, nil)
+	require.Less(t, waiting.subscriber.GetQueuedSize(), maxViewSize*5/4)
+	waiting.takeSnapshot(t, store)
+	for _, agent := range []*modelAgent{lagging, waiting} {
+		requireComputedView(t, view.Compute(state.Snapshot(), hypervisor), agent.getRecords())
+	}
+}
