@@ -103,7 +103,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.IntVar(&f.ClientCount, "clients", 0, "number of API clients that share the load (default: one per 2,000 changes/s)")
 	flags.DurationVar(&f.Duration, "duration", 0, "least duration of the load (default: the scenario's)")
 	flags.IntVar(&f.FaultCount, "fault-count", 1, "repetitions of the scenario's fault")
-	flags.DurationVar(&f.Outage, "outage", 0, "length of the fault of agent-partition (default 20s) or site-loss (default 10s)")
+	flags.DurationVar(&f.Outage, "outage", 0, "length of the fault of agent-partition (default 20s), site-loss (10s) or site-partition (15s)")
 	flags.BoolVar(&f.Fairness, "fairness", false, "add a 10,000-port tenant, and a 10,000-operation transaction every 5 s")
 	flags.StringVar((*string)(&f.BulkLoad), "bulk-load", "", "`part` of --fairness to add: tenant, transaction, both, flood, large-flood, list or backup (default both)")
 	flags.StringVar(&f.workloadDirectory, "workload-directory", "", "replay the JSON Lines files in `directory` instead of a profile and a scenario")

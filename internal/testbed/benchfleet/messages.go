@@ -46,6 +46,8 @@ type Progress struct {
 	WriteCount  uint64
 	CPUSeconds  float64
 	MaxRSSBytes uint64
+	// WastedSnapshotBytes were received and never swept. It is nil if the fleet's release does not count them.
+	WastedSnapshotBytes *uint64
 }
 
 // Snapshot is one verified snapshot of one agent.

@@ -10,7 +10,6 @@ import (
 	"math"
 	"net/http"
 	"net/http/pprof"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -25,6 +24,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/baseline"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/link"
+	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
@@ -62,11 +62,11 @@ func Serve(ctx context.Context, cluster *topology.Topology, index int) error {
 	}
 	agent.ConfigureFleetRuntime()
 
-	runtimeDirectory := fmt.Sprintf("/dev/shm/holdfast-%s-fleet-%d", cluster.ClusterID, index)
-	if err := os.RemoveAll(runtimeDirectory); err != nil { // A killed fleet may have left it.
+	runtimeDirectory, removeDirectory, err := process.CreateTemporaryDirectory("/dev/shm", "holdfast-fleet-")
+	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(runtimeDirectory)
+	defer removeDirectory()
 	lifetime, fail := context.WithCancelCause(ctx)
 	s := &server{topology: cluster, lifetime: lifetime, fail: fail, runtimeDirectory: runtimeDirectory, undos: make(map[uint64][]func())}
 	defer s.cleanups.Wait()

@@ -59,9 +59,12 @@ func (c *checker) checkRegisters() {
 }
 
 func (c *checker) checkRegister(register string, calls []history.RegisterCall, final registerState) {
-	calls = append(calls, history.RegisterCall{
-		Value: final.value, Version: final.version, Sent: endOfTime - 1, Returned: endOfTime, Outcome: history.Acknowledged,
-	})
+	hasFinalList := len(c.run.Resources) > 0 // checkFinalIntent reports its absence.
+	if hasFinalList {
+		calls = append(calls, history.RegisterCall{
+			Value: final.value, Version: final.version, Sent: endOfTime - 1, Returned: endOfTime, Outcome: history.Acknowledged,
+		})
+	}
 	readVersions := map[string]uint64{}
 	for _, call := range calls {
 		if !call.Write && call.Outcome == history.Acknowledged {
@@ -80,7 +83,7 @@ func (c *checker) checkRegister(register string, calls []history.RegisterCall, f
 		}
 		switch version, observed := readVersions[call.Value]; {
 		case call.Outcome == history.Acknowledged:
-			if call.Version > final.version {
+			if hasFinalList && call.Version > final.version {
 				c.violations.addf(KindLostChange, "register %q ends at version %d, but a write was acknowledged at version %d",
 					register, final.version, call.Version)
 			}

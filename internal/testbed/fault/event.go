@@ -23,7 +23,8 @@ const (
 	BlockOutbound  Action = "block_outbound"
 	Lag            Action = "lag"
 	Reboot         Action = "reboot"
-	PowerOff       Action = "power_off" // Silent for the duration, then a reboot.
+	PowerOff       Action = "power_off"      // Silent for the duration, then a reboot.
+	PartitionSite  Action = "partition_site" // It reaches only the other controllers of its site.
 	WipeDisk       Action = "wipe_disk"
 	CorruptDisk    Action = "corrupt_disk"
 	RestoreOldDisk Action = "restore_old_disk"

@@ -10,8 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/monitor"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -130,6 +133,26 @@ func (i *Injector) InjectController(ctx context.Context, action Action, controll
 			return err
 		}
 	}
+	return i.runFault(ctx, action, controller, duration, start)
+}
+
+// PartitionSite cuts site off from all other controllers, the agents and the clients for
+// duration, and returns when all of it is current again. It needs an underlay.
+func (i *Injector) PartitionSite(ctx context.Context, site []*cluster.Controller, duration time.Duration) error {
+	var hosts []*underlay.Host
+	for _, controller := range site {
+		hosts = append(hosts, controller.Host)
+	}
+	var group errgroup.Group
+	for _, controller := range site {
+		group.Go(func() error {
+			return i.runFault(ctx, PartitionSite, controller, duration, func() (func() error, error) { return controller.Host.DropOutside(hosts) })
+		})
+	}
+	return group.Wait()
+}
+
+func (i *Injector) runFault(ctx context.Context, action Action, controller *cluster.Controller, duration time.Duration, start func() (undo func() error, err error)) error {
 	event := Event{
 		Action: action, Controller: controller.Name, Voter: controller.Voter,
 		WasLeader: i.IsLeader(controller), Start: time.Now(),

@@ -82,7 +82,7 @@ func Start(cluster *topology.Topology, httpClient *http.Client, interval time.Du
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Monitor{cancel: cancel, controllers: make([]controllerState, len(cluster.Controllers))}
 	for index, controller := range cluster.Controllers {
-		m.controllers[index].name = controller.Name
+		m.controllers[index] = controllerState{name: controller.Name, usage: Usage{SentBytes: map[string]float64{}}}
 		service := holdfastv1connect.NewClusterServiceClient(httpClient, controller.GetAPIURL())
 		interval := interval
 		if !controller.Voter {
@@ -146,7 +146,9 @@ func (m *Monitor) recordSample(index int, sample Sample) {
 		transition := Transition{Time: time.Now(), Condition: sample.Condition}
 		switch {
 		case sample.Condition == Unreachable:
-			transition.Time = sample.SentAt
+			// The last answer proves only that the controller ran when that poll was sent:
+			// a retransmitted answer can arrive long after a crash, and holds up the next poll.
+			transition.Time = state.sample.SentAt
 		case sample.Condition == Stale && state.sample.Condition == Healthy:
 			transition.Time = transition.Time.Add(-getStaleness(sample.Status))
 		}

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"time"
 
@@ -15,6 +16,10 @@ const usageInterval = 500 * time.Millisecond
 type Usage struct {
 	CPUSeconds  float64
 	MaxRSSBytes uint64
+	// NetworkBytes counts the IP bytes that the controller's network namespace sent.
+	NetworkBytes float64
+	// SentBytes is holdfast_sent_bytes_total, by cause.
+	SentBytes map[string]float64
 	// HasSnapshotFallback says that holdfast_snapshot_fallbacks_total has been above 0.
 	HasSnapshotFallback bool
 }
@@ -26,27 +31,41 @@ func (m *Monitor) GetUsage() []Usage {
 	usage := make([]Usage, len(m.controllers))
 	for index := range usage {
 		usage[index] = m.controllers[index].usage
+		usage[index].SentBytes = maps.Clone(usage[index].SentBytes)
 	}
 	return usage
 }
 
+// addScrape adds the increase from the scrape previous to the scrape current.
+func (u *Usage) addScrape(previous, current Usage) {
+	u.CPUSeconds += getIncrease(previous.CPUSeconds, current.CPUSeconds)
+	u.NetworkBytes += getIncrease(previous.NetworkBytes, current.NetworkBytes)
+	for cause, byteCount := range current.SentBytes {
+		u.SentBytes[cause] += getIncrease(previous.SentBytes[cause], byteCount)
+	}
+	u.MaxRSSBytes = max(u.MaxRSSBytes, current.MaxRSSBytes)
+	u.HasSnapshotFallback = u.HasSnapshotFallback || current.HasSnapshotFallback
+}
+
+// getIncrease takes a counter that fell for that of a new process.
+func getIncrease(previous, current float64) float64 {
+	if current < previous {
+		return current
+	}
+	return current - previous
+}
+
 func (m *Monitor) pollUsage(ctx context.Context, index int, metricsAddress string) {
-	var lastCPUSeconds float64
+	var previous Usage
 	repeatCall(ctx, usageInterval, func(ctx context.Context) {
 		current, err := scrapeUsage(ctx, metricsAddress)
 		if err != nil {
 			return // The controller is down; the status poll reports that.
 		}
-		if current.CPUSeconds < lastCPUSeconds {
-			lastCPUSeconds = 0 // The process is new.
-		}
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		usage := &m.controllers[index].usage
-		usage.CPUSeconds += current.CPUSeconds - lastCPUSeconds
-		usage.MaxRSSBytes = max(usage.MaxRSSBytes, current.MaxRSSBytes)
-		usage.HasSnapshotFallback = usage.HasSnapshotFallback || current.HasSnapshotFallback
-		lastCPUSeconds = current.CPUSeconds
+		m.controllers[index].usage.addScrape(previous, current)
+		previous = current
 	})
 }
 
@@ -71,6 +90,17 @@ func scrapeUsage(ctx context.Context, metricsAddress string) (usage Usage, err e
 	}
 	for _, metric := range families["process_resident_memory_bytes"].GetMetric() {
 		usage.MaxRSSBytes = uint64(metric.GetGauge().GetValue())
+	}
+	for _, metric := range families["process_network_transmit_bytes_total"].GetMetric() {
+		usage.NetworkBytes = metric.GetCounter().GetValue()
+	}
+	usage.SentBytes = map[string]float64{}
+	for _, metric := range families["holdfast_sent_bytes_total"].GetMetric() {
+		for _, label := range metric.GetLabel() {
+			if label.GetName() == "cause" {
+				usage.SentBytes[label.GetValue()] += metric.GetCounter().GetValue()
+			}
+		}
 	}
 	return usage, err
 }

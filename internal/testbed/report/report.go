@@ -52,6 +52,11 @@ type Report struct {
 
 	PacketsPerSecond        int            `json:"packets_per_second,omitzero"`
 	PacketsPerSecondByCause map[string]int `json:"packets_per_second_by_cause,omitempty"`
+	// WireBytesPerSecondByCause counts the same packets. BytesPerSecondByCause sums what the controllers report about themselves.
+	WireBytesPerSecondByCause map[string]int `json:"wire_bytes_per_second_by_cause,omitempty"`
+	BytesPerSecondByCause     map[string]int `json:"bytes_per_second_by_cause,omitempty"`
+	ControllerMbitMean        float64        `json:"controller_mbit_mean,omitzero"`
+	ControllerMbitMax         float64        `json:"controller_mbit_max,omitzero"`
 	// MoveReasons counts every session that an agent replaced during the load, and FalseFailoverReasons the false failovers.
 	MoveReasons          map[string]int `json:"move_reasons"`
 	FalseFailoverReasons map[string]int `json:"false_failover_reasons"`
@@ -60,10 +65,12 @@ type Report struct {
 	ResyncMsMax     float64 `json:"resync_ms_max"`
 	SnapshotEntries uint64  `json:"snapshot_entries"`
 	SnapshotBytes   uint64  `json:"snapshot_bytes"`
-	Elections       int     `json:"elections"`
-	FalseElections  int     `json:"false_elections"`
-	FalseFailovers  int     `json:"false_failovers"`
-	NoMajorityMs    float64 `json:"no_majority_ms"`
+	// WastedSnapshotBytes is nil if the agents' release does not count them.
+	WastedSnapshotBytes *uint64 `json:"wasted_snapshot_bytes"`
+	Elections           int     `json:"elections"`
+	FalseElections      int     `json:"false_elections"`
+	FalseFailovers      int     `json:"false_failovers"`
+	NoMajorityMs        float64 `json:"no_majority_ms"`
 	// ConvergenceMs is the highest of the faults'.
 	ConvergenceMs float64 `json:"convergence_ms"`
 	// LongestCommitGapMs is the longest time during the load in which no change was acknowledged.
@@ -113,6 +120,8 @@ type Controller struct {
 	Name        string  `json:"name"`
 	CPUCores    float64 `json:"cpu_cores"`
 	RSSBytesMax uint64  `json:"rss_bytes_max"`
+	// Mbit is what its machine or network namespace sent per second.
+	Mbit float64 `json:"mbit,omitzero"`
 }
 
 // Fault describes one fault, or several with one action that began together.

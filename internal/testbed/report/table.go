@@ -44,7 +44,15 @@ func (r *Report) WriteTable(output io.Writer) error {
 		printLine("Packets\t%d/s", r.PacketsPerSecond)
 		printCounts("  causes", r.PacketsPerSecondByCause)
 	}
+	if r.ControllerMbitMean > 0 {
+		printLine("Sent per controller\t%.1f Mbit/s on average, %.1f at most", r.ControllerMbitMean, r.ControllerMbitMax)
+	}
+	printCounts("Bytes/s on the wire", r.WireBytesPerSecondByCause)
+	printCounts("Bytes/s of the controllers", r.BytesPerSecondByCause)
 	printLine("Snapshots\t%d entries, %d bytes", r.SnapshotEntries, r.SnapshotBytes)
+	if r.WastedSnapshotBytes != nil {
+		printLine("  never swept\t%d bytes", *r.WastedSnapshotBytes)
+	}
 	for _, f := range r.Faults {
 		if f.ConvergenceMs > 0 {
 			printLine("Convergence\t%s", f.formatConvergence())

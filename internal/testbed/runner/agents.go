@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/benchfleet"
+	"github.com/nalora-cloud/holdfast/internal/testbed/checker"
 	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
 	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
 	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
@@ -37,7 +38,9 @@ func (r *run) prepareAgents(ctx context.Context) (err error) {
 		return err
 	}
 	if err := r.waitForSwitches(ctx, setupTimeout, 1); err != nil {
-		return err
+		// The load still runs, so that the report shows the state of the cluster.
+		r.report.AddViolation(checker.Violation{Kind: kindScenarioFailed, Message: "cold start: " + err.Error()})
+		return context.Cause(ctx)
 	}
 	if err := r.waitForBalance(ctx); err != nil {
 		return err

@@ -164,10 +164,12 @@ func (r *run) logProgress(ctx context.Context, generator *load.Generator) {
 	for wait.Sleep(ctx, progressInterval) == nil {
 		sentCount, settledCount := generator.GetCounts()
 		var sessionCounts []uint32
+		var term uint64
 		for _, sample := range r.monitor.GetSamples() {
 			sessionCounts = append(sessionCounts, sample.Status.GetSessionCount())
+			term = max(term, sample.Status.GetTerm())
 		}
-		r.Logger.Info("load", "sent", sentCount, "outstanding", sentCount-settledCount, "agents_per_controller", sessionCounts)
+		r.Logger.Info("load", "sent", sentCount, "outstanding", sentCount-settledCount, "term", term, "agents_per_controller", sessionCounts)
 	}
 }
 

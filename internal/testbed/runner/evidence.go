@@ -23,6 +23,8 @@ const (
 	startAllowancePerResource = 5 * time.Microsecond
 	// collectionTimeout bounds the transfer of all evidence.
 	collectionTimeout = 10 * time.Minute
+	// listTimeout is several times what the final List takes at nalora-10x.
+	listTimeout = 2 * time.Minute
 )
 
 func (r *run) collectEvidence(ctx context.Context) error {
@@ -50,8 +52,9 @@ func (r *run) collectEvidence(ctx context.Context) error {
 		return err
 	}
 	r.evidence.Hypervisors = r.hypervisors
-	if err := r.listResources(ctx); err != nil {
-		return fmt.Errorf("list the final intent: %w", err)
+	// A cluster that has collapsed cannot be listed. The checker then reports the missing evidence.
+	if err := waitUntil(ctx, listTimeout, "the final intent", r.listResources); err != nil {
+		r.addWarning(err.Error())
 	}
 	for _, pooled := range r.loadClients.clients {
 		statistics := pooled.GetStatistics()
@@ -62,14 +65,16 @@ func (r *run) collectEvidence(ctx context.Context) error {
 }
 
 func (r *run) listResources(ctx context.Context) error {
+	var resources []*holdfastv1.Resource
 	request := &holdfastv1.ListRequest{PageSize: 10_000}
 	for {
 		response, err := r.api.Intent().List(ctx, connect.NewRequest(request))
 		if err != nil {
 			return err
 		}
-		r.evidence.Resources = append(r.evidence.Resources, response.Msg.Resources...)
+		resources = append(resources, response.Msg.Resources...)
 		if request.PageToken = response.Msg.NextPageToken; request.PageToken == "" {
+			r.evidence.Resources = resources
 			return nil
 		}
 	}

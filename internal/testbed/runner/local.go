@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -51,9 +52,9 @@ func (r *run) createDirectory() (cleanUp func(failed bool), err error) {
 // exits by itself, body is cancelled and that is the error.
 func (r *run) runLocally(ctx context.Context, body func(context.Context) error) (err error) {
 	// As in production, the runtime directories are on tmpfs if there is one.
-	runtimeDirectory, err := os.MkdirTemp("/dev/shm", "holdfast-bench-")
+	runtimeDirectory, removeDirectory, err := process.CreateTemporaryDirectory("/dev/shm", "holdfast-bench-")
 	if err == nil {
-		defer os.RemoveAll(runtimeDirectory)
+		defer removeDirectory()
 	}
 	options := cluster.Options{
 		Directory: r.Local.Directory, RuntimeDirectory: runtimeDirectory, Binary: r.Local.Binary,
@@ -99,7 +100,7 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		}
 		r.fleetProcesses = append(r.fleetProcesses, child)
 	}
-	// A fleet removes its agents' files and its Open vSwitch instances only if it is not killed.
+	// A fleet removes its Open vSwitch instances only if it is not killed.
 	defer func() {
 		var stops sync.WaitGroup
 		for _, fleet := range r.fleetProcesses {

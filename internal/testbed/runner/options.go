@@ -94,7 +94,7 @@ func (o *Options) applyDefaults() error {
 	setDefault(&o.Logger, slog.New(slog.DiscardHandler))
 	if o.Outage != 0 {
 		if o.Outage < 0 || o.Scenario.Outage == 0 {
-			return fmt.Errorf("an outage (%v) must be positive, and needs scenario agent-partition or site-loss, not %s", o.Outage, o.Scenario.Name)
+			return fmt.Errorf("an outage (%v) must be positive, and needs scenario agent-partition, site-loss or site-partition, not %s", o.Outage, o.Scenario.Name)
 		}
 		o.Scenario.Outage = o.Outage
 	}

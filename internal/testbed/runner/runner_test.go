@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -90,12 +91,12 @@ func TestScenarios(t *testing.T) {
 		t.Run(tested.Name, func(t *testing.T) {
 			clustertest.RunInParallel(t)
 			options := runner.Options{Profile: getSmallProfile(t), Scenario: tested, Seed: 1, Duration: 8 * time.Second}
-			if tested.Name == "site-loss" {
+			if strings.HasPrefix(tested.Name, "site-") {
 				options.Local.NonVoterCount = 2
 			}
 			var result *report.Report
 			if tested.NeedsUnderlay || tested.PrefersUnderlay && underlay.CheckAvailable() == nil {
-				result = runOnUnderlay(t, "--scenario", tested.Name, "--duration", "8s")
+				result = runOnUnderlay(t, "--scenario", tested.Name, "--duration", "8s", "--non-voters", strconv.Itoa(options.Local.NonVoterCount))
 			} else {
 				result = runAndCheck(t, options)
 			}

@@ -28,7 +28,7 @@ type usage struct {
 	controllers      []monitor.Usage
 	fleets           benchfleet.Progress
 	driverCPUSeconds float64
-	packetCounts     map[string]uint64
+	traffic          map[string]underlay.Traffic
 }
 
 func (r *run) measureUsage(ctx context.Context) (usage, error) {
@@ -42,7 +42,7 @@ func (r *run) measureUsage(ctx context.Context) (usage, error) {
 		return measured, err
 	}
 	measured.driverCPUSeconds = stat.CPUTime()
-	if measured.packetCounts, err = r.countPackets(self); err != nil {
+	if measured.traffic, err = r.countTraffic(self); err != nil {
 		return measured, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
@@ -51,25 +51,24 @@ func (r *run) measureUsage(ctx context.Context) (usage, error) {
 	return measured, err
 }
 
-// countPackets returns the packets so far by class. Without an underlay, it
+// countTraffic returns the traffic so far by class. Without an underlay, it
 // knows only the total on loopback, which other programs share.
-func (r *run) countPackets(self procfs.Proc) (map[string]uint64, error) {
+func (r *run) countTraffic(self procfs.Proc) (map[string]underlay.Traffic, error) {
 	switch {
 	case r.cluster == nil:
 		return nil, nil
 	case r.Local.Underlay != nil:
-		return underlay.CountPackets()
+		return underlay.CountTraffic()
 	}
 	devices, err := self.NetDev()
-	return map[string]uint64{"loopback": devices["lo"].TxPackets}, err
+	return map[string]underlay.Traffic{"loopback": {Packets: devices["lo"].TxPackets, Bytes: devices["lo"].TxBytes}}, err
 }
 
 func roundToHundredths(value float64) float64 { return math.Round(value*100) / 100 }
 
 func (r *run) recordUsage(before, after usage) {
-	toCores := func(cpuSeconds float64) float64 {
-		return roundToHundredths(cpuSeconds / after.time.Sub(before.time).Seconds())
-	}
+	seconds := after.time.Sub(before.time).Seconds()
+	toCores := func(cpuSeconds float64) float64 { return roundToHundredths(cpuSeconds / seconds) }
 	result := &r.report
 	var totalCPUSeconds float64
 	for index, controller := range after.controllers {
@@ -89,13 +88,36 @@ func (r *run) recordUsage(before, after usage) {
 	result.FleetCPUCores = toCores(after.fleets.CPUSeconds - before.fleets.CPUSeconds)
 	result.FleetRSSBytes = after.fleets.MaxRSSBytes
 	result.FleetBytesPerFlow = roundToHundredths(float64(after.fleets.MaxRSSBytes) / float64(max(1, after.fleets.FlowCount)))
-	result.PacketsPerSecondByCause = map[string]int{}
-	for class, count := range after.packetCounts {
-		packetRate := int(float64(count-before.packetCounts[class]) / after.time.Sub(before.time).Seconds())
-		result.PacketsPerSecondByCause[class] = packetRate
-		result.PacketsPerSecond += packetRate
-	}
 	result.SwitchWrites = after.fleets.WriteCount - before.fleets.WriteCount
+	if wasted := after.fleets.WastedSnapshotBytes; wasted != nil {
+		result.WastedSnapshotBytes = new(*wasted - *before.fleets.WastedSnapshotBytes)
+	}
+	r.recordTraffic(before, after)
+}
+
+func (r *run) recordTraffic(before, after usage) {
+	seconds := after.time.Sub(before.time).Seconds()
+	result := &r.report
+	result.PacketsPerSecondByCause, result.WireBytesPerSecondByCause, result.BytesPerSecondByCause = map[string]int{}, map[string]int{}, map[string]int{}
+	for class, traffic := range after.traffic {
+		result.PacketsPerSecondByCause[class] = int(float64(traffic.Packets-before.traffic[class].Packets) / seconds)
+		result.WireBytesPerSecondByCause[class] = int(float64(traffic.Bytes-before.traffic[class].Bytes) / seconds)
+		result.PacketsPerSecond += result.PacketsPerSecondByCause[class]
+	}
+	var totalMbit float64
+	for index, controller := range after.controllers {
+		for cause, byteCount := range controller.SentBytes {
+			result.BytesPerSecondByCause[cause] += int((byteCount - before.controllers[index].SentBytes[cause]) / seconds)
+		}
+		// On loopback, a controller shares its network namespace with everything else.
+		if r.cluster == nil || r.hosts != nil {
+			mbit := (controller.NetworkBytes - before.controllers[index].NetworkBytes) * 8 / 1e6 / seconds
+			result.Controllers[index].Mbit = roundToHundredths(mbit)
+			result.ControllerMbitMax = max(result.ControllerMbitMax, roundToHundredths(mbit))
+			totalMbit += mbit
+		}
+	}
+	result.ControllerMbitMean = roundToHundredths(totalMbit / float64(len(after.controllers)))
 }
 
 // captureProfiles writes a CPU profile of every process. A controller that is killed meanwhile yields none.

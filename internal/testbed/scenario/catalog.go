@@ -88,6 +88,10 @@ var All = []Scenario{
 		MinVoterCount: 5, Outage: silenceDuration, runFault: runSiteLoss, faultDuration: ConvergenceTimeout,
 	},
 	{
+		Name: "site-partition", Description: "The same controllers reach only each other for 15 s, or --outage.",
+		MinVoterCount: 5, NeedsUnderlay: true, Outage: 15 * time.Second, runFault: runSitePartition, faultDuration: ConvergenceTimeout,
+	},
+	{
 		Name: "external", Description: "With --topology: detect the faults that you inject.",
 		DefaultDuration: time.Minute, Remote: true, runScript: runNoFault,
 	},
@@ -248,14 +252,31 @@ func runPowerLoss(ctx context.Context, e *Environment) error {
 	return e.injectTogether(ctx, fault.Reboot, e.Cluster.Controllers, 3*time.Second, 0)
 }
 
-func runSiteLoss(ctx context.Context, e *Environment) error {
+// claimSite returns 40% of the voters, the leader among them, and 40% of the non-voters.
+func (e *Environment) claimSite(ctx context.Context) ([]*cluster.Controller, error) {
 	voterCount := e.Topology.GetVoterCount()
-	victims, err := e.claimVoters(ctx, voterCount*2/5)
+	voters, err := e.claimVoters(ctx, voterCount*2/5)
+	nonVoters := e.Cluster.Controllers[voterCount:]
+	return slices.Concat(voters, nonVoters[:(len(nonVoters)*2+2)/5]), err
+}
+
+func runSitePartition(ctx context.Context, e *Environment) error {
+	site, err := e.claimSite(ctx)
 	if err != nil {
 		return err
 	}
-	nonVoters := e.Cluster.Controllers[voterCount:]
-	if err := e.injectTogether(ctx, fault.PowerOff, slices.Concat(victims, nonVoters[:(len(nonVoters)*2+2)/5]), e.Outage, 0); err != nil {
+	if err := e.Injector.PartitionSite(ctx, site, e.Outage); err != nil {
+		return err
+	}
+	return e.WaitForConvergence(ctx)
+}
+
+func runSiteLoss(ctx context.Context, e *Environment) error {
+	site, err := e.claimSite(ctx)
+	if err != nil {
+		return err
+	}
+	if err := e.injectTogether(ctx, fault.PowerOff, site, e.Outage, 0); err != nil {
 		return err
 	}
 	return e.WaitForConvergence(ctx)

@@ -52,8 +52,11 @@ chain departure {
 }`, &counters, &rules)
 }
 
-// CountPackets returns the number of packets since Build, by class.
-func CountPackets() (map[string]uint64, error) {
+// Traffic counts IP packets and their bytes.
+type Traffic struct{ Packets, Bytes uint64 }
+
+// CountTraffic returns the traffic since Build, by class.
+func CountTraffic() (map[string]Traffic, error) {
 	output, err := runProgram(nil, "", "nft", "--json", "list", "counters")
 	if err != nil {
 		return nil, err
@@ -61,18 +64,18 @@ func CountPackets() (map[string]uint64, error) {
 	var listing struct {
 		Nftables []struct {
 			Counter *struct {
-				Name    string
-				Packets uint64
+				Name string
+				Traffic
 			}
 		}
 	}
 	if err := json.Unmarshal(output, &listing); err != nil {
 		return nil, fmt.Errorf("parse the output of nft: %w", err)
 	}
-	counts := map[string]uint64{}
+	counts := map[string]Traffic{}
 	for _, object := range listing.Nftables {
 		if object.Counter != nil {
-			counts[object.Counter.Name] = object.Counter.Packets
+			counts[object.Counter.Name] = object.Counter.Traffic
 		}
 	}
 	return counts, nil

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,16 @@ func (h *Host) DropLarge(size int) (undo func() error, err error) {
 
 // DropAll drops every packet in both directions.
 func (h *Host) DropAll() (undo func() error, err error) { return h.dropPackets("drop", "drop") }
+
+// DropOutside drops every packet between the host and anything but the hosts of site.
+func (h *Host) DropOutside(site []*Host) (undo func() error, err error) {
+	var addresses []string
+	for _, host := range site {
+		addresses = append(addresses, host.Address)
+	}
+	set := strings.Join(addresses, ", ")
+	return h.dropPackets("ip daddr != { "+set+" } drop", "ip saddr != { "+set+" } drop")
+}
 
 // DropHalfOfAgents drops the packets of every agent socket with bit 1 in its port,
 // like one failed member of a link aggregate. Linux prefers even ports for connect.
