@@ -19,6 +19,9 @@ var errNoSnapshot = errors.New("the agent has no verified snapshot of this sessi
 
 // answerQuery answers every query but a listing.
 func (t *table) answerQuery(query *protocol.Query) *protocol.Reply {
+	if query.Kind == protocol.Query_KIND_CHECK_FEATURE_VERSION {
+		return t.checkFeatureVersion(query)
+	}
 	reply := t.compareTable(query)
 	if query.Kind == protocol.Query_KIND_VERIFY && reply.Error == "" {
 		t.inspectHost(reply)

@@ -12,7 +12,7 @@ func newDrainCommand() *cobra.Command {
 	return defineDrainCommand(&cobra.Command{
 		Use:   "drain CONTROLLER",
 		Short: "Move a controller's agents and leadership to the others",
-		Long:  "Move a controller's agents and leadership to the others, and return when it has neither.\nIt keeps voting, and stays drained across restarts until undrain.",
+		Long:  "Move a controller's agents and leadership to the others, and return when it has neither.\nIt keeps the leadership only if no other voter is ready and undrained.\nIt keeps voting, and stays drained across restarts until undrain.",
 	}, false, "%s is drained")
 }
 

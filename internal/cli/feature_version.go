@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,20 +20,23 @@ func newRaiseCommand() *cobra.Command {
 		Short: "Raise the feature version, as the last step of an upgrade",
 		Long: `Raise the feature version, as the last step of an upgrade.
 
-It is refused unless every controller and every connected agent supports
-VERSION; "holdfast status" shows which do not. Each switch then receives the
+It is refused unless every controller and every agent supports VERSION, and
+every agent finds that its host meets the requirements of VERSION. The refusal
+and "holdfast status" name those that do not. Each switch then receives the
 flows that differ, in one batch. The feature version cannot be lowered, so no
 controller or agent can be downgraded afterwards.`,
-		Example: "  holdfast backup before-raise.backup && holdfast feature-version raise 2",
+		Example: "  holdfast backup before-raise.backup && holdfast feature-version raise 3",
 		Args:    cobra.ExactArgs(1),
 	}
 	dryRun := command.Flags().Bool("dry-run", false, "run the checks and change nothing")
-	return defineOperatorCommand(command, operatorOptions{}, func(o *operator, arguments []string) error {
+	allowsUnchecked := command.Flags().Bool("allow-unchecked", false, "raise although some hosts cannot be checked, such as those whose agents are down; they may lose traffic")
+	return defineOperatorCommand(command, operatorOptions{timeout: 2 * time.Minute}, func(o *operator, arguments []string) error {
 		version, err := strconv.ParseUint(arguments[0], 10, 32)
 		if err != nil || version == 0 {
 			return newExitError(exitInvalid, "VERSION is %q, expected a positive number", arguments[0])
 		}
-		response, err := callAPI(o, o.client.Cluster().RaiseFeatureVersion, &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: uint32(version), DryRun: *dryRun})
+		request := &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: uint32(version), DryRun: *dryRun, AllowUnchecked: *allowsUnchecked}
+		response, err := callAPI(o, o.client.Cluster().RaiseFeatureVersion, request)
 		if err != nil {
 			return err
 		}

@@ -39,6 +39,7 @@ type controller struct {
 	sockets      listeners
 	sharedStatus sharedComputation[*holdfastv1.GetStatusResponse]
 	sharedAgents sharedComputation[*holdfastv1.ListAgentsResponse]
+	hostChecks   hostCheckCache
 	metrics      *monitor.Metrics
 	history      monitor.History
 	progress     progressTracker

@@ -14,16 +14,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
-const (
-	// handoverAllowance is the time within which an agent that is changing its master appears at the next one.
-	handoverAllowance = time.Second
-	// maxNamedBlockers bounds the agents that a refusal names.
-	maxNamedBlockers = 20
-)
+// handoverAllowance is the time within which an agent that is changing its master appears at the next one.
+const handoverAllowance = time.Second
 
 func (s clusterService) RaiseFeatureVersion(ctx context.Context, call *connect.Request[holdfastv1.RaiseFeatureVersionRequest]) (*connect.Response[holdfastv1.RaiseFeatureVersionResponse], error) {
 	response, err := s.raiseFeatureVersion(ctx, call.Msg)
-	s.auditCall(ctx, "RaiseFeatureVersion", err, slog.Uint64("feature_version", uint64(call.Msg.FeatureVersion)), slog.Bool("dry_run", call.Msg.DryRun))
+	s.auditCall(ctx, "RaiseFeatureVersion", err, slog.Uint64("feature_version", uint64(call.Msg.FeatureVersion)),
+		slog.Bool("dry_run", call.Msg.DryRun), slog.Bool("allow_unchecked", call.Msg.AllowUnchecked))
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +49,7 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 	}
 	agents, err := c.checkFeatureSupport(ctx, target)
 	// An agent has no session during a handover, so one check could miss it.
-	if err == nil && agents.UnconnectedCount > 0 {
+	if err == nil && summarizeAgents(agents).UnconnectedCount > 0 {
 		if err = wait.Sleep(ctx, handoverAllowance); err == nil {
 			agents, err = c.checkFeatureSupport(ctx, target)
 		}
@@ -60,7 +57,11 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 	if err != nil {
 		return nil, err
 	}
-	response.UnconnectedCount, response.Unconnected = agents.UnconnectedCount, agents.Unconnected
+	if blockers := c.checkHosts(ctx, target, agents).listBlockers(target, request.AllowUnchecked); len(blockers) > 0 {
+		return nil, newRaiseRefusal(target, blockers)
+	}
+	summary := summarizeAgents(agents)
+	response.UnconnectedCount, response.Unconnected = summary.UnconnectedCount, summary.Unconnected
 	if !request.DryRun {
 		response.Version, err = c.commitSettings(ctx, &intent.SettingsChange{FeatureVersion: target})
 	}
@@ -69,7 +70,7 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 
 // checkFeatureSupport fails unless every member, this one included, and every
 // connected agent supports target. A member that lacks it would stop at the entry.
-func (c *controller) checkFeatureSupport(ctx context.Context, target uint32) (*holdfastv1.AgentSummary, error) {
+func (c *controller) checkFeatureSupport(ctx context.Context, target uint32) ([]*holdfastv1.AgentStatus, error) {
 	reports := c.gatherReports(ctx, true)
 	agents := mergeAgents(reports, c.machine.getHypervisorSnapshot())
 	blockers := listFeatureBlockers(target, reports, agents)
@@ -78,9 +79,13 @@ func (c *controller) checkFeatureSupport(ctx context.Context, target uint32) (*h
 		blockers = []string{fmt.Sprintf("controller %s supports up to %d", c.config.Name, intent.SupportedFeatureVersion)}
 	}
 	if len(blockers) > 0 {
-		return nil, newError(connect.CodeFailedPrecondition, "cannot raise the feature version to %d: %s", target, strings.Join(blockers, "; "))
+		return nil, newRaiseRefusal(target, blockers)
 	}
-	return summarizeAgents(agents), nil
+	return agents, nil
+}
+
+func newRaiseRefusal(target uint32, blockers []string) error {
+	return newError(connect.CodeFailedPrecondition, "cannot raise the feature version to %d: %s", target, strings.Join(blockers, "; "))
 }
 
 // listFeatureBlockers names the members and connected agents that are not known to support target.
@@ -100,23 +105,36 @@ func listFeatureBlockers(target uint32, reports []memberReport, agents []*holdfa
 			names = append(names, agent.Hypervisor)
 		}
 	}
-	if len(names) > maxNamedBlockers {
-		names = append(names[:maxNamedBlockers], fmt.Sprintf("and %d more", len(names)-maxNamedBlockers))
-	}
 	if len(names) > 0 {
-		blockers = append(blockers, fmt.Sprintf("the agents of these hypervisors do not support %d: %s", target, strings.Join(names, ", ")))
+		blockers = append(blockers, fmt.Sprintf("the agents of these hypervisors do not support %d: %s", target, joinBlockerNames(names)))
 	}
 	return blockers
 }
 
 // describeFeatureVersions adds to status the supported feature version and what prevents a raise to it.
-func describeFeatureVersions(status *holdfastv1.GetStatusResponse, reports []memberReport, agents []*holdfastv1.AgentStatus) {
+func (c *controller) describeFeatureVersions(status *holdfastv1.GetStatusResponse, reports []memberReport, agents []*holdfastv1.AgentStatus) {
 	status.SupportedFeatureVersion = intent.SupportedFeatureVersion
 	for _, result := range reports {
 		status.SupportedFeatureVersion = max(status.SupportedFeatureVersion, result.report.GetStatus().GetSupportedFeatureVersion())
 	}
-	if status.SupportedFeatureVersion > status.FeatureVersion {
-		status.FeatureVersionBlockers = listFeatureBlockers(status.SupportedFeatureVersion, reports, agents)
+	target := status.SupportedFeatureVersion
+	if target <= status.FeatureVersion {
+		return
+	}
+	status.FeatureVersionBlockers = listFeatureBlockers(target, reports, agents)
+	if len(status.FeatureVersionBlockers) > 0 {
+		return
+	}
+	// Every member supports target, so it is this release's, and the same in each call.
+	check := c.hostChecks.getCheck(func() hostCheck {
+		ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+		defer cancel()
+		return c.checkHosts(ctx, target, agents)
+	})
+	if check == nil {
+		status.FeatureVersionBlockers = []string{"the agents are still checking their hosts; `holdfast feature-version raise --dry-run` waits for them"}
+	} else {
+		status.FeatureVersionBlockers = check.listBlockers(target, false)
 	}
 }
 

@@ -95,7 +95,14 @@ func (s clusterService) PromoteMember(ctx context.Context, call *connect.Request
 }
 
 func (s clusterService) RemoveMember(ctx context.Context, call *connect.Request[holdfastv1.RemoveMemberRequest]) (*memberChangeResponse, error) {
-	return s.finishMemberChange(ctx, "RemoveMember", s.node.RemoveMember(ctx, call.Msg.Name), slog.String("controller", call.Msg.Name))
+	return s.finishMemberChange(ctx, "RemoveMember", s.removeMember(ctx, call.Msg.Name), slog.String("controller", call.Msg.Name))
+}
+
+func (s clusterService) removeMember(ctx context.Context, name string) error {
+	if err := s.checkRemovable(ctx, name); err != nil {
+		return err
+	}
+	return s.node.RemoveMember(ctx, name)
 }
 
 func (s clusterService) ReplaceMember(ctx context.Context, call *connect.Request[holdfastv1.ReplaceMemberRequest]) (*memberChangeResponse, error) {
@@ -120,7 +127,7 @@ func (s clusterService) replaceMember(ctx context.Context, oldName string, repla
 	}
 	// The promotion has removed the old member, unless AddMember registered the replacement.
 	if _, remains := findMember(s.node.GetStatus().Members, oldName); err == nil && remains {
-		return s.node.RemoveMember(ctx, oldName)
+		return s.removeMember(ctx, oldName)
 	}
 	return err
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// maxConcurrentQueries paces a fleet-wide query, which makes each agent read its whole table.
 	maxConcurrentQueries = 4
+	// maxConcurrentHostChecks replaces it for KIND_CHECK_FEATURE_VERSION, which reads no table.
+	maxConcurrentHostChecks = 64
 	// minVersionTimeout bounds the wait for QuerySwitchesRequest.min_version.
 	minVersionTimeout = 2 * time.Second
 	// queryTimeout bounds one agent's answer.
@@ -30,6 +32,7 @@ func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.
 		SwitchWrites:       s.hub.GetStatistics().SwitchWrites,
 		TransactionCount:   s.machine.transactionCount.Load(),
 		ApplyLatencyCounts: s.metrics.GetApplyLatencyCounts(),
+		UnreachableVoters:  s.node.ListUnreachableVoters(),
 	}
 	if call.Msg.IncludeAgents {
 		report.Agents = s.listLocalAgents()
@@ -64,11 +67,24 @@ func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[pe
 	}
 	var queries errgroup.Group
 	queries.SetLimit(maxConcurrentQueries)
+	newQuery := func(string) *protocol.Query {
+		return &protocol.Query{Kind: call.Msg.Kind, Nonce: call.Msg.Nonce, IsPaged: call.Msg.IsPaged, Offset: call.Msg.Offset}
+	}
+	if call.Msg.Kind == protocol.Query_KIND_CHECK_FEATURE_VERSION {
+		snapshot, err := s.readHypervisorSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		queries.SetLimit(maxConcurrentHostChecks)
+		newQuery = func(hypervisor string) *protocol.Query {
+			return newFeatureCheckQuery(snapshot, hypervisor, call.Msg.FeatureVersion)
+		}
+	}
 	for position, hypervisor := range call.Msg.Hypervisors {
 		queries.Go(func() error {
 			queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 			defer cancel()
-			reply, err := s.hub.Query(queryContext, hypervisor, &protocol.Query{Kind: call.Msg.Kind, Nonce: call.Msg.Nonce, IsPaged: call.Msg.IsPaged, Offset: call.Msg.Offset})
+			reply, err := s.hub.Query(queryContext, hypervisor, newQuery(hypervisor))
 			if err != nil {
 				reply = &protocol.Reply{Error: fmt.Sprintf("master %s: %v", s.config.Name, err)}
 			} else if reply.Error == "" && reply.HoldReason == "" && reply.Version < call.Msg.MinVersion {

@@ -96,7 +96,7 @@ func (c *controller) getClusterStatus(ctx context.Context) *holdfastv1.GetStatus
 	status := summarizeControllers(local, reports, snapshot.GetSettings())
 	agents := mergeAgents(reports, snapshot)
 	status.Agents = summarizeAgents(agents)
-	describeFeatureVersions(status, reports, agents)
+	c.describeFeatureVersions(status, reports, agents)
 	status.Warnings = listWarnings(local, status)
 	return status
 }
@@ -124,11 +124,12 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport,
 		}
 	}
 	markSuspects(status.Controllers)
+	health := newMemberHealth(status.Controllers, reports)
 	for _, controller := range status.Controllers {
 		if controller.Status != nil {
 			controller.Lag = commitIndex - min(commitIndex, controller.Status.AppliedIndex)
 		}
-		controller.UnsafeReason = explainUnsafeStop(controller, status.Controllers)
+		controller.UnsafeReason = health.explainUnsafeStop(controller)
 		controller.SafeToStop = controller.UnsafeReason == ""
 	}
 	return status
@@ -138,30 +139,6 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport,
 // that is shutting down is not ready, and one in an election is not current.
 func hasMajority(status *holdfastv1.LocalStatus) bool {
 	return status.GetReady() || status.GetCurrent()
-}
-
-// explainUnsafeStop returns "" if the cluster keeps working without candidate.
-func explainUnsafeStop(candidate *holdfastv1.ControllerStatus, controllers []*holdfastv1.ControllerStatus) string {
-	var voterCount, remainingVoterCount, remainingMasterCount int
-	for _, controller := range controllers {
-		remains := controller != candidate && controller.Status.GetReady()
-		if controller.Member.Voter {
-			voterCount++
-			if remains {
-				remainingVoterCount++
-			}
-		}
-		if remains && controller.Weight > 0 && !controller.Drained {
-			remainingMasterCount++
-		}
-	}
-	switch majority := voterCount/2 + 1; {
-	case candidate.Member.Voter && remainingVoterCount < majority:
-		return fmt.Sprintf("%d ready voters would remain, and a majority is %d", remainingVoterCount, majority)
-	case candidate.Status.GetSessionCount() > 0 && remainingMasterCount == 0:
-		return "no other ready controller accepts agents"
-	}
-	return ""
 }
 
 // mergeAgents returns every registered or connected hypervisor, sorted. Of two

@@ -107,6 +107,9 @@ const (
 	Query_KIND_VERIFY Query_Kind = 2
 	// End a hold: make those writes, and pin this cluster and hypervisor.
 	Query_KIND_ADOPT Query_Kind = 3
+	// Report in Reply.health what would fail on the host at feature_version, and does not
+	// at active_feature_version. Only for agents that support feature version 3.
+	Query_KIND_CHECK_FEATURE_VERSION Query_Kind = 4
 )
 
 // Enum value maps for Query_Kind.
@@ -116,12 +119,14 @@ var (
 		1: "KIND_LIST_FLOWS",
 		2: "KIND_VERIFY",
 		3: "KIND_ADOPT",
+		4: "KIND_CHECK_FEATURE_VERSION",
 	}
 	Query_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED": 0,
-		"KIND_LIST_FLOWS":  1,
-		"KIND_VERIFY":      2,
-		"KIND_ADOPT":       3,
+		"KIND_UNSPECIFIED":           0,
+		"KIND_LIST_FLOWS":            1,
+		"KIND_VERIFY":                2,
+		"KIND_ADOPT":                 3,
+		"KIND_CHECK_FEATURE_VERSION": 4,
 	}
 )
 
@@ -1310,10 +1315,14 @@ type Query struct {
 	Nonce uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Version 2. KIND_LIST_FLOWS returns one page of the listing that nonce identifies.
 	// The page at offset 0 reads the table, and the later ones continue that copy.
-	IsPaged       bool   `protobuf:"varint,4,opt,name=is_paged,json=isPaged,proto3" json:"is_paged,omitempty"`
-	Offset        uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPaged bool   `protobuf:"varint,4,opt,name=is_paged,json=isPaged,proto3" json:"is_paged,omitempty"`
+	Offset  uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	// For KIND_CHECK_FEATURE_VERSION. tunnel_ip is the hypervisor's registered one.
+	FeatureVersion       uint32 `protobuf:"varint,6,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	ActiveFeatureVersion uint32 `protobuf:"varint,7,opt,name=active_feature_version,json=activeFeatureVersion,proto3" json:"active_feature_version,omitempty"`
+	TunnelIp             uint32 `protobuf:"fixed32,8,opt,name=tunnel_ip,json=tunnelIp,proto3" json:"tunnel_ip,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -1377,6 +1386,27 @@ func (x *Query) GetIsPaged() bool {
 func (x *Query) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *Query) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
+func (x *Query) GetActiveFeatureVersion() uint32 {
+	if x != nil {
+		return x.ActiveFeatureVersion
+	}
+	return 0
+}
+
+func (x *Query) GetTunnelIp() uint32 {
+	if x != nil {
+		return x.TunnelIp
 	}
 	return 0
 }
@@ -1764,19 +1794,23 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12\x18\n" +
-	"\ahistory\x18\x06 \x01(\x06R\ahistory\"\xea\x01\n" +
+	"\ahistory\x18\x06 \x01(\x06R\ahistory\"\x86\x03\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x04kind\x18\x02 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x19\n" +
 	"\bis_paged\x18\x04 \x01(\bR\aisPaged\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\x04R\x06offset\"R\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12'\n" +
+	"\x0ffeature_version\x18\x06 \x01(\rR\x0efeatureVersion\x124\n" +
+	"\x16active_feature_version\x18\a \x01(\rR\x14activeFeatureVersion\x12\x1b\n" +
+	"\ttunnel_ip\x18\b \x01(\aR\btunnelIp\"r\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fKIND_LIST_FLOWS\x10\x01\x12\x0f\n" +
 	"\vKIND_VERIFY\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_ADOPT\x10\x03\"\xd2\x03\n" +
+	"KIND_ADOPT\x10\x03\x12\x1e\n" +
+	"\x1aKIND_CHECK_FEATURE_VERSION\x10\x04\"\xd2\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +

@@ -326,6 +326,9 @@ func (m *Query) CloneVT() *Query {
 	r.Nonce = m.Nonce
 	r.IsPaged = m.IsPaged
 	r.Offset = m.Offset
+	r.FeatureVersion = m.FeatureVersion
+	r.ActiveFeatureVersion = m.ActiveFeatureVersion
+	r.TunnelIp = m.TunnelIp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -901,6 +904,15 @@ func (this *Query) EqualVT(that *Query) bool {
 		return false
 	}
 	if this.Offset != that.Offset {
+		return false
+	}
+	if this.FeatureVersion != that.FeatureVersion {
+		return false
+	}
+	if this.ActiveFeatureVersion != that.ActiveFeatureVersion {
+		return false
+	}
+	if this.TunnelIp != that.TunnelIp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2018,6 +2030,22 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TunnelIp != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.TunnelIp))
+		i--
+		dAtA[i] = 0x45
+	}
+	if m.ActiveFeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveFeatureVersion))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Offset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
 		i--
@@ -2681,6 +2709,15 @@ func (m *Query) SizeVT() (n int) {
 	}
 	if m.Offset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
+	}
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
+	}
+	if m.ActiveFeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveFeatureVersion))
+	}
+	if m.TunnelIp != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5225,6 +5262,54 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
+			}
+			m.FeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFeatureVersion", wireType)
+			}
+			m.ActiveFeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveFeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TunnelIp", wireType)
+			}
+			m.TunnelIp = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TunnelIp = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1609,9 +1609,12 @@ type RaiseFeatureVersionRequest struct {
 	// Required. The active version is accepted and changes nothing.
 	FeatureVersion uint32 `protobuf:"varint,1,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// Run the checks and change nothing.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Raise although some hosts cannot be checked, for example because their agents are
+	// down. Such a host loses traffic if it lacks a requirement of feature_version.
+	AllowUnchecked bool `protobuf:"varint,3,opt,name=allow_unchecked,json=allowUnchecked,proto3" json:"allow_unchecked,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaiseFeatureVersionRequest) Reset() {
@@ -1658,13 +1661,20 @@ func (x *RaiseFeatureVersionRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *RaiseFeatureVersionRequest) GetAllowUnchecked() bool {
+	if x != nil {
+		return x.AllowUnchecked
+	}
+	return false
+}
+
 type RaiseFeatureVersionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An intent version at which feature_version is active. 0 for a dry run.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The feature version before the call.
 	PreviousFeatureVersion uint32 `protobuf:"varint,2,opt,name=previous_feature_version,json=previousFeatureVersion,proto3" json:"previous_feature_version,omitempty"`
-	// The registered hypervisors whose agents could not be checked. The list holds at most 100.
+	// The registered hypervisors without a connected agent, which were not checked. The list holds at most 100.
 	UnconnectedCount uint32   `protobuf:"varint,3,opt,name=unconnected_count,json=unconnectedCount,proto3" json:"unconnected_count,omitempty"`
 	Unconnected      []string `protobuf:"bytes,4,rep,name=unconnected,proto3" json:"unconnected,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1955,10 +1965,11 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\vwas_revoked\x18\x02 \x01(\bR\n" +
 	"wasRevoked\x12\x12\n" +
 	"\x04seen\x18\x03 \x01(\bR\x04seen\x127\n" +
-	"\x17unreachable_controllers\x18\x04 \x03(\tR\x16unreachableControllers\"^\n" +
+	"\x17unreachable_controllers\x18\x04 \x03(\tR\x16unreachableControllers\"\x87\x01\n" +
 	"\x1aRaiseFeatureVersionRequest\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xc0\x01\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
+	"\x0fallow_unchecked\x18\x03 \x01(\bR\x0eallowUnchecked\"\xc0\x01\n" +
 	"\x1bRaiseFeatureVersionResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\x18previous_feature_version\x18\x02 \x01(\rR\x16previousFeatureVersion\x12+\n" +

@@ -560,6 +560,7 @@ func (m *RaiseFeatureVersionRequest) CloneVT() *RaiseFeatureVersionRequest {
 	r := new(RaiseFeatureVersionRequest)
 	r.FeatureVersion = m.FeatureVersion
 	r.DryRun = m.DryRun
+	r.AllowUnchecked = m.AllowUnchecked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1401,6 +1402,9 @@ func (this *RaiseFeatureVersionRequest) EqualVT(that *RaiseFeatureVersionRequest
 		return false
 	}
 	if this.DryRun != that.DryRun {
+		return false
+	}
+	if this.AllowUnchecked != that.AllowUnchecked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2946,6 +2950,16 @@ func (m *RaiseFeatureVersionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowUnchecked {
+		i--
+		if m.AllowUnchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.DryRun {
 		i--
 		if m.DryRun {
@@ -3686,6 +3700,9 @@ func (m *RaiseFeatureVersionRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	if m.DryRun {
+		n += 2
+	}
+	if m.AllowUnchecked {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7317,6 +7334,26 @@ func (m *RaiseFeatureVersionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

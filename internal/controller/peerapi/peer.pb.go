@@ -81,8 +81,10 @@ type Report struct {
 	ApplyLatencyCounts []uint64 `protobuf:"varint,4,rep,packed,name=apply_latency_counts,json=applyLatencyCounts,proto3" json:"apply_latency_counts,omitempty"`
 	// The transactions that this replica has applied, whichever controller received them.
 	TransactionCount uint64 `protobuf:"varint,5,opt,name=transaction_count,json=transactionCount,proto3" json:"transaction_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The voters with which this controller could not commit full-size entries now.
+	UnreachableVoters []string `protobuf:"bytes,6,rep,name=unreachable_voters,json=unreachableVoters,proto3" json:"unreachable_voters,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -148,6 +150,13 @@ func (x *Report) GetTransactionCount() uint64 {
 		return x.TransactionCount
 	}
 	return 0
+}
+
+func (x *Report) GetUnreachableVoters() []string {
+	if x != nil {
+		return x.UnreachableVoters
+	}
+	return nil
 }
 
 type FindCallerRequest struct {
@@ -370,10 +379,12 @@ type QuerySwitchesRequest struct {
 	// The Query.nonce of each query.
 	Nonce uint64 `protobuf:"varint,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The Query.is_paged and Query.offset of each query.
-	IsPaged       bool   `protobuf:"varint,5,opt,name=is_paged,json=isPaged,proto3" json:"is_paged,omitempty"`
-	Offset        uint64 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPaged bool   `protobuf:"varint,5,opt,name=is_paged,json=isPaged,proto3" json:"is_paged,omitempty"`
+	Offset  uint64 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The Query.feature_version of each query.
+	FeatureVersion uint32 `protobuf:"varint,7,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QuerySwitchesRequest) Reset() {
@@ -444,6 +455,13 @@ func (x *QuerySwitchesRequest) GetIsPaged() bool {
 func (x *QuerySwitchesRequest) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *QuerySwitchesRequest) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
 	}
 	return 0
 }
@@ -717,13 +735,14 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
 	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"9\n" +
 	"\x10GetReportRequest\x12%\n" +
-	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\xf0\x01\n" +
+	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\x9f\x02\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
 	"\rswitch_writes\x18\x03 \x01(\x04R\fswitchWrites\x120\n" +
 	"\x14apply_latency_counts\x18\x04 \x03(\x04R\x12applyLatencyCounts\x12+\n" +
-	"\x11transaction_count\x18\x05 \x01(\x04R\x10transactionCount\"/\n" +
+	"\x11transaction_count\x18\x05 \x01(\x04R\x10transactionCount\x12-\n" +
+	"\x12unreachable_voters\x18\x06 \x03(\tR\x11unreachableVoters\"/\n" +
 	"\x11FindCallerRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"*\n" +
 	"\x12FindCallerResponse\x12\x14\n" +
@@ -740,7 +759,7 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"duplicates\x12D\n" +
 	"\n" +
 	"conditions\x18\x03 \x03(\v2$.holdfast.peerapi.v1.SwitchConditionR\n" +
-	"conditions\"\xd8\x01\n" +
+	"conditions\"\x81\x02\n" +
 	"\x14QuerySwitchesRequest\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1f\n" +
@@ -748,7 +767,8 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"minVersion\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\x12\x19\n" +
 	"\bis_paged\x18\x05 \x01(\bR\aisPaged\x12\x16\n" +
-	"\x06offset\x18\x06 \x01(\x04R\x06offset\"N\n" +
+	"\x06offset\x18\x06 \x01(\x04R\x06offset\x12'\n" +
+	"\x0ffeature_version\x18\a \x01(\rR\x0efeatureVersion\"N\n" +
 	"\x15QuerySwitchesResponse\x125\n" +
 	"\areplies\x18\x01 \x03(\v2\x1b.holdfast.protocol.v1.ReplyR\areplies\"\x16\n" +
 	"\x14ListWitnessesRequest\"r\n" +

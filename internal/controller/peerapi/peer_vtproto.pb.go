@@ -68,6 +68,11 @@ func (m *Report) CloneVT() *Report {
 		copy(tmpContainer, rhs)
 		r.ApplyLatencyCounts = tmpContainer
 	}
+	if rhs := m.UnreachableVoters; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachableVoters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -179,6 +184,7 @@ func (m *QuerySwitchesRequest) CloneVT() *QuerySwitchesRequest {
 	r.Nonce = m.Nonce
 	r.IsPaged = m.IsPaged
 	r.Offset = m.Offset
+	r.FeatureVersion = m.FeatureVersion
 	if rhs := m.Hypervisors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -375,6 +381,15 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.TransactionCount != that.TransactionCount {
 		return false
 	}
+	if len(this.UnreachableVoters) != len(that.UnreachableVoters) {
+		return false
+	}
+	for i, vx := range this.UnreachableVoters {
+		vy := that.UnreachableVoters[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -533,6 +548,9 @@ func (this *QuerySwitchesRequest) EqualVT(that *QuerySwitchesRequest) bool {
 		return false
 	}
 	if this.Offset != that.Offset {
+		return false
+	}
+	if this.FeatureVersion != that.FeatureVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -763,6 +781,15 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnreachableVoters) > 0 {
+		for iNdEx := len(m.UnreachableVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreachableVoters[iNdEx])
+			copy(dAtA[i:], m.UnreachableVoters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableVoters[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.TransactionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionCount))
@@ -1070,6 +1097,11 @@ func (m *QuerySwitchesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Offset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
@@ -1435,6 +1467,12 @@ func (m *Report) SizeVT() (n int) {
 	if m.TransactionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransactionCount))
 	}
+	if len(m.UnreachableVoters) > 0 {
+		for _, s := range m.UnreachableVoters {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1542,6 +1580,9 @@ func (m *QuerySwitchesRequest) SizeVT() (n int) {
 	}
 	if m.Offset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
+	}
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1951,6 +1992,38 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableVoters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableVoters = append(m.UnreachableVoters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2550,6 +2623,25 @@ func (m *QuerySwitchesRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Offset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
+			}
+			m.FeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

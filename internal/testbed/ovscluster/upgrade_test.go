@@ -143,8 +143,9 @@ func testUpgrade(t *testing.T, initialFeatureVersion uint32, minDifferenceCount 
 
 	require.NoError(t, s.Agents[1].Stop(s.ctx, time.Minute))
 	waitForOutput("unconnected (1): hv-1", "status")
+	require.Contains(t, runCommand("feature-version", "raise", target), "hv-1 (no agent is connected)")
 	require.Regexp(t, fmt.Sprintf(`unconnected agents were not checked.*: hv-1\nraised the feature version from %d to %s`, initialFeatureVersion, target),
-		runCommand("feature-version", "raise", target))
+		runCommand("feature-version", "raise", target, "--allow-unchecked"))
 	waitForAgents(s.Agents[0])
 	observers[0].requireOneExactBatch(t, minDifferenceCount)
 

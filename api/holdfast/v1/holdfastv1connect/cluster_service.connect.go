@@ -100,7 +100,8 @@ type ClusterServiceClient interface {
 	// Revoke denies an identity on every controller, existing connections included.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// RaiseFeatureVersion activates the behavior of a later release, which cannot be undone. It fails
-	// with failed_precondition unless every member and every connected agent supports that version.
+	// with failed_precondition unless every member and every agent supports that version, and every
+	// agent finds that its host meets that version's requirements.
 	RaiseFeatureVersion(context.Context, *connect.Request[v1.RaiseFeatureVersionRequest]) (*connect.Response[v1.RaiseFeatureVersionResponse], error)
 	// Resume lets rebooted controllers that have no leader vote again without
 	// waiting for absent ones. It returns once the cluster has a quorum.
@@ -311,7 +312,8 @@ type ClusterServiceHandler interface {
 	// Revoke denies an identity on every controller, existing connections included.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// RaiseFeatureVersion activates the behavior of a later release, which cannot be undone. It fails
-	// with failed_precondition unless every member and every connected agent supports that version.
+	// with failed_precondition unless every member and every agent supports that version, and every
+	// agent finds that its host meets that version's requirements.
 	RaiseFeatureVersion(context.Context, *connect.Request[v1.RaiseFeatureVersionRequest]) (*connect.Response[v1.RaiseFeatureVersionResponse], error)
 	// Resume lets rebooted controllers that have no leader vote again without
 	// waiting for absent ones. It returns once the cluster has a quorum.
