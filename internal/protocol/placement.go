@@ -23,6 +23,9 @@ const LagLimit = 500 * time.Millisecond
 // GetStaleness returns StalenessMs as a duration.
 func (s *Status) GetStaleness() time.Duration { return time.Duration(s.StalenessMs) * time.Millisecond }
 
+// IsLagging reports whether the sender's staleness is above LagLimit.
+func (s *Status) IsLagging() bool { return s.GetStaleness() > LagLimit }
+
 // Controller is a candidate for mastership.
 type Controller struct {
 	Name    string

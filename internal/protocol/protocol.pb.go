@@ -661,8 +661,10 @@ type Status struct {
 	TransferProgress uint64 `protobuf:"varint,20,opt,name=transfer_progress,json=transferProgress,proto3" json:"transfer_progress,omitempty"`
 	// Version 3. This session's own snapshot or large delta is being sent, so its bytes should arrive.
 	IsTransferring bool `protobuf:"varint,21,opt,name=is_transferring,json=isTransferring,proto3" json:"is_transferring,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Version 3. On a standby connection: a Hello would now get REASON_OVERLOADED. An agent keeps its master then.
+	IsFull        bool `protobuf:"varint,40,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -775,6 +777,13 @@ func (x *Status) GetTransferProgress() uint64 {
 func (x *Status) GetIsTransferring() bool {
 	if x != nil {
 		return x.IsTransferring
+	}
+	return false
+}
+
+func (x *Status) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
 	}
 	return false
 }
@@ -1715,7 +1724,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xba\x03\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xd3\x03\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -1730,7 +1739,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x10detects_failures\x18\n" +
 	" \x01(\bR\x0fdetectsFailures\x12+\n" +
 	"\x11transfer_progress\x18\x14 \x01(\x04R\x10transferProgress\x12'\n" +
-	"\x0fis_transferring\x18\x15 \x01(\bR\x0eisTransferring\"B\n" +
+	"\x0fis_transferring\x18\x15 \x01(\bR\x0eisTransferring\x12\x17\n" +
+	"\ais_full\x18( \x01(\bR\x06isFull\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x8f\x04\n" +

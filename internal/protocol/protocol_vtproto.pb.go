@@ -153,6 +153,7 @@ func (m *Status) CloneVT() *Status {
 	r.DetectsFailures = m.DetectsFailures
 	r.TransferProgress = m.TransferProgress
 	r.IsTransferring = m.IsTransferring
+	r.IsFull = m.IsFull
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -657,6 +658,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsTransferring != that.IsTransferring {
+		return false
+	}
+	if this.IsFull != that.IsFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1448,6 +1452,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFull {
+		i--
+		if m.IsFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IsTransferring {
 		i--
@@ -2504,6 +2520,9 @@ func (m *Status) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransferProgress))
 	}
 	if m.IsTransferring {
+		n += 3
+	}
+	if m.IsFull {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4002,6 +4021,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTransferring = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
