@@ -12,6 +12,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -163,6 +164,13 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 // controller reported no status. Calls use a connection only after its first
 // response, because TLS 1.3 reports a rejected client certificate no earlier.
 func (e *endpoint) probe(ctx context.Context, owner *pool) *holdfastv1.LocalStatus {
+	// The resolver needs longer than probeTimeout to reach its second name server.
+	if e.getOpenConnection() == nil {
+		if _, err := lossrepair.Resolve(ctx, e.address); err != nil {
+			e.disconnect(err)
+			return nil
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if e.getOpenConnection() == nil {

@@ -2,15 +2,17 @@ package lossrepair
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"os"
 	"time"
 )
 
-// The kernel repeats a lost SYN after 1 s. Dial starts further attempts after 25, 125 and 525 ms.
+// The kernel repeats a lost SYN after 1 s. Dial starts further attempts after 25 and 125 ms, and then every 400 ms.
 const (
 	firstRedialDelay  = 25 * time.Millisecond
 	redialDelayFactor = 4
-	maxDialCount      = 4
+	maxRedialDelay    = 400 * time.Millisecond
 )
 
 // Dialer is a *net.Dialer, or that of a simulated network.
@@ -42,35 +44,49 @@ func NewHTTPDialer(dialer Dialer) func(ctx context.Context, network, address str
 	}
 }
 
-// Dial connects to a TCP address. It returns the result of the attempt that ends first.
+// Dial connects to a TCP address, with at most two sockets: the first attempt, and the
+// latest. The attempts rotate through the results of Resolve. The dialer's timeout starts after that.
 func Dial(ctx context.Context, dialer Dialer, address string) (net.Conn, error) {
+	addresses, err := Resolve(ctx, address)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type dialResult struct {
 		conn net.Conn
 		err  error
 	}
-	results, returned := make(chan dialResult), make(chan struct{})
-	defer close(returned)
-	for dialCount, delay := 1, firstRedialDelay; ; dialCount, delay = dialCount+1, redialDelayFactor*delay {
-		go func() {
-			conn, err := dialer.DialContext(ctx, "tcp", address)
+	results := make(chan dialResult)
+	attempt := func(ctx context.Context, address string) {
+		conn, err := dialer.DialContext(ctx, "tcp", address)
+		if ctx.Err() == nil {
 			select {
 			case results <- dialResult{conn, err}:
-			case <-returned:
-				if err == nil {
-					_ = conn.Close() // It carries no data.
-				}
+				return
+			case <-ctx.Done():
 			}
-		}()
-		var redial <-chan time.Time
-		if dialCount < maxDialCount {
-			redial = time.After(delay)
 		}
+		if err == nil {
+			_ = conn.Close() // It carries no data.
+		}
+	}
+	go attempt(ctx, addresses[0])
+	failureCount, cancelLatest := 0, func() {}
+	for dialCount, delay := 1, firstRedialDelay; ; dialCount, delay = dialCount+1, min(redialDelayFactor*delay, maxRedialDelay) {
 		select {
 		case result := <-results:
-			return result.conn, result.err
-		case <-redial:
+			failureCount++
+			if result.err == nil || failureCount == len(addresses) || os.IsTimeout(result.err) {
+				return result.conn, result.err
+			}
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: fmt.Errorf("%s: %w", address, ctx.Err())}
 		}
+		cancelLatest()
+		latestCtx, cancelNext := context.WithCancel(ctx)
+		cancelLatest = cancelNext
+		go attempt(latestCtx, addresses[dialCount%len(addresses)])
 	}
 }
