@@ -9,18 +9,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
 
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
-	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // Controller is a controller's name and agent address. A seed's name may be empty.
@@ -100,19 +98,30 @@ type Status struct {
 
 // Agent is one hypervisor's agent.
 type Agent struct {
-	config   Config
-	table    *table
-	selector *selector
-	witness  *witness
-	ledger   *writeLedger
-	queries  *queryRunner
+	config      Config
+	table       *table
+	witness     *witness
+	writeCounts *writeCountTracker
+	learned     *learnedControllers
+	queries     *queryRunner
 
-	// These fields belong to the goroutine of Run.
+	// Run sets these fields before the first event.
+	lifetime   context.Context
+	startTime  time.Time
+	timer      *time.Timer
+	background sync.WaitGroup
+
+	mutex    sync.Mutex
+	selector *selector
+	// session is the latest one.
+	session        *session
+	lastSuperseded time.Time
+	unreachableLog rate.Sometimes
+
+	// These fields pass from each session to the next.
 	expectedEpoch     uint64
 	needsFullSnapshot bool
-	lastSuperseded    time.Time
 	lastMaster        string
-	jitter            jitter
 
 	statusMutex sync.Mutex
 	status      Status
@@ -132,12 +141,24 @@ func New(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	witness, ledger := &witness{target: config.Switch}, newWriteLedger(config)
-	return &Agent{
-		config: config, table: table, witness: witness, ledger: ledger, queries: newQueryRunner(table),
-		selector: newSelector(config, witness, ledger), jitter: newJitter(config.Hypervisor, 0),
-		expectedEpoch: config.Switch.GetState().Fence.Epoch,
-	}, nil
+	a := &Agent{
+		config: config, table: table, witness: &witness{target: config.Switch}, writeCounts: newWriteCountTracker(config),
+		learned: loadLearnedControllers(config), queries: newQueryRunner(table),
+		unreachableLog: rate.Sometimes{Interval: 30 * time.Second}, expectedEpoch: config.Switch.GetState().Fence.Epoch,
+	}
+	a.selector = newSelector(&a.config, a)
+	a.setControllers(a.learned.listInitialControllers())
+	return a, nil
+}
+
+// setControllers resolves their names at once, so that a failover needs no name server.
+func (a *Agent) setControllers(controllers []Controller) {
+	for _, controller := range controllers {
+		if a.config.Dial == nil {
+			lossrepair.Prefetch(controller.Address)
+		}
+	}
+	a.selector.setControllers(controllers)
 }
 
 func validateConfig(config Config) error {
@@ -174,87 +195,39 @@ func (a *Agent) updateStatus(update func(*Status)) {
 // Run works until ctx ends, and leaves the table as it is. An agent runs once.
 func (a *Agent) Run(ctx context.Context) error {
 	defer a.table.close()
-	defer a.selector.closeStandby()
 	defer a.queries.background.Wait()
-	var group sync.WaitGroup
-	defer group.Wait()
 	// The retained input is restored before any Hello can supersede its epoch.
 	a.table.repair()
-	group.Go(func() { a.table.repairContinuously(ctx) })
-	group.Go(func() { a.selector.learned.saveContinuously(ctx) })
-
-	for failureCount := 0; wait.SleepUntilSignal(ctx, a.getRetryDelay(failureCount), nil); failureCount++ {
-		isLastResort := failureCount >= immediateAttemptCount
-		link := a.selector.takeLink(ctx, isLastResort)
-		if link == nil {
-			continue
-		}
-		// One session at a time: it has ended, and its last batch has finished,
-		// before the next Hello is sent. This is what fences a superseded epoch.
-		duration, err := a.runSession(ctx, link, isLastResort)
-		if ctx.Err() != nil {
-			break
-		}
-		a.config.Logger.Info("left the controller", "controller", link.controller.Name, "reason", err)
-		if duration > 0 {
-			a.updateStatus(func(status *Status) { status.LeaveReason = getLeaveReasonName(err) })
-		}
-		if !errors.Is(err, errReturning) {
-			a.selector.penalize(link.controller)
-		}
-		if errors.Is(err, reconcile.ErrIncomplete) {
-			a.config.Logger.Warn("requesting a full snapshot", "error", err)
-			a.needsFullSnapshot = true
-		}
-		switch {
-		case errors.Is(err, errSuperseded):
-			a.config.Logger.Error("another agent uses this hypervisor's identity", "error", err)
-			// Only this agent knows of the duplicate so far, and waits succeed until its next session reports it.
-			failureCount = -1
-			if a.hasDuplicate(time.Now()) {
-				failureCount = maxFailureCount
-			}
-			a.lastSuperseded = time.Now()
-		case errors.Is(err, errSuspected):
-			a.selector.suspects.recordMove()
-			failureCount = -1
-		case duration > time.Second:
-			failureCount = -1
+	a.background.Go(func() { a.table.repairContinuously(ctx) })
+	a.background.Go(func() { a.learned.saveContinuously(ctx) })
+	a.lifetime, a.startTime, a.timer = ctx, time.Now(), time.NewTimer(0)
+	for {
+		select {
+		case <-a.timer.C:
+			a.update(nil, func(*selector) {})
+		case <-ctx.Done():
+			a.background.Wait()
+			return nil
 		}
 	}
-	return nil
 }
 
-func (a *Agent) hasDuplicate(now time.Time) bool {
-	return !a.lastSuperseded.IsZero() && now.Sub(a.lastSuperseded) < duplicateAlarmDuration
-}
-
-const (
-	// immediateAttemptCount is the number of attempts to find a current controller.
-	// Later ones are delayed, and accept any: when the whole cluster is slow,
-	// a lagging master is better than none.
-	immediateAttemptCount = 3
-	// maxFailureCount is the number of failures at which the retry delay stops growing.
-	maxFailureCount = 8
-)
-
-// getRetryDelay is zero for the first attempts after a lasting session, then doubles up to about 0.8 s.
-func (a *Agent) getRetryDelay(failureCount int) time.Duration {
-	if failureCount < immediateAttemptCount {
-		return 0
+// update passes an event of source, or of the timer, to the selector, on the caller's goroutine, so that a delta wakes no other.
+func (a *Agent) update(source *link, record func(*selector)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.lifetime.Err() != nil {
+		return
 	}
-	return a.jitter.apply(25 * time.Millisecond << (min(failureCount, maxFailureCount) - immediateAttemptCount))
+	a.selector.advanceClock(time.Since(a.startTime))
+	record(a.selector)
+	if a.session != nil && a.session.link != source && a.session.isBusy.Load() {
+		a.selector.recordBusy()
+	}
+	a.timer.Reset(a.selector.decide())
 }
 
-// jitter spreads the timers of different agents. It is seeded by the
-// hypervisor's name, which makes a simulation repeatable.
-type jitter struct{ source rand.PCG }
-
-func newJitter(hypervisor string, stream uint64) jitter {
-	return jitter{*rand.NewPCG(xxh3.HashString(hypervisor), stream)}
-}
-
-// apply returns a duration between 0.5 and 1.5 times mean.
-func (j *jitter) apply(mean time.Duration) time.Duration {
-	return mean/2 + time.Duration(j.source.Uint64()%uint64(mean))
+// hasDuplicate requires mutex.
+func (a *Agent) hasDuplicate() bool {
+	return !a.lastSuperseded.IsZero() && time.Since(a.lastSuperseded) < duplicateAlarmDuration
 }

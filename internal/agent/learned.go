@@ -69,7 +69,7 @@ func (l *learnedControllers) getPath() string {
 	return filepath.Join(l.config.StateDirectory, learnedFileName)
 }
 
-// listInitialControllers returns the saved controllers and the seeds. A seed that was no member is a last choice.
+// listInitialControllers returns the saved controllers and the seeds, each once. A seed that was no member is a last choice.
 func (l *learnedControllers) listInitialControllers() []Controller {
 	controllers := slices.Clone(l.config.Controllers)
 	for index, seed := range controllers {
@@ -79,25 +79,35 @@ func (l *learnedControllers) listInitialControllers() []Controller {
 		}
 	}
 	for _, address := range l.saved {
-		if !slices.ContainsFunc(controllers, func(seed Controller) bool { return seed.Address == address && seed.Name == "" }) {
-			controllers = append(controllers, Controller{Address: address, Weight: 1})
-		}
+		controllers = append(controllers, Controller{Address: address, Weight: 1})
 	}
-	return controllers
+	return removeRepeatedAddresses(controllers)
 }
 
-// recordPlacement does not wait for the disk, because its caller also receives deltas.
-func (l *learnedControllers) recordPlacement(placement []*protocol.Placement) {
-	if l.config.StateDirectory == "" || len(placement) == 0 {
-		return
+func removeRepeatedAddresses(controllers []Controller) (unique []Controller) {
+	for _, controller := range controllers {
+		if !slices.ContainsFunc(unique, func(other Controller) bool { return other.Address == controller.Address }) {
+			unique = append(unique, controller)
+		}
 	}
-	addresses := make([]string, len(placement))
-	for index, placed := range placement {
-		addresses[index] = placed.Address
+	return unique
+}
+
+// recordPlacement returns the announced controllers, and the other seeds as last choices. It does not wait for the disk.
+func (l *learnedControllers) recordPlacement(placement []*protocol.Placement) (controllers []Controller) {
+	var addresses []string
+	for _, placed := range placement {
+		controllers, addresses = append(controllers, Controller{Name: placed.Name, Address: placed.Address, Weight: placed.Weight}), append(addresses, placed.Address)
 	}
-	slices.Sort(addresses)
-	l.latest.Store(&addresses)
-	wait.Signal(l.changed)
+	if len(addresses) > 0 {
+		slices.Sort(addresses)
+		l.latest.Store(&addresses)
+		wait.Signal(l.changed)
+	}
+	for _, seed := range l.config.Controllers {
+		controllers = append(controllers, Controller{Name: seed.Name, Address: seed.Address})
+	}
+	return removeRepeatedAddresses(controllers)
 }
 
 // saveContinuously writes each new placement, and the last one when ctx ends.

@@ -6,21 +6,27 @@ import (
 	"net"
 )
 
-// leaveReason ends a session whose connection is still open. Its name is for counting.
+// leaveReason is why the agent closes a connection. Its name is for counting.
 type leaveReason struct{ name, message string }
 
 func (r *leaveReason) Error() string { return r.message }
 
 var (
-	errSilent     error = &leaveReason{"silent", "the master is silent"}
-	errSuspected  error = &leaveReason{"suspected", "a majority of the voters suspects the master"}
-	errStale      error = &leaveReason{"stale", "the master's replica is not current"}
-	errLate       error = &leaveReason{"late", "the master's stream is late"}
-	errStalled    error = &leaveReason{"stalled", "the snapshot is making no progress"}
-	errLeaving    error = &leaveReason{"leaving", "the master is drained or stopping"}
-	errDiverged   error = &leaveReason{"diverged", "another controller has the switch's history, which the master lacks"}
-	errReturning  error = &leaveReason{"returning", "a preferred controller has returned"}
-	errSuperseded error = &leaveReason{"superseded", "the session was superseded"}
+	errSilent     = &leaveReason{"silent", "the master is silent"}
+	errSuspected  = &leaveReason{"suspected", "a majority of the voters suspects the master"}
+	errStale      = &leaveReason{"stale", "the master's replica is not current"}
+	errLate       = &leaveReason{"late", "the master's stream is late"}
+	errStalled    = &leaveReason{"stalled", "the snapshot or large delta is making no progress"}
+	errLeaving    = &leaveReason{"leaving", "the master is drained or stopping"}
+	errDiverged   = &leaveReason{"diverged", "another controller has the switch's history, which the master lacks"}
+	errReturning  = &leaveReason{"returning", "a preferred controller has returned"}
+	errSuperseded = &leaveReason{"superseded", "the session was superseded"}
+
+	// These end no session.
+	errNoMaster = &leaveReason{message: "the agent has no master"}
+	errIsMaster = errors.New("the address leads to the master")
+	errNoAnswer = errors.New("the controller has not answered within " + contactTimeout.String())
+	errEvicted  = errors.New("the connection gives way to another")
 )
 
 // getLeaveReasonName classifies the error that ended a session.

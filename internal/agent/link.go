@@ -3,161 +3,206 @@ package agent
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
-// linkTimeout limits a dial with its handshake, the answer to a probe, and a write.
-const linkTimeout = 5 * time.Second
-
-// link is a connection to a controller: a standby, or the carrier of one session.
+// link performs the I/O of one contact. One goroutine dials and then reads it.
 type link struct {
+	agent   *Agent
+	contact *contact
+	// controller has the certificate's name after the handshake.
 	controller Controller
-	transport  net.Conn
-	tls        *tls.Conn
-	reader     *protocol.Reader
-	// onWelcome receives the placement. pendingWelcome is one that it has yet to receive.
-	onWelcome      func(*protocol.Welcome)
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+
+	socket net.Conn
+	tls    *tls.Conn
+	reader *protocol.Reader
+	// pendingWelcome has a placement that the agent has not accepted yet.
 	pendingWelcome *protocol.Welcome
-	nonce          uint64
-	// protocolVersion is the highest that both ends speak. The first probe sets it, before any Hello.
-	protocolVersion uint32
-	// processID is Welcome.process_id, and 0 for protocol version 1.
-	processID uint64
-	// receiver is nil unless a session has offered datagrams. usesReceiver means that reader reads from it.
-	receiver     *datagram.Receiver
-	usesReceiver bool
-	// detectsFailures is from the last Status.
-	detectsFailures bool
+	processID      atomic.Uint64
+	// session is nil on a standby. It is set under Agent.mutex.
+	session atomic.Pointer[session]
 
-	writeMutex sync.Mutex
+	// writeLock has the capacity 1. A mutex that is held during a blocked write would stop a simulation's clock.
+	writeLock chan struct{}
 }
 
-// dialLink connects to controller, whose name it takes from the certificate.
-func dialLink(ctx context.Context, config *Config, controller Controller, onWelcome func(*protocol.Welcome)) (*link, error) {
-	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
-	defer cancel()
-	var transport net.Conn
-	var err error
-	if config.Dial != nil {
-		transport, err = config.Dial(ctx, controller)
-	} else {
-		transport, err = lossrepair.Dial(ctx, &net.Dialer{KeepAlive: -1}, controller.Address)
-	}
-	if err != nil {
-		return nil, err
-	}
-	conn := tls.Client(lossrepair.Wrap(transport), config.Credentials.NewClientConfig(controller.Name))
-	var identity pki.Identity
-	if err = conn.HandshakeContext(ctx); err == nil {
-		identity, err = pki.GetPeerIdentity(conn.ConnectionState())
-	}
-	if err != nil {
-		transport.Close()
-		return nil, err
-	}
-	controller.Name = identity.Name
-	return &link{
-		controller: controller, transport: transport, tls: conn,
-		reader: protocol.NewReader(conn, protocol.MaxControllerFrameSize), onWelcome: onWelcome,
-	}, nil
+// The following four methods implement transport. Their caller holds Agent.mutex.
+
+func (a *Agent) dial(c *contact) {
+	c.link = &link{agent: a, contact: c, controller: c.Controller, writeLock: make(chan struct{}, 1)}
+	c.link.ctx, c.link.cancel = context.WithCancelCause(a.lifetime)
+	a.background.Go(c.link.run)
 }
 
-// close skips the TLS closure alert, which could block on a stalled controller.
-func (l *link) close() { l.transport.Close() }
-
-func (l *link) send(frames []byte) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	if err := l.tls.SetWriteDeadline(time.Now().Add(linkTimeout)); err != nil {
-		return err
-	}
-	_, err := l.tls.Write(frames)
-	return err
+func (a *Agent) sendProbe(c *contact, probe *protocol.Probe) {
+	a.background.Go(func() { c.link.sendProbe(nil, probe) })
 }
 
-// sendAwaited is send for frames that something waits for. A loss is repaired in a round trip.
-func (l *link) sendAwaited(frames []byte) error {
-	defer lossrepair.Find(l.tls).ScheduleFollowUp(lossrepair.PromptDelay)
-	return l.send(frames)
+func (a *Agent) startSession(c *contact, probe *protocol.Probe, isLastResort bool) {
+	previous, next := a.session, newSession(c.link, isLastResort)
+	a.session = next
+	c.link.session.Store(next)
+	a.background.Go(func() { next.start(previous, probe) })
 }
 
-func (l *link) handleWelcome(payload []byte) error {
-	welcome := &protocol.Welcome{}
-	if err := welcome.UnmarshalVT(payload); err != nil {
-		return err
+func (a *Agent) closeContact(c *contact, reason error) {
+	c.link.cancel(reason)
+	if s := a.selector; s.master.contact == nil && s.getOutageAge() >= maxBackoff && c.confirmedTime == 0 && !errors.Is(reason, errEvicted) {
+		a.unreachableLog.Do(func() {
+			a.config.Logger.Warn("no controller is reachable; keeping the table", "address", c.Address, "error", reason)
+		})
 	}
-	if welcome.ProtocolVersion < protocol.MinVersion {
-		return fmt.Errorf("the controller has protocol version %d, expected at least %d", welcome.ProtocolVersion, protocol.MinVersion)
-	}
-	l.processID = welcome.ProcessId
-	l.pendingWelcome, l.protocolVersion = welcome, min(welcome.ProtocolVersion, protocol.Version)
-	return nil
 }
 
-// decodeStatus also passes on the placement, unless the controller lags. One
-// that recovers from an empty or old disk does not know today's members.
-func (l *link) decodeStatus(payload []byte, status *protocol.Status) error {
-	if err := status.UnmarshalVT(payload); err != nil {
-		return err
-	}
-	l.detectsFailures = status.DetectsFailures
-	if l.pendingWelcome != nil && status.GetStaleness() <= protocol.LagLimit {
-		l.onWelcome(l.pendingWelcome)
-		l.pendingWelcome = nil
-	}
-	return nil
-}
-
-// probe asks a standby for its status. If ctx ends first, the link stays usable.
-func (l *link) probe(ctx context.Context, probe *protocol.Probe) (*protocol.Status, error) {
-	l.nonce++
-	probe.Nonce = l.nonce
-	if err := l.sendAwaited(protocol.AppendMessage(nil, probe)); err != nil {
-		return nil, err
-	}
-	return l.readStatus(ctx, time.Now().Add(linkTimeout), func(status *protocol.Status) bool { return status.Nonce == l.nonce })
-}
-
-// readStatus reads a standby until a Status satisfies isExpected. If ctx ends
-// or deadline passes first, the error is os.ErrDeadlineExceeded and the link stays usable.
-func (l *link) readStatus(ctx context.Context, deadline time.Time, isExpected func(*protocol.Status) bool) (*protocol.Status, error) {
-	if err := l.tls.SetReadDeadline(deadline); err != nil {
-		return nil, err
-	}
-	interrupted := make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		defer close(interrupted)
-		_ = l.tls.SetReadDeadline(time.Now()) // It fails only on a closed connection.
+// update is Agent.update for an event of this link. It ignores one that follows the link's end.
+func (l *link) update(record func(*selector)) {
+	l.agent.update(l, func(s *selector) {
+		if s.hasContact(l.contact) {
+			record(s)
+		}
 	})
-	defer func() {
-		if !stop() {
-			<-interrupted
-		}
-	}()
+}
+
+func (l *link) run() {
+	err := l.connect()
+	for err == nil {
+		err = l.readFrames()
+	}
+	l.cancel(err)
+	l.update(func(s *selector) { s.close(l.contact, context.Cause(l.ctx), 0) })
+	if session := l.session.Load(); session != nil {
+		session.finish(context.Cause(l.ctx))
+	}
+}
+
+func (l *link) connect() (err error) {
+	config := &l.agent.config
+	if config.Dial != nil {
+		l.socket, err = config.Dial(l.ctx, l.controller)
+	} else {
+		l.socket, err = lossrepair.Dial(l.ctx, &net.Dialer{KeepAlive: -1}, l.controller.Address)
+	}
+	if err != nil {
+		return err
+	}
+	// The TLS closure alert is skipped, because it could block on a stalled controller.
+	context.AfterFunc(l.ctx, func() { l.socket.Close() })
+	l.update(func(*selector) { l.contact.isConnected = true })
+	l.tls = tls.Client(lossrepair.Wrap(l.socket), config.Credentials.NewClientConfig(l.controller.Name))
+	if err := l.tls.Handshake(); err != nil {
+		return err
+	}
+	identity, err := pki.GetPeerIdentity(l.tls.ConnectionState())
+	if err != nil {
+		return err
+	}
+	l.controller.Name, l.reader = identity.Name, protocol.NewReader(l.tls, protocol.MaxControllerFrameSize)
+	l.update(func(s *selector) { s.recordHandshake(l.contact, identity.Name) })
+	return nil
+}
+
+// readFrames reads once, and handles the frames that are then complete.
+func (l *link) readFrames() error {
+	if err := l.reader.Fill(); err != nil {
+		return err
+	}
+	session := l.session.Load()
+	if session != nil {
+		session.isBusy.Store(true)
+		defer session.recordRead()
+	}
 	for {
-		frame, err := l.reader.ReadFrame()
-		if err != nil {
-			return nil, err
-		}
-		status := &protocol.Status{}
-		switch frame.Type {
-		case protocol.TypeWelcome:
+		frame, found, err := l.reader.GetBufferedFrame()
+		switch {
+		case !found:
+			return err
+		case frame.Type == protocol.TypeStatus:
+			err = l.handleStatus(frame.Payload, session)
+		case frame.Type == protocol.TypeWelcome:
 			err = l.handleWelcome(frame.Payload)
-		case protocol.TypeStatus:
-			err = l.decodeStatus(frame.Payload, status)
+		case session != nil:
+			err = session.handleFrame(frame)
 		default:
 			err = fmt.Errorf("unexpected frame type %d on a standby connection", frame.Type)
 		}
-		if err != nil || frame.Type == protocol.TypeStatus && isExpected(status) {
-			return status, err
+		if err != nil {
+			return err
 		}
+	}
+}
+
+func (l *link) handleWelcome(payload []byte) error {
+	l.pendingWelcome = &protocol.Welcome{}
+	if err := l.pendingWelcome.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	if version := l.pendingWelcome.ProtocolVersion; version < protocol.Version2 {
+		return fmt.Errorf("the controller has protocol version %d, expected at least %d: upgrade it first", version, protocol.Version2)
+	}
+	l.processID.Store(l.pendingWelcome.ProcessId)
+	return nil
+}
+
+// handleStatus also accepts the placement, unless the controller lags. One
+// that recovers from an empty or old disk does not know today's members.
+func (l *link) handleStatus(payload []byte, session *session) (err error) {
+	l.update(func(s *selector) {
+		status := &l.contact.status
+		*status = protocol.Status{Receipt: status.Receipt[:0]}
+		if err = status.UnmarshalVT(payload); err != nil {
+			return
+		}
+		if l.pendingWelcome != nil && !status.IsLagging() {
+			l.agent.setControllers(l.agent.learned.recordPlacement(l.pendingWelcome.Controllers))
+			l.pendingWelcome = nil
+		}
+		s.recordStatus(l.contact)
+		if session != nil {
+			session.handleStatus(status)
+		}
+	})
+	return err
+}
+
+// sendProbe completes probe and sends it after frames. It reads the switch's
+// state under writeLock, so that an older report never follows a newer one.
+func (l *link) sendProbe(frames []byte, probe *protocol.Probe) {
+	l.writeLock <- struct{}{}
+	defer func() { <-l.writeLock }()
+	isAwaited := true
+	if session := l.session.Load(); session != nil {
+		isAwaited = session.fillProbe(probe) || len(frames) > 0
+	}
+	l.agent.witness.fillProbe(probe)
+	probe.WriteReport = l.agent.writeCounts.getReport(l.controller.Name, l.processID.Load())
+	l.write(protocol.AppendMessage(frames, probe), isAwaited)
+}
+
+func (l *link) sendMessage(message protocol.Message) {
+	l.writeLock <- struct{}{}
+	defer func() { <-l.writeLock }()
+	l.write(protocol.AppendMessage(nil, message), true)
+}
+
+// write requires writeLock. An error ends the link. If isAwaited, a loss is repaired in a round trip.
+func (l *link) write(frames []byte, isAwaited bool) {
+	err := l.tls.SetWriteDeadline(time.Now().Add(contactTimeout))
+	if err == nil {
+		_, err = l.tls.Write(frames)
+	}
+	if err != nil {
+		l.cancel(err)
+	} else if isAwaited {
+		lossrepair.Find(l.tls).ScheduleFollowUp(lossrepair.PromptDelay)
 	}
 }

@@ -1,315 +1,260 @@
 package agent
 
 import (
-	"context"
-	"errors"
+	"cmp"
+	"math"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/zeebo/xxh3"
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
+// docs/limits.md gives the reasons for these values.
 const (
-	// penaltyDuration is how long a controller that failed or lagged is tried after the others.
-	penaltyDuration = 4 * time.Second
-	// A handshake costs about thirty times as much as a delta. While its master
-	// may be serving, an agent dials at most dialBurst times and then once per dialInterval,
-	// so that searching cannot overload a cluster that is already slow.
-	dialBurst    = 6
-	dialInterval = 2 * time.Second
-	// urgentDialCount dials of the burst are reserved for leaving a silent master.
-	urgentDialCount = 2
-	// unreachableLogInterval spaces the warnings of an agent that reaches no controller.
-	unreachableLogInterval = 30 * time.Second
+	// maxContactCount bounds the connections and dials besides the master's.
+	maxContactCount = 3
+	// contactTimeout limits a dial with its handshake, the answer to a probe, and a write.
+	contactTimeout = 5 * time.Second
+	// A retry waits for the outage's age divided by backoffDivisor, so the
+	// delays grow exponentially. maxCheapBackoff applies to what costs no handshake.
+	backoffDivisor  = 8
+	minBackoff      = 100 * time.Millisecond
+	maxCheapBackoff = 400 * time.Millisecond
+	maxBackoff      = time.Second
+	// reviewInterval is the period of probes, and of the review of the standby.
+	reviewInterval = time.Second
+	// attemptHoldDown is how long an agent with a healthy master does not repeat an attempt.
+	attemptHoldDown = 4 * time.Second
+	// A timer that is later than stallTolerance shows a stall of the agent's own host.
+	stallTolerance = 10 * time.Millisecond
 )
 
-// searchMode is the urgency of a search for another controller.
-type searchMode int32
+// instant is a time on the selector's clock. 0 means never, and is long ago.
+type instant = time.Duration
 
-const (
-	// searchRoutine looks for the best-ranked controller.
-	searchRoutine searchMode = iota
-	// searchStandbyOnly dials only if there is no standby.
-	searchStandbyOnly
-	// searchStandbyFirst asks the standby first. The master is known not to
-	// serve, so dials are not rationed.
-	searchStandbyFirst
-	// searchUrgent asks the standby first, and does not wait long for it.
-	searchUrgent
-)
-
-// getStagger returns the silence after which a search also contacts the next controller.
-func (m searchMode) getStagger() time.Duration {
-	return [...]time.Duration{2 * time.Second, time.Second, 250 * time.Millisecond, 100 * time.Millisecond}[m]
+// candidate is a controller, and the agent's experience with it.
+type candidate struct {
+	Controller
+	// lastAttempt is the start of the last dial, or the last failure. It expires only under a healthy master.
+	lastAttempt instant
+	retryTime   instant
+	// stallCount counts the consecutive sessions whose snapshot did not arrive.
+	stallCount int
 }
 
-// selector ranks the controllers and keeps a standby connection to the best
-// one besides the master. One goroutine at a time uses it, except for setPlacement and suspects.
+// contact is one connection to a candidate, from its dial on.
+type contact struct {
+	*candidate
+	link        *link // The selector does not use it.
+	isConnected bool  // TCP is established.
+	// peerName is from the certificate. It and openTime are set by the handshake.
+	peerName string
+	openTime instant
+
+	status     protocol.Status
+	statusTime instant
+	nonce      uint64
+	// askTime is the start of the dial or of the nonce, until it is answered. confirmedTime is the last answered one.
+	askTime, confirmedTime instant
+	nextProbe              instant
+}
+
+// transport performs the selector's decisions. No method blocks, or calls the selector.
+type transport interface {
+	dial(*contact)
+	sendProbe(*contact, *protocol.Probe)
+	// startSession sends a Hello and probe, once the previous session has made its last write.
+	startSession(c *contact, probe *protocol.Probe, isLastResort bool)
+	closeContact(c *contact, reason error)
+}
+
+// selector is the state machine that chooses and leaves masters. It performs no
+// I/O and reads no clock. For each event, its caller runs advanceClock, a record
+// method and decide. An event without a record method is the timer.
 type selector struct {
-	config   Config
-	witness  *witness
-	ledger   *writeLedger
-	learned  *learnedControllers
-	suspects *suspectTable
-	standby  *link
-	// penalties gives the end of a penalty, by address.
-	penalties       map[string]time.Time
-	hadMaster       bool
-	lastUnreachable time.Time
-	dialLimiter     *rate.Limiter
-	jitter          jitter
+	config    *Config
+	transport transport
+	random    rand.PCG
 
-	mutex sync.Mutex
-	// ranked holds the controllers in the order of preference.
-	ranked []Controller
+	// now omits stallDuration, so no timeout counts a stall of the agent's host.
+	now, wakeTime instant
+	stallDuration time.Duration
+
+	// candidates is in the order of preference, and contacts, without the master's, in the order of dials.
+	candidates []*candidate
+	contacts   []*contact
+	master     master
+	// outageStart is set from a fault until a session has been healthy for maxBackoff.
+	outageStart, faultStart                      instant
+	nextDial, nextHello, nextReview, nextVerdict instant
 }
 
-func newSelector(config Config, witness *witness, ledger *writeLedger) *selector {
-	learned := loadLearnedControllers(config)
-	ranked := learned.listInitialControllers()
-	protocol.RankControllers(config.Hypervisor, ranked)
-	return &selector{
-		config: config, witness: witness, ledger: ledger, learned: learned, penalties: map[string]time.Time{}, ranked: ranked,
-		suspects:    newSuspectTable(config.Tuning.MasterTimeout == 0),
-		dialLimiter: rate.NewLimiter(rate.Every(dialInterval), dialBurst), jitter: newJitter(config.Hypervisor, 1),
+func newSelector(config *Config, transport transport) *selector {
+	// The seed makes a simulation repeatable.
+	return &selector{config: config, transport: transport, random: *rand.NewPCG(xxh3.HashString(config.Hypervisor), 0)}
+}
+
+// setControllers ranks controllers. What the agent knows about an address is kept.
+func (s *selector) setControllers(controllers []Controller) {
+	protocol.RankControllers(s.config.Hypervisor, controllers)
+	previous := s.candidates
+	s.candidates = nil
+	for _, controller := range controllers {
+		current := &candidate{}
+		if index := slices.IndexFunc(previous, func(c *candidate) bool { return c.Address == controller.Address }); index >= 0 {
+			current = previous[index]
+		}
+		current.Controller = controller
+		s.candidates = append(s.candidates, current)
 	}
 }
 
-// setPlacement ranks the announced controllers. Seeds with other addresses remain as last choices.
-func (s *selector) setPlacement(welcome *protocol.Welcome) {
-	s.learned.recordPlacement(welcome.Controllers)
-	var ranked []Controller
-	for _, placed := range welcome.Controllers {
-		ranked = append(ranked, Controller{Name: placed.Name, Address: placed.Address, Weight: placed.Weight})
+// advanceClock takes the time since the selector was created. No two events have the same instant.
+func (s *selector) advanceClock(elapsed time.Duration) {
+	now := max(s.now+1, time.Hour+elapsed-s.stallDuration)
+	s.now = s.subtractLocalStall(now)
+}
+
+func (s *selector) subtractLocalStall(now instant) instant {
+	if s.wakeTime == 0 || now-s.wakeTime <= stallTolerance {
+		return now
 	}
-	for _, seed := range s.config.Controllers {
-		if !slices.ContainsFunc(ranked, func(placed Controller) bool { return placed.Address == seed.Address }) {
-			ranked = append(ranked, Controller{Name: seed.Name, Address: seed.Address})
+	s.stallDuration += now - s.wakeTime - stallTolerance
+	return s.wakeTime + stallTolerance
+}
+
+// isDue reports whether deadline has passed. If not, the timer is set for it.
+func (s *selector) isDue(deadline instant) bool {
+	if deadline > s.now {
+		s.wakeTime = min(s.wakeTime, deadline)
+	}
+	return deadline <= s.now
+}
+
+// addJitter returns 0.75 to 1.25 times mean.
+func (s *selector) addJitter(mean time.Duration) time.Duration {
+	return mean*3/4 + time.Duration(s.random.Uint64()%uint64(mean/2+1))
+}
+
+func (s *selector) getOutageAge() time.Duration { return s.now - cmp.Or(s.outageStart, s.now) }
+
+func (s *selector) getBackoff(limit time.Duration) time.Duration {
+	return min(max(s.getOutageAge()/backoffDivisor, minBackoff), limit)
+}
+
+// recordHandshake takes the name in c's certificate.
+func (s *selector) recordHandshake(c *contact, peerName string) {
+	c.peerName, c.openTime, c.askTime = peerName, s.now, 0
+	if s.master.contact != nil && s.master.peerName == peerName {
+		s.close(c, errIsMaster, 0)
+	} else {
+		s.probeStandby(c)
+	}
+}
+
+// recordStatus follows an update of c.status.
+func (s *selector) recordStatus(c *contact) {
+	c.statusTime = s.now
+	if c.askTime != 0 && c.status.Nonce == c.nonce {
+		c.confirmedTime, c.askTime = c.askTime, 0
+	}
+	if c == s.master.contact {
+		s.recordMasterStatus()
+	}
+}
+
+func (s *selector) hasContact(c *contact) bool {
+	return c == s.master.contact || slices.Contains(s.contacts, c)
+}
+
+// close ends c, also after its own failure. Its controller is not dialed again within retryAfter.
+func (s *selector) close(c *contact, reason error, retryAfter time.Duration) {
+	s.transport.closeContact(c, reason)
+	s.contacts = slices.DeleteFunc(s.contacts, func(other *contact) bool { return other == c })
+	if c == s.master.contact {
+		s.master.contact, s.faultStart = nil, 0
+	}
+	c.lastAttempt, c.retryTime = s.now, s.now+retryAfter+s.addJitter(s.getBackoff(maxBackoff))
+}
+
+// decide takes the actions that are due, and returns the time until the next one.
+func (s *selector) decide() time.Duration {
+	s.wakeTime = math.MaxInt64
+	for index := len(s.contacts) - 1; index >= 0; index-- {
+		if c := s.contacts[index]; c.askTime != 0 && s.isDue(c.askTime+contactTimeout) {
+			s.close(c, errNoAnswer, 0)
 		}
 	}
-	protocol.RankControllers(s.config.Hypervisor, ranked)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.ranked = ranked
+	fault := s.findFault()
+	for s.changeMaster(fault) {
+		fault = s.findFault()
+	}
+	if fault == nil || fault == errStale && s.isMasterAdvancing() {
+		s.maintainStandby(fault)
+	} else {
+		s.search(fault)
+	}
+	if s.master.contact != nil {
+		s.probeMaster()
+	}
+	s.wakeTime = min(s.wakeTime, s.now+reviewInterval)
+	return s.wakeTime - s.now
 }
 
-func (s *selector) getRanked() []Controller {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.ranked
+// ask returns a probe for c. The nonce changes only after its echo, so that askTime bounds the age of an answer.
+func (s *selector) ask(c *contact, interval time.Duration) *protocol.Probe {
+	if c.askTime == 0 {
+		c.askTime = s.now
+		c.nonce++
+	}
+	c.nextProbe = s.now + s.addJitter(interval)
+	s.isDue(c.nextProbe)
+	return &protocol.Probe{Nonce: c.nonce}
 }
 
-// isPreferred reports whether the controller named candidate ranks above master.
-func (s *selector) isPreferred(candidate, master string) bool {
-	for _, controller := range s.getRanked() {
-		if controller.Name == master || controller.Name == candidate {
-			return controller.Name != master && controller.Weight > 0
+func (s *selector) probeStandby(c *contact) {
+	probe := s.ask(c, s.getBackoff(maxCheapBackoff))
+	if s.master.contact != nil {
+		probe.Master = s.master.peerName
+		// The first probe requests no return: a dial may end just as a long stall does.
+		isPreferred := c.Weight > 0 && s.getRank(c.peerName) < s.getRank(probe.Master)
+		probe.RequestsReturn = isPreferred && c.confirmedTime != 0 && s.master.isSwept() && s.faultStart == 0
+	}
+	s.transport.sendProbe(c, probe)
+}
+
+// getRank returns the index in the order of preference. An unknown name is last.
+func (s *selector) getRank(name string) uint {
+	return uint(slices.IndexFunc(s.candidates, func(c *candidate) bool { return c.Name == name }))
+}
+
+// isSuspected consults the last master too, whose verdicts outlive its session.
+func (s *selector) isSuspected(name string) bool {
+	return s.config.Tuning.MasterTimeout == 0 && (s.master.lastStatus.IsSuspected(name) ||
+		slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.status.IsSuspected(name) }))
+}
+
+// isResponsive reports whether c has answered, and no probe is overdue.
+func (s *selector) isResponsive(c *contact) bool {
+	return c.confirmedTime != 0 && (c.askTime == 0 || !s.isDue(c.askTime+minBackoff))
+}
+
+// canServe reports whether c would accept a Hello, as far as its last Status shows.
+func (s *selector) canServe(c *contact) bool {
+	return s.isResponsive(c) && !c.status.IsLagging() && !c.status.Leaving && !c.status.IsFull
+}
+
+func (s *selector) isUsable(c *contact) bool { return s.canServe(c) && !s.isSuspected(c.peerName) }
+
+// findContact returns the contact that satisfies isEligible and comes first in a round, or nil.
+func (s *selector) findContact(isEligible func(*contact) bool) (found *contact) {
+	for _, c := range s.contacts {
+		if isEligible(c) && (found == nil || c.lastAttempt < found.lastAttempt) {
+			found = c
 		}
 	}
-	return false
-}
-
-func (s *selector) isFirstChoice(name string) bool { return s.getRanked()[0].Name == name }
-
-func (s *selector) penalize(controller Controller) {
-	s.penalties[controller.Address] = time.Now().Add(penaltyDuration)
-}
-
-// getPenalty returns the remaining penalty. A suspect always has one, but the
-// shortest, so that a wrong verdict cannot hide the only controller that serves.
-func (s *selector) getPenalty(controller Controller, now time.Time) time.Duration {
-	penalty := max(0, s.penalties[controller.Address].Sub(now))
-	if s.suspects.isSuspected(controller.Name) {
-		return max(1, penalty)
-	}
-	return penalty
-}
-
-func (s *selector) isPenalized(controller Controller) bool {
-	return s.getPenalty(controller, time.Now()) > 0
-}
-
-func (s *selector) closeStandby() {
-	if s.standby != nil {
-		s.standby.close()
-		s.standby = nil
-	}
-}
-
-// takeLink returns the connection for the next Hello: the standby, without
-// waiting for any answer, or else a new one. It returns nil if no controller
-// answers, or if the first one cannot serve and isLastResort is false.
-func (s *selector) takeLink(ctx context.Context, isLastResort bool) *link {
-	switch {
-	case s.hasUsableStandby():
-	case s.hadMaster:
-		s.search(ctx, "", searchUrgent)
-	// The first answer brings the placement, which may name a better first choice than the seeds did.
-	case s.search(ctx, "", searchRoutine) != nil && !s.isFirstChoice(s.standby.controller.Name):
-		s.search(ctx, "", searchRoutine)
-	}
-	taken := s.standby
-	if taken == nil || s.isPenalized(taken.controller) && !isLastResort {
-		return nil
-	}
-	s.standby, s.hadMaster = nil, true
-	return taken
-}
-
-// getCandidates orders the controllers other than master for a search.
-func (s *selector) getCandidates(master string, mode searchMode) []Controller {
-	if mode == searchStandbyOnly && s.standby != nil && !s.suspects.isSuspected(s.standby.controller.Name) {
-		return []Controller{s.standby.controller}
-	}
-	candidates := slices.DeleteFunc(slices.Clone(s.getRanked()), func(controller Controller) bool {
-		return master != "" && controller.Name == master
-	})
-	now := time.Now()
-	getPriority := func(controller Controller) time.Duration {
-		penalty := s.getPenalty(controller, now)
-		if penalty == 0 && mode != searchRoutine && s.isStandby(controller) {
-			return -1
-		}
-		return penalty
-	}
-	slices.SortStableFunc(candidates, func(a, b Controller) int { return int(getPriority(a) - getPriority(b)) })
-	return candidates
-}
-
-func (s *selector) isStandby(controller Controller) bool {
-	return s.standby != nil && s.standby.controller.Address == controller.Address
-}
-
-// answer is the outcome of contacting one candidate. Its link may be set despite an error.
-type answer struct {
-	candidate Controller
-	link      *link
-	status    *protocol.Status
-	err       error
-}
-
-var errIsMaster = errors.New("the address leads to the master")
-
-// search contacts the candidates in order, each when the previous ones have
-// failed or been silent for a while, until one answers. If that one can serve,
-// it becomes the standby and search returns its offer.
-func (s *selector) search(ctx context.Context, master string, mode searchMode) *offer {
-	candidates, requested := s.getCandidates(master, mode), time.Now()
-	searchCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan answer)
-	var first *answer
-	var failures []error
-	for runningCount := 0; ; {
-		var nextStart <-chan time.Time
-		// A refused connection is cheap, so only a completed handshake spends a token.
-		if master != "" && !s.mayDial(mode) {
-			candidates = slices.DeleteFunc(candidates, func(candidate Controller) bool { return !s.isStandby(candidate) })
-		}
-		if len(candidates) > 0 && searchCtx.Err() == nil {
-			contacted := answer{candidate: candidates[0]}
-			if s.isStandby(contacted.candidate) {
-				contacted.link = s.standby
-			}
-			go func() { answers <- s.contact(searchCtx, contacted, master) }()
-			candidates, runningCount, nextStart = candidates[1:], runningCount+1, time.After(mode.getStagger())
-		}
-		if runningCount == 0 {
-			break
-		}
-		select {
-		case <-nextStart:
-		case received := <-answers:
-			runningCount--
-			if received.err == nil && first == nil {
-				first = &received
-				cancel()
-			} else if ctx.Err() == nil || received.link != s.standby {
-				failures = append(failures, received.err)
-				s.discard(received, ctx.Err() == nil)
-			}
-		}
-	}
-	if first == nil {
-		if master == "" && ctx.Err() == nil && time.Since(s.lastUnreachable) > unreachableLogInterval {
-			s.lastUnreachable = time.Now()
-			s.config.Logger.Warn("no controller is reachable; keeping the table", "error", errors.Join(failures...))
-		}
-		return nil
-	}
-	return s.accept(*first, requested)
-}
-
-// mayDial reports whether an agent that has a master may dial in mode.
-func (s *selector) mayDial(mode searchMode) bool {
-	switch mode {
-	case searchStandbyFirst:
-		return true
-	case searchUrgent:
-		return s.dialLimiter.Tokens() >= 1
-	}
-	return s.dialLimiter.Tokens() >= 1+urgentDialCount
-}
-
-// contact dials the candidate unless it has a link, and probes it.
-func (s *selector) contact(ctx context.Context, contacted answer, master string) answer {
-	if contacted.link == nil {
-		contacted.link, contacted.err = dialLink(ctx, &s.config, contacted.candidate, s.setPlacement)
-		if contacted.err == nil {
-			s.dialLimiter.Allow()
-		}
-	}
-	if contacted.err == nil && contacted.link.controller.Name == master {
-		contacted.err = errIsMaster
-	}
-	if contacted.err == nil {
-		probe := &protocol.Probe{Master: master, RequestsReturn: master != "" && s.isPreferred(contacted.link.controller.Name, master)}
-		s.witness.fillProbe(probe)
-		probe.WriteReport = s.ledger.getReport(contacted.link)
-		contacted.status, contacted.err = contacted.link.probe(ctx, probe)
-	}
-	return contacted
-}
-
-func (s *selector) discard(received answer, penalize bool) {
-	if penalize && received.err != nil {
-		s.penalize(received.candidate)
-	}
-	if received.link == s.standby {
-		s.closeStandby()
-	} else if received.link != nil {
-		received.link.close()
-	}
-}
-
-// accept makes the first answer the standby, unless the present one is better. It returns nil unless that controller can serve.
-func (s *selector) accept(first answer, requested time.Time) *offer {
-	s.suspects.recordStatus(sourceStandby, first.status)
-	isServing, isSuspected := canServe(first.status), s.suspects.isSuspected(first.link.controller.Name)
-	switch {
-	case first.link == s.standby:
-	case s.standby == nil, isServing && (!isSuspected || !s.hasUsableStandby()):
-		s.closeStandby()
-		s.standby = first.link
-	default:
-		first.link.close()
-	}
-	if !isServing {
-		s.penalize(first.candidate)
-		return nil
-	}
-	delete(s.penalties, first.candidate.Address)
-	return &offer{status: first.status, requested: requested, answered: time.Now(), isSuspected: isSuspected}
-}
-
-func canServe(status *protocol.Status) bool {
-	return status.GetStaleness() <= protocol.LagLimit && !status.Leaving
-}
-
-// hasUsableStandby reports whether the standby can take a Hello without a search.
-func (s *selector) hasUsableStandby() bool {
-	return s.standby != nil && !s.isPenalized(s.standby.controller)
+	return found
 }

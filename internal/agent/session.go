@@ -1,207 +1,192 @@
 package agent
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"os"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/buildinfo"
+	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
-const (
-	// duplicateAlarmDuration is how long an agent reports that it was superseded.
-	duplicateAlarmDuration = time.Minute
-)
+// duplicateAlarmDuration is how long an agent reports that it was superseded.
+const duplicateAlarmDuration = time.Minute
 
 // session is one Hello and what follows it, on one link.
 type session struct {
-	agent        *Agent
-	link         *link
-	health       health
+	*link
 	isLastResort bool
-	// granted is set once the snapshot has begun.
-	granted   bool
-	sweepTime time.Time
-	nextProbe time.Time
-	// reportedHealth is that of the last Probe. A change is reported at once.
-	reportedHealth *vswitch.Health
-	// snapshotEntries counts the entries of the snapshot.
-	snapshotEntries int
-	background      sync.WaitGroup
-	// probedWriteCount is the switch's counter when the current nonce was first sent, and
-	// echoedWriteCount that of the last echoed nonce: the master was alive after those writes.
-	probedWriteCount, echoedWriteCount uint64
-	// pendingQueryCount counts the queries whose reply has not been sent.
-	pendingQueryCount atomic.Int32
+	// started is closed once the previous session has finished, and finished after this one's last write.
+	started, finished chan struct{}
+	background        sync.WaitGroup
+	// isBusy is set while the agent, not the master, delays the next read.
+	isBusy, isSwept, isReportRequested atomic.Bool
+	reportedHealth                     atomic.Pointer[vswitch.Health]
 
-	// These fields connect the read loop and searchAlternatives.
-	searchMode       atomic.Int32
-	escalationSignal chan struct{}
-	cancelSearch     atomic.Pointer[context.CancelFunc]
-	alternative      atomic.Pointer[offer]
-	// end ends the session from any goroutine.
-	end context.CancelCauseFunc
+	// These fields belong to the link's reader, after started.
+	receiver                      *datagram.Receiver
+	usesReceiver, isGranted       bool
+	helloTime                     time.Time
+	snapshotEntries, snapshotSize int
+	// viewSize counts the bytes of snapshots and deltas since recordRead.
+	viewSize int
+
+	// Agent.mutex guards these fields. probedWriteCount is the switch's counter when probedNonce
+	// was first sent, and echoedWriteCount that of the last echoed nonce: the master was alive after those writes.
+	probedNonce, probedWriteCount, echoedWriteCount uint64
 }
 
-// runSession returns why the session ended, and for how long it streamed. By
-// then the link is closed and nothing that it delivered can be applied any more.
-func (a *Agent) runSession(ctx context.Context, link *link, isLastResort bool) (time.Duration, error) {
-	s := &session{agent: a, link: link, isLastResort: isLastResort, escalationSignal: make(chan struct{}, 1)}
-	ctx, s.end = context.WithCancelCause(ctx)
-	link.openDatagrams(&a.config)
-	context.AfterFunc(ctx, link.close)
-	err := s.sendHello()
+func newSession(l *link, isLastResort bool) *session {
+	s := &session{link: l, isLastResort: isLastResort, started: make(chan struct{}), finished: make(chan struct{})}
+	s.isBusy.Store(true)
+	return s
+}
+
+// DialDatagram returns a UDP socket between the IP addresses of connection, with the same remote port.
+func DialDatagram(_ Controller, connection net.Conn) (net.Conn, error) {
+	local := net.UDPAddrFromAddrPort(datagram.GetAddrPort(connection.LocalAddr()))
+	local.Port = 0
+	return net.DialUDP("udp", local, net.UDPAddrFromAddrPort(datagram.GetAddrPort(connection.RemoteAddr())))
+}
+
+// start sends the Hello after previous has made its last write. This is what fences a superseded epoch.
+func (s *session) start(previous *session, probe *protocol.Probe) {
+	config := &s.agent.config
+	secrets, err := datagram.ExportSecrets(s.tls.ConnectionState())
+	var socket net.Conn
 	if err == nil {
-		s.background.Go(func() { s.searchAlternatives(ctx) })
-		err = s.readFrames(ctx)
+		socket, err = config.DialDatagram(s.controller, s.socket)
 	}
-	link.close()
-	link.closeDatagrams()
-	s.end(err)
-	err = context.Cause(ctx)
-	s.background.Wait()
-	a.table.detach()
-	if !s.health.swept {
-		s.countSnapshot()
-		return 0, err
+	if err == nil {
+		s.receiver = datagram.NewReceiver(secrets, socket)
+	} else {
+		config.Logger.Warn("cannot open a UDP socket; the session uses only TCP", "error", err)
 	}
-	a.updateStatus(func(status *Status) { status.Master = "" })
-	return time.Since(s.sweepTime), err
+	if previous != nil {
+		<-previous.finished
+	}
+	s.helloTime = time.Now()
+	hello := protocol.AppendMessage(nil, s.newHello())
+	close(s.started)
+	s.update(func(selector *selector) {
+		selector.recordBusy()
+		s.isBusy.Store(false)
+	})
+	s.sendProbe(hello, probe)
 }
 
-func (s *session) sendHello() error {
+func (s *session) newHello() *protocol.Hello {
 	a := s.agent
 	encoding := a.config.Tuning.SnapshotEncoding
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
-	hello.SwitchVersion = a.table.getVersion()
-	hello.AcceptsDatagrams = s.link.receiver != nil
-	hello.FollowsMismatch = a.needsFullSnapshot
+	hello.SwitchVersion, hello.AcceptsDatagrams, hello.FollowsMismatch = a.table.getVersion(), s.receiver != nil, a.needsFullSnapshot
 	if encoding != SnapshotFull && !a.needsFullSnapshot {
 		hello.Partitions, hello.Digests = a.table.getInventory()
 	}
-	now, acceptsRareHeartbeats := time.Now(), a.selector.suspects.isEnabled && !a.config.Tuning.DisableStandby
-	s.health = health{
-		masterTimeout: cmp.Or(a.config.Tuning.MasterTimeout, DefaultMasterTimeout), helloSent: now, snapshotTimeout: snapshotTimeout,
-		silenceState:          silenceState{lastHeard: now},
-		acceptsRareHeartbeats: acceptsRareHeartbeats, isMonitored: acceptsRareHeartbeats && s.link.detectsFailures,
-	}
-	if a.lastMaster == "" {
-		s.health.snapshotTimeout = firstSnapshotTimeout
-	}
-	return s.link.sendAwaited(s.appendProbe(protocol.AppendMessage(nil, hello), now))
+	return hello
 }
 
-func (s *session) appendProbe(frames []byte, now time.Time) []byte {
-	state := s.agent.config.Switch.GetState()
-	if !s.health.echoPending {
-		s.link.nonce++
-		s.health.echoPending, s.probedWriteCount = s.health.swept, countWrites(state)
+// finish follows the link's last read. Afterwards nothing that it delivered can be applied any more.
+func (s *session) finish(reason error) {
+	defer close(s.finished)
+	<-s.started
+	a := s.agent
+	if s.receiver != nil {
+		s.receiver.Close()
 	}
-	if s.link.protocolVersion < protocol.Version2 {
-		s.echoedWriteCount = countWrites(state) // That master counts Probe.writes itself.
+	s.background.Wait()
+	a.table.detach()
+	if s.isSwept.Load() {
+		a.updateStatus(func(status *Status) { status.Master, status.LeaveReason = "", getLeaveReasonName(reason) })
+	} else {
+		a.updateStatus(s.countSnapshot)
 	}
-	s.agent.ledger.assignWrites(s.link, s.echoedWriteCount)
-	s.nextProbe = now.Add(s.agent.jitter.apply(s.health.getProbeInterval()))
-	probe := &protocol.Probe{
-		Nonce: s.link.nonce, Writes: convertWrites(state.Writes), FlowCount: state.FlowCount,
-		RequestsStatus: s.health.startStatusRequest(now), AcceptsRareHeartbeats: s.health.isMonitored,
-		DuplicateIdentity: s.agent.hasDuplicate(now), WriteReport: s.agent.ledger.getReport(s.link),
+	if a.lifetime.Err() == nil {
+		a.config.Logger.Info("left the controller", "controller", s.controller.Name, "reason", reason)
 	}
-	s.agent.witness.fillProbe(probe)
-	s.reportedHealth = s.agent.table.getHealth() // Read after the version, so that it is at least as new.
-	probe.Health = convertHealth(s.reportedHealth)
-	probe.HoldReason, probe.SwitchError = s.agent.table.getAlarms()
-	if s.health.swept && probe.HoldReason == "" && probe.SwitchError == "" {
+	if errors.Is(reason, reconcile.ErrIncomplete) {
+		a.config.Logger.Warn("requesting a full snapshot", "error", reason)
+		a.needsFullSnapshot = true
+	}
+}
+
+// recordRead ends the handling of one read. A change of the switch's health is reported at once.
+func (s *session) recordRead() {
+	s.update(func(selector *selector) {
+		selector.recordRead(s.viewSize)
+		s.isBusy.Store(false)
+		if health := s.agent.table.getHealth(); s.reportedHealth.Swap(health) != health || s.isReportRequested.Load() {
+			s.contact.nextProbe = 0
+		}
+	})
+	s.viewSize = 0
+}
+
+// fillProbe adds the session's report, and returns whether the master waits for it.
+func (s *session) fillProbe(probe *protocol.Probe) (isAwaited bool) {
+	a := s.agent
+	isAwaited = s.isReportRequested.Swap(false) || probe.RequestsStatus
+	state := a.config.Switch.GetState()
+	a.mutex.Lock()
+	if probe.Nonce > s.probedNonce {
+		s.probedNonce, s.probedWriteCount = probe.Nonce, countWrites(state)
+	}
+	echoedWriteCount := s.echoedWriteCount
+	probe.DuplicateIdentity = a.hasDuplicate()
+	a.mutex.Unlock()
+	a.writeCounts.assignWrites(s.controller.Name, s.processID.Load(), echoedWriteCount)
+	probe.Writes, probe.FlowCount = convertWrites(state.Writes), state.FlowCount
+	probe.Health = convertHealth(a.table.getHealth()) // Read after the version, so that it is at least as new.
+	probe.HoldReason, probe.SwitchError = a.table.getAlarms()
+	if s.isSwept.Load() && probe.HoldReason == "" && probe.SwitchError == "" {
 		probe.Version = state.Fence.Version
 	}
-	return protocol.AppendMessage(frames, probe)
+	return isAwaited
 }
 
-func (s *session) readFrames(ctx context.Context) error {
-	for {
-		if err := s.handleBufferedFrames(ctx); err != nil {
-			return err
-		}
-		now := time.Now()
-		mode, reason := s.health.decide(now, s.alternative.Load())
-		// A return is not urgent, so it waits for the replies to queries.
-		if reason != nil && (!errors.Is(reason, errReturning) || s.pendingQueryCount.Load() == 0) {
-			return reason
-		}
-		s.setSearchMode(mode)
-		if !now.Before(s.nextProbe) || s.health.isStatusRequestDue(now) || s.agent.table.getHealth() != s.reportedHealth {
-			send := s.link.send
-			if s.nextProbe.IsZero() || s.health.isStatusRequestDue(now) {
-				send = s.link.sendAwaited
-			}
-			if err := send(s.appendProbe(nil, now)); err != nil {
-				return err
-			}
-			now = time.Now()
-		}
-		if err := s.link.setReadDeadline(s.health.getReadDeadline(now)); err != nil {
-			return err
-		}
-		err := s.link.reader.Fill()
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
-		s.health.recordRead(now, time.Now(), err != nil)
+// handleStatus requires Agent.mutex.
+func (s *session) handleStatus(status *protocol.Status) {
+	if len(status.Receipt) > 0 && s.isSwept.Load() && !s.agent.table.isHeld() {
+		s.agent.witness.setReceipt(slices.Clone(status.Receipt))
 	}
-}
-
-func (s *session) handleBufferedFrames(ctx context.Context) error {
-	for {
-		frame, found, err := s.link.reader.GetBufferedFrame()
-		if !found {
-			return err
-		}
-		switch frame.Type {
-		case protocol.TypeStatus:
-			err = s.handleStatus(frame.Payload)
-		case protocol.TypeWelcome:
-			err = s.link.handleWelcome(frame.Payload)
-		case protocol.TypeRefusal:
-			err = s.handleRefusal(frame.Payload)
-		case protocol.TypeSegment:
-			err = s.startDatagrams(frame)
-		case protocol.TypeQuery:
-			err = s.handleQuery(ctx, frame.Payload)
-		default:
-			err = s.handleView(frame)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (s *session) handleStatus(payload []byte) error {
-	var status protocol.Status
-	if err := s.link.decodeStatus(payload, &status); err != nil {
-		return err
-	}
-	s.health.recordStatus(&status, status.Nonce == s.link.nonce)
-	suspects := s.agent.selector.suspects
-	suspects.recordStatus(sourceMaster, &status)
-	s.health.isFailing = suspects.shouldLeave(&status, s.link.controller.Name)
-	if len(status.Receipt) > 0 && s.health.swept && !s.agent.table.isHeld() {
-		s.agent.witness.setReceipt(status.Receipt)
-	}
-	if status.Nonce == s.link.nonce {
+	if status.Nonce == s.probedNonce {
 		s.echoedWriteCount = s.probedWriteCount
 	}
 	if status.RequestsProbe {
-		s.nextProbe = time.Time{}
+		s.isReportRequested.Store(true)
 	}
+}
+
+func (s *session) handleFrame(frame protocol.Frame) error {
+	<-s.started
+	switch frame.Type {
+	case protocol.TypeRefusal:
+		return s.handleRefusal(frame.Payload)
+	case protocol.TypeSegment:
+		return s.startDatagrams(frame)
+	case protocol.TypeQuery:
+		return s.handleQuery(frame.Payload)
+	}
+	return s.handleView(frame)
+}
+
+// startDatagrams handles the first segment. From here on, the frames come from
+// receiver, which is closed with the session, so no later session sees its bytes.
+func (s *session) startDatagrams(frame protocol.Frame) error {
+	if s.receiver == nil || s.usesReceiver {
+		return errors.New("received a segment without an offer of datagrams")
+	}
+	connectionReader := s.reader
+	s.reader, s.usesReceiver = protocol.NewReader(s.receiver, protocol.MaxControllerFrameSize), true
+	s.background.Go(func() { s.receiver.ReadSegments(frame, connectionReader) })
 	return nil
 }
 
@@ -210,38 +195,51 @@ func (s *session) handleRefusal(payload []byte) error {
 	if err := refusal.UnmarshalVT(payload); err != nil {
 		return err
 	}
+	a, err := s.agent, fmt.Errorf("refused: %s", refusal.Detail)
 	switch {
-	case refusal.Reason == protocol.Refusal_REASON_EPOCH && !s.granted:
-		s.agent.expectedEpoch = refusal.Epoch
-		return s.sendHello()
+	case refusal.Reason == protocol.Refusal_REASON_EPOCH && !s.isGranted:
+		a.expectedEpoch = refusal.Epoch
+		s.sendMessage(s.newHello())
+		s.update((*selector).recordBusy)
+		return nil
 	case refusal.Reason == protocol.Refusal_REASON_SUPERSEDED:
-		return fmt.Errorf("%w: %s", errSuperseded, refusal.Detail)
+		err = fmt.Errorf("%w: %s", errSuperseded, refusal.Detail)
+		a.config.Logger.Error("another agent uses this hypervisor's identity", "error", err)
 	case refusal.Reason == protocol.Refusal_REASON_INVALID:
-		s.agent.config.Logger.Error("the controller rejects this agent", "controller", s.link.controller.Name, "detail", refusal.Detail)
+		a.config.Logger.Error("the controller rejects this agent", "controller", s.controller.Name, "detail", refusal.Detail)
 	}
-	return fmt.Errorf("refused: %s", refusal.Detail)
+	s.update(func(selector *selector) {
+		selector.close(s.contact, err, time.Duration(refusal.RetryAfterMs)*time.Millisecond)
+		if refusal.Reason != protocol.Refusal_REASON_SUPERSEDED {
+			return
+		}
+		// The first time, only this agent knows of the duplicate, and waits succeed until its next session reports it.
+		if a.hasDuplicate() {
+			selector.nextHello = selector.now + selector.addJitter(maxBackoff)
+		}
+		a.lastSuperseded = time.Now()
+	})
+	return err
 }
 
 // handleView passes a frame of a snapshot or a delta to the table.
 func (s *session) handleView(frame protocol.Frame) error {
 	a := s.agent
-	if frame.Type == protocol.TypeSnapshotBegin && !s.granted {
+	if frame.Type == protocol.TypeSnapshotBegin && !s.isGranted {
 		var begin protocol.SnapshotBegin
 		if err := begin.UnmarshalVT(frame.Payload); err != nil {
 			return err
 		}
-		s.granted, a.expectedEpoch = true, begin.Epoch
-		s.health.diverged = a.table.prepareSnapshot(&begin)
+		s.isGranted, a.expectedEpoch = true, begin.Epoch
+		isFork := a.table.prepareSnapshot(&begin)
+		s.update(func(selector *selector) { selector.master.isDiverged = isFork })
 	}
-	if frame.Type == protocol.TypeDelta {
-		s.health.lastAdvance = s.health.lastHeard
-	}
+	s.viewSize += frame.GetSize()
 	entryCount, err := a.table.receive(frame)
-	if err != nil || s.health.swept {
+	if err != nil || s.isSwept.Load() {
 		return err
 	}
-	s.snapshotEntries += entryCount
-	s.health.snapshotSize += frame.GetSize()
+	s.snapshotEntries, s.snapshotSize = s.snapshotEntries+entryCount, s.snapshotSize+frame.GetSize()
 	if frame.Type == protocol.TypeSnapshotEnd {
 		s.recordSweep()
 	}
@@ -249,41 +247,39 @@ func (s *session) handleView(frame protocol.Frame) error {
 }
 
 func (s *session) recordSweep() {
-	a, master := s.agent, s.link.controller.Name
-	s.health.swept, s.sweepTime, a.needsFullSnapshot = true, time.Now(), false
-	s.countSnapshot()
+	a, master := s.agent, s.controller.Name
+	s.isSwept.Store(true)
+	s.update((*selector).recordSweep)
 	a.updateStatus(func(status *Status) {
-		status.Master, status.LastSweep = master, s.sweepTime
+		s.countSnapshot(status)
+		status.Master, status.LastSweep = master, time.Now()
 		status.Snapshots++
 		if a.lastMaster != "" && a.lastMaster != master {
 			status.Moves++
 		}
 	})
-	a.lastMaster = master
+	a.lastMaster, a.needsFullSnapshot = master, false
 	a.config.Logger.Info("verified a snapshot", "controller", master, "epoch", a.expectedEpoch,
-		"entries", s.snapshotEntries, "bytes", s.health.snapshotSize, "duration", s.sweepTime.Sub(s.health.helloSent))
+		"entries", s.snapshotEntries, "bytes", s.snapshotSize, "duration", time.Since(s.helloTime))
 }
 
-func (s *session) countSnapshot() {
-	s.agent.updateStatus(func(status *Status) {
-		status.SnapshotEntries += uint64(s.snapshotEntries)
-		status.SnapshotBytes += uint64(s.health.snapshotSize)
-	})
+func (s *session) countSnapshot(status *Status) {
+	status.SnapshotEntries += uint64(s.snapshotEntries)
+	status.SnapshotBytes += uint64(s.snapshotSize)
 }
 
 // handleQuery answers in the background, since reading a table back takes time.
-func (s *session) handleQuery(ctx context.Context, payload []byte) error {
+func (s *session) handleQuery(payload []byte) error {
 	query := &protocol.Query{}
 	if err := query.UnmarshalVT(payload); err != nil {
 		return err
 	}
-	s.pendingQueryCount.Add(1)
+	s.update(func(selector *selector) { selector.master.queryCount++ })
 	s.background.Go(func() {
-		defer s.pendingQueryCount.Add(-1)
-		reply := s.agent.queries.runQuery(ctx, query)
-		if reply != nil && s.link.sendAwaited(protocol.AppendMessage(nil, reply)) != nil {
-			s.link.close()
+		if reply := s.agent.queries.runQuery(s.ctx, query); reply != nil {
+			s.sendMessage(reply)
 		}
+		s.update(func(selector *selector) { selector.master.queryCount-- })
 	})
 	return nil
 }

@@ -37,9 +37,9 @@ func TestFailoverWritesNothingAndAgentReturnsAfterHoldDown(t *testing.T) {
 // slowListingSwitch lists its flows only after the agent could have returned to a preferred controller.
 type slowListingSwitch struct{ vswitch.Switch }
 
-func (s slowListingSwitch) ListFlows() ([]string, error) {
+func (s slowListingSwitch) ListFlowsWithVersion() ([]string, uint64, error) {
 	time.Sleep(holdDown + 5*time.Second)
-	return s.Switch.ListFlows()
+	return s.Switch.ListFlowsWithVersion()
 }
 
 func TestReturnWaitsForTheReplyToAQuery(t *testing.T) {

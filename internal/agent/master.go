@@ -1,0 +1,307 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+// This file has the selector's decisions about the master. A fault only starts
+// a search. The agent moves once another controller has answered, so an election,
+// or an outage of the agent's own network, moves nobody.
+
+// docs/limits.md gives the reasons for these values.
+const (
+	// A gap between two reads is unusual from gapFactor times the mean of the last gapSmoothing.
+	gapFactor, gapSmoothing = 8, 16
+	maxGapTimeout           = protocol.RareHeartbeatInterval + minBackoff
+	// After such a gap the agent asks for a Status. Without an answer it searches after
+	// answerTimeout, moves after pathTimeout, and reconnects after abandonTimeout.
+	answerTimeout  = 40 * time.Millisecond
+	pathTimeout    = time.Second
+	abandonTimeout = 3 * time.Second
+	// progressTimeout limits the wait for a snapshot, a large delta or an echo, and the
+	// staleness of a master that still advances. Arriving bytes extend it at minTransferRate per second.
+	progressTimeout = 2 * time.Second
+	minTransferRate = 64 << 10
+	// minCurrentDuration is two of a controller's ReadIndex rounds, and
+	// steadyCurrentDuration shows that it keeps up with the load.
+	minCurrentDuration    = 50 * time.Millisecond
+	steadyCurrentDuration = 3 * time.Second
+	// The agent follows verdictBurst verdicts in a row, and then one per verdictInterval.
+	verdictBurst    = 4
+	verdictInterval = 5 * time.Second
+)
+
+// master is the state of the current session. Between sessions, contact is nil.
+type master struct {
+	*contact
+	// lastStatus is the contact's status, which outlives it.
+	lastStatus                        *protocol.Status
+	helloTime, sweepTime              instant
+	lastRead, lastDelta, lastProgress instant
+	nextRequest                       instant
+	gapTimeout                        time.Duration
+	transferProgress                  uint64
+	wasTransferring, isDiverged       bool
+	// queryCount counts the queries whose reply has not been sent.
+	queryCount int
+}
+
+func (m *master) isSwept() bool { return m.sweepTime != 0 }
+
+// recordRead takes the size of the snapshot and delta frames of one read from the master.
+func (s *selector) recordRead(viewSize int) {
+	m := &s.master
+	m.gapTimeout += (gapFactor*min(s.now-m.lastRead, maxGapTimeout) - m.gapTimeout) / gapSmoothing
+	if m.nextRequest != 0 {
+		m.gapTimeout = maxGapTimeout // A master that had to be asked has become idle.
+	}
+	m.lastRead, m.nextRequest = s.now, 0
+	if viewSize > 0 {
+		m.lastDelta, m.lastProgress = s.now, min(s.now, m.lastProgress+time.Duration(viewSize)*time.Second/minTransferRate)
+	}
+}
+
+// recordBusy means that the agent itself is not reading, which is no fault of the master.
+func (s *selector) recordBusy() { s.master.lastRead, s.master.lastProgress = s.now, s.now }
+
+func (s *selector) recordSweep() {
+	s.master.sweepTime, s.master.lastProgress, s.master.stallCount = s.now, s.now, 0
+}
+
+// recordMasterStatus counts the progress of the master's queue, until it is this session's turn.
+func (s *selector) recordMasterStatus() {
+	m := &s.master
+	if m.status.TransferProgress != m.transferProgress && !m.wasTransferring {
+		m.lastProgress = s.now
+	}
+	m.transferProgress, m.wasTransferring = m.status.TransferProgress, m.status.IsTransferring
+}
+
+// isMonitored reports whether heartbeats are rare, because a standby would report the master's failure.
+func (s *selector) isMonitored() bool {
+	return s.master.status.DetectsFailures && s.config.Tuning.MasterTimeout == 0 && !s.config.Tuning.DisableStandby
+}
+
+func (s *selector) getMasterTimeout() time.Duration {
+	return cmp.Or(s.config.Tuning.MasterTimeout, DefaultMasterTimeout)
+}
+
+// scaleTimeout gives a controller whose last snapshots stalled more time, in case all are that slow.
+func (s *selector) scaleTimeout(timeout time.Duration) time.Duration {
+	return timeout << min(s.master.stallCount, 2)
+}
+
+// getSilenceDeadlines returns when the agent asks a silent master for a Status, and when it may leave it.
+func (s *selector) getSilenceDeadlines() (request, leave instant) {
+	m := &s.master
+	switch {
+	case !s.isMonitored():
+		return m.lastRead + s.getMasterTimeout() - answerTimeout, m.lastRead + s.getMasterTimeout()
+	case !m.isSwept():
+		// Heartbeats are frequent until the sweep, and several controllers in a row may be behind an MTU black hole.
+		return m.lastRead + s.getBackoff(maxCheapBackoff), m.lastRead + s.scaleTimeout(pathTimeout/2)
+	}
+	request = m.lastRead + min(max(m.gapTimeout, minBackoff), maxGapTimeout)
+	return request, request + pathTimeout
+}
+
+// findFault returns why the agent needs another master, or nil. It also dates the fault and the outage.
+func (s *selector) findFault() *leaveReason {
+	fault := errNoMaster
+	if s.master.contact != nil {
+		fault = s.diagnoseMaster()
+	}
+	switch {
+	case fault != nil && s.faultStart == 0:
+		s.faultStart, s.outageStart = s.now, cmp.Or(s.outageStart, s.now)
+		s.nextDial = s.now + s.addJitter(minBackoff) // The standby is asked first.
+	case fault == nil:
+		s.faultStart = 0
+		if s.master.isSwept() && s.now-s.master.sweepTime >= maxBackoff {
+			s.outageStart = 0
+		}
+	}
+	return fault
+}
+
+func (s *selector) diagnoseMaster() *leaveReason {
+	m := &s.master
+	isTransferAwaited, timeout := !m.isSwept() || m.transferProgress != 0, s.scaleTimeout(progressTimeout)
+	if !isTransferAwaited && m.askTime == 0 {
+		m.lastProgress = s.now
+	} else if !isTransferAwaited && !s.isMonitored() {
+		timeout /= 2 // Frequent heartbeats echo sooner.
+	}
+	request, _ := s.getSilenceDeadlines()
+	hasProgress := !s.isDue(m.lastProgress + timeout)
+	switch {
+	case s.isDue(request) && s.isDue(request+answerTimeout):
+		return errSilent
+	case m.status.Leaving:
+		return errLeaving
+	case !hasProgress && isTransferAwaited:
+		return errStalled
+	case !hasProgress:
+		return errLate
+	case m.status.GetStaleness() > s.getMasterTimeout():
+		return errStale
+	case s.hasVerdict():
+		return errSuspected
+	}
+	return nil
+}
+
+// hasVerdict reports whether the master or a standby reports a verdict against the master that the agent may follow.
+func (s *selector) hasVerdict() bool {
+	m := &s.master
+	return s.config.Tuning.MasterTimeout == 0 && (m.status.IsFailing(m.peerName) || slices.ContainsFunc(s.contacts, func(c *contact) bool {
+		return c.statusTime > m.helloTime && c.status.IsFailing(m.peerName)
+	})) && s.isDue(s.nextVerdict)
+}
+
+// isMasterAdvancing reports whether a stale master is probably overloaded, like all the others. Handshakes and moves would make that worse.
+func (s *selector) isMasterAdvancing() bool {
+	return s.master.status.GetStaleness() < progressTimeout && !s.isDue(s.master.lastDelta+s.getMasterTimeout()-answerTimeout)
+}
+
+// changeMaster reports whether it has ended or started a session.
+func (s *selector) changeMaster(fault *leaveReason) bool {
+	m := &s.master
+	successor, reason := s.findSuccessor(fault)
+	if successor != nil && !s.isDue(s.nextHello) {
+		return false
+	}
+	if fault == errSilent && successor == nil {
+		// After a long silence, TCP retransmits too rarely to notice the end of a partition.
+		if _, leave := s.getSilenceDeadlines(); s.isDue(max(leave, m.lastRead+abandonTimeout)) {
+			s.leaveMaster(fault)
+			return true
+		}
+	}
+	if successor == nil {
+		return false
+	}
+	if m.contact != nil {
+		s.leaveMaster(reason)
+	}
+	s.startSession(successor)
+	return true
+}
+
+// findSuccessor returns the contact that should become the master now, or nil, and why.
+func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
+	m := &s.master
+	findUsable := func(isEligible func(*contact) bool) *contact {
+		return s.findContact(func(c *contact) bool { return isEligible(c) && s.isUsable(c) })
+	}
+	switch {
+	case fault == errNoMaster:
+		return s.findFirstMaster(), nil
+	case fault == nil && m.isDiverged:
+		return findUsable(func(c *contact) bool { return c.confirmedTime > m.helloTime && !c.status.Diverged }), errDiverged
+	case fault == nil:
+		// A return is not urgent, so it waits for the replies to queries.
+		return findUsable(func(c *contact) bool {
+			return c.status.AcceptsReturn && c.confirmedTime > m.helloTime && m.queryCount == 0
+		}), errReturning
+	case s.hasVerdict():
+		if found := s.findContact(s.isUsable); found != nil || fault == errSuspected {
+			return found, errSuspected
+		}
+	}
+	isBetter := func(c *contact) bool {
+		return c.confirmedTime >= s.faultStart && s.canServe(c) && s.outperformsMaster(c, fault)
+	}
+	// No promise may depend on a verdict, so a suspect is better than a master that does not serve.
+	if found := findUsable(isBetter); found != nil || !s.isDue(s.faultStart+maxBackoff) {
+		return found, fault
+	}
+	return s.findContact(isBetter), fault
+}
+
+func (s *selector) outperformsMaster(c *contact, fault *leaveReason) bool {
+	switch fault {
+	case errSilent:
+		_, leave := s.getSilenceDeadlines()
+		return s.isDue(leave)
+	case errStale:
+		required := minCurrentDuration
+		if s.isMasterAdvancing() {
+			required = steadyCurrentDuration
+		}
+		// After an election all become current within one round, so the master must be stale later than c is current.
+		return time.Duration(c.status.CurrentMs)*time.Millisecond >= required && s.master.statusTime > c.statusTime
+	}
+	return true
+}
+
+// findFirstMaster needs no new answer, so a crash costs no round trip. When the
+// whole cluster is slow or suspected, any controller is better than none.
+func (s *selector) findFirstMaster() *contact {
+	if s.awaitsFirstChoice() {
+		return nil
+	}
+	isFirstChoice := func(c *contact) bool {
+		return c.candidate == s.candidates[0] && s.master.helloTime == 0 && s.isUsable(c)
+	}
+	if found := cmp.Or(s.findContact(isFirstChoice), s.findContact(s.isUsable)); found != nil || !s.isDue(s.outageStart+maxBackoff) {
+		return found
+	}
+	// A better answer may be just behind the first one.
+	isLastResort := func(c *contact) bool { return s.isResponsive(c) && s.isDue(c.openTime+minBackoff) }
+	return cmp.Or(s.findContact(func(c *contact) bool { return isLastResort(c) && s.canServe(c) }), s.findContact(isLastResort))
+}
+
+func (s *selector) leaveMaster(reason *leaveReason) {
+	left := s.master.contact
+	if !s.master.isSwept() && (reason == errSilent || reason == errStalled) {
+		left.stallCount++
+	}
+	s.close(left, reason, 0)
+	switch reason {
+	case errSuspected:
+		s.nextVerdict = max(s.nextVerdict, s.now-(verdictBurst-1)*verdictInterval) + verdictInterval
+	case errReturning:
+		left.lastAttempt = 0
+	}
+}
+
+func (s *selector) startSession(c *contact) {
+	s.contacts = slices.DeleteFunc(s.contacts, func(other *contact) bool { return other == c })
+	c.status.StalenessMs, c.status.Leaving = 0, false // Only the session's own reports are faults.
+	s.master = master{contact: c, lastStatus: &c.status, helloTime: s.now, lastRead: s.now, lastProgress: s.now, gapTimeout: maxGapTimeout}
+	s.faultStart, s.nextReview = 0, s.now+s.addJitter(reviewInterval)
+	s.nextHello = s.now + s.addJitter(min(s.getOutageAge()/backoffDivisor, maxCheapBackoff))
+	s.transport.startSession(c, s.askMaster(), s.getOutageAge() >= maxBackoff)
+}
+
+func (s *selector) askMaster() *protocol.Probe {
+	interval := reviewInterval
+	if !s.isMonitored() || !s.master.isSwept() || s.faultStart != 0 {
+		interval /= 2
+	}
+	probe := s.ask(s.master.contact, interval)
+	probe.AcceptsRareHeartbeats = s.isMonitored()
+	return probe
+}
+
+// probeMaster reports the agent's progress. Each request for a Status is a new TCP
+// segment, which repairs an earlier loss, and its answer does not depend on UDP.
+func (s *selector) probeMaster() {
+	m := &s.master
+	request, _ := s.getSilenceDeadlines()
+	requestsStatus := s.isDue(max(request, m.nextRequest))
+	if !requestsStatus && !s.isDue(m.nextProbe) {
+		return
+	}
+	probe := s.askMaster()
+	if requestsStatus {
+		probe.RequestsStatus, m.nextRequest = true, s.now+s.getBackoff(maxCheapBackoff)
+		s.isDue(m.nextRequest)
+	}
+	s.transport.sendProbe(m.contact, probe)
+}

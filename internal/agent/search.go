@@ -1,0 +1,166 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+)
+
+// This file has the selector's decisions about the controllers other than the master.
+
+// search looks for a replacement of a master that has fault. It probes the open
+// contacts, and dials the next candidate whenever the others have failed or are slow.
+func (s *selector) search(fault *leaveReason) {
+	for _, c := range s.contacts {
+		if c.openTime != 0 && (c.askTime == 0 && c.confirmedTime < s.faultStart || s.isDue(c.nextProbe)) {
+			s.probeStandby(c)
+		}
+	}
+	if s.findContact(s.isUsable) != nil && !s.awaitsFirstChoice() {
+		return
+	}
+	isPending := slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.askTime != 0 })
+	if (isPending || len(s.contacts) == maxContactCount) && !s.isDue(s.getNextDialTime()) {
+		return
+	}
+	// The least recent attempt is next, so every controller is tried before any is repeated.
+	var next *candidate
+	var nextOrder instant
+	for _, c := range s.candidates {
+		order, isSuspected := c.lastAttempt, s.isSuspected(c.Name)
+		if isSuspected {
+			order++
+		}
+		if s.canDial(c) && (!isSuspected || fault != errSuspected) && (next == nil || order < nextOrder) {
+			next, nextOrder = c, order
+		}
+	}
+	if next != nil {
+		s.dial(next)
+		s.isDue(s.getNextDialTime())
+	}
+}
+
+// getNextDialTime slows the search while dials cost the controllers handshakes. When a
+// whole fleet starts, a handshake in progress is probably queued, and a second one would add to that.
+func (s *selector) getNextDialTime() instant {
+	if len(s.contacts) == 0 {
+		return s.nextDial
+	}
+	last := s.contacts[len(s.contacts)-1]
+	switch {
+	case s.master.helloTime == 0 && last.isConnected && last.confirmedTime == 0:
+		return s.nextDial + maxBackoff
+	case len(s.contacts) == maxContactCount && s.findEvictable().isConnected:
+		return s.nextDial + s.getBackoff(maxBackoff) - s.getBackoff(maxCheapBackoff)
+	}
+	return s.nextDial
+}
+
+// awaitsFirstChoice reports whether a starting agent should give its first choice a chance.
+// The first answer brings the placement, which may name another one than the seeds did.
+func (s *selector) awaitsFirstChoice() bool {
+	first := s.candidates[0]
+	return s.master.helloTime == 0 && (first.lastAttempt == 0 && s.canDial(first) ||
+		slices.ContainsFunc(s.contacts, func(c *contact) bool {
+			return c.candidate == first && c.confirmedTime == 0 && c == s.contacts[len(s.contacts)-1] && !s.isDue(s.getNextDialTime())
+		}))
+}
+
+func (s *selector) canDial(c *candidate) bool {
+	leadsToCandidate := func(open *contact) bool {
+		return open != nil && (open.candidate == c || c.Name != "" && open.peerName == c.Name)
+	}
+	return !leadsToCandidate(s.master.contact) && !slices.ContainsFunc(s.contacts, leadsToCandidate) && s.isDue(c.retryTime)
+}
+
+func (s *selector) dial(target *candidate) {
+	if len(s.contacts) == maxContactCount {
+		s.close(s.findEvictable(), errEvicted, 0)
+	}
+	c := &contact{candidate: target, askTime: s.now}
+	target.lastAttempt, s.nextDial = s.now, s.now+s.addJitter(s.getBackoff(maxCheapBackoff))
+	s.contacts = append(s.contacts, c)
+	s.transport.dial(c)
+}
+
+// findEvictable returns the contact whose loss costs least. The oldest unanswered
+// one gets all of contactTimeout, so that a slow controller or path is reached in the end.
+func (s *selector) findEvictable() *contact {
+	oldest := s.findContact(func(c *contact) bool { return !s.isResponsive(c) })
+	getValue := func(c *contact) int {
+		switch {
+		case c == oldest || s.canServe(c):
+			return 3
+		case !c.isConnected:
+			return 0
+		case s.isResponsive(c):
+			return 1
+		}
+		return 2
+	}
+	return slices.MinFunc(s.contacts, func(a, b *contact) int { return cmp.Compare(getValue(a), getValue(b)) })
+}
+
+// maintainStandby keeps one connection, to the best usable controller besides the
+// master. It dials at most once per reviewInterval, and not during a recovery.
+func (s *selector) maintainStandby(fault *leaveReason) {
+	if len(s.contacts) > 1 {
+		s.closeSpareContacts()
+	}
+	if !s.isDue(s.nextReview) {
+		return
+	}
+	s.nextReview = s.now + s.addJitter(reviewInterval)
+	s.isDue(s.nextReview)
+	isSettled := fault == nil && s.getRank(s.master.peerName) == 0
+	if isSettled && s.config.Tuning.DisableStandby {
+		for len(s.contacts) > 0 {
+			s.close(s.contacts[0], errEvicted, 0)
+		}
+		return
+	}
+	if s.master.isSwept() && (fault == nil || len(s.contacts) == 0) {
+		s.dialBetterStandby(fault == nil)
+	}
+	for _, c := range s.contacts {
+		// A standby that detects failures reports a verdict unasked, once it knows the master.
+		isQuiet := isSettled && c.status.DetectsFailures && s.isUsable(c) && c.confirmedTime > max(s.master.helloTime, s.now-3*reviewInterval)
+		if c.openTime != 0 && !isQuiet {
+			s.probeStandby(c)
+		}
+	}
+}
+
+func (s *selector) dialBetterStandby(isHealthy bool) {
+	for _, c := range s.candidates {
+		// A path that passes probes but no snapshot looks healthy until the next return, so those become rare.
+		if isHealthy && s.now-c.lastAttempt > attemptHoldDown<<min(c.stallCount, 6) {
+			c.lastAttempt = 0
+		}
+	}
+	for _, c := range s.candidates {
+		if slices.ContainsFunc(s.contacts, func(open *contact) bool { return open.candidate == c && s.isUsable(open) }) {
+			return
+		}
+		if c.lastAttempt == 0 && s.canDial(c) && !s.isSuspected(c.Name) {
+			s.dial(c)
+			return
+		}
+	}
+}
+
+// closeSpareContacts keeps the best usable contact, and the better ones that may yet answer.
+func (s *selector) closeSpareContacts() {
+	getIndex := func(c *contact) uint { return uint(slices.Index(s.candidates, c.candidate)) }
+	var best *contact
+	for _, c := range s.contacts {
+		if s.isUsable(c) && (best == nil || getIndex(c) < getIndex(best)) {
+			best = c
+		}
+	}
+	for index := len(s.contacts) - 1; index >= 0 && best != nil; index-- {
+		if c := s.contacts[index]; c != best && (s.isResponsive(c) || getIndex(c) >= getIndex(best)) {
+			s.close(c, errEvicted, 0)
+		}
+	}
+}
