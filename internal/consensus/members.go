@@ -13,6 +13,7 @@ import (
 
 const (
 	transferTimeout      = 3 * time.Second
+	maxTransferElections = 2
 	transferPollInterval = 2 * time.Millisecond
 	jointPollInterval    = 5 * time.Millisecond
 	selfRemovalTimeout   = time.Second
@@ -137,7 +138,12 @@ func (n *Node) TransferLeadership(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	for !isTarget(n.GetStatus().Leader) {
+	// Every repetition after a lost election costs another one.
+	maxLeaderChanges := status.LeaderChanges + maxTransferElections
+	for ; !isTarget(status.Leader); status = n.GetStatus() {
+		if status.LeaderChanges >= maxLeaderChanges {
+			return fmt.Errorf("%d elections did not give leadership to the successor; %q leads", maxTransferElections, status.Leader)
+		}
 		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("no voter that is reachable and caught up took over leadership: %w", err)
 		}

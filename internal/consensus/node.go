@@ -88,15 +88,13 @@ func Start(config Config) (*Node, error) {
 	n.leadership.Store(&Leadership{Changed: make(chan struct{})})
 	n.suspects.Store(&suspectList{changed: make(chan struct{})})
 	n.transport = transport.New(transport.Config{
-		Listener:    config.Listener,
-		Credentials: config.Credentials,
-		Routes:      config.PeerRoutes,
-		Handler:     peerHandler{n},
-		Logger:      config.Logger,
-		GetReport:   n.buildReport,
-
-		DialerAdapter:       config.DialerAdapter,
-		OnProbesUnsupported: func(name string) { n.submit(func() { n.replica.ReportProbesUnsupported(name) }) },
+		Listener:      config.Listener,
+		Credentials:   config.Credentials,
+		Routes:        config.PeerRoutes,
+		Handler:       peerHandler{n},
+		Logger:        config.Logger,
+		GetReport:     n.buildReport,
+		DialerAdapter: config.DialerAdapter,
 	})
 	n.transport.SetMembership(n.GetClusterID(), nil)
 	n.startedAt = time.Now()

@@ -160,7 +160,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { c.scheduler.Run(running) })
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { c.followSuspects(running) })
-	tasks.Go(func() { runPeriodically(running, drainInterval, c.resignDrainedLeadership) })
+	tasks.Go(func() { c.resignDrainedLeadership(running) })
 	tasks.Go(func() { runPeriodically(running, witnessInterval, c.reportWitnesses) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleCluster) })

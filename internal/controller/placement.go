@@ -16,7 +16,9 @@ import (
 
 const (
 	// drainInterval is how often a drained controller checks whether it leads.
-	drainInterval = 100 * time.Millisecond
+	drainInterval   = 100 * time.Millisecond
+	minDrainBackoff = 3 * time.Second
+	maxDrainBackoff = time.Minute
 	// transferTimeout bounds one attempt to transfer leadership.
 	transferTimeout = 2 * time.Second
 )
@@ -79,14 +81,27 @@ func findMember(members []consensus.Member, name string) (member consensus.Membe
 	return members[position], true
 }
 
-// resignDrainedLeadership keeps a drained controller from leading while another voter can.
+// resignDrainedLeadership keeps a drained controller from leading while a healthy voter can, until ctx ends.
+// A successor that cannot keep the leadership returns it, so each attempt doubles the wait for the next.
 func (c *controller) resignDrainedLeadership(ctx context.Context) {
-	if settings := c.machine.settings.Load(); settings.GetController(c.config.Name).Drained {
-		suspects, _ := c.node.GetSuspects()
-		if successor := chooseSuccessor(c.node.GetStatus(), suspects, settings); successor != "" {
-			c.transferLeadership(ctx, successor)
+	var nextAttemptAt time.Time
+	backoff := minDrainBackoff
+	runPeriodically(ctx, drainInterval, func(ctx context.Context) {
+		settings := c.machine.settings.Load()
+		isDrained := settings.GetController(c.config.Name).Drained
+		if !isDrained || time.Since(nextAttemptAt) > maxDrainBackoff {
+			nextAttemptAt, backoff = time.Time{}, minDrainBackoff
 		}
-	}
+		if !isDrained || time.Now().Before(nextAttemptAt) {
+			return
+		}
+		suspects, _ := c.node.GetSuspects()
+		successor := chooseSuccessor(c.node.GetStatus(), suspects, settings)
+		if _, isSuspected := health.FindSuspect(suspects, successor); successor != "" && !isSuspected {
+			c.transferLeadership(ctx, successor)
+			nextAttemptAt, backoff = time.Now().Add(backoff), min(2*backoff, maxDrainBackoff)
+		}
+	})
 }
 
 // chooseSuccessor returns the connected, undrained voter with the longest log. One in its

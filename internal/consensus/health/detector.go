@@ -15,18 +15,16 @@ const (
 	MinFailureTimeout = 4 * probeInterval
 	// MaxFailureTimeout is when a leader steps down that has heard no majority.
 	MaxFailureTimeout = 250 * time.Millisecond
-	// DefaultHoldDown is how long a suspect must be free of symptoms after its first fault.
+	// DefaultHoldDown is how long a suspect must be healthy after its first fault.
 	DefaultHoldDown = 5 * time.Second
 
-	// probeInterval applies between voters.
+	// probeInterval applies between voters. A tick or a probe that is later by more than that is a stall.
 	probeInterval = 10 * time.Millisecond
 	// The interval between a voter and a non-voter grows by probeInterval for every
 	// nonVotersPerInterval non-voters, so that a voter sends them at most 1,600 probes/s.
 	nonVotersPerInterval = 16
 	// paddedProbeRatio is the number of probes per padded probe.
 	paddedProbeRatio = 3
-	// stallThreshold is the lateness of a tick that counts as a stall of this process.
-	stallThreshold = 10 * time.Millisecond
 )
 
 // Host performs a detector's I/O. No method may block or call the detector.
@@ -62,42 +60,40 @@ type Config struct {
 	FailureTimeout, HoldDown time.Duration
 }
 
-// Detector is one member's failure detector. Every member measures itself and its
-// links, and sends the results in its probes. Every voter forms opinions from them
-// (symptoms.go), damps those (opinions.go), and sends them too. Every member then
-// counts the same opinions (verdicts.go), so no leader is needed.
+// Detector is one member's failure detector. Every member measures itself and its links,
+// and sends the results in its probes (link.go). Every voter finds faults in them
+// (triggers.go), and sends its votes in its probes too (votes.go). Every member then
+// counts the same votes (verdicts.go), so no leader is needed.
 //
 // It is used from one goroutine. Times are monotonic and include stalls of the process.
 type Detector struct {
 	Config
 	now, tickedAt, nextTickAt time.Duration
 	tickCount                 int
+	cpuTime                   time.Duration
+	canVote                   bool
 
 	// members is sorted by name, and includes self if that is a member.
-	members       []*member
-	membersByName map[string]*member
-	self          *member
-	voterCount    int
+	members           []*member
+	membersByName     map[string]*member
+	self              *member
+	voters, nonVoters group
 
-	localState
-	opinionState
-	verdictState
+	needsDiagnosis, needsCount bool
+	suspects                   []Suspect
 }
 
 // member is the state kept per member name, this detector's included.
 type member struct {
 	name    string
 	isVoter bool
-	// report is the member's last probe. It is nil until the first, so a member
-	// of a release without probes is never suspected.
+	// report is the member's last probe. It is nil until the first.
 	report *schema.HealthProbe
 	link
-	// peaks are decaying maxima of the reported delays.
-	peaks struct{ sync, apply, scheduling peak }
-	// In this voter's view, the member has had some symptom since symptomSince, and this one since causeSince.
-	symptom                  Cause
-	symptomSince, causeSince time.Duration
-	record
+	// peaks has the recent maximum of each of delaySignals.
+	peaks         [signalCount]peak
+	observedFault fault
+	history
 }
 
 // New returns a detector at time 0, without members.
@@ -105,27 +101,27 @@ func New(config Config) *Detector {
 	config.FailureTimeout = cmp.Or(config.FailureTimeout, DefaultFailureTimeout)
 	config.HoldDown = cmp.Or(config.HoldDown, DefaultHoldDown)
 	d := &Detector{Config: config, self: &member{name: config.Name, report: &schema.HealthProbe{}}}
-	d.timeout = config.FailureTimeout
+	d.voters.timeout = config.FailureTimeout
 	return d
 }
 
 // SetMembers replaces the members, which are sorted by name.
 func (d *Detector) SetMembers(members []*schema.Member) {
 	previous := d.membersByName
-	d.members, d.membersByName, d.voterCount, d.self.isVoter = nil, map[string]*member{}, 0, false
+	d.members, d.membersByName, d.self.isVoter = nil, map[string]*member{}, false
+	d.voters.members, d.nonVoters.members = nil, nil
 	for _, listed := range members {
 		m := previous[listed.Name]
 		if listed.Name == d.Name {
 			m = d.self
 		} else if m == nil {
-			m = &member{name: listed.Name}
+			m = &member{name: listed.Name, link: link{heardAt: d.now + connectTimeout}}
 		}
 		m.isVoter = listed.Voter
-		if m.isVoter {
-			d.voterCount++
-		}
 		d.members, d.membersByName[m.name] = append(d.members, m), m
+		d.getGroup(m).members = append(d.getGroup(m).members, m)
 	}
+	d.sizeGroups()
 	d.needsCount = true
 }
 
@@ -141,19 +137,14 @@ func (d *Detector) Receive(now time.Duration, name string, control *schema.Contr
 		m.paddedTimestamp, m.paddedReceivedAt = control.GetPaddedProbe().GetTimestamp(), now
 		return
 	}
-	d.needsCount = d.needsCount || !d.hasValidOpinions(m) || !areEqual(m.report.Opinions, probe.Opinions)
+	d.needsCount = d.needsCount || (m.isVoter && (!d.isReportCurrent(m) || !areVotesEqual(m.report.Votes, probe.Votes)))
 	d.measureLink(m, probe)
-	m.setReport(now, probe)
+	m.report = probe
 }
 
-func (m *member) setReport(now time.Duration, report *schema.HealthProbe) {
-	m.report = report
-	m.peaks.sync.add(now, time.Duration(report.SyncDelay))
-	m.peaks.apply.add(now, time.Duration(report.ApplyDelay))
-	m.peaks.scheduling.add(now, time.Duration(report.SchedulingDelay))
+func areVotesEqual(a, b []*schema.SuspicionVote) bool {
+	return slices.EqualFunc(a, b, (*schema.SuspicionVote).EqualVT)
 }
-
-func areEqual(a, b []*schema.Opinion) bool { return slices.EqualFunc(a, b, (*schema.Opinion).EqualVT) }
 
 // ReportDisconnected reports that the member called name has closed a connection, as after a crash.
 func (d *Detector) ReportDisconnected(name string) {
@@ -162,47 +153,29 @@ func (d *Detector) ReportDisconnected(name string) {
 	}
 }
 
-// Forget discards all about the member called name, which now runs a release without probes.
-func (d *Detector) Forget(name string) {
-	if m := d.membersByName[name]; m != nil && m != d.self {
-		*m = member{name: name, isVoter: m.isVoter}
-		d.needsDiagnosis = true
-	}
-}
-
 // Advance sends the probes that are due and updates the suspects. It returns the
 // time by which it must be called again. It calls getProgress once per tick.
 func (d *Detector) Advance(now time.Duration, getProgress func() Progress) (deadline time.Duration) {
 	d.now = now
-	isTick := now >= d.nextTickAt
+	isTick, hasNewVotes := now >= d.nextTickAt, false
 	if isTick {
-		d.tick(getProgress())
+		d.measureSelf(getProgress())
+		d.measureGroups()
+		d.tickedAt, d.nextTickAt = now, (now + probeInterval).Truncate(probeInterval)
+		d.tickCount++
 	}
-	hasNewOpinions := false
 	if isTick || d.needsDiagnosis {
 		d.diagnoseMembers()
-		hasNewOpinions = d.formOpinions()
+		hasNewVotes = d.castVotes()
 		d.needsDiagnosis, d.needsCount = false, true
 	}
 	if d.needsCount {
-		d.countOpinions()
+		d.countVotes()
 	}
-	if isTick || hasNewOpinions {
-		d.sendProbes(isTick, hasNewOpinions)
+	if isTick || hasNewVotes {
+		d.sendProbes(isTick, hasNewVotes)
 	}
 	return d.nextTickAt
-}
-
-func (d *Detector) tick(progress Progress) {
-	lateness := d.now - d.nextTickAt
-	if lateness > stallThreshold {
-		for _, m := range d.members {
-			m.excuseStall(d.now, lateness)
-		}
-	}
-	d.measureSelf(progress, lateness)
-	d.tickedAt, d.nextTickAt = d.now, (d.now + probeInterval).Truncate(probeInterval)
-	d.tickCount++
 }
 
 // getProbeInterval returns 0 for a member with which no probes are exchanged.
@@ -213,22 +186,22 @@ func (d *Detector) getProbeInterval(m *member) time.Duration {
 	case m.isVoter && d.self.isVoter:
 		return probeInterval
 	}
-	return probeInterval * time.Duration(1+(len(d.members)-d.voterCount-1)/nonVotersPerInterval)
+	return probeInterval * time.Duration(1+(len(d.nonVoters.members)-1)/nonVotersPerInterval)
 }
 
-// sendProbes spreads the members with long intervals over the ticks. New opinions go to all at once.
-func (d *Detector) sendProbes(isTick, hasNewOpinions bool) {
+// sendProbes spreads the members with long intervals over the ticks. New votes go to all at once.
+func (d *Detector) sendProbes(isTick, hasNewVotes bool) {
 	for index, m := range d.members {
 		period := int(d.getProbeInterval(m) / probeInterval)
 		if period == 0 {
 			continue
 		}
 		isDue := isTick && (d.tickCount+index)%period == 0
-		if isDue || hasNewOpinions {
+		if isDue || hasNewVotes {
 			d.Host.Send(m.name, schema.Message{Control: &schema.Control{Body: &schema.Control_HealthProbe{HealthProbe: d.buildProbe(m)}}})
 		}
 		if isDue {
-			m.countLosses(d.Host.TakeSegmentCounts(m.name), d.isLinkLoaded(m))
+			d.countLosses(m, d.Host.TakeSegmentCounts(m.name))
 		}
 		if isDue && (d.tickCount+index)%(period*paddedProbeRatio) == 0 {
 			padded := &schema.PaddedProbe{Timestamp: d.encodeTime(d.now)}
@@ -238,13 +211,10 @@ func (d *Detector) sendProbes(isTick, hasNewOpinions bool) {
 }
 
 func (d *Detector) buildProbe(to *member) *schema.HealthProbe {
-	own := d.self.report
-	return &schema.HealthProbe{
-		Timestamp: d.encodeTime(d.now), EchoedTimestamp: to.report.GetTimestamp(), EchoDelay: int64(d.now - to.receivedAt),
-		EchoedPaddedTimestamp: to.paddedTimestamp,
-		SyncDelay:             own.SyncDelay, ApplyDelay: own.ApplyDelay, SchedulingDelay: own.SchedulingDelay, LinkDelay: own.LinkDelay,
-		LossScore: own.LossScore, CpuCores: own.CpuCores, IsTransferring: own.IsTransferring, Opinions: own.Opinions,
-	}
+	probe := d.self.report.CloneVT()
+	probe.Timestamp, probe.EchoedPaddedTimestamp = d.encodeTime(d.now), to.paddedTimestamp
+	probe.EchoedTimestamp, probe.EchoDelay = to.report.GetTimestamp(), int64(d.now-to.receivedAt)
+	return probe
 }
 
 // encodeTime adds the nonce, so that the echo of an earlier process's timestamp is out of range.
@@ -253,5 +223,3 @@ func (d *Detector) encodeTime(at time.Duration) uint64 { return d.Nonce + uint64
 func (d *Detector) decodeTime(timestamp uint64) (at time.Duration, isValid bool) {
 	return time.Duration(timestamp - d.Nonce), timestamp != 0 && timestamp-d.Nonce <= uint64(d.now)
 }
-
-func (d *Detector) getMajoritySize() int { return d.voterCount/2 + 1 }

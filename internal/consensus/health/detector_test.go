@@ -14,14 +14,14 @@ import (
 
 var quietDuration = flag.Duration("quiet-duration", time.Minute, "virtual time for which a uniform loss must cause no verdict")
 
-type fault struct {
+type injectedFault struct {
 	inject func(*simulatedNode)
 	cause  Cause
 	// maxDetectionTime applies to the median of the seeds, and three times it to the worst.
 	maxDetectionTime time.Duration
 }
 
-var faults = map[string]fault{
+var faults = map[string]injectedFault{
 	"pause":        {func(n *simulatedNode) { n.pause(time.Hour) }, CauseSilent, 75 * ms},
 	"isolation":    {func(n *simulatedNode) { n.setBlocked(true) }, CauseSilent, 75 * ms},
 	"cannot_send":  {func(n *simulatedNode) { n.changeOutbound(func(p *path) { p.isBlocked = true }) }, CauseSilent, 75 * ms},
@@ -203,7 +203,7 @@ func TestAtMostAMinorityIsSuspected(t *testing.T) {
 	require.Len(t, s.observer.detector.GetSuspects(), 2)
 }
 
-func TestOldOpinionsAreIgnored(t *testing.T) {
+func TestOldVotesAreIgnored(t *testing.T) {
 	s := newSimulation(1, 5, 0, nil)
 	s.nodes[0].changeInbound(func(p *path) { p.delay = 3 * time.Second })
 	s.nodes[1].pause(time.Second)
@@ -247,26 +247,23 @@ func TestSeriesOfStallsCausesFewVerdicts(t *testing.T) {
 	}
 	t.Logf("%d verdicts", len(s.verdicts))
 	require.NotEmpty(t, s.verdicts)
-	for index := maxPromptVerdicts + 2; index < len(s.verdicts); index++ {
-		require.Greater(t, s.verdicts[index].at-s.verdicts[index-maxPromptVerdicts-2].at, verdictWindow)
+	const maxVerdictsPerMinute = 8
+	for index := maxVerdictsPerMinute; index < len(s.verdicts); index++ {
+		require.Greater(t, s.verdicts[index].at-s.verdicts[index-maxVerdictsPerMinute].at, time.Minute)
 	}
 	s.nodes[0].pause(time.Hour)
 	require.Less(t, s.runUntil(time.Second, s.nodes[0].isSuspected), 450*ms)
 }
 
-func TestMemberWithoutProbesIsNotSuspected(t *testing.T) {
-	s := newSimulation(1, 5, 0, func(s *simulation) { s.nodes[0].isLegacy = true })
-	require.Empty(t, s.verdicts)
+func TestMemberThatStartsLateIsSuspectedWithoutHoldDown(t *testing.T) {
+	s := newSimulation(1, 5, 0, func(s *simulation) { s.nodes[0].isStopped = true })
+	require.Equal(t, []Suspect{{Name: "node-00", Cause: CauseSilent}}, s.observer.detector.GetSuspects())
 	s.nodes[1].pause(time.Hour)
 	require.Less(t, s.runUntil(time.Second, s.nodes[1].isSuspected), 80*ms)
 
-	// That member returns with the earlier release.
-	s.nodes[1].isLegacy = true
-	for _, n := range s.nodes[2:] {
-		n.detector.Forget("node-01")
-	}
-	s.runFor(20 * ms)
-	require.Empty(t, s.observer.detector.GetSuspects())
+	s.nodes[0].isStopped = false
+	s.runFor(50 * ms)
+	require.Equal(t, []Suspect{{Name: "node-01", Cause: CauseSilent}}, s.observer.detector.GetSuspects())
 }
 
 func TestLargeClusterDetectsTheLossOfASiteAtBoundedCost(t *testing.T) {

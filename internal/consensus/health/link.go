@@ -1,29 +1,27 @@
 package health
 
 import (
+	"math"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
 const (
-	// maxJitterSample is the gap between probes beyond which it is a failure, not jitter.
-	maxJitterSample = time.Second
-	// maxJitter bounds the adaptation of the timeout.
-	maxJitter = 150 * time.Millisecond
-	// typicalJitterTimeConstant is the memory of the average of each second's worst jitter.
-	typicalJitterTimeConstant = time.Minute
+	// connectTimeout is the time in which a live member connects. A longer gap between probes is an outage, not jitter.
+	connectTimeout = time.Second
+	// averageTimeConstant is that of the moving averages in a probe.
+	averageTimeConstant = 100 * time.Millisecond
 	// baselineTimeConstant is how slowly a longer round trip becomes the link's normal one.
 	baselineTimeConstant = time.Hour
-	// connectAllowance lets the connection for padded probes follow the one for probes.
-	connectAllowance = time.Second
+	// maxSchedulingSample keeps one stall, however long, from looking like starvation.
+	maxSchedulingSample = 25 * time.Millisecond
 
 	// A link's loss score rises by 1 for each lost segment and falls by toleratedLossRate
 	// for each segment sent: a CUSUM test that tells 10% from 0.5% in about 100 segments.
 	toleratedLossRate = 0.035
-	// maxBurstLossRate keeps one burst of retransmissions from counting as many losses.
-	maxBurstLossRate = 0.15
-	maxLinkLossScore = 6
+	// maxLinkLossScore is the most that one link adds to a member's score.
+	maxLinkLossScore = 4
 )
 
 // link is what this member measures about its path to another.
@@ -35,26 +33,91 @@ type link struct {
 	paddedReceivedAt    time.Duration
 	// echoedAt and paddedEchoedAt are when the latest probes that the member has echoed were sent.
 	echoedAt, paddedEchoedAt time.Duration
+	// paddedAnsweredAt is when the latest new echo of a padded probe arrived.
+	paddedAnsweredAt time.Duration
 	// baseline is the link's normal round trip: distance is not a fault. It is 0 until measured.
 	roundTrip, baseline time.Duration
+	jitter              peak
 
-	jitter peak
-	// worstJitter is the maximum since jitterSampledAt.
-	typicalJitter, worstJitter, jitterSampledAt time.Duration
-	lossScore                                   float32
+	lossScore float32
+	// stalledAt is the last time at which either end had stalled.
+	stalledAt time.Duration
+	wasLoaded bool
+}
+
+// peak is a maximum that halves every second.
+type peak struct {
+	value float64
+	at    time.Duration
+}
+
+func (p peak) getValue(now time.Duration) float64 { return p.value * math.Exp2((p.at - now).Seconds()) }
+
+func (p *peak) add(now time.Duration, sample float64) { *p = peak{max(p.getValue(now), sample), now} }
+
+// updateAverage returns an exponential moving average after sample has held for elapsed.
+func updateAverage[T ~int64 | ~float32](average, sample T, elapsed, timeConstant time.Duration) T {
+	return average + T(float64(sample-average)*-math.Expm1(-float64(elapsed)/float64(timeConstant)))
+}
+
+// measureSelf updates this member's own report.
+func (d *Detector) measureSelf(progress Progress) {
+	report, elapsed, lateness, cpuTime := d.self.report, max(1, d.now-d.tickedAt), d.now-d.nextTickAt, d.Host.GetCPUTime()
+	report.SyncDelay = updateAverage(report.SyncDelay, int64(max(0, progress.SyncDelay)), elapsed, averageTimeConstant)
+	report.ApplyDelay = updateAverage(report.ApplyDelay, int64(progress.ApplyDelay), elapsed, averageTimeConstant)
+	report.SchedulingDelay = updateAverage(report.SchedulingDelay, int64(min(lateness, maxSchedulingSample)),
+		min(elapsed, probeInterval+maxSchedulingSample), averageTimeConstant)
+	if d.tickCount > 0 {
+		report.CpuCores = updateAverage(report.CpuCores, float32(cpuTime-d.cpuTime)/float32(elapsed), elapsed, averageTimeConstant)
+	}
+	d.cpuTime, d.canVote, report.IsTransferring = cpuTime, progress.CanVote, progress.IsTransferring
+
+	report.LinkDelay, report.LossScore = 0, 0
+	linkCount := 0
+	for _, m := range d.members {
+		if lateness > probeInterval {
+			m.subtractLocalStall(d.now, lateness)
+		}
+		isLoaded := d.isLinkLoaded(m)
+		if m.wasLoaded && !isLoaded {
+			m.lossScore = 0 // The transfer caused those losses.
+		}
+		m.wasLoaded = isLoaded
+		if !m.isVoter || m == d.self || m.report == nil {
+			continue
+		}
+		// The best link counts. A member with one fast link is behind a slow link between sites, which a move would not avoid.
+		if delay := int64(d.getLinkDelay(m)); linkCount == 0 || delay < report.LinkDelay {
+			report.LinkDelay = delay
+		}
+		linkCount++
+		if !m.isSuspected {
+			report.LossScore += min(m.lossScore, maxLinkLossScore)
+		}
+	}
+	report.IsIsolated = !d.reachesMajority(d.isReached)
+}
+
+// subtractLocalStall keeps a stall of this process from making the member appear silent or slow.
+func (l *link) subtractLocalStall(now, duration time.Duration) {
+	for _, at := range []*time.Duration{&l.heardAt, &l.echoedAt, &l.paddedEchoedAt, &l.paddedReceivedAt, &l.paddedAnsweredAt} {
+		*at = max(*at, min(*at+duration, now))
+	}
+	l.stalledAt = now
 }
 
 func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 	gap := d.now - m.receivedAt
-	if m.report == nil || m.isDisconnected || gap > maxJitterSample {
+	switch {
+	case m.report == nil:
+		// The padded probes have a connection of their own. Until the jitter has been observed, it is assumed to be high.
+		m.echoedAt, m.paddedEchoedAt, m.paddedReceivedAt = d.now, d.now+connectTimeout, d.now+connectTimeout
+		m.paddedAnsweredAt = d.now + connectTimeout
+		m.jitter.add(d.now, float64(maxJitter))
+	case m.isDisconnected || gap > connectTimeout:
 		m.echoedAt, m.paddedEchoedAt, m.paddedReceivedAt = d.now, max(m.paddedEchoedAt, d.now), d.now
-	} else {
-		m.addJitter(d.now, min(gap-d.getProbeInterval(m), maxJitter))
-	}
-	if m.report == nil {
-		// Until the jitter has been observed, it is assumed to be high.
-		m.jitter.add(d.now, maxJitter)
-		m.paddedEchoedAt, m.paddedReceivedAt = d.now+connectAllowance, d.now+connectAllowance
+	default:
+		m.jitter.add(d.now, float64(min(gap-d.getProbeInterval(m), maxJitter)))
 	}
 	m.receivedAt, m.heardAt, m.isDisconnected = d.now, d.now, false
 
@@ -66,28 +129,22 @@ func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 		m.baseline = updateAverage(m.baseline, m.roundTrip, min(gap, probeInterval), baselineTimeConstant)
 	}
 	if sentAt, isValid := d.decodeTime(probe.EchoedPaddedTimestamp); isValid {
+		if probe.EchoedPaddedTimestamp != m.report.GetEchoedPaddedTimestamp() {
+			m.paddedAnsweredAt = max(m.paddedAnsweredAt, d.now)
+		}
 		m.paddedEchoedAt = max(m.paddedEchoedAt, sentAt)
 	}
 }
 
-func (l *link) addJitter(now, sample time.Duration) {
-	l.jitter.add(now, sample)
-	l.worstJitter = max(l.worstJitter, sample)
-	if now-l.jitterSampledAt >= time.Second {
-		l.typicalJitter = updateAverage(l.typicalJitter, l.worstJitter, time.Second, typicalJitterTimeConstant)
-		l.worstJitter, l.jitterSampledAt = 0, now
+// countLosses ignores the retransmissions during and just after a stall of either host. A stalled
+// kernel acknowledges nothing and its queues overflow, so every connection retransmits on a good link.
+func (d *Detector) countLosses(m *member, counts SegmentCounts) {
+	interval := d.getProbeInterval(m)
+	if d.now-m.receivedAt > interval+probeInterval/2 {
+		m.stalledAt = d.now
 	}
-}
-
-// getJitter follows both a burst of delays and a machine on which they recur.
-func (l *link) getJitter(now time.Duration) time.Duration {
-	return min(max(l.jitter.getValue(now), 2*l.typicalJitter), maxJitter)
-}
-
-// excuseStall keeps a stall of this process from making the member appear silent or slow.
-func (l *link) excuseStall(now, duration time.Duration) {
-	for _, at := range []*time.Duration{&l.heardAt, &l.echoedAt, &l.paddedEchoedAt, &l.paddedReceivedAt} {
-		*at = max(*at, min(*at+duration, now))
+	if d.now-m.stalledAt > paddedProbeRatio*interval {
+		m.lossScore = min(max(m.lossScore+float32(counts.Lost)-toleratedLossRate*float32(counts.Sent), 0), 2*maxLinkLossScore)
 	}
 }
 
@@ -96,33 +153,27 @@ func (d *Detector) isLinkLoaded(m *member) bool {
 	return m.report.GetIsTransferring() || d.self.report.IsTransferring
 }
 
-func (l *link) countLosses(counts SegmentCounts, isLoaded bool) {
-	if isLoaded {
-		l.lossScore = 0
-		return
-	}
-	sent := float32(counts.Sent)
-	l.lossScore = min(max(l.lossScore+min(float32(counts.Lost), 1+maxBurstLossRate*sent)-toleratedLossRate*sent, 0), maxLinkLossScore)
-}
-
 // getLinkDelay returns by how much the round trip to m exceeds its baseline. An
 // overdue echo counts at once, which covers a member that sends but does not receive.
 func (d *Detector) getLinkDelay(m *member) time.Duration {
 	return max(0, max(m.roundTrip, d.now-m.echoedAt-2*d.getProbeInterval(m))-m.baseline)
 }
 
-// getPaddedDelay returns by how much the padded probes to or from m are later than the others.
-func (d *Detector) getPaddedDelay(m *member) time.Duration {
-	delay := max(m.echoedAt-m.paddedEchoedAt, m.receivedAt-m.paddedReceivedAt)
-	return delay - paddedProbeRatio*d.getProbeInterval(m)
+// isReached reports whether full-size probes pass to and from m, however long their round trip is.
+func (d *Detector) isReached(m *member) bool {
+	age := d.now - min(m.paddedAnsweredAt, m.paddedReceivedAt)
+	return !d.isSilent(m) && (m.report == nil || age <= d.getGroup(m).timeout+(paddedProbeRatio+1)*d.getProbeInterval(m))
 }
 
-// getSilence returns the time since m was heard, as if it were probed as often as a voter.
-func (d *Detector) getSilence(m *member) time.Duration {
-	return d.now - m.heardAt - 2*(d.getProbeInterval(m)-probeInterval)
+// isReportCurrent is false for old probes, which a member reads after a pause or behind a delayed link.
+func (d *Detector) isReportCurrent(m *member) bool {
+	return m == d.self || (m.report != nil && !m.isDisconnected && d.now-m.heardAt < connectTimeout && m.roundTrip-m.baseline < connectTimeout/2)
 }
 
-// isLongSilent reports whether the last report of m is too old to count.
-func (d *Detector) isLongSilent(m *member) bool {
-	return m != d.self && (m.isDisconnected || d.now-m.heardAt > maxJitterSample)
+// GetRoundTrip returns the latest round trip to the member called name, or 0 if none has been measured.
+func (d *Detector) GetRoundTrip(name string) time.Duration {
+	if m := d.membersByName[name]; m != nil && d.now-m.heardAt < connectTimeout {
+		return m.roundTrip
+	}
+	return 0
 }

@@ -31,13 +31,12 @@ type verdict struct {
 // simulatedNode implements Host.
 type simulatedNode struct {
 	*simulation
-	name     string
-	detector *Detector
-	progress Progress
-	cpuCores float64
-	cpuTime  time.Duration
-	// isLegacy is a release without probes.
-	isLegacy bool
+	name      string
+	detector  *Detector
+	progress  Progress
+	cpuCores  float64
+	cpuTime   time.Duration
+	isStopped bool
 	// The node does not run before pausedUntil. With runInterval, it is paused for so long after each step.
 	pausedUntil, runInterval time.Duration
 	deadline                 time.Duration
@@ -125,7 +124,7 @@ func (s *simulation) runUntil(timeout time.Duration, condition func() bool) (ela
 
 func (n *simulatedNode) runStep() {
 	n.cpuTime += time.Duration(n.cpuCores * float64(ms))
-	if n.isLegacy || n.now < n.pausedUntil {
+	if n.isStopped || n.now < n.pausedUntil {
 		return
 	}
 	n.pausedUntil = n.now + n.runInterval
@@ -150,7 +149,7 @@ func (n *simulatedNode) advance() {
 
 func (n *simulatedNode) Send(name string, message schema.Message) bool {
 	p, lane, repairDelay := n.outbound[name], 0, probeInterval
-	if p.to.isLegacy {
+	if p.to.isStopped {
 		return false
 	}
 	if message.Control.GetPaddedProbe() != nil {
@@ -205,6 +204,18 @@ func (n *simulatedNode) setBlocked(isBlocked bool) {
 }
 
 func (n *simulatedNode) pause(duration time.Duration) { n.pausedUntil = n.now + duration }
+
+// stallHost pauses the node with its kernel, for duration. Every connection in both
+// directions then retransmits, and the queues have overflowed, so no duplicate is reported.
+func (n *simulatedNode) stallHost(duration time.Duration) {
+	retransmit := func(p *path) { p.counts.Lost += 2 }
+	n.pause(duration)
+	n.runFor(duration - ms)
+	n.changeInbound(retransmit)
+	n.changeOutbound(retransmit)
+	n.runFor(probeInterval)
+	n.changeOutbound(retransmit)
+}
 
 func (n *simulatedNode) isSuspected() bool {
 	_, found := FindSuspect(n.observer.detector.GetSuspects(), n.name)

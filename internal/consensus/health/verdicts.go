@@ -1,38 +1,25 @@
 package health
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
 )
 
-const maxOpinionAge = 500 * time.Millisecond
-
-type verdictState struct {
-	needsCount bool
-	suspects   []Suspect
-}
-
 // GetSuspects returns the suspects, sorted by name. The slice is never modified.
 func (d *Detector) GetSuspects() []Suspect { return d.suspects }
 
-// GetTimeout returns the failure timeout, as adapted to the jitter.
-func (d *Detector) GetTimeout() time.Duration { return d.timeout }
+// GetTimeout returns the failure timeout for voters, as adapted to the jitter.
+func (d *Detector) GetTimeout() time.Duration { return d.voters.timeout }
 
-// hasValidOpinions is false for old probes, which a member reads after a pause or behind a delayed link.
-func (d *Detector) hasValidOpinions(m *member) bool {
-	return m.isVoter && m.report != nil && !d.isLongSilent(m) && m.roundTrip-m.baseline < maxOpinionAge
-}
-
-// tally holds the opinions on one member.
+// tally holds the votes on one member.
 type tally struct {
-	causes       []Cause
-	symptomCount int
+	causes        []Cause
+	observedCount int
 }
 
 // getCause returns the most frequent cause.
-func (t *tally) getCause() (cause Cause) {
+func (t tally) getCause() (cause Cause) {
 	counts := map[Cause]int{}
 	for _, candidate := range t.causes {
 		counts[candidate]++
@@ -43,51 +30,48 @@ func (t *tally) getCause() (cause Cause) {
 	return cause
 }
 
-// countOpinions suspects each member on which a majority of the voters has an opinion.
-// No voter has one on itself, so those voters can also elect a leader without it.
-func (d *Detector) countOpinions() {
+// countVotes suspects each member against which a majority of the voters has voted.
+// No voter votes against itself, so those voters can also elect a leader without it.
+func (d *Detector) countVotes() {
 	d.needsCount = false
-	tallies := map[string]tally{}
-	for _, voter := range d.members {
-		if !d.hasValidOpinions(voter) {
+	tallies, majoritySize := map[string]tally{}, len(d.voters.members)/2+1
+	for _, voter := range d.voters.members {
+		if !d.isReportCurrent(voter) {
 			continue
 		}
-		for _, opinion := range voter.report.Opinions {
-			counted := tallies[opinion.Name]
-			counted.causes = append(counted.causes, Cause(opinion.Cause))
-			if opinion.HasSymptom {
-				counted.symptomCount++
+		for _, vote := range voter.report.Votes {
+			counted := tallies[vote.Name]
+			counted.causes = append(counted.causes, Cause(vote.Cause))
+			if vote.IsObserved {
+				counted.observedCount++
 			}
-			tallies[opinion.Name] = counted
+			tallies[vote.Name] = counted
 		}
 	}
-	var accused []*member
+	// Different majorities may name more members than there are slots. The current suspects keep theirs.
+	usedSlots := map[*group]int{}
 	for _, m := range d.members {
-		if len(tallies[m.name].causes) >= d.getMajoritySize() {
-			accused = append(accused, m)
-		}
-	}
-	// Different majorities may name different members. The current suspects keep their status.
-	getRank := func(m *member) int {
+		m.isSuspected = m.isSuspected && len(tallies[m.name].causes) >= majoritySize
 		if m.isSuspected {
-			return 0
+			usedSlots[d.getGroup(m)]++
 		}
-		return 1
 	}
-	slices.SortStableFunc(accused, func(a, b *member) int { return cmp.Compare(getRank(a), getRank(b)) })
-	accused = d.limitSuspects(accused)
-
 	var suspects []Suspect
 	for _, m := range d.members {
-		counted := tallies[m.name]
-		m.isSuspected = slices.Contains(accused, m)
-		isFailing := m.isSuspected && counted.symptomCount >= d.getMajoritySize()
-		if isFailing {
+		counted, g := tallies[m.name], d.getGroup(m)
+		if !m.isSuspected && len(counted.causes) >= majoritySize && usedSlots[g] < g.maxSuspectCount {
+			m.isSuspected = true
+			usedSlots[g]++
+		}
+		if !m.isSuspected {
+			m.hasBeenHealthy = m.hasBeenHealthy || m.report != nil
+			continue
+		}
+		isFailing := counted.observedCount >= majoritySize
+		if isFailing && m.hasBeenHealthy { // A member that starts late needs no hold-down.
 			d.recordVerdict(m, counted.getCause())
 		}
-		if m.isSuspected {
-			suspects = append(suspects, Suspect{Name: m.name, Cause: counted.getCause(), IsRecovering: !isFailing})
-		}
+		suspects = append(suspects, Suspect{Name: m.name, Cause: counted.getCause(), IsRecovering: !isFailing})
 	}
 	if !slices.Equal(suspects, d.suspects) {
 		d.suspects = suspects

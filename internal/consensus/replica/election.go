@@ -42,6 +42,9 @@ type electionState struct {
 	heldVotes                   []*raftpb.Message
 	previousLeader              *peer
 	resignedTerm, announcedTerm uint64
+	// The successor that a leader chose for transferTerm has until transferEndsAt, because its disk may be slower than this one.
+	transferTerm   uint64
+	transferEndsAt time.Duration
 	// roundTrip is a moving average of the duration of a ReadIndex round.
 	roundTrip         time.Duration
 	leaderChangeCount uint64
@@ -137,7 +140,11 @@ func (r *Replica) runElectionTimers() time.Duration {
 // adapts the rate of attempts to the disk.
 func (r *Replica) canCampaign() bool {
 	return r.isVotingMember() && r.durableState.Term == r.term && !r.isLogBelowFloor() && r.getWriteAge() < diskStallTimeout &&
-		!r.isBarredFromElection(r.self)
+		!r.isBarredFromElection(r.self) && !r.isAwaitingSuccessor()
+}
+
+func (r *Replica) isAwaitingSuccessor() bool {
+	return r.term == r.transferTerm && r.announcedTerm != r.term && r.now < r.transferEndsAt
 }
 
 func (r *Replica) isVotingMember() bool {
@@ -200,6 +207,9 @@ func (r *Replica) admitElectionMessage(from *peer, message *raftpb.Message) bool
 	case raftpb.MsgPreVote:
 		return r.admitPreVote(from, message, candidateEnd)
 	case raftpb.MsgVote:
+		if len(message.Context) > 0 {
+			r.transferTerm, r.transferEndsAt = message.GetTerm(), r.now+leaderSilenceTimeout
+		}
 		return !candidateEnd.isBefore(r.voteFloor)
 	case raftpb.MsgPreVoteResp:
 		// Raft would count a grant from the campaign for the previous term.

@@ -77,7 +77,7 @@ func (r *Replica) checkDiskStall() {
 }
 
 // checkCommitStall steps down a leader whose heartbeats arrive and whose entries do not. It
-// keeps the cluster live without a verdict, as when too few voters run a release with probes.
+// keeps the cluster live without a verdict.
 func (r *Replica) checkCommitStall() {
 	if r.role != raft.StateLeader {
 		return

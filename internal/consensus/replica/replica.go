@@ -357,7 +357,7 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 	if message.GetTerm() == r.resignedTerm {
 		return false // Overtaken by the resignation, which uses another connection.
 	}
-	if r.isDeposed(message.GetTerm()) {
+	if r.isLeaderIgnored(message.GetTerm()) {
 		return false
 	}
 	// A heartbeat's commit index never exceeds what this member acknowledged.

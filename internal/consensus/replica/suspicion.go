@@ -20,9 +20,11 @@ const (
 	// suspectCampaignDelay is how long the other voters have to elect one of themselves.
 	suspectCampaignDelay = 300 * time.Millisecond
 
-	// A member is transferring for transferMemory after a message of largeMessageBytes.
-	largeMessageBytes = maxAppendBytes / 2
-	transferMemory    = 500 * time.Millisecond
+	// A message of largeMessageBytes may fill the member's link for its linkTimePerByte, which is 100 Mbit/s.
+	// That ends at most transferGracePeriod after the last one.
+	largeMessageBytes   = maxAppendBytes / 2
+	linkTimePerByte     = 80 * time.Nanosecond
+	transferGracePeriod = 500 * time.Millisecond
 )
 
 type suspicionState struct {
@@ -52,9 +54,6 @@ type replacementAttempt struct {
 // GetSuspects returns the suspected members, sorted by name. The slice is never modified.
 func (r *Replica) GetSuspects() []health.Suspect { return r.suspects }
 
-// ReportProbesUnsupported reports that the member called name runs a release without health probes.
-func (r *Replica) ReportProbesUnsupported(name string) { r.detector.Forget(name) }
-
 // runDetector acts on the current verdicts, and returns the time of its next deadline.
 func (r *Replica) runDetector() time.Duration {
 	if r.overrideSuspects != nil {
@@ -83,8 +82,8 @@ func (r *Replica) measureProgress() health.Progress {
 
 // recordTransfer notes a message that was sent or received.
 func (r *Replica) recordTransfer(message schema.Message) {
-	if message.GetPayloadSize() >= largeMessageBytes {
-		r.transferringUntil = r.now + transferMemory
+	if size := message.GetPayloadSize(); size >= largeMessageBytes {
+		r.transferringUntil = min(max(r.transferringUntil, r.now)+time.Duration(size)*linkTimePerByte, r.now+transferGracePeriod)
 	}
 }
 
@@ -134,8 +133,8 @@ func (r *Replica) replaceSuspectedLeader() {
 	}
 }
 
-// isDeposed reports whether the messages of the leader of term are ignored, so that this replica can vote.
-func (r *Replica) isDeposed(term uint64) bool {
+// isLeaderIgnored reports whether the messages of the leader of term are ignored, so that this replica can vote.
+func (r *Replica) isLeaderIgnored(term uint64) bool {
 	return term == r.deposedTerm && r.now-r.deposedAt < depositionTimeout
 }
 

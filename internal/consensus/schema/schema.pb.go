@@ -878,7 +878,7 @@ type Hello struct {
 	PeerAddress string `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// Distinguishes the streams of one sender.
 	Lane uint32 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"`
-	// The sender accepts HealthProbe, PaddedProbe and Subscription, at which the first release closes the connection.
+	// Always true. Release abd0186 sends HealthProbe, PaddedProbe and Subscription only to a peer that sets it.
 	AcceptsHealthProbes bool `protobuf:"varint,6,opt,name=accepts_health_probes,json=acceptsHealthProbes,proto3" json:"accepts_health_probes,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1928,8 +1928,10 @@ type HealthProbe struct {
 	CpuCores  float32 `protobuf:"fixed32,10,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"`
 	// The sender has recently sent or received a large entry or a checkpoint.
 	IsTransferring bool `protobuf:"varint,11,opt,name=is_transferring,json=isTransferring,proto3" json:"is_transferring,omitempty"`
-	// Sorted by name. Only voters have opinions.
-	Opinions      []*Opinion `protobuf:"bytes,12,rep,name=opinions,proto3" json:"opinions,omitempty"`
+	// Sorted by name. Only voters vote.
+	Votes []*SuspicionVote `protobuf:"bytes,12,rep,name=votes,proto3" json:"votes,omitempty"`
+	// The sender exchanges no full-size probes with a majority of the voters.
+	IsIsolated    bool `protobuf:"varint,13,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2041,38 +2043,45 @@ func (x *HealthProbe) GetIsTransferring() bool {
 	return false
 }
 
-func (x *HealthProbe) GetOpinions() []*Opinion {
+func (x *HealthProbe) GetVotes() []*SuspicionVote {
 	if x != nil {
-		return x.Opinions
+		return x.Votes
 	}
 	return nil
 }
 
-// Opinion is one voter's vote to suspect a member.
-type Opinion struct {
+func (x *HealthProbe) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
+}
+
+// SuspicionVote is one voter's vote to suspect a member.
+type SuspicionVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Cause string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
-	// The voter sees a symptom now. Otherwise the member's hold-down has not ended.
-	HasSymptom    bool `protobuf:"varint,3,opt,name=has_symptom,json=hasSymptom,proto3" json:"has_symptom,omitempty"`
+	// The voter observes the fault now. Otherwise the member's hold-down has not ended.
+	IsObserved    bool `protobuf:"varint,3,opt,name=is_observed,json=isObserved,proto3" json:"is_observed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Opinion) Reset() {
-	*x = Opinion{}
+func (x *SuspicionVote) Reset() {
+	*x = SuspicionVote{}
 	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Opinion) String() string {
+func (x *SuspicionVote) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Opinion) ProtoMessage() {}
+func (*SuspicionVote) ProtoMessage() {}
 
-func (x *Opinion) ProtoReflect() protoreflect.Message {
+func (x *SuspicionVote) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2084,28 +2093,28 @@ func (x *Opinion) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Opinion.ProtoReflect.Descriptor instead.
-func (*Opinion) Descriptor() ([]byte, []int) {
+// Deprecated: Use SuspicionVote.ProtoReflect.Descriptor instead.
+func (*SuspicionVote) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *Opinion) GetName() string {
+func (x *SuspicionVote) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Opinion) GetCause() string {
+func (x *SuspicionVote) GetCause() string {
 	if x != nil {
 		return x.Cause
 	}
 	return ""
 }
 
-func (x *Opinion) GetHasSymptom() bool {
+func (x *SuspicionVote) GetIsObserved() bool {
 	if x != nil {
-		return x.HasSymptom
+		return x.IsObserved
 	}
 	return false
 }
@@ -2316,7 +2325,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\x04R\n" +
 	"expectedId\x12.\n" +
-	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId\"\xd8\x03\n" +
+	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId\"\xf9\x03\n" +
 	"\vHealthProbe\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10echoed_timestamp\x18\x02 \x01(\x06R\x0fechoedTimestamp\x12\x1d\n" +
@@ -2335,12 +2344,14 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\tcpu_cores\x18\n" +
 	" \x01(\x02R\bcpuCores\x12'\n" +
 	"\x0fis_transferring\x18\v \x01(\bR\x0eisTransferring\x12:\n" +
-	"\bopinions\x18\f \x03(\v2\x1e.holdfast.consensus.v1.OpinionR\bopinions\"T\n" +
-	"\aOpinion\x12\x12\n" +
+	"\x05votes\x18\f \x03(\v2$.holdfast.consensus.v1.SuspicionVoteR\x05votes\x12\x1f\n" +
+	"\vis_isolated\x18\r \x01(\bR\n" +
+	"isIsolated\"Z\n" +
+	"\rSuspicionVote\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1f\n" +
-	"\vhas_symptom\x18\x03 \x01(\bR\n" +
-	"hasSymptom\"E\n" +
+	"\vis_observed\x18\x03 \x01(\bR\n" +
+	"isObserved\"E\n" +
 	"\vPaddedProbe\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\apadding\x18\x02 \x01(\fR\apadding*O\n" +
@@ -2395,7 +2406,7 @@ var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(*Report)(nil),             // 20: holdfast.consensus.v1.Report
 	(*JoinRequest)(nil),        // 21: holdfast.consensus.v1.JoinRequest
 	(*HealthProbe)(nil),        // 22: holdfast.consensus.v1.HealthProbe
-	(*Opinion)(nil),            // 23: holdfast.consensus.v1.Opinion
+	(*SuspicionVote)(nil),      // 23: holdfast.consensus.v1.SuspicionVote
 	(*PaddedProbe)(nil),        // 24: holdfast.consensus.v1.PaddedProbe
 }
 var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
@@ -2424,7 +2435,7 @@ var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	2,  // 22: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
 	4,  // 23: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
 	4,  // 24: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
-	23, // 25: holdfast.consensus.v1.HealthProbe.opinions:type_name -> holdfast.consensus.v1.Opinion
+	23, // 25: holdfast.consensus.v1.HealthProbe.votes:type_name -> holdfast.consensus.v1.SuspicionVote
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name

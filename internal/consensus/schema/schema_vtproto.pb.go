@@ -633,12 +633,13 @@ func (m *HealthProbe) CloneVT() *HealthProbe {
 	r.LossScore = m.LossScore
 	r.CpuCores = m.CpuCores
 	r.IsTransferring = m.IsTransferring
-	if rhs := m.Opinions; rhs != nil {
-		tmpContainer := make([]*Opinion, len(rhs))
+	r.IsIsolated = m.IsIsolated
+	if rhs := m.Votes; rhs != nil {
+		tmpContainer := make([]*SuspicionVote, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Opinions = tmpContainer
+		r.Votes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -651,14 +652,14 @@ func (m *HealthProbe) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Opinion) CloneVT() *Opinion {
+func (m *SuspicionVote) CloneVT() *SuspicionVote {
 	if m == nil {
-		return (*Opinion)(nil)
+		return (*SuspicionVote)(nil)
 	}
-	r := new(Opinion)
+	r := new(SuspicionVote)
 	r.Name = m.Name
 	r.Cause = m.Cause
-	r.HasSymptom = m.HasSymptom
+	r.IsObserved = m.IsObserved
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -666,7 +667,7 @@ func (m *Opinion) CloneVT() *Opinion {
 	return r
 }
 
-func (m *Opinion) CloneMessageVT() proto.Message {
+func (m *SuspicionVote) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1813,22 +1814,25 @@ func (this *HealthProbe) EqualVT(that *HealthProbe) bool {
 	if this.IsTransferring != that.IsTransferring {
 		return false
 	}
-	if len(this.Opinions) != len(that.Opinions) {
+	if len(this.Votes) != len(that.Votes) {
 		return false
 	}
-	for i, vx := range this.Opinions {
-		vy := that.Opinions[i]
+	for i, vx := range this.Votes {
+		vy := that.Votes[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Opinion{}
+				p = &SuspicionVote{}
 			}
 			if q == nil {
-				q = &Opinion{}
+				q = &SuspicionVote{}
 			}
 			if !p.EqualVT(q) {
 				return false
 			}
 		}
+	}
+	if this.IsIsolated != that.IsIsolated {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1840,7 +1844,7 @@ func (this *HealthProbe) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Opinion) EqualVT(that *Opinion) bool {
+func (this *SuspicionVote) EqualVT(that *SuspicionVote) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1852,14 +1856,14 @@ func (this *Opinion) EqualVT(that *Opinion) bool {
 	if this.Cause != that.Cause {
 		return false
 	}
-	if this.HasSymptom != that.HasSymptom {
+	if this.IsObserved != that.IsObserved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Opinion) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Opinion)
+func (this *SuspicionVote) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SuspicionVote)
 	if !ok {
 		return false
 	}
@@ -3503,9 +3507,19 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Opinions) > 0 {
-		for iNdEx := len(m.Opinions) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Opinions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if m.IsIsolated {
+		i--
+		if m.IsIsolated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.Votes) > 0 {
+		for iNdEx := len(m.Votes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Votes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -3583,7 +3597,7 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Opinion) MarshalVT() (dAtA []byte, err error) {
+func (m *SuspicionVote) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3596,12 +3610,12 @@ func (m *Opinion) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Opinion) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SuspicionVote) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Opinion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SuspicionVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3613,9 +3627,9 @@ func (m *Opinion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasSymptom {
+	if m.IsObserved {
 		i--
-		if m.HasSymptom {
+		if m.IsObserved {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4426,17 +4440,20 @@ func (m *HealthProbe) SizeVT() (n int) {
 	if m.IsTransferring {
 		n += 2
 	}
-	if len(m.Opinions) > 0 {
-		for _, e := range m.Opinions {
+	if len(m.Votes) > 0 {
+		for _, e := range m.Votes {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsIsolated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Opinion) SizeVT() (n int) {
+func (m *SuspicionVote) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4450,7 +4467,7 @@ func (m *Opinion) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HasSymptom {
+	if m.IsObserved {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8463,7 +8480,7 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 			m.IsTransferring = bool(v != 0)
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Opinions", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Votes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8490,11 +8507,31 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Opinions = append(m.Opinions, &Opinion{})
-			if err := m.Opinions[len(m.Opinions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Votes = append(m.Votes, &SuspicionVote{})
+			if err := m.Votes[len(m.Votes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIsolated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIsolated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8517,7 +8554,7 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Opinion) UnmarshalVT(dAtA []byte) error {
+func (m *SuspicionVote) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8540,10 +8577,10 @@ func (m *Opinion) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Opinion: wiretype end group for non-group")
+			return fmt.Errorf("proto: SuspicionVote: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Opinion: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SuspicionVote: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8612,7 +8649,7 @@ func (m *Opinion) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasSymptom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsObserved", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8629,7 +8666,7 @@ func (m *Opinion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasSymptom = bool(v != 0)
+			m.IsObserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

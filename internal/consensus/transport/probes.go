@@ -9,13 +9,15 @@ import (
 )
 
 const (
-	// maxPaddedSegmentSize is that of a jumbo frame. Loopback allows far more.
-	maxPaddedSegmentSize = 8960
+	// maxRecordSize is the limit of TLS, and exceeds every Ethernet MTU. No probe can fill
+	// a larger segment, as on loopback, so it then has the size of a common jumbo frame.
+	maxRecordSize    = 16 << 10
+	jumboSegmentSize = 8960
 	// paddedProbeOverhead is a TLS record's 22 bytes, the frame header, and the protobuf encoding.
 	paddedProbeOverhead = 22 + frameHeaderSize + 15
 )
 
-var padding [maxPaddedSegmentSize]byte
+var padding [maxRecordSize]byte
 
 // socketInfo is the kernel's description of a TCP connection.
 type socketInfo struct {
@@ -30,18 +32,22 @@ type segmentCounter struct {
 	lastCounts health.SegmentCounts
 }
 
-// chooseLane returns false for a health probe or a subscription to a peer of the first release, which
-// would close the connection. The mutex must be held.
-func (t *Transport) chooseLane(name string, message schema.Message) (lane uint32, isAccepted bool) {
+func chooseLane(message schema.Message) uint32 {
 	switch {
 	case message.Control.GetPaddedProbe() != nil:
-		return paddedLane, t.acceptsProbes[name]
-	case message.Control.GetHealthProbe() != nil || message.Control.GetSubscription() != nil:
-		return controlLane, t.acceptsProbes[name]
+		return paddedLane
 	case message.IsBulk():
-		return bulkLane, true
+		return bulkLane
 	}
-	return controlLane, true
+	return controlLane
+}
+
+// getPadding returns the padding with which a probe fills a segment of segmentSize bytes.
+func getPadding(segmentSize int) []byte {
+	if segmentSize > maxRecordSize {
+		segmentSize = jumboSegmentSize
+	}
+	return padding[:max(0, segmentSize-paddedProbeOverhead)]
 }
 
 // watchSocket makes conn the subject of TakeSegmentCounts, and returns the padding that fills one of its segments.
@@ -51,7 +57,7 @@ func (s *sender) watchSocket(conn connection) (segmentPadding []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counter = segmentCounter{socket, info.counts}
-	return padding[:max(0, min(info.segmentSize, maxPaddedSegmentSize)-paddedProbeOverhead)]
+	return getPadding(info.segmentSize)
 }
 
 // TakeSegmentCounts returns the segments sent to the member called name since the last call.

@@ -115,9 +115,6 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 	if key.lane != paddedLane {
 		t.Handler.ReportConnected(name)
 	}
-	if !hello.AcceptsHealthProbes && t.OnProbesUnsupported != nil {
-		t.OnProbesUnsupported(name)
-	}
 	defer func() {
 		if t.unregisterStream(key, conn.Conn) && key.lane != paddedLane {
 			t.Handler.ReportDisconnected(name)
@@ -156,11 +153,8 @@ func (t *Transport) registerStream(key streamKey, conn *tls.Conn, hello *schema.
 		previous.Close()
 	}
 	t.inboundStreams[key] = conn.NetConn()
-	if key.lane == controlLane {
-		t.acceptsProbes[key.name] = hello.AcceptsHealthProbes
-		if hello.PeerAddress != "" {
-			t.advertisedAddresses[key.name] = hello.PeerAddress
-		}
+	if key.lane == controlLane && hello.PeerAddress != "" {
+		t.advertisedAddresses[key.name] = hello.PeerAddress
 	}
 	// The peer is up, so the reverse stream need not wait for its redial delay.
 	if s := t.getSender(key); s != nil {
@@ -178,7 +172,6 @@ func (t *Transport) unregisterStream(key streamKey, conn *tls.Conn) bool {
 	delete(t.inboundStreams, key)
 	if key.lane == controlLane {
 		delete(t.advertisedAddresses, key.name)
-		delete(t.acceptsProbes, key.name)
 	}
 	return true
 }

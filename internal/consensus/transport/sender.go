@@ -37,11 +37,8 @@ type sender struct {
 // Send queues message without blocking. It returns false if the message was
 // dropped, because there is no connection or its queue is full.
 func (t *Transport) Send(name string, message schema.Message) bool {
-	var s *sender
 	t.mutex.Lock()
-	if lane, isAccepted := t.chooseLane(name, message); isAccepted {
-		s = t.getSender(streamKey{name, lane})
-	}
+	s := t.getSender(streamKey{name, chooseLane(message)})
 	t.mutex.Unlock()
 	return s != nil && s.enqueue(message)
 }
@@ -102,9 +99,6 @@ func (s *sender) findAddressOrStop() string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	address := t.findAddress(s.key.name)
-	if s.key.lane == paddedLane && !t.acceptsProbes[s.key.name] {
-		address = ""
-	}
 	if address == "" {
 		delete(t.senders, s.key)
 	}

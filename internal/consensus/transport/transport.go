@@ -58,8 +58,6 @@ type Config struct {
 	DialerAdapter lossrepair.DialerAdapter
 	// GetReport, if set, describes the replica in the answer to a discovery. It may block.
 	GetReport func() *schema.Report
-	// OnProbesUnsupported, if set, is called when a peer that lacks health probes connects. It may block.
-	OnProbesUnsupported func(name string)
 }
 
 // Transport is one member's connections. It is safe for concurrent use.
@@ -80,8 +78,6 @@ type Transport struct {
 	// inboundNames has the peer of every accepted connection.
 	inboundNames map[net.Conn]string
 	revokedNames []string
-	// acceptsProbes has the connected peers that understand health probes.
-	acceptsProbes map[string]bool
 }
 
 type streamKey struct {
@@ -105,7 +101,6 @@ func New(config Config) *Transport {
 		senders:             map[streamKey]*sender{},
 		inboundStreams:      map[streamKey]net.Conn{},
 		inboundNames:        map[net.Conn]string{},
-		acceptsProbes:       map[string]bool{},
 	}
 }
 
@@ -128,8 +123,9 @@ func (t *Transport) SetMembership(clusterID string, membership *schema.Membershi
 	isVoter := membership.FindMember(t.name).GetVoter()
 	for _, member := range membership.GetMembers() {
 		if member.Name != t.name && (isVoter || member.Voter) {
-			t.getSender(streamKey{member.Name, controlLane})
-			t.getSender(streamKey{member.Name, bulkLane})
+			for lane := range uint32(laneCount) {
+				t.getSender(streamKey{member.Name, lane})
+			}
 		}
 	}
 }

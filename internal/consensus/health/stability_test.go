@@ -1,0 +1,135 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStalledHostIsNotLossy(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		s := newSimulation(seed, 5, 0, func(s *simulation) { s.forEachPath(func(p *path) { p.lossRate = 0.005 }) })
+		for range 40 {
+			s.nodes[1].stallHost(time.Duration(22+s.random.IntN(15)) * ms)
+			s.runFor(time.Duration(100+s.random.IntN(400)) * ms)
+		}
+		require.Empty(t, s.verdicts)
+	}
+}
+
+func TestBusyLeaderIsNotExcusedForItsLink(t *testing.T) {
+	s := newSimulation(1, 5, 0, func(s *simulation) {
+		for _, n := range s.nodes {
+			n.cpuCores = 0.8
+		}
+		s.nodes[0].cpuCores = 1.1
+	})
+	faults["slow_link"].inject(s.nodes[0])
+	require.Less(t, s.runUntil(time.Second, s.nodes[0].isSuspected), 200*ms)
+}
+
+func TestEveryExemptionEnds(t *testing.T) {
+	for name, injected := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(1, 5, 0, func(s *simulation) { s.nodes[0].cpuCores, s.nodes[0].progress.IsTransferring = 7, true })
+			injected.inject(s.nodes[0])
+			limit := 2*DefaultHoldDown + 2*time.Second
+			if injected.cause == CauseSilent || injected.cause == CauseBulkStalled || name == "cannot_hear" {
+				limit = 500 * ms
+			}
+			require.Less(t, s.runUntil(limit, s.nodes[0].isSuspected), limit)
+		})
+	}
+}
+
+func TestEndOfALoadCausesNoVerdict(t *testing.T) {
+	s := newSimulation(1, 5, 0, nil)
+	leader := s.nodes[0]
+	leader.cpuCores, leader.progress.IsTransferring = 7, true
+	s.runFor(50 * ms)
+	leader.progress.ApplyDelay = time.Second
+	leader.changeOutbound(func(p *path) { p.delay, p.lossRate = 30*ms, 0.1 })
+	s.runFor(3 * time.Second)
+	s.heal()
+	leader.cpuCores = 0.4
+	s.runFor(2 * time.Second)
+	require.Empty(t, s.verdicts)
+}
+
+// The overload moves with the leadership, so no verdict helps.
+func TestOverloadThatFollowsTheLeaderCausesFewVerdicts(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 5, 0, nil)
+	for endsAt, index := s.now+time.Minute, 0; s.now < endsAt; index++ {
+		leader := s.nodes[index%4]
+		leader.cpuCores, leader.progress.ApplyDelay = 7, time.Second
+		s.runUntil(endsAt-s.now, func() bool {
+			return leader.isSuspected() && leader.cpuCores > 1 && s.now-s.verdicts[len(s.verdicts)-1].at < ms
+		})
+		leader.cpuCores, leader.progress.ApplyDelay = 0.4, 0
+	}
+	require.LessOrEqual(t, len(s.verdicts), 6)
+}
+
+func TestCPUQuotaIsNamedStarved(t *testing.T) {
+	s := newSimulation(1, 5, 0, nil)
+	for range 20 {
+		s.nodes[0].pause(90 * ms)
+		s.runFor(100 * ms)
+	}
+	suspects := s.observer.detector.GetSuspects()
+	require.Len(t, suspects, 1)
+	require.Equal(t, CauseStarved, suspects[0].Cause)
+}
+
+func TestNonVotersAreComparedWithEachOther(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 5, 16, func(s *simulation) {
+		for _, n := range s.nodes[5:] {
+			n.progress.ApplyDelay = 30 * ms // They have the agents.
+		}
+	})
+	s.nodes[5].progress.ApplyDelay = 80 * ms
+	s.runFor(time.Second)
+	require.Empty(t, s.verdicts)
+	s.nodes[5].progress.ApplyDelay = 400 * ms
+	require.Less(t, s.runUntil(time.Second, s.nodes[5].isSuspected), time.Second)
+}
+
+func TestManySlowNonVotersStayAndDoNotProtectTheLeader(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 5, 16, nil)
+	for _, n := range s.nodes[5:12] {
+		faults["slow_apply"].inject(n)
+		s.runFor(10 * ms)
+	}
+	faults["slow_link"].inject(s.nodes[0])
+	s.runFor(2 * time.Second)
+	require.Equal(t, []Suspect{{Name: "node-00", Cause: CauseSlowLink}}, s.observer.detector.GetSuspects())
+	require.Len(t, s.verdicts, 1)
+}
+
+// Only one voter of the majority hears the leader, and its vote is needed.
+func TestVoterWithoutAMajorityIsSuspectedByThoseThatItReaches(t *testing.T) {
+	s := newSimulation(1, 5, 0, nil)
+	s.nodes[1].pause(time.Hour)
+	for _, n := range s.nodes[3:] {
+		s.nodes[0].outbound[n.name].dropsLargePackets = true
+	}
+	require.Less(t, s.runUntil(time.Second, s.nodes[0].isSuspected), 250*ms)
+}
+
+func TestCrashLoopLengthensTheHoldDown(t *testing.T) {
+	s := newSimulation(1, 3, 0, nil)
+	for _, expected := range []time.Duration{5, 10} {
+		s.nodes[0].pause(100 * ms)
+		for _, n := range s.nodes[1:] {
+			n.detector.ReportDisconnected("node-00")
+		}
+		require.Less(t, s.runUntil(time.Second, s.nodes[0].isSuspected), 15*ms)
+		require.Equal(t, expected*time.Second, s.runUntil(time.Minute, func() bool { return !s.nodes[0].isSuspected() }).Round(time.Second))
+	}
+}

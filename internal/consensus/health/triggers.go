@@ -1,0 +1,219 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A voter finds a fault by one of two triggers. A member is unresponsive if its probes, small or
+// full-size, are overdue. It is slow if one of delaySignals is an outlier among its peers.
+// The cause only names the evidence.
+const (
+	// outlierFactor is the margin over the peers' median delay, and over their usual jitter.
+	outlierFactor = 3
+	// maxJitter bounds the adaptation of the timeout, at 220 ms.
+	maxJitter = 150 * time.Millisecond
+	// usualJitterTimeConstant is the memory for a machine on which stalls recur.
+	usualJitterTimeConstant = time.Minute
+	// A member that uses more than minBusyCores, and more than its peers, may be slow from its load.
+	minBusyCores = 0.75
+)
+
+// delaySignal is a wait that a change meets at a member.
+type delaySignal struct {
+	cause Cause
+	// The signal is an outlier above limit plus outlierFactor times the peers' median.
+	limit float64
+	// confirmationTime is the longer the less the fault delays changes.
+	confirmationTime time.Duration
+	getValue         func(*member) float64
+}
+
+const signalCount = 5
+
+// delaySignals is in the order of precedence: a member without a CPU also measures long round trips.
+var delaySignals = [signalCount]delaySignal{
+	{CauseStarved, float64(6 * time.Millisecond), 100 * time.Millisecond, func(m *member) float64 { return float64(m.report.SchedulingDelay) }},
+	// One lossy link of m scores 0. What m does not receive shows only on this member's link to it.
+	{CauseLossyLink, 3.5, 0, func(m *member) float64 { return float64(max(m.report.LossScore, m.lossScore*1.5) - maxLinkLossScore) }},
+	{CauseSlowLink, float64(20 * time.Millisecond), 60 * time.Millisecond, func(m *member) float64 { return float64(m.report.LinkDelay) }},
+	// A member applies what a majority has synced, without waiting for its own disk.
+	{CauseSlowDisk, float64(20 * time.Millisecond), time.Second, func(m *member) float64 { return float64(m.report.SyncDelay) }},
+	{CauseSlowApply, float64(50 * time.Millisecond), 250 * time.Millisecond, func(m *member) float64 { return float64(m.report.ApplyDelay) }},
+}
+
+// group is the voters or the non-voters. Each has its own limits, so that no number of
+// faulty non-voters can keep the voters from replacing their leader.
+type group struct {
+	// peers set the standard for members.
+	members, peers []*member
+	// A member is suspected for being slow only while at most maxFaultyCount have a fault.
+	maxSuspectCount, maxFaultyCount int
+	verdictTimes                    []time.Duration
+
+	// timeout is FailureTimeout, or more if the peers' jitter requires it.
+	timeout, usualJitter time.Duration
+	medians              [signalCount]float64
+	medianCPUCores       float64
+}
+
+// fault is what this voter observes in a member. Its cause is empty for a healthy one.
+type fault struct {
+	cause          Cause
+	isUnresponsive bool
+	// The member has had some fault since startedAt, and this cause since causeStartedAt.
+	startedAt, causeStartedAt time.Duration
+	// explainedAt is the last time at which the member's own load could explain the fault.
+	explainedAt, confirmedAt time.Duration
+}
+
+func (d *Detector) getGroup(m *member) *group {
+	if m.isVoter {
+		return &d.voters
+	}
+	return &d.nonVoters
+}
+
+// sizeGroups leaves a majority of the voters to elect a leader. The other non-voters can
+// take the agents of a quarter that is slow, and must take those of a half that is unresponsive.
+func (d *Detector) sizeGroups() {
+	minority, nonVoterCount := (len(d.voters.members)-1)/2, len(d.nonVoters.members)
+	d.voters.peers, d.voters.maxSuspectCount, d.voters.maxFaultyCount = d.voters.members, minority, minority
+	// Voters may have no agents, so a non-voter is compared with all members.
+	d.nonVoters.peers, d.nonVoters.maxSuspectCount, d.nonVoters.maxFaultyCount = d.members, (nonVoterCount+1)/2, (nonVoterCount+3)/4
+}
+
+func (d *Detector) measureGroups() {
+	for _, m := range d.members {
+		for index, signal := range delaySignals {
+			if m.report != nil {
+				m.peaks[index].add(d.now, signal.getValue(m))
+			}
+		}
+	}
+	for _, g := range []*group{&d.voters, &d.nonVoters} {
+		for index := range delaySignals {
+			g.medians[index] = d.getMedian(g, func(m *member) float64 { return m.peaks[index].getValue(d.now) })
+		}
+		g.medianCPUCores = d.getMedian(g, func(m *member) float64 { return float64(m.report.CpuCores) })
+		jitter := time.Duration(d.getMedian(g, func(m *member) float64 { return m.jitter.getValue(d.now) }))
+		g.usualJitter = updateAverage(g.usualJitter, jitter, probeInterval, usualJitterTimeConstant)
+		adapted := 2 * (max(jitter, outlierFactor*g.usualJitter) + probeInterval)
+		g.timeout = max(d.FailureTimeout, min(adapted, maxJitter+DefaultFailureTimeout+probeInterval).Round(time.Millisecond))
+	}
+}
+
+// getMedian returns the lower median of getValue over the live peers of g. A faulty minority cannot raise it.
+func (d *Detector) getMedian(g *group, getValue func(*member) float64) float64 {
+	values := make([]float64, 0, 64)
+	for _, m := range g.peers {
+		if d.isReportCurrent(m) {
+			values = append(values, getValue(m))
+		}
+	}
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// reachesMajority reports whether isReached holds for a majority of the voters. It holds for this member.
+func (d *Detector) reachesMajority(isReached func(*member) bool) bool {
+	reachedCount := 0
+	for _, m := range d.voters.members {
+		if m == d.self || isReached(m) {
+			reachedCount++
+		}
+	}
+	return reachedCount > len(d.voters.members)/2
+}
+
+// isSilent allows a member with a longer probe interval to lose as many probes as a voter.
+func (d *Detector) isSilent(m *member) bool {
+	return m.isDisconnected || d.now-m.heardAt > d.getGroup(m).timeout+2*(d.getProbeInterval(m)-probeInterval)
+}
+
+// isBulkStalled reports whether the padded probes to or from m are later than the others by the timeout, less margin.
+func (d *Detector) isBulkStalled(m *member, margin time.Duration) bool {
+	delay := max(m.echoedAt-m.paddedEchoedAt, m.receivedAt-m.paddedReceivedAt) - paddedProbeRatio*d.getProbeInterval(m)
+	return delay > d.getGroup(m).timeout+probeInterval-margin
+}
+
+// diagnoseMembers updates the observedFault of every member.
+func (d *Detector) diagnoseMembers() {
+	// A voter that is cut off from a majority is itself the likelier fault. A black hole
+	// on all links appears on each at another time, up to one padded probe apart.
+	canJudge := d.self.isVoter && d.reachesMajority(func(m *member) bool { return !d.isSilent(m) })
+	canJudgeBulk := d.reachesMajority(func(m *member) bool { return !d.isSilent(m) && !d.isBulkStalled(m, (paddedProbeRatio+1)*probeInterval) })
+	for _, m := range d.members {
+		if m == d.self || !canJudge {
+			m.observedFault = fault{}
+			continue
+		}
+		signal := d.findOutlier(m)
+		switch {
+		case d.isSilent(m) && signal.cause == CauseStarved && d.now-m.heardAt < persistenceTime && !m.isDisconnected:
+			d.recordFault(m, CauseStarved, true, 0) // A CPU quota stops a process for most of each period.
+		case d.isSilent(m):
+			d.recordFault(m, CauseSilent, true, 0)
+		case canJudgeBulk && d.isBulkStalled(m, 0):
+			d.recordFault(m, CauseBulkStalled, true, 0)
+		case canJudgeBulk && m.report.GetIsIsolated():
+			// This voter may be the only one that m reaches, and its vote is then needed for a majority.
+			d.recordFault(m, cmp.Or(signal.cause, CauseSlowLink), true, DefaultFailureTimeout)
+		default:
+			d.recordFault(m, signal.cause, false, signal.confirmationTime)
+		}
+	}
+}
+
+// findOutlier returns the first signal in which m is an outlier, or the zero value.
+func (d *Detector) findOutlier(m *member) delaySignal {
+	for index, signal := range delaySignals {
+		if m.report != nil && signal.getValue(m) > signal.limit+outlierFactor*d.getGroup(m).medians[index] {
+			return signal
+		}
+	}
+	return delaySignal{}
+}
+
+// recordFault computes when the fault of m is confirmed. While the member's own load can explain it,
+// the confirmation does not begin, because that load would follow a move. That ends after a bounded time.
+func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive bool, confirmationTime time.Duration) {
+	f, g := &m.observedFault, d.getGroup(m)
+	if f.cause == "" {
+		f.startedAt, f.explainedAt = d.now, d.now
+	}
+	if f.cause != cause {
+		f.cause, f.causeStartedAt = cause, d.now
+	}
+	f.isUnresponsive = isUnresponsive
+
+	var isExplained bool
+	maxDelay := 2 * d.HoldDown
+	switch {
+	case isUnresponsive:
+		isExplained, maxDelay = m.wasLoaded && !m.isDisconnected, persistenceTime
+	case cause == CauseLossyLink || cause == CauseSlowLink:
+		isExplained = m.wasLoaded
+	case cause == CauseStarved || cause == CauseSlowApply:
+		isExplained = float64(m.report.CpuCores) > max(minBusyCores, g.medianCPUCores)
+	}
+	if isExplained {
+		f.explainedAt = d.now + probeInterval
+	}
+	if confirmationTime > 0 {
+		confirmationTime += max(0, g.timeout-DefaultFailureTimeout) // What delays probes also delays reports.
+	}
+	f.confirmedAt = min(f.explainedAt, f.startedAt+maxDelay) + confirmationTime
+	if m.isDisconnected {
+		f.confirmedAt = d.now - persistenceTime // A closed connection leaves no doubt.
+	}
+}
+
+// isConfirmed reports whether m has a fault that was confirmed at least duration ago.
+func (d *Detector) isConfirmed(m *member, duration time.Duration) bool {
+	return m.observedFault.cause != "" && d.now-m.observedFault.confirmedAt >= duration
+}
