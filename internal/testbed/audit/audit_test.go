@@ -56,12 +56,15 @@ type schedule struct {
 }
 
 var (
-	twoOldDisks = faultStep{"two old disks hide the intact copy", hideIntactCopy(2, true, false)}
+	twoOldDisks      = faultStep{"two old disks hide the intact copy", hideIntactCopy(2, true, false)}
+	knownOldMajority = faultStep{"restore all but one without a reboot", restoreAllButOneWithoutReboot}
 
 	shortSchedule = schedule{name: "short", faults: []faultStep{
 		{"pause successive leaders", pauseSuccessiveLeaders}, {"kill a majority", killMajority}, {"restart agents", restartAgents}, twoOldDisks,
+		{"change limits between attempts", changeLimitsBetweenAttempts},
 	}}
-	packetFaults = []faultStep{
+	oldMajoritySchedule = schedule{name: "old-majority", options: cluster.Options{VoterCount: 3}, faults: []faultStep{knownOldMajority}}
+	packetFaults        = []faultStep{
 		{"delay packets", degrade(delayPackets)}, {"drop some packets", degrade(dropSomePackets)}, {"drop large packets", degrade(dropLargePackets)},
 		{"drop all packets", degrade(dropAllPackets)}, {"drop half of the agents", degrade(dropHalfOfAgents)}, {"flap a link", flapLink},
 		{"kill the leader", killLeader}, {"pause the leader", pauseLeader}, {"drop datagrams", dropDatagrams},
@@ -93,7 +96,7 @@ var (
 		}},
 		{name: "members", faults: []faultStep{
 			{"restore a removed member", restoreRemovedMember}, {"restore a former sole voter", restoreFormerSoleVoter},
-			{"force a quorum", forceQuorum}, {"kill the leader", killLeader},
+			{"force a quorum", forceQuorum}, knownOldMajority, {"kill the leader", killLeader},
 		}},
 		{name: "fork", faults: []faultStep{{"fork the history", forkHistory}, {"kill the leader", killLeader}}},
 		{name: "overlap", options: cluster.Options{ProxyPeers: true, Disk: unsyncedWritesAreLost, ControllerArguments: frequentCheckpoints}, faults: []faultStep{
@@ -107,13 +110,14 @@ var (
 		{name: "degraded", options: cluster.Options{InterceptSyncs: true}, faults: []faultStep{
 			{"slow disk", degrade(slowDisk)}, {"stalled disk", degrade(stallDisk)}, {"starve", degrade(starve)}, {"exceed the limits", exceedLimits},
 		}},
+		{name: "safe-stop", options: cluster.Options{VoterCount: 3}, underlay: &underlay.Conditions{}, faults: []faultStep{{"stop beside a black hole", stopBesideBlackHole}}},
 		{name: "links", underlay: &underlay.Conditions{}, faults: packetFaults},
 		{name: "packet-loss", underlay: &underlay.Conditions{LossPercent: 0.5}, faults: packetFaults},
 	}
 )
 
 func TestPromises(t *testing.T) {
-	schedules := []schedule{shortSchedule}
+	schedules := []schedule{shortSchedule, oldMajoritySchedule}
 	if *runsAll {
 		schedules = append(schedules, longSchedules...)
 	}

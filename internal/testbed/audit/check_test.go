@@ -33,6 +33,7 @@ func checkRecord(r *record) *verdict {
 	c := checker{r, &verdict{violations: map[string][]string{}}, buildModel(r.writes)}
 	c.acknowledgedCount = len(c.model.writes)
 	c.checkDurability()
+	c.checkLimitedRequests()
 	c.checkLinearizability()
 	c.checkAvailability()
 	c.checkMajorityLosses()
@@ -68,6 +69,17 @@ func (c checker) checkDurability() {
 	for port := range c.model.ports {
 		if expected := c.model.getPort(port, math.MaxUint64); c.finalPorts[port] != expected {
 			c.report("P1 final intent", "the final List has %+v, expected %+v", c.finalPorts[port], expected)
+		}
+	}
+}
+
+func (c checker) checkLimitedRequests() {
+	for _, request := range c.limitedRequests {
+		for _, attempt := range request.attempts {
+			if (attempt.outcome == acknowledged || attempt.outcome == rejected) && attempt.version != request.markerVersion {
+				c.report("P1 request has one outcome", "the marker has version %d after %+v", request.markerVersion, request.attempts)
+				break
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -85,4 +86,86 @@ func exceedLimits(r *run) {
 			}
 		}
 	}
+}
+
+// changeLimitsBetweenAttempts switches a quota or a budget between admitting and rejecting a request,
+// after its first attempts or during them. Each time, the request goes to two controllers at once.
+func changeLimitsBetweenAttempts(r *run) {
+	var groups, ips []string
+	targets := []*holdfastv1.Operation{r.parseOperation(`"network": {"id": "limited", "tenant": "limited", "cidrs": ["10.0.0.0/16"]}`)}
+	for index := range 32 {
+		groups = append(groups, fmt.Sprintf(`"limited-%d"`, index))
+		targets = append(targets, r.parseOperation(`"security_group": {"id": "limited-%d", "tenant": "limited"}`, index))
+	}
+	for index := range 256 {
+		ips = append(ips, fmt.Sprintf(`"10.0.1.%d"`, index))
+	}
+	r.settleRequest(viaClient, client.NewApplyRequest(targets...))
+	// Six puts of this port have 314,000 units of work, and only the last one is executed.
+	widePort := r.parseOperation(`"port": {"id": "wide-port", "network": "limited", "mac": "06:00:00:00:00:01", "ips": [%s], "security_groups": [%s]}`,
+		strings.Join(ips, ","), strings.Join(groups, ","))
+	for _, limit := range []struct {
+		rejecting, admitting []string
+		operations           []*holdfastv1.Operation
+	}{
+		{[]string{"set", "resources", "1", "--tenant", "limited"}, []string{"reset", "resources", "--tenant", "limited"}, nil},
+		{[]string{"set", "transaction_work", "300000"}, []string{"reset", "transaction_work"}, slices.Repeat([]*holdfastv1.Operation{widePort}, 6)},
+	} {
+		setLimit := func(arguments []string) { r.runCommand(0, append([]string{"quota"}, arguments...)...) }
+		reject, admit := func() { setLimit(limit.rejecting) }, func() { setLimit(limit.admitting) }
+		r.sendLimitedRequest(limit.operations, acknowledged, reject)
+		r.sendLimitedRequest(limit.operations, rejected, admit)
+		r.sendLimitedRequest(limit.operations, unknown, reject)
+		admit()
+	}
+}
+
+// sendLimitedRequest calls changeLimit after attempts with the expected outcome, or during them if that is unknown.
+func (r *run) sendLimitedRequest(operations []*holdfastv1.Operation, expected outcome, changeLimit func()) {
+	marker := fmt.Sprint("limited-marker-", len(r.record.limitedRequests))
+	request := client.NewApplyRequest(append(slices.Clone(operations), r.parseOperation(`"security_group": {"id": %q, "tenant": "limited"}`, marker))...)
+	var limited limitedRequest
+	sendWithHedge := func() {
+		attempts, target := make([]call, 2), r.random.IntN(len(r.directClients))
+		var senders sync.WaitGroup
+		senders.Go(func() { attempts[0] = r.settleRequest(viaClient, request) })
+		senders.Go(func() { attempts[1] = r.settleRequest(target, request) })
+		senders.Wait()
+		limited.attempts = append(limited.attempts, attempts...)
+	}
+	var change sync.WaitGroup
+	if expected == unknown {
+		change.Go(changeLimit)
+		r.sleepBetween(0, 50*time.Millisecond)
+		sendWithHedge()
+		change.Wait()
+	} else {
+		sendWithHedge()
+		if first := limited.attempts[0]; first.outcome != expected {
+			r.expectSuccess(fmt.Errorf("%s returned %+v, expected outcome %d", marker, first, expected))
+		}
+		changeLimit()
+	}
+	sendWithHedge()
+	r.waitUntil(func(ctx context.Context) error {
+		response, err := r.client.Intent().Get(ctx, connect.NewRequest(&holdfastv1.GetRequest{Kind: "security_group", Id: marker}))
+		if err == nil {
+			limited.markerVersion = response.Msg.GetResource().GetVersion()
+		} else if connect.CodeOf(err) != connect.CodeNotFound {
+			return err
+		}
+		return nil
+	})
+	r.record.limitedRequests = append(r.record.limitedRequests, limited)
+}
+
+// settleRequest repeats request until it is acknowledged or rejected.
+func (r *run) settleRequest(target int, request *holdfastv1.ApplyRequest) (attempt call) {
+	r.waitUntil(func(context.Context) error {
+		if attempt = r.sendAttempt(target, request); attempt.outcome != acknowledged && attempt.outcome != rejected {
+			return fmt.Errorf("the request is not settled: %+v", attempt)
+		}
+		return nil
+	})
+	return attempt
 }

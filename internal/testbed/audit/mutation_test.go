@@ -21,6 +21,7 @@ func cloneRecord(original *record) *record {
 		r.samples[hypervisor] = slices.Clone(r.samples[hypervisor])
 	}
 	r.reads, r.tables = slices.Clone(r.reads), slices.Clone(r.tables)
+	r.limitedRequests = slices.Clone(r.limitedRequests)
 	r.finalMarkers, r.finalPorts = maps.Clone(r.finalMarkers), maps.Clone(r.finalPorts)
 	return &r
 }
@@ -50,6 +51,7 @@ func checkThatEachCheckCanFail(t *testing.T, original *record) {
 		"P1 write is kept":             func(r *record) { delete(r.finalMarkers, getLastWrite(r).sequence) },
 		"P1 final intent":              func(r *record) { delete(r.finalPorts, 0) },
 		"P1 request applies once":      func(r *record) { getLastWrite(r).repeat = &call{outcome: acknowledged, version: 1} },
+		"P1 request has one outcome":   func(r *record) { r.limitedRequests[0].markerVersion++ },
 		"P1 versions follow real time": func(r *record) { buildModel(r.writes).writes[0].attempts[0].sent = r.load.end },
 		"P1 read returns its version":  func(r *record) { r.reads[0].value.hypervisor++ },
 		"P1 read is current":           func(r *record) { r.reads[0].sent = r.load.end },

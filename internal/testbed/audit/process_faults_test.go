@@ -385,3 +385,23 @@ func killTwoVoters(r *run) {
 	r.holdMajorityLoss(lossLength, c[2:])
 	r.start(c[:2]...)
 }
+
+// stopBesideBlackHole needs three voters. Small packets keep the impaired one ready, but only it may be stopped.
+func stopBesideBlackHole(r *run) {
+	c := r.drawControllers(1 + r.random.IntN(2))
+	undo, err := dropLargePackets(r, c[0])
+	r.expectSuccess(err)
+	if err != nil {
+		return
+	}
+	time.Sleep(time.Second)
+	for _, healthy := range c[1:] {
+		r.runCommand(7, "status", "--safe-to-stop", healthy.Name, "--endpoints", healthy.APIAddress)
+		r.runCommand(2, "member", "remove", healthy.Name, "--endpoints", healthy.APIAddress)
+	}
+	r.runCommand(0, "status", "--safe-to-stop", c[0].Name, "--endpoints", c[1].APIAddress)
+	r.stop(c[0])
+	r.waitForWrite()
+	r.expectSuccess(undo())
+	r.start(c[0])
+}

@@ -63,6 +63,13 @@ func (w *write) getResult() call {
 	return result
 }
 
+// limitedRequest is a transaction whose quota or budget changes between its attempts.
+type limitedRequest struct {
+	attempts []call
+	// markerVersion is that of the resource that it creates, after all attempts, or 0.
+	markerVersion uint64
+}
+
 type read struct {
 	call
 	value binding
@@ -110,10 +117,11 @@ type majorityLoss struct {
 }
 
 type record struct {
-	writes  []*write
-	reads   []read
-	samples [hypervisorCount][]sample
-	tables  []tableSample
+	writes          []*write
+	reads           []read
+	limitedRequests []limitedRequest
+	samples         [hypervisorCount][]sample
+	tables          []tableSample
 	// idleWrites holds what `ovs-ofctl monitor` saw on the idle tenant's Open vSwitch.
 	idleWrites []string
 

@@ -55,8 +55,7 @@ func cutPowerAndLoseOne(r *run) {
 	r.start(c[0])
 }
 
-// restoreAllButOne leaves a single intact copy, which must win. Without the reboot the
-// old disks would be known as such, and a lost majority needs a forced quorum.
+// restoreAllButOne leaves a single intact copy, which must win.
 func restoreAllButOne(r *run) {
 	c := r.drawAnyControllers()
 	r.saveDisks(c...)
@@ -160,18 +159,51 @@ func forceQuorum(r *run) {
 	r.waitForAPI(best)
 	r.waitForAPI(stale)
 	r.holdMajorityLoss(time.Second, nil)
-	force := func(controller *cluster.Controller, expectedExitCode int) {
-		files := r.cluster.Topology.GetServerFiles(controller.Name)
-		r.stop(controller)
-		r.runCommand(expectedExitCode, "controller", "force-quorum", "--accept-data-loss", "--cluster-id", fmt.Sprint("forced-", r.random.Uint32()),
-			"--data-directory", controller.DataDirectory, "--ca-file", files.CAFile, "--certificate-file", files.CertificateFile, "--key-file", files.KeyFile)
-		r.start(controller)
-		r.waitForAPI(controller)
-	}
-	force(stale, 7)
-	force(best, 0)
+	r.runForceQuorum(stale, 7)
+	r.runForceQuorum(best, 0)
 	r.expectSuccess(stale.WipeDisk())
 	r.start(append(lost, stale)...)
+	r.adoptSwitches()
+}
+
+// restoreAllButOneWithoutReboot leaves runtime records that show the restored disks to be old. Those
+// then count as lost, so nothing may be answered until a forced quorum, although every member runs.
+func restoreAllButOneWithoutReboot(r *run) {
+	c := r.drawAnyControllers()
+	r.saveDisks(c...)
+	defer r.beginOutage()(startAllowance)
+	defer r.beginInterval(&r.record.agentOutages)(startAllowance)
+	intact := r.killWithKnownBestLog(c)
+	old := slices.DeleteFunc(slices.Clone(c), func(controller *cluster.Controller) bool { return controller == intact })
+	r.restoreDisks(false, old...)
+	if r.random.IntN(2) == 0 {
+		r.powerOff(intact)
+	}
+	r.start(c...)
+	for _, controller := range c {
+		r.waitForAPI(controller)
+	}
+	// With a reboot, the same disks would have recovered within recoveryAllowance.
+	r.holdMajorityLoss(recoveryAllowance, c)
+	r.runCommand(4, "status")
+	r.runForceQuorum(old[0], 7)
+	r.runForceQuorum(intact, 0)
+	r.applyToEach(old, (*cluster.Controller).WipeDisk)
+	r.start(old...)
+	r.adoptSwitches()
+}
+
+func (r *run) runForceQuorum(controller *cluster.Controller, expectedExitCode int) {
+	files := r.cluster.Topology.GetServerFiles(controller.Name)
+	r.stop(controller)
+	r.runCommand(expectedExitCode, "controller", "force-quorum", "--accept-data-loss", "--cluster-id", fmt.Sprint("forced-", r.random.Uint32()),
+		"--data-directory", controller.DataDirectory, "--ca-file", files.CAFile, "--certificate-file", files.CertificateFile, "--key-file", files.KeyFile)
+	r.start(controller)
+	r.waitForAPI(controller)
+}
+
+// adoptSwitches completes the start of a new incarnation.
+func (r *run) adoptSwitches() {
 	r.waitUntilReady()
 	r.waitUntil(func(context.Context) error {
 		_, output := r.tryCommand("adopt", "--yes")
