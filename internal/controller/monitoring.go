@@ -67,6 +67,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("staleness_seconds", "Time since the replica was last known to be current.",
 		min(c.node.GetReplicaLag().Staleness, time.Since(c.startedAt)).Seconds())
 	scrape.AddCounter("transactions", "Successful transactions that this replica has applied, log replay included.", c.machine.transactionCount.Load())
+	scrape.AddGauge("pending_uploads", "Large transactions that this replica has received whole, and whose commit it expects.", float64(c.machine.uploadCount.Load()))
 	scrape.AddCounter("speculation_hits", "Large transactions that this replica executed beside other changes.", c.machine.speculationHitCount.Load())
 	scrape.AddCounter("speculation_misses", "Large transactions that this replica executed while other changes waited.", c.machine.speculationMissCount.Load())
 	scrape.AddGauge("concurrent_writes", "Apply calls in progress.", float64(c.limits.writePool.GetCallCount()))

@@ -147,7 +147,7 @@ func (r *run) runScenario(ctx context.Context) {
 		Injector: fault.NewInjector(r.cluster, r.monitor, r, r.Seed, r.Logger), Agents: r.fleets,
 		Hypervisors: r.hypervisors, Placement: r.buildPlacement(), WaitForBalance: r.waitForBalance, WaitForConvergence: r.waitForConvergence,
 		Random: rand.New(rand.NewPCG(r.Seed, 1)),
-		Start:  r.loadInterval.Start, Duration: r.Duration, FaultCount: r.FaultCount,
+		Start:  r.loadInterval.Start, Duration: r.Duration, FaultCount: r.FaultCount, BeforeFault: r.Hooks.BeforeFault,
 	}
 	if err := r.Scenario.Run(ctx, environment); err != nil {
 		r.report.AddViolation(checker.Violation{Kind: kindScenarioFailed, Message: err.Error()})

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"io"
 
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
@@ -13,6 +14,8 @@ import (
 type Hooks struct {
 	// OnClusterStarted is called after the controllers of a local run start, and before its fleets.
 	OnClusterStarted func(*cluster.Cluster)
+	// BeforeFault is that of scenario.Environment.
+	BeforeFault func(context.Context, *cluster.Controller)
 	// WrapService wraps each service that a probe calls.
 	WrapService func(holdfastv1connect.IntentServiceClient) holdfastv1connect.IntentServiceClient
 	// StartLoadProxy starts the endpoint that receives the load in place of the controllers.

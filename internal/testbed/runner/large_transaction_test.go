@@ -2,15 +2,54 @@ package runner_test
 
 import (
 	"cmp"
-	"runtime"
+	"context"
+	"io"
+	"net/http"
+	"regexp"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
+
+// uploadTrigger times each fault by the state of the cluster, and so alike on every machine.
+type uploadTrigger struct {
+	hitCount atomic.Int32
+}
+
+var pendingUploadPattern = regexp.MustCompile(`(?m)^holdfast_pending_uploads [1-9]`)
+
+// hasPendingUpload is false for a controller that does not answer.
+func hasPendingUpload(ctx context.Context, controller *cluster.Controller) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+controller.MetricsAddress+"/metrics", nil) // The URL is valid.
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	metrics, _ := io.ReadAll(response.Body)
+	return pendingUploadPattern.Match(metrics)
+}
+
+// waitForUpload returns when target has a whole upload and not its commit.
+func (u *uploadTrigger) waitForUpload(ctx context.Context, target *cluster.Controller) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for ctx.Err() == nil {
+		if hasPendingUpload(ctx, target) {
+			u.hitCount.Add(1)
+			return
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+}
 
 // The checker executes each acknowledged transaction directly at its version, so it
 // finds any part of one that arrives early or twice, and any slot that a speculation got wrong.
@@ -20,31 +59,33 @@ func TestLargeTransactionsWithAFaultBetweenUploadAndCommit(t *testing.T) {
 		Profile: getSmallProfile(t), Seed: 3, Duration: 25 * time.Second, Fairness: true, BulkLoad: workload.BulkTransaction,
 	})
 	faults := []workload.Fault{
-		{Action: workload.ActionKill, Target: workload.TargetLeader, At: 60 * time.Millisecond},
-		{Action: workload.ActionKill, Target: workload.TargetLeader, At: 150 * time.Millisecond},
-		{Action: workload.ActionIsolate, Target: workload.TargetLeader, At: 100 * time.Millisecond},
-		{Action: workload.ActionKill, Target: workload.TargetFollower, At: 120 * time.Millisecond},
-		{Action: workload.ActionPause, Target: workload.TargetLeader, At: 200 * time.Millisecond},
+		{Action: workload.ActionKill, Target: workload.TargetLeader},
+		{Action: workload.ActionKill, Target: workload.TargetLeader},
+		{Action: workload.ActionIsolate, Target: workload.TargetLeader},
+		{Action: workload.ActionKill, Target: workload.TargetFollower},
+		{Action: workload.ActionPause, Target: workload.TargetLeader},
 	}
-	// The large transactions, and with them the faults, come 2 s apart instead of 5,
-	// unless five controllers that execute and replay them would exhaust the cores.
+	// The large transactions, and with them the faults, come 2 s apart instead of 5.
 	for index := range generated.Changes {
-		if change := &generated.Changes[index]; change.Bulk && runtime.GOMAXPROCS(0) >= 8 {
+		if change := &generated.Changes[index]; change.Bulk {
 			change.At = change.At * 2 / 5
 		}
 	}
 	slices.SortStableFunc(generated.Changes, func(a, b workload.Change) int { return cmp.Compare(a.At, b.At) })
-	// Each At is the delay after the start of one large transaction.
 	for _, change := range generated.Changes {
 		if change.Bulk {
 			planned := faults[len(generated.Faults)]
-			planned.At, planned.Duration = change.At+planned.At, time.Second
+			planned.At, planned.Duration = change.At, time.Second
 			generated.Faults = append(generated.Faults, planned)
 		}
 	}
-	result := runAndCheck(t, runner.Options{Replay: generated})
+	var trigger uploadTrigger
+	result := runAndCheck(t, runner.Options{Replay: generated, Hooks: runner.Hooks{BeforeFault: trigger.waitForUpload}})
 
 	if result.ChangesAcknowledged != len(generated.Changes) || len(result.Faults) != len(faults) {
 		t.Errorf("%d changes acknowledged and %d faults, expected %d and %d", result.ChangesAcknowledged, len(result.Faults), len(generated.Changes), len(faults))
+	}
+	if hitCount := int(trigger.hitCount.Load()); hitCount != len(faults) {
+		t.Errorf("%d faults were between an upload and its commit, expected %d", hitCount, len(faults))
 	}
 }

@@ -73,6 +73,9 @@ func (e *Environment) replayFaults(ctx context.Context, faults []workload.Fault)
 			if err != nil {
 				return err
 			}
+			if e.BeforeFault != nil {
+				e.BeforeFault(groupContext, controller)
+			}
 			return e.Injector.InjectController(groupContext, action, controller, planned.Duration)
 		})
 		select {

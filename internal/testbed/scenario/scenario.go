@@ -93,6 +93,8 @@ type Environment struct {
 
 	// Stalls receives each stall of the soak scenario. That of a fleet has no Controller.
 	Stalls []fault.Event
+	// BeforeFault, if set, delays each replayed fault of a controller until it returns.
+	BeforeFault func(context.Context, *cluster.Controller)
 }
 
 // Find returns the scenario called name.
