@@ -9,12 +9,12 @@ import (
 )
 
 // Simulated is a socket without a descriptor.
-type Simulated interface{ GetTCPInfo() *unix.TCPInfo }
+type Simulated interface{ GetTCPInfo() (*unix.TCPInfo, error) }
 
 // Get returns TCP_INFO. It fails unless socket is an open TCP socket.
 func Get(socket syscall.RawConn) (info *unix.TCPInfo, err error) {
 	if simulated, isSimulated := socket.(Simulated); isSimulated {
-		return simulated.GetTCPInfo(), nil
+		return simulated.GetTCPInfo()
 	}
 	controlErr := socket.Control(func(descriptor uintptr) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
