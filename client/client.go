@@ -35,6 +35,13 @@ type Config struct {
 	// instead of about 25 ms. Set it for bulk loads, where a duplicate is expensive
 	// and latency is irrelevant. See journal/client-hedging.md.
 	DisableHedging bool
+	// Dialer, if set, opens the TCP connections in place of a net.Dialer, for example through a proxy.
+	Dialer Dialer
+}
+
+// Dialer is implemented by *net.Dialer.
+type Dialer interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client calls a Holdfast cluster. It is safe for concurrent use, and one
@@ -63,7 +70,7 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	return &Client{
-		pool:           newPool(addresses, config.TLS),
+		pool:           newPool(addresses, config.TLS, config.Dialer),
 		disableHedging: config.DisableHedging,
 		hedgeBudget:    newHedgeBudget(),
 	}, nil

@@ -51,12 +51,15 @@ type pool struct {
 	successCount atomic.Uint32
 }
 
-func newPool(seeds []string, tlsConfig *tls.Config) *pool {
+func newPool(seeds []string, tlsConfig *tls.Config, dialer Dialer) *pool {
+	if dialer == nil {
+		dialer = &net.Dialer{}
+	}
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	p := &pool{
 		transport: &http.Transport{
-			DialContext:        lossrepair.NewHTTPDialer(&net.Dialer{}),
+			DialContext:        lossrepair.NewHTTPDialer(dialer),
 			TLSClientConfig:    tlsConfig.Clone(),
 			Protocols:          &protocols,
 			DisableCompression: true,
