@@ -3,13 +3,18 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-# A package is of the kind "cluster" if its tests start controllers, Open vSwitch or QEMU.
+# list_packages prints the packages of one kind, by what their tests import:
+#   cluster      controllers, Open vSwitch or QEMU as processes
+#   socket       real sockets and real time, within the test process
+#   computation  neither, or a simulation in virtual time
 list_packages() {
-  go list -f '{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImports " "}}' ./... |
-    awk -v kind="$1" '(/testbed\/(cluster|ovs|qemu)test/ ? "cluster" : "in-process") == kind { print $1 }'
+  go list -f '{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImports " "}} ' ./... |
+    awk -v kind="$1" '
+      (/testbed\/(cluster|ovs|qemu)test/ ? "cluster" : / net(\/http)? / && !/synctest/ ? "socket" : "computation") == kind { print $1 }'
 }
-mapfile -t in_process_packages < <(list_packages in-process)
 mapfile -t cluster_packages < <(list_packages cluster)
+mapfile -t socket_packages < <(list_packages socket)
+mapfile -t computation_packages < <(list_packages computation)
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
@@ -18,19 +23,26 @@ export HOLDFAST_TEST_SLOT_DIRECTORY=$work_directory
 core_count=$(nproc)
 test_flags=(-count 1 -timeout 60m -p $(((core_count + 1) / 2)) "$@")
 
-exit_code=0
 run_stage() {
   local name=$1 start=$SECONDS
   shift
-  "$@" || exit_code=1
-  echo "test.sh: the $name took $((SECONDS - start)) s" >&2
+  go test "${test_flags[@]}" "$@" || touch "$work_directory/failed"
+  echo "test.sh: $name took $((SECONDS - start)) s" >&2
 }
 
-# The stages do not overlap. Simulations use every core, and a cluster has
-# deadlines in real time, which it misses if it has to wait for a core.
-run_stage "in-process tests" go test "${test_flags[@]}" "${in_process_packages[@]}"
+run_socket_stages() {
+  run_stage "the socket tests" "${socket_packages[@]}"
+  run_stage "the socket tests with the race detector" -race -short "${socket_packages[@]}" ./internal/testbed/racetest
+}
+
+# Computations use every core, so they end before the tests with deadlines in real time begin.
+# The race detector costs up to ten times the CPU, and -short gives it fewer seeds.
+run_stage "the computations" "${computation_packages[@]}"
+run_stage "the computations with the race detector" -race -short "${computation_packages[@]}"
+
 go build -buildvcs=false -o "$work_directory/holdfast" ./cmd/holdfast
-HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "cluster tests" go test "${test_flags[@]}" "${cluster_packages[@]}"
-# The race detector costs up to ten times the CPU, so this stage repeats fewer seeds.
-run_stage "race detector's tests" go test -race -short "${test_flags[@]}" "${in_process_packages[@]}" ./internal/testbed/racetest
-exit $exit_code
+run_socket_stages &
+((core_count >= 16)) || wait
+HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" "${cluster_packages[@]}"
+wait
+[ ! -e "$work_directory/failed" ]

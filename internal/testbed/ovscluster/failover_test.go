@@ -17,6 +17,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 )
 
@@ -120,6 +121,7 @@ func (s *site) restartControllers(t *testing.T) {
 }
 
 func TestFaultsLoseNoPacketAndRewriteNoFlow(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newLoadedSite(t)
 	faults := []struct {
 		name   string
@@ -172,6 +174,7 @@ func TestFaultsLoseNoPacketAndRewriteNoFlow(t *testing.T) {
 
 // TestFlushAndReinstallLosesPackets is the baseline, and shows that the stream and the monitor detect a rewrite.
 func TestFlushAndReinstallLosesPackets(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newLoadedSite(t)
 	flowCount := s.getSwitch(t, 0).FlowCount
 	lostCount, otherWriteCount := s.measureFault(t, func() {
@@ -184,6 +187,7 @@ func TestFlushAndReinstallLosesPackets(t *testing.T) {
 }
 
 func TestControllerFailoverDumpsNoTable(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newSite(t)
 	s.hosts[0].MustRun(t, "ovs-appctl vlog/set vconn:file:dbg")
 	hasLoggedDump := func() bool {
@@ -203,6 +207,7 @@ func TestControllerFailoverDumpsNoTable(t *testing.T) {
 }
 
 func TestRepairsNeedNoController(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newSite(t)
 	s.applyIntent(t, newTenant("red")...)
 	source := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
@@ -250,6 +255,7 @@ func TestRepairsNeedNoController(t *testing.T) {
 }
 
 func TestAdoptionIsExplicitAndLosesNoPacket(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newSiteWithoutAgents(t)
 	host := s.hosts[0]
 	host.MustRun(t, "ovs-vsctl add-br br-int -- set Bridge br-int datapath_type=netdev fail_mode=secure")

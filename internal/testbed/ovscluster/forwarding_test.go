@@ -11,9 +11,15 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 )
 
 func TestConnectivity(t *testing.T) {
+	clustertest.RunInParallel(t)
+	testConnectivity(t)
+}
+
+func testConnectivity(t *testing.T) {
 	s := newSite(t)
 	s.applyIntent(t, newTenant("red")...)
 	source := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
@@ -34,6 +40,7 @@ func TestConnectivity(t *testing.T) {
 }
 
 func TestSecurityGroups(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newSite(t)
 	s.applyIntent(t, slices.Concat(newTenant("red"),
 		newGroup("red", "clients", &holdfastv1.SecurityRule{Direction: "egress"}),
@@ -70,6 +77,7 @@ func TestSecurityGroups(t *testing.T) {
 }
 
 func TestPortSecurity(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newSite(t)
 	s.applyIntent(t, newTenant("red")...)
 	source := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
@@ -95,6 +103,7 @@ func TestPortSecurity(t *testing.T) {
 }
 
 func TestTenantsWithEqualAddressesStayApart(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newSite(t)
 	s.applyIntent(t, slices.Concat(newTenant("red"), newTenant("blue"))...)
 	redClient := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
@@ -113,6 +122,7 @@ func TestTenantsWithEqualAddressesStayApart(t *testing.T) {
 }
 
 func TestMigratedPortIsReachable(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newSite(t)
 	s.applyIntent(t, newTenant("red")...)
 	client := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
@@ -129,6 +139,7 @@ func TestMigratedPortIsReachable(t *testing.T) {
 }
 
 func TestRevocationCutsEstablishedConnections(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := newSite(t)
 	s.applyIntent(t, slices.Concat(newTenant("red"), newGroup("red", "web",
 		&holdfastv1.SecurityRule{Direction: "ingress", Protocol: "tcp", PortMin: 80, PortMax: 81, RemoteGroup: "red-open"},

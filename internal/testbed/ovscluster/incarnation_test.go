@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
@@ -89,6 +90,7 @@ func (s *recoverySite) requireSafeStagedAdoption(t *testing.T, creationOrder ...
 }
 
 func TestStagedAdoptionAfterRestores(t *testing.T) {
+	clustertest.RunInParallel(t)
 	released, backup := release.GetBinary(t), filepath.Join(t.TempDir(), "backup")
 	s := &recoverySite{newSiteWithoutAgents(t), map[string][2]*machine{}}
 	s.replaceCluster(t, released, "controller", "init", "--feature-version=1") // Its switches store no history ID.
@@ -137,6 +139,7 @@ func (s *recoverySite) requireTagCheck(t *testing.T) {
 }
 
 func TestStagedAdoptionAfterForcedQuorum(t *testing.T) {
+	clustertest.RunInParallel(t)
 	s := &recoverySite{newSite(t), map[string][2]*machine{}}
 	s.addTenant(t, "green")
 	survivor := s.Controllers[0]

@@ -7,11 +7,17 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
-// TestKernelDatapath repeats tests in one guest, where newSite uses the kernel datapath.
+// TestKernelDatapath repeats each test in a guest, where newSite uses the kernel datapath.
 func TestKernelDatapath(t *testing.T) {
-	qemutest.Run(t, func(t *testing.T) {
-		t.Run("Connectivity", TestConnectivity)
-		t.Run("ConnectionsEndWithTheirOwners", testConnectionsEndWithTheirOwners)
-		t.Run("TunnelAdmitsOnlyRegisteredAddresses", testTunnelAdmitsOnlyRegisteredAddresses)
-	}, clustertest.GetBinaryVariable(t))
+	t.Parallel()
+	for name, test := range map[string]func(*testing.T){
+		"Connectivity":                        testConnectivity,
+		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
+		"TunnelAdmitsOnlyRegisteredAddresses": testTunnelAdmitsOnlyRegisteredAddresses,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			qemutest.Run(t, test, clustertest.GetBinaryVariable(t))
+		})
+	}
 }

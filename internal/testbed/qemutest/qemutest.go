@@ -35,7 +35,7 @@ func IsGuest() bool { return os.Getenv(ovstest.GuestVariable) != "" }
 // executes the test binary again, with the same flags, so the code before this
 // call runs twice. environment holds additional NAME=VALUE variables.
 //
-// A boot takes several seconds: make related tests subtests of one call.
+// A boot takes several seconds: make short tests subtests of one call, and give a long one a parallel test of its own.
 func Run(t *testing.T, test func(t *testing.T), environment ...string) {
 	t.Helper()
 	if IsGuest() {
