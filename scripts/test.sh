@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 list_packages() {
   go list -f '{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImports " "}} ' ./... |
     awk -v kind="$1" '
-      (/testbed\/(cluster|ovs|qemu)test/ ? "cluster" : / net(\/http)? / && !/synctest/ ? "socket" : "computation") == kind { print $1 }'
+      (/testbed\/(cluster|ovs|qemu)test/ ? "cluster" : / net(\/http)? / && !/testbed\/sim/ ? "socket" : "computation") == kind { print $1 }'
 }
 mapfile -t cluster_packages < <(list_packages cluster)
 mapfile -t socket_packages < <(list_packages socket)

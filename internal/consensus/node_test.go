@@ -154,6 +154,9 @@ func TestBlockedStateMachineDoesNotBlockReplication(t *testing.T) {
 }
 
 func TestCommandSizeLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short accompanies the race detector, under which one copy of the command outlasts the failure timeout")
+	}
 	c := startTestCluster(t, 3, nil)
 	_, followers := c.waitForLeader()
 	_, err := followers[0].Propose(t.Context(), make([]byte, MaxCommandSize+1))
