@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,7 +41,8 @@ type pendingVersion struct {
 type progressTracker struct {
 	mutex    sync.Mutex
 	replica  pendingVersion
-	switches map[string]pendingVersion
+	// switches has the sampled versions that each switch had not reached, oldest first.
+	switches map[string][]pendingVersion
 }
 
 func (c *controller) sampleProgress(context.Context) {
@@ -54,11 +56,13 @@ func (p *progressTracker) record(now time.Time, appliedIndex, commitIndex uint64
 	if appliedIndex >= p.replica.version {
 		p.replica = pendingVersion{min(appliedIndex+1, commitIndex), now}
 	}
-	switches := make(map[string]pendingVersion, len(sessions))
+	switches := make(map[string][]pendingVersion, len(sessions))
 	for _, info := range sessions {
-		pending := p.switches[info.Hypervisor]
-		if info.Version >= pending.version {
-			pending = pendingVersion{info.SentVersion, now}
+		// A session that waits for its snapshot has been sent nothing, but owes its epoch.
+		pending := append(p.switches[info.Hypervisor], pendingVersion{max(info.SentVersion, info.Epoch), now})
+		// Of the overdue samples, the latest is enough.
+		for len(pending) > 0 && pending[0].version <= info.Version || len(pending) > 1 && now.Sub(pending[1].since) > staleAfter {
+			pending = pending[1:]
 		}
 		switches[info.Hypervisor] = pending
 	}
@@ -78,13 +82,14 @@ func (p *progressTracker) checkReplica(now time.Time, appliedIndex uint64) error
 // classifyAgent returns the state of a session on a replica with staleness.
 func (p *progressTracker) classifyAgent(now time.Time, info session.Info, staleness time.Duration) string {
 	p.mutex.Lock()
-	pending := p.switches[info.Hypervisor]
+	isLate := slices.ContainsFunc(p.switches[info.Hypervisor], func(pending pendingVersion) bool {
+		return info.Version < pending.version && now.Sub(pending.since) > staleAfter
+	})
 	p.mutex.Unlock()
 	switch {
 	case info.HoldReason != "":
 		return agentHeld
-	case info.SwitchError != "", max(info.ReportAge, staleness) > staleAfter,
-		info.Version < pending.version && now.Sub(pending.since) > staleAfter:
+	case info.SwitchError != "", max(info.ReportAge, staleness) > staleAfter, isLate:
 		return agentStale
 	case len(info.Health.GetProblems()) > 0:
 		return agentDegraded

@@ -34,6 +34,23 @@ func TestOnlyASwitchThatMissesAnOldChangeIsStale(t *testing.T) {
 	}
 }
 
+func TestSwitchThatAdvancesTooSlowlyStaysStale(t *testing.T) {
+	var tracker progressTracker
+	for second := range uint64(60) {
+		now := time.Unix(int64(second), 0)
+		sessions := []session.Info{
+			{Hypervisor: "slow", SentVersion: 100 * second, Version: 50 * second},
+			{Hypervisor: "without-snapshot", Epoch: 7},
+		}
+		tracker.record(now, 0, 0, sessions)
+		for _, info := range sessions {
+			if state := tracker.classifyAgent(now, info, 0); second >= 14 && state != agentStale || second <= 5 && state != agentCurrent {
+				t.Fatalf("after %d s, %s is %s", second, info.Hypervisor, state)
+			}
+		}
+	}
+}
+
 func TestOnlyAStalledApplyLoopIsUnhealthy(t *testing.T) {
 	var tracker progressTracker
 	now := time.Unix(0, 0)
