@@ -198,7 +198,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer a.queries.background.Wait()
 	// The retained input is restored before any Hello can supersede its epoch.
 	a.table.repair()
-	a.background.Go(func() { a.table.repairContinuously(ctx) })
+	a.background.Go(func() { a.table.writeContinuously(ctx) })
 	a.background.Go(func() { a.learned.saveContinuously(ctx) })
 	a.lifetime, a.startTime, a.timer = ctx, time.Now(), time.NewTimer(0)
 	for {
@@ -221,7 +221,11 @@ func (a *Agent) update(source *link, record func(*selector)) {
 	}
 	a.selector.advanceClock(time.Since(a.startTime))
 	record(a.selector)
-	if a.session != nil && a.session.link != source && a.session.isBusy.Load() {
+	switch s := a.session; {
+	case s == nil:
+	case s.link == source && s.isHandlingRead.Load():
+		return // The end of that read is another event.
+	case s.isStarting || s.isHandlingRead.Load():
 		a.selector.recordBusy()
 	}
 	a.timer.Reset(a.selector.decide())

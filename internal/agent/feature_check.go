@@ -13,7 +13,7 @@ func (t *table) checkFeatureVersion(query *protocol.Query) *protocol.Reply {
 	reply := &protocol.Reply{Id: query.Id}
 	t.mutex.Lock()
 	reply.HoldReason, _ = t.getAlarms()
-	requirements := collectRequirements(t.getFollower())
+	requirements := collectRequirements(t.getFollower().All())
 	t.mutex.Unlock()
 	if query.FeatureVersion == 0 {
 		reply.Error = "the query has no feature_version: upgrade the agent's master"

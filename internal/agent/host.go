@@ -2,13 +2,14 @@ package agent
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"math/big"
 	"slices"
 	"strings"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -18,11 +19,11 @@ const (
 	maxProblemLength    = 300
 )
 
-func collectRequirements(input *reconcile.Input) (requirements vswitch.Requirements) {
+func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.Requirements) {
 	tenants := map[uint16]uint32{}
 	// Only a view of feature version 1 lacks the registered peers, and so needs those of its ports.
 	portLocations := map[entry.IP]bool{}
-	for record := range input.All() {
+	for record := range records {
 		switch record.Kind() {
 		case entry.KindTunnelPeers:
 			requirements.Peers = append(requirements.Peers, record.TunnelPeers().Prefix)
@@ -56,13 +57,39 @@ func affectsRequirements(record entry.Record) bool {
 	return kind == entry.KindHost || kind == entry.KindTunnelPeers || kind == entry.KindPortNetwork || kind == entry.KindPortName
 }
 
-// updateRequirements precedes the write of change, so that the Probe that
-// reports its version also reports the problems that it causes. A nil change
-// stands for the whole input. The caller holds mutex.
-func (t *table) updateRequirements(change *reconcile.Change) {
-	if t.host != nil && (change == nil || slices.ContainsFunc(change.Removed, affectsRequirements) || slices.ContainsFunc(change.Added, affectsRequirements)) {
-		t.host.SetRequirements(collectRequirements(t.input))
+// trackRequirements follows a change of the input. The caller holds mutex.
+func (t *table) trackRequirements(removed, added []entry.Record) {
+	for _, record := range removed {
+		if t.host != nil && affectsRequirements(record) {
+			delete(t.hostRecords, record)
+			t.hasNewRequirements = true
+		}
 	}
+	for _, record := range added {
+		if t.host != nil && affectsRequirements(record) {
+			t.hostRecords[record], t.hasNewRequirements = struct{}{}, true
+		}
+	}
+}
+
+// resetRequirements scans the whole input. The caller holds mutex.
+func (t *table) resetRequirements() {
+	if t.host == nil {
+		return
+	}
+	t.hostRecords, t.hasNewRequirements = map[entry.Record]struct{}{}, true
+	for record := range t.input.All() {
+		t.trackRequirements(nil, []entry.Record{record})
+	}
+}
+
+// takeRequirements returns nil unless they have changed. The caller holds mutex.
+func (t *table) takeRequirements() *vswitch.Requirements {
+	if !t.hasNewRequirements {
+		return nil
+	}
+	t.hasNewRequirements = false
+	return new(collectRequirements(maps.Keys(t.hostRecords)))
 }
 
 // getHealth returns nil for a simulated switch.
@@ -79,7 +106,7 @@ func (t *table) inspectHost(reply *protocol.Reply) {
 		return
 	}
 	t.mutex.Lock()
-	requirements := collectRequirements(t.getFollower())
+	requirements := collectRequirements(t.getFollower().All())
 	t.mutex.Unlock()
 	inspection := t.host.Inspect(requirements)
 	reply.Health = convertHealth(&inspection.Health)

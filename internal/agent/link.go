@@ -118,7 +118,7 @@ func (l *link) readFrames() error {
 	}
 	session := l.session.Load()
 	if session != nil {
-		session.isBusy.Store(true)
+		session.isHandlingRead.Store(true)
 		defer session.recordRead()
 	}
 	for {

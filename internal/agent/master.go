@@ -61,7 +61,9 @@ func (s *selector) recordRead(viewSize int) {
 	}
 	m.lastRead, m.nextRequest = s.now, 0
 	if viewSize > 0 {
-		m.lastDelta, m.lastProgress = s.now, min(s.now, m.lastProgress+time.Duration(viewSize)*time.Second/minTransferRate)
+		// The required rate halves with each slow transfer, so one completes even if every path is that slow.
+		rate := max(minTransferRate>>s.slowTransferCount, 1)
+		m.lastDelta, m.lastProgress = s.now, min(s.now, m.lastProgress+time.Duration(viewSize)*time.Second/time.Duration(rate))
 	}
 }
 
@@ -70,6 +72,7 @@ func (s *selector) recordBusy() { s.master.lastRead, s.master.lastProgress = s.n
 
 func (s *selector) recordSweep() {
 	s.master.sweepTime, s.master.lastProgress, s.master.stallCount = s.now, s.now, 0
+	s.slowTransferCount = s.slowTransferCount * 3 / 4
 }
 
 // recordMasterStatus counts the progress of the master's queue, until it is this session's turn.
@@ -265,6 +268,8 @@ func (s *selector) leaveMaster(reason *leaveReason) {
 	switch reason {
 	case errSuspected:
 		s.nextVerdict = max(s.nextVerdict, s.now-(verdictBurst-1)*verdictInterval) + verdictInterval
+	case errStalled:
+		s.slowTransferCount++
 	case errReturning:
 		left.lastAttempt = 0
 	}
@@ -301,7 +306,7 @@ func (s *selector) probeMaster() {
 	probe := s.askMaster()
 	if requestsStatus {
 		probe.RequestsStatus, m.nextRequest = true, s.now+s.getBackoff(maxCheapBackoff)
-		s.isDue(m.nextRequest)
+		s.scheduleWakeUp(m.nextRequest)
 	}
 	s.transport.sendProbe(m.contact, probe)
 }

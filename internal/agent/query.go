@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -31,11 +32,14 @@ func (t *table) answerQuery(query *protocol.Query) *protocol.Reply {
 
 // compareTable counts the table's difference from the view, and writes it for an adoption.
 func (t *table) compareTable(query *protocol.Query) *protocol.Reply {
+	t.writeLock <- struct{}{}
+	defer func() { <-t.writeLock }()
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	reply := &protocol.Reply{Id: query.Id, Version: t.getFollower().GetFence().Version}
 	var difference vswitch.Difference
 	var err error
+	var next *write
+	var desired []flow.Flow
 	switch {
 	case query.Kind == protocol.Query_KIND_ADOPT && query.Nonce != 0 && query.Nonce == t.lastAdoption.nonce:
 		difference = t.lastAdoption.difference
@@ -44,11 +48,19 @@ func (t *table) compareTable(query *protocol.Query) *protocol.Reply {
 	case query.Kind == protocol.Query_KIND_VERIFY:
 		compiler := pipeline.New()
 		compiler.SetBindings(t.target.GetBindings())
-		difference, err = t.target.Synchronize(vswitch.Fence{}, compiler.Compile(t.getFollower().All()), vswitch.DryRun)
+		desired = compiler.Compile(t.getFollower().All())
+		if !t.needsSynchronize.Load() {
+			next = t.takeWrite() // A backlog is no difference.
+		}
 	case query.Kind == protocol.Query_KIND_ADOPT:
 		difference, err = t.adopt(query.Nonce)
 	default:
 		err = fmt.Errorf("query kind %d is not supported", query.Kind)
+	}
+	t.mutex.Unlock()
+	if desired != nil {
+		_, _ = t.performWrite(next, vswitch.Fenced) // A failure shows as a difference.
+		difference, err = t.target.Synchronize(vswitch.Fence{}, desired, vswitch.DryRun)
 	}
 	if err != nil {
 		reply.Error = err.Error()
@@ -59,16 +71,21 @@ func (t *table) compareTable(query *protocol.Query) *protocol.Reply {
 }
 
 // adopt makes the preview the input and writes the difference. If that fails, the hold continues.
+// The caller holds writeLock and mutex, so this one write does pause the reader.
 func (t *table) adopt(nonce uint64) (vswitch.Difference, error) {
 	if t.preview == nil {
 		return vswitch.Difference{}, nil
 	}
 	held := t.input
 	t.input = t.preview
-	difference, err := t.synchronize(vswitch.Adopt)
+	t.needsSynchronize.Store(true)
+	difference, err := t.performWrite(t.takeWrite(), vswitch.Adopt)
 	if err != nil {
 		t.input = held
-		t.updateRequirements(nil)
+		t.resetRequirements()
+		if t.host != nil {
+			t.host.SetRequirements(*t.takeRequirements())
+		}
 		return difference, err
 	}
 	t.preview, t.lastAdoption = nil, adoption{nonce, difference}

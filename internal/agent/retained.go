@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -31,6 +31,26 @@ type retainedInput struct {
 	file         *os.File // nil until the first save, and after a failure.
 	appendedSize int
 	failed       bool
+	// frames has the received part of a delta, or is nil.
+	frames *[]byte
+}
+
+var framePool = sync.Pool{New: func() any { return new([]byte) }}
+
+// addFrame keeps a frame of a delta until that is verified.
+func (r *retainedInput) addFrame(frame protocol.Frame) {
+	if r.frames == nil {
+		r.frames = framePool.Get().(*[]byte)
+	}
+	*r.frames = frame.AppendTo(*r.frames)
+}
+
+func (r *retainedInput) discardFrames() {
+	if r.frames != nil {
+		*r.frames = (*r.frames)[:0]
+		framePool.Put(r.frames)
+		r.frames = nil
+	}
 }
 
 func openRetainedInput(directory string) (*retainedInput, error) {
@@ -82,18 +102,19 @@ func (r *retainedInput) load() (*reconcile.Input, error) {
 // After a failure no older input remains. It returns only the first of
 // consecutive failures.
 func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) error {
+	defer r.discardFrames()
 	var err error
-	if r.file == nil || change == nil || r.appendedSize > maxAppendedSize {
+	switch {
+	case r.file == nil || change == nil || r.appendedSize > maxAppendedSize:
 		err = r.rewrite(input)
-	} else {
+	case change.IsSnapshot:
+		// A snapshot's own frames may depend on an earlier session. Its change is saved as a delta, and
+		// an unchanged snapshot records the new epoch, so that a failover does not wait for all entries to be saved.
 		fence := input.GetFence()
 		frames := protocol.AppendDelta(encodeChange(change), change.BaseVersion, fence.Version, fence.History, input.GetSummary())
-		// An unchanged snapshot records the new epoch, so that a failover does not wait for all entries to be saved.
-		if change.IsSnapshot {
-			frames = appendSnapshot(frames, input, encodeUnchanged(input))
-		}
-		r.appendedSize += len(frames)
-		_, err = r.file.Write(frames)
+		err = r.appendFrames(appendSnapshot(frames, input, encodeUnchanged(input)))
+	default:
+		err = r.appendFrames(*r.frames)
 	}
 	if err != nil {
 		r.close()
@@ -103,6 +124,12 @@ func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) e
 	if r.failed = err != nil; wasFailed {
 		return nil
 	}
+	return err
+}
+
+func (r *retainedInput) appendFrames(frames []byte) error {
+	r.appendedSize += len(frames)
+	_, err := r.file.Write(frames)
 	return err
 }
 
@@ -137,37 +164,13 @@ func encodeUnchanged(input *reconcile.Input) []entry.Chunk {
 
 func encodeChange(change *reconcile.Change) []byte {
 	var encoder entry.Encoder
-	var keys [maxRunLength]uint64
-	for run := range splitRuns(change.Removed) {
-		for index, record := range run {
-			keys[index] = record.Key
-		}
-		encoder.Delete(run[0].Partition, keys[:len(run)])
+	for _, record := range change.Removed {
+		encoder.Delete(record.Partition, []uint64{record.Key})
 	}
-	var entries [maxRunLength]entry.Entry
-	for run := range splitRuns(change.Added) {
-		for index, record := range run {
-			entries[index] = record.Entry
-		}
-		encoder.Put(run[0].Partition, entries[:len(run)])
+	for _, record := range change.Added {
+		encoder.Put(record.Partition, []entry.Entry{record.Entry})
 	}
 	return appendAllBlocks(nil, encoder.Finish())
-}
-
-const maxRunLength = 64
-
-// splitRuns iterates over up to maxRunLength consecutive records of one partition, which share a block.
-func splitRuns(records []entry.Record) iter.Seq[[]entry.Record] {
-	return func(yield func([]entry.Record) bool) {
-		for length := 1; len(records) > 0; records, length = records[length:], 1 {
-			for length < min(len(records), maxRunLength) && records[length].Partition == records[0].Partition {
-				length++
-			}
-			if !yield(records[:length]) {
-				return
-			}
-		}
-	}
 }
 
 func appendAllBlocks(frames []byte, chunks []entry.Chunk) []byte {

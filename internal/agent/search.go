@@ -36,7 +36,7 @@ func (s *selector) search(fault *leaveReason) {
 	}
 	if next != nil {
 		s.dial(next)
-		s.isDue(s.getNextDialTime())
+		s.scheduleWakeUp(s.getNextDialTime())
 	}
 }
 
@@ -111,7 +111,7 @@ func (s *selector) maintainStandby(fault *leaveReason) {
 		return
 	}
 	s.nextReview = s.now + s.addJitter(reviewInterval)
-	s.isDue(s.nextReview)
+	s.scheduleWakeUp(s.nextReview)
 	isSettled := fault == nil && s.getRank(s.master.peerName) == 0
 	if isSettled && s.config.Tuning.DisableStandby {
 		for len(s.contacts) > 0 {

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -90,6 +89,8 @@ type selector struct {
 	// outageStart is set from a fault until a session has been healthy for maxBackoff.
 	outageStart, faultStart                      instant
 	nextDial, nextHello, nextReview, nextVerdict instant
+	// slowTransferCount grows with each transfer that was too slow, and falls with each sweep.
+	slowTransferCount int
 }
 
 func newSelector(config *Config, transport transport) *selector {
@@ -128,10 +129,14 @@ func (s *selector) subtractLocalStall(now instant) instant {
 
 // isDue reports whether deadline has passed. If not, the timer is set for it.
 func (s *selector) isDue(deadline instant) bool {
+	s.scheduleWakeUp(deadline)
+	return deadline <= s.now
+}
+
+func (s *selector) scheduleWakeUp(deadline instant) {
 	if deadline > s.now {
 		s.wakeTime = min(s.wakeTime, deadline)
 	}
-	return deadline <= s.now
 }
 
 // addJitter returns 0.75 to 1.25 times mean.
@@ -182,7 +187,7 @@ func (s *selector) close(c *contact, reason error, retryAfter time.Duration) {
 
 // decide takes the actions that are due, and returns the time until the next one.
 func (s *selector) decide() time.Duration {
-	s.wakeTime = math.MaxInt64
+	s.wakeTime = s.now + reviewInterval
 	for index := len(s.contacts) - 1; index >= 0; index-- {
 		if c := s.contacts[index]; c.askTime != 0 && s.isDue(c.askTime+contactTimeout) {
 			s.close(c, errNoAnswer, 0)
@@ -200,7 +205,6 @@ func (s *selector) decide() time.Duration {
 	if s.master.contact != nil {
 		s.probeMaster()
 	}
-	s.wakeTime = min(s.wakeTime, s.now+reviewInterval)
 	return s.wakeTime - s.now
 }
 
@@ -211,7 +215,7 @@ func (s *selector) ask(c *contact, interval time.Duration) *protocol.Probe {
 		c.nonce++
 	}
 	c.nextProbe = s.now + s.addJitter(interval)
-	s.isDue(c.nextProbe)
+	s.scheduleWakeUp(c.nextProbe)
 	return &protocol.Probe{Nonce: c.nonce}
 }
 

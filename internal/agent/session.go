@@ -24,11 +24,10 @@ type session struct {
 	*link
 	isLastResort bool
 	// started is closed once the previous session has finished, and finished after this one's last write.
-	started, finished chan struct{}
-	background        sync.WaitGroup
-	// isBusy is set while the agent, not the master, delays the next read.
-	isBusy, isSwept, isReportRequested atomic.Bool
-	reportedHealth                     atomic.Pointer[vswitch.Health]
+	started, finished                          chan struct{}
+	background                                 sync.WaitGroup
+	isHandlingRead, isSwept, isReportRequested atomic.Bool
+	reportedHealth                             atomic.Pointer[vswitch.Health]
 
 	// These fields belong to the link's reader, after started.
 	receiver                      *datagram.Receiver
@@ -41,12 +40,11 @@ type session struct {
 	// Agent.mutex guards these fields. probedWriteCount is the switch's counter when probedNonce
 	// was first sent, and echoedWriteCount that of the last echoed nonce: the master was alive after those writes.
 	probedNonce, probedWriteCount, echoedWriteCount uint64
+	isStarting                                      bool
 }
 
 func newSession(l *link, isLastResort bool) *session {
-	s := &session{link: l, isLastResort: isLastResort, started: make(chan struct{}), finished: make(chan struct{})}
-	s.isBusy.Store(true)
-	return s
+	return &session{link: l, isLastResort: isLastResort, isStarting: true, started: make(chan struct{}), finished: make(chan struct{})}
 }
 
 // DialDatagram returns a UDP socket between the IP addresses of connection, with the same remote port.
@@ -77,7 +75,7 @@ func (s *session) start(previous *session, probe *protocol.Probe) {
 	close(s.started)
 	s.update(func(selector *selector) {
 		selector.recordBusy()
-		s.isBusy.Store(false)
+		s.isStarting = false
 	})
 	s.sendProbe(hello, probe)
 }
@@ -104,6 +102,7 @@ func (s *session) finish(reason error) {
 	}
 	s.background.Wait()
 	a.table.detach()
+	a.table.flush(false)
 	if s.isSwept.Load() {
 		a.updateStatus(func(status *Status) { status.Master, status.LeaveReason = "", getLeaveReasonName(reason) })
 	} else {
@@ -122,8 +121,8 @@ func (s *session) finish(reason error) {
 func (s *session) recordRead() {
 	s.update(func(selector *selector) {
 		selector.recordRead(s.viewSize)
-		s.isBusy.Store(false)
-		if health := s.agent.table.getHealth(); s.reportedHealth.Swap(health) != health || s.isReportRequested.Load() {
+		s.isHandlingRead.Store(false)
+		if health := s.agent.table.getHealth(); s.reportedHealth.Swap(health) != health {
 			s.contact.nextProbe = 0
 		}
 	})
@@ -161,8 +160,15 @@ func (s *session) handleStatus(status *protocol.Status) {
 		s.echoedWriteCount = s.probedWriteCount
 	}
 	if status.RequestsProbe {
-		s.isReportRequested.Store(true)
+		s.background.Go(s.reportWrite)
 	}
+}
+
+// reportWrite sends a probe once the switch has what has been received.
+func (s *session) reportWrite() {
+	s.agent.table.flush(false)
+	s.isReportRequested.Store(true)
+	s.update(func(*selector) { s.contact.nextProbe = 0 })
 }
 
 func (s *session) handleFrame(frame protocol.Frame) error {
@@ -241,15 +247,18 @@ func (s *session) handleView(frame protocol.Frame) error {
 	}
 	s.snapshotEntries, s.snapshotSize = s.snapshotEntries+entryCount, s.snapshotSize+frame.GetSize()
 	if frame.Type == protocol.TypeSnapshotEnd {
-		s.recordSweep()
+		a.needsFullSnapshot = false
+		s.isSwept.Store(true)
+		s.update((*selector).recordSweep)
+		s.background.Go(s.recordSweep)
 	}
 	return nil
 }
 
+// recordSweep follows the snapshot's end marker, and waits for its write.
 func (s *session) recordSweep() {
 	a, master := s.agent, s.controller.Name
-	s.isSwept.Store(true)
-	s.update((*selector).recordSweep)
+	a.table.flush(true)
 	a.updateStatus(func(status *Status) {
 		s.countSnapshot(status)
 		status.Master, status.LastSweep = master, time.Now()
@@ -258,7 +267,7 @@ func (s *session) recordSweep() {
 			status.Moves++
 		}
 	})
-	a.lastMaster, a.needsFullSnapshot = master, false
+	a.lastMaster = master
 	a.config.Logger.Info("verified a snapshot", "controller", master, "epoch", a.expectedEpoch,
 		"entries", s.snapshotEntries, "bytes", s.snapshotSize, "duration", time.Since(s.helloTime))
 }

@@ -1,13 +1,12 @@
 package agent
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -16,17 +15,19 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
-// repairInterval is the time between two attempts to write to a failing switch.
-const repairInterval = 500 * time.Millisecond
-
-var batchPool = sync.Pool{New: func() any { return new(vswitch.Batch) }}
-
-// table makes every write to the switch. It keeps the switch equal to the compiled input.
+// table keeps the switch equal to the compiled input.
 type table struct {
-	mutex sync.Mutex
-	input *reconcile.Input
-	// synchronized means that the switch holds exactly the compiled input, so a change needs only its difference.
-	synchronized bool
+	// writeLock has the capacity 1. It is held during a write to the switch, and precedes mutex.
+	writeLock chan struct{}
+	mutex     sync.Mutex
+	input     *reconcile.Input
+	// pending has the changes of input that no write has taken, unless needsSynchronize is set. It may be nil.
+	pending *write
+	// needsSynchronize means that the switch's content is unknown. It is cleared only under mutex.
+	needsSynchronize atomic.Bool
+	// hostRecords has the records of input that affect the requirements.
+	hostRecords        map[entry.Record]struct{}
+	hasNewRequirements bool
 	// preview follows the master instead of input while the table is held.
 	preview  *reconcile.Input
 	target   vswitch.Switch
@@ -38,15 +39,19 @@ type table struct {
 	rolledBack bool
 	// lastAdoption lets a query whose reply was lost be repeated through the next master.
 	lastAdoption adoption
-	// failureSignal wakes repairContinuously.
-	failureSignal chan struct{}
-	logger        *slog.Logger
+	// changeSignal wakes writeContinuously.
+	changeSignal chan struct{}
+	logger       *slog.Logger
 
 	holdReason, switchError atomic.Pointer[string]
 }
 
 func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logger) (*table, error) {
-	t := &table{input: &reconcile.Input{}, target: target, pipeline: pipeline.New(), failureSignal: make(chan struct{}, 1), logger: logger}
+	t := &table{
+		input: &reconcile.Input{}, target: target, pipeline: pipeline.New(), logger: logger,
+		writeLock: make(chan struct{}, 1), changeSignal: make(chan struct{}, 1),
+	}
+	t.needsSynchronize.Store(true)
 	t.host, _ = target.(vswitch.Host)
 	if runtimeDirectory == "" {
 		return t, nil
@@ -105,6 +110,9 @@ func (t *table) detach() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.getFollower().Detach()
+	if t.retained != nil {
+		t.retained.discardFrames()
+	}
 }
 
 // getVersion returns the version that a snapshot's history must extend.
@@ -184,27 +192,23 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 	if t.preview != nil {
 		return t.preview.Receive(frame, func(*reconcile.Change) {})
 	}
+	if t.retained != nil && t.input.IsStreaming() {
+		t.retained.addFrame(frame)
+	}
 	return t.input.Receive(frame, t.commit)
 }
 
-// commit writes a verified change of the input as one batch.
+// commit passes a verified change of the input to the writer.
 func (t *table) commit(change *reconcile.Change) {
 	t.retain(change)
-	t.updateRequirements(change)
-	if !t.synchronized {
-		// After a failure, repairContinuously paces the attempts.
-		if change.IsSnapshot || t.switchError.Load() == nil {
-			_, _ = t.synchronize(vswitch.Fenced)
+	if !t.needsSynchronize.Load() {
+		if t.pending == nil {
+			t.pending = writePool.Get().(*write)
 		}
-		return
+		t.pending.backlog.Add(change)
+		t.trackRequirements(change.Removed, change.Added)
 	}
-	batch := batchPool.Get().(*vswitch.Batch)
-	defer batchPool.Put(batch)
-	*batch = vswitch.Batch{Fence: t.input.GetFence(), Puts: batch.Puts[:0], Deletes: batch.Deletes[:0]}
-	t.pipeline.Diff(change.Removed, change.Added, batch)
-	if err := t.target.Apply(batch); err != nil {
-		t.recordResult(err)
-	}
+	wait.Signal(t.changeSignal)
 }
 
 // retain saves the input before the switch is written, so that the saved input
@@ -215,53 +219,5 @@ func (t *table) retain(change *reconcile.Change) {
 	}
 	if err := t.retained.save(t.input, change); err != nil {
 		t.logger.Error("cannot retain the input; a restart will need a controller", "error", err)
-	}
-}
-
-// synchronize reads the table back and writes its difference from the input. The caller holds mutex.
-func (t *table) synchronize(mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
-	t.updateRequirements(nil)
-	t.pipeline.SetBindings(t.target.GetBindings())
-	difference, err := t.target.Synchronize(t.input.GetFence(), t.pipeline.Compile(t.input.All()), mode)
-	t.recordResult(err)
-	return difference, err
-}
-
-func (t *table) recordResult(err error) {
-	if t.synchronized = err == nil; t.synchronized {
-		t.switchError.Store(nil)
-		return
-	}
-	message := err.Error()
-	if previous := t.switchError.Swap(&message); previous == nil || *previous != message {
-		t.logger.Error("cannot write to the switch", "error", err)
-	}
-	wait.Signal(t.failureSignal)
-}
-
-// repair makes the table equal to the input, with or without a controller. Without input it does nothing.
-func (t *table) repair() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !t.input.GetFence().IsPinned() {
-		return
-	}
-	if difference, err := t.synchronize(vswitch.Fenced); err == nil && difference != (vswitch.Difference{}) {
-		t.logger.Info("repaired the table", "adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
-	}
-}
-
-func (t *table) repairContinuously(ctx context.Context) {
-	for {
-		select {
-		case <-t.target.Invalidated():
-			t.repair()
-		case <-t.failureSignal:
-			if wait.SleepUntilSignal(ctx, repairInterval, t.target.Invalidated()) {
-				t.repair()
-			}
-		case <-ctx.Done():
-			return
-		}
 	}
 }

@@ -163,11 +163,15 @@ func (t *Table[K, V]) resize(slotCount int) {
 	if len(previous) == 0 {
 		t.seed = rand.Uint64()
 	}
-	if len(previous) == 0 && slotCount <= cap(previous) {
-		t.slots = previous[:slotCount]
-		return
+	// A small table that is cleared and refilled grows within the memory that it had before.
+	var saved [32]slot[K, V]
+	if len(previous) <= len(saved) && slotCount <= cap(previous) {
+		previous = append(saved[:0], previous...)
+		clear(t.slots)
+		t.slots = t.slots[:slotCount]
+	} else {
+		t.slots = make([]slot[K, V], slotCount)
 	}
-	t.slots = make([]slot[K, V], slotCount)
 	var empty K
 	for _, moved := range previous {
 		if moved.key != empty {

@@ -1,0 +1,190 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/reconcile"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
+)
+
+// frameSource plays a master whose view has one network.
+type frameSource struct {
+	records map[uint64]entry.Record
+	version uint64
+}
+
+var testPartition = entry.NewPartitionID(entry.PartitionNetwork, 1)
+
+func (f *frameSource) encodeChange() (frames []byte, summary entry.Summary) {
+	f.version++
+	var encoder entry.Encoder
+	for index := range uint64(3) {
+		put := entry.MACLocation{MAC: entry.MAC(2<<40 + (f.version+index)%8), TunnelIP: entry.IP(f.version)}.Encode()
+		encoder.Put(testPartition, []entry.Entry{put})
+		f.records[put.Key] = entry.Record{Partition: testPartition, Entry: put}
+	}
+	for _, record := range f.records {
+		summary.Add(entry.NewSeed("cluster").Summarize(record))
+	}
+	return appendAllBlocks(nil, encoder.Finish()), summary
+}
+
+// encodeSnapshot returns a patch in a new epoch.
+func (f *frameSource) encodeSnapshot() []byte {
+	blocks, summary := f.encodeChange()
+	begin := &protocol.SnapshotBegin{Cluster: "cluster", Hypervisor: "hv-0", Epoch: f.version}
+	return protocol.AppendSnapshotEnd(append(protocol.AppendMessage(nil, begin), blocks...), begin, f.version, 0, summary)
+}
+
+func (f *frameSource) encodeDelta() []byte {
+	blocks, summary := f.encodeChange()
+	return protocol.AppendDelta(blocks, f.version-1, f.version, 0, summary)
+}
+
+func (f *frameSource) listRecords() []entry.Record { return slices.Collect(maps.Values(f.records)) }
+
+func receiveFrames(target *table, frames []byte) error {
+	reader := protocol.NewReader(bytes.NewReader(frames), protocol.MaxControllerFrameSize)
+	for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
+		if _, err := target.receive(frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func openTestTable(t *testing.T, directory string) *table {
+	opened, err := newTable(memory.New(), directory, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(opened.close)
+	return opened
+}
+
+func TestEveryPrefixOfTheRetainedFileLoadsAVersionThatWasVerified(t *testing.T) {
+	source, directory := &frameSource{records: map[uint64]entry.Record{}}, t.TempDir()
+	saving, path := openTestTable(t, directory), filepath.Join(directory, retainedFileName)
+	recordsByVersion, versionsBySize := map[uint64][]entry.Record{}, map[int]uint64{}
+	for step := range 12 {
+		encode := source.encodeDelta
+		if step%4 == 0 {
+			saving.detach()
+			encode = source.encodeSnapshot
+		}
+		require.NoError(t, receiveFrames(saving, encode()))
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		recordsByVersion[source.version], versionsBySize[int(info.Size())] = source.listRecords(), source.version
+
+		// The session ends with a delta that is cut short, or that fails its digest.
+		other := &frameSource{records: map[uint64]entry.Record{}, version: source.version}
+		switch step {
+		case 3:
+			blocks, _ := other.encodeChange()
+			require.NoError(t, receiveFrames(saving, blocks))
+		case 7:
+			require.ErrorIs(t, receiveFrames(saving, other.encodeDelta()), reconcile.ErrIncomplete)
+		}
+	}
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var savedVersion uint64
+	for size := range len(content) + 1 {
+		require.NoError(t, os.WriteFile(path, content[:size], 0o600))
+		loaded, err := saving.retained.load()
+		require.NoError(t, err, "size %d", size)
+		savedVersion = max(savedVersion, versionsBySize[size])
+		require.GreaterOrEqual(t, loaded.GetFence().Version, savedVersion, "size %d", size)
+		require.ElementsMatch(t, recordsByVersion[loaded.GetFence().Version], slices.Collect(loaded.All()), "size %d", size)
+	}
+
+	// A restarted agent appends nothing to a torn tail.
+	require.NoError(t, os.WriteFile(path, append(content, byte(protocol.TypeBlocks), 0, 0), 0o600))
+	restarted := openTestTable(t, directory)
+	require.NoError(t, receiveFrames(restarted, slices.Concat(source.encodeSnapshot(), source.encodeDelta())))
+	require.ElementsMatch(t, source.listRecords(), slices.Collect(openTestTable(t, directory).input.All()))
+}
+
+func TestRetainedFileOfEachReleaseLoadsAndIsContinued(t *testing.T) {
+	for _, release := range []string{"263e271", "abd0186"} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("../testbed/upgradetest/testdata", release, "agent"))))
+		upgraded := openTestTable(t, directory)
+		fence, summary := upgraded.input.GetFence(), upgraded.input.GetSummary()
+		require.NotZero(t, summary.Count, release)
+		frames := appendSnapshot(nil, upgraded.input, encodeUnchanged(upgraded.input))
+		require.NoError(t, receiveFrames(upgraded, protocol.AppendDelta(frames, fence.Version, fence.Version+1, fence.History, summary)), release)
+		restarted := openTestTable(t, directory)
+		require.Equal(t, summary, restarted.input.GetSummary(), release)
+		require.Equal(t, fence.Version+1, restarted.input.GetFence().Version, release)
+	}
+}
+
+// The path reaches from the read of a delta and a heartbeat, through the selector and the retained file, to the switch.
+func TestDeltaPathAllocatesNothing(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector makes sync.Pool drop items")
+	}
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleAgent, Name: "hv-0"})
+	require.NoError(t, err)
+	a, err := New(Config{
+		Hypervisor: "hv-0", Credentials: credentials, Controllers: []Controller{{Address: "127.0.0.1:1"}},
+		Switch: memory.New(), RuntimeDirectory: t.TempDir(), StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	defer a.table.close()
+	var received bytes.Buffer
+	l := &link{agent: a, contact: &contact{candidate: a.selector.candidates[0]}, reader: protocol.NewReader(&received, protocol.MaxControllerFrameSize)}
+	a.lifetime, a.startTime, a.timer, a.session = context.Background(), time.Now(), time.NewTimer(time.Hour), newSession(l, false)
+	l.session.Store(a.session)
+	close(a.session.started)
+	a.session.isStarting = false
+	a.selector.transport = idleTransport{}
+	a.selector.advanceClock(0)
+	a.selector.startSession(l.contact)
+
+	source := &frameSource{records: map[uint64]entry.Record{}}
+	received.Write(source.encodeSnapshot())
+	require.NoError(t, l.readFrames())
+	a.session.background.Wait()
+	const runCount = 500
+	var reads [][]byte
+	for range 2 * (runCount + 1) {
+		reads = append(reads, protocol.AppendMessage(source.encodeDelta(), &protocol.Status{Nonce: 1, DetectsFailures: true}))
+	}
+	require.Zero(t, testing.AllocsPerRun(runCount, func() {
+		// Two deltas make the writer sum them.
+		for _, frames := range reads[:2] {
+			received.Write(frames)
+			if err := l.readFrames(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		reads = reads[2:]
+		a.table.flush(false)
+	}))
+	require.Equal(t, source.version, a.GetStatus().Switch.Fence.Version)
+	require.Equal(t, source.version, openTestTable(t, a.config.RuntimeDirectory).input.GetFence().Version)
+}
+
+type idleTransport struct{}
+
+func (idleTransport) dial(*contact)                                {}
+func (idleTransport) sendProbe(*contact, *protocol.Probe)          {}
+func (idleTransport) startSession(*contact, *protocol.Probe, bool) {}
+func (idleTransport) closeContact(*contact, error)                 {}

@@ -1,0 +1,124 @@
+package agent
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/reconcile"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// This file makes every write to the switch. It does so without table.mutex, so the reader never
+// waits for the switch, and each batch is the net difference of all that has arrived meanwhile.
+
+// repairInterval is the time between two attempts to write to a failing switch.
+const repairInterval = 500 * time.Millisecond
+
+// write is what the switch lacks of the input. An agent needs one for microseconds at a time, so they are pooled.
+type write struct {
+	backlog reconcile.Backlog
+	batch   vswitch.Batch
+	// desired is the whole table if that must be read back, and otherwise nil.
+	desired      []flow.Flow
+	requirements *vswitch.Requirements
+}
+
+var writePool = sync.Pool{New: func() any { return new(write) }}
+
+// takeWrite returns nil if the switch equals the input. The caller holds writeLock and mutex.
+func (t *table) takeWrite() *write {
+	next, fence := t.pending, t.input.GetFence()
+	t.pending = nil
+	if fence.IsPinned() && t.needsSynchronize.Swap(false) {
+		t.pipeline.SetBindings(t.target.GetBindings())
+		next = &write{desired: t.pipeline.Compile(t.input.All())}
+		t.resetRequirements()
+	}
+	if next != nil {
+		next.batch = vswitch.Batch{Fence: fence, Puts: next.batch.Puts[:0], Deletes: next.batch.Deletes[:0]}
+		next.requirements = t.takeRequirements()
+	}
+	return next
+}
+
+// performWrite requires writeLock. It returns the difference only if it has read the table back.
+func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (difference vswitch.Difference, err error) {
+	if next == nil {
+		return difference, nil
+	}
+	// The Probe that reports this version must also report the problems that it causes.
+	if next.requirements != nil {
+		t.host.SetRequirements(*next.requirements)
+	}
+	if next.desired != nil {
+		difference, err = t.target.Synchronize(next.batch.Fence, next.desired, mode)
+	} else {
+		removed, added := next.backlog.GetDifference()
+		t.pipeline.Diff(removed, added, &next.batch)
+		err = t.target.Apply(&next.batch)
+		next.backlog.Reset()
+		writePool.Put(next)
+	}
+	t.recordResult(err)
+	return difference, err
+}
+
+func (t *table) recordResult(err error) {
+	if err == nil {
+		t.switchError.Store(nil)
+		return
+	}
+	t.needsSynchronize.Store(true)
+	message := err.Error()
+	if previous := t.switchError.Swap(&message); previous == nil || *previous != message {
+		t.logger.Error("cannot write to the switch", "error", err)
+	}
+	wait.Signal(t.changeSignal)
+}
+
+// flush returns when the switch has all that the input had at the call, or has
+// failed. It leaves a switch that had failed before alone, unless isRetry.
+func (t *table) flush(isRetry bool) (difference vswitch.Difference) {
+	t.writeLock <- struct{}{}
+	defer func() { <-t.writeLock }()
+	if isRetry || t.switchError.Load() == nil {
+		t.mutex.Lock()
+		next := t.takeWrite()
+		t.mutex.Unlock()
+		difference, _ = t.performWrite(next, vswitch.Fenced) // switchError reports a failure.
+	}
+	return difference
+}
+
+// repair makes the table equal to the input, with or without a controller. Without input it does nothing.
+func (t *table) repair() {
+	t.needsSynchronize.Store(true)
+	if difference := t.flush(true); difference != (vswitch.Difference{}) && t.switchError.Load() == nil {
+		t.logger.Info("repaired the table", "adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
+	}
+}
+
+func (t *table) writeContinuously(ctx context.Context) {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-t.changeSignal:
+			t.flush(false)
+		case <-t.target.Invalidated():
+			t.repair()
+		case <-retry:
+			retry = nil
+			t.repair()
+		case <-ctx.Done():
+			return
+		}
+		if t.switchError.Load() == nil {
+			retry = nil
+		} else if retry == nil {
+			retry = time.After(repairInterval)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/agent"
+)
+
+// blackHoleConn receives nothing more once a segment above 1,400 bytes is due while isActive is set.
+type blackHoleConn struct {
+	net.Conn
+	isActive *atomic.Bool
+}
+
+func (c blackHoleConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 1400 && c.isActive.Load() {
+		for err == nil {
+			_, err = c.Conn.Read(buffer)
+		}
+		return 0, err
+	}
+	return count, err
+}
+
+func TestAgentFindsTheOnlyControllersWithoutABlackHole(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 9, func(w *world) {
+		w.createNetwork()
+		w.startDetector()
+		h := w.addHypervisor("hv-0")
+		blackHoles := map[string]*atomic.Bool{}
+		for _, c := range w.controllers {
+			blackHoles[c.name] = &atomic.Bool{}
+		}
+		h.config.Dial = func(ctx context.Context, target agent.Controller) (net.Conn, error) {
+			conn, err := h.dial(ctx, target)
+			addressed, _ := conn.(addressedConn)
+			addressed.Conn = blackHoleConn{addressed.Conn, blackHoles[target.Address]}
+			return addressed, err
+		}
+		h.startAgent()
+		w.waitForDelivery(time.Second)
+		time.Sleep(5 * time.Second)
+		for _, c := range w.rankControllers(h)[:6] {
+			blackHoles[c.name].Store(true)
+		}
+		// The agent returns to its preferred controllers, which pass small packets.
+		for round := range 4 {
+			w.apply(putPorts(portCount+1500*round, 1500, "hv-2")...)
+			w.waitForDelivery(deliveryBound)
+			time.Sleep(7 * time.Second)
+		}
+	})
+}
+
+func TestStartingAgentPassesControllersThatArePoweredOff(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 9, func(w *world) {
+		w.createNetwork()
+		h := w.addHypervisor("hv-0")
+		for _, c := range w.rankControllers(h)[:6] {
+			h.cutRoute(c)
+		}
+		h.startAgent()
+		w.waitForDelivery(time.Second)
+	})
+}
+
+func TestAgentBoundsItsDialsDuringAPartitionAndReturnsPromptly(t *testing.T) {
+	for offset := range 8 {
+		duration := 20*time.Second + time.Duration(offset)*730*time.Millisecond
+		t.Run(fmt.Sprint(duration), func(t *testing.T) {
+			var dialCount, openCount atomic.Int32
+			runMonitoredScenario(t, func(config *agent.Config) {
+				dial := config.Dial
+				config.Dial = func(ctx context.Context, target agent.Controller) (net.Conn, error) {
+					dialCount.Add(1)
+					openCount.Add(1)
+					defer openCount.Add(-1)
+					return dial(ctx, target)
+				}
+			}, func(w *world, h *hypervisor) {
+				for _, c := range w.controllers {
+					h.cutRoute(c)
+				}
+				for start := time.Now(); time.Since(start) < duration; time.Sleep(10 * time.Millisecond) {
+					require.LessOrEqual(w.t, openCount.Load(), int32(3))
+				}
+				require.Less(w.t, float64(dialCount.Load()), 4*duration.Seconds())
+				for _, r := range h.routes {
+					r.up.open()
+					r.down.open()
+				}
+				h.expectWrites(noWrites, func() { w.waitForDelivery(100 * time.Millisecond) })
+			})
+		})
+	}
+}
