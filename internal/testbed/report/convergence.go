@@ -10,10 +10,11 @@ import (
 // convergenceLag is how far behind the intent a converged switch may be.
 const convergenceLag = time.Second
 
-// measureConvergence returns the time from end, the end of a fault, until every
+// measureConvergence returns the time from the end of ended until every
 // switch is within convergenceLag of the intent and stays there until the next fault.
 // A switch is behind from a change's scheduled time, so a stalled cluster has not converged.
-func (t *Timeline) measureConvergence(end time.Time) time.Duration {
+func (t *Timeline) measureConvergence(ended fault.Event) time.Duration {
+	end := ended.End
 	nextStart := t.Load.End.Add(convergenceLag)
 	if next := slices.IndexFunc(t.Events, func(event fault.Event) bool { return event.Start.After(end) }); next >= 0 {
 		nextStart = t.Events[next].Start
@@ -26,16 +27,16 @@ func (t *Timeline) measureConvergence(end time.Time) time.Duration {
 	}
 	// A switch that no change affects is behind until it has its first table.
 	for _, snapshot := range t.Snapshots {
-		if snapshot.isFirst() {
+		if ended.Action == fault.ColdStart && snapshot.isFirst() {
 			convergence = max(convergence, snapshot.SweptAt.Sub(end))
 		}
 	}
 	return convergence
 }
 
-// describeConvergence sets the figures of the time after end, the end of described.
-func (t *Timeline) describeConvergence(described *Fault, end time.Time) {
-	convergence := t.measureConvergence(end)
+// describeConvergence sets the figures of the time after last, the event of described that ended last.
+func (t *Timeline) describeConvergence(described *Fault, last fault.Event) {
+	end, convergence := last.End, t.measureConvergence(last)
 	window := fault.Interval{Start: end, End: end.Add(max(convergence, convergenceLag))}
 	var acknowledgements []time.Duration
 	for _, change := range t.Changes {

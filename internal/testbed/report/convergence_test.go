@@ -39,6 +39,7 @@ func TestConvergence(t *testing.T) {
 	nextFault.Changes[4_000].Latency = 1500 * time.Millisecond
 	nextFault.Events = append(nextFault.Events, fault.Event{Action: fault.Kill, Controller: "a", Start: toTime(40_001), End: toTime(46_000)})
 	lateFirstTable := newPartitionTimeline(32_000)
+	lateFirstTable.Events[0].Action = fault.ColdStart
 	lateFirstTable.Snapshots = append(lateFirstTable.Snapshots, Snapshot{Hypervisor: "hv-1", SweptAt: toTime(34_000), Master: "a"})
 
 	for name, test := range map[string]struct {

@@ -120,7 +120,7 @@ func getFaultWindow(event fault.Event) fault.Interval {
 }
 
 func (t *Timeline) getRecoveryWindow(event fault.Event) fault.Interval {
-	return fault.Interval{Start: event.End, End: event.End.Add(max(minRecoveryWindow, t.measureRebalancing(event), t.measureConvergence(event.End)))}
+	return fault.Interval{Start: event.End, End: event.End.Add(max(minRecoveryWindow, t.measureRebalancing(event), t.measureConvergence(event)))}
 }
 
 // selectSnapshots returns each agent's first snapshot that satisfies accept,
@@ -174,9 +174,9 @@ func (t *Timeline) selectDepartures(event fault.Event) []Snapshot {
 func (t *Timeline) describeFault(events []fault.Event) (described Fault, recoveryWindows []fault.Interval) {
 	first := events[0]
 	described = Fault{Action: first.Action, AtMs: ToMilliseconds(first.Start.Sub(t.Load.Start))}
-	end := slices.MaxFunc(events, func(a, b fault.Event) int { return a.End.Compare(b.End) }).End
-	described.EndMs = ToMilliseconds(end.Sub(t.Load.Start))
-	t.describeConvergence(&described, end)
+	last := slices.MaxFunc(events, func(a, b fault.Event) int { return a.End.Compare(b.End) })
+	described.EndMs = ToMilliseconds(last.End.Sub(t.Load.Start))
+	t.describeConvergence(&described, last)
 	var snapshotCount, byteCount uint64
 	for _, event := range events {
 		recoveryWindows = append(recoveryWindows, t.getRecoveryWindow(event))

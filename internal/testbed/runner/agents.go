@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/benchfleet"
@@ -20,7 +21,7 @@ func (r *run) listOpenVSwitchHypervisors() []string {
 	return r.hypervisors[:min(r.OpenVSwitchCount, len(r.hypervisors))]
 }
 
-// prepareAgents returns when the cold start is over and the cluster is at rest, unless the scenario starts the agents.
+// prepareAgents returns when the cold start is over and the cluster is at rest. It holds back the scenario's late agents.
 func (r *run) prepareAgents(ctx context.Context) (err error) {
 	settings := benchfleet.Settings{Hypervisors: r.hypervisors, OpenVSwitch: r.listOpenVSwitchHypervisors(), Tuning: r.AgentTuning, Baseline: r.Baseline}
 	if r.Scenario.PartitionsAllAgents && r.Local.Underlay == nil {
@@ -31,35 +32,46 @@ func (r *run) prepareAgents(ctx context.Context) (err error) {
 	if err := r.fleets.Configure(ctx, settings); err != nil {
 		return err
 	}
-	if r.clockOffsets, err = r.measureClockOffsets(ctx); err != nil || r.Scenario.StartsAgents {
+	if r.clockOffsets, err = r.measureClockOffsets(ctx); err != nil {
 		return err
 	}
-	if err := r.startAgents(ctx); err != nil {
+	var late []string
+	if r.Scenario.SelectLate != nil {
+		late = r.Scenario.SelectLate(r.hypervisors)
+		if r.startLateAgents, err = r.fleets.InjectFault(ctx, fault.RestartAgent, late, nil); err != nil {
+			return err
+		}
+	}
+	early := slices.DeleteFunc(slices.Clone(r.hypervisors), func(hypervisor string) bool { return slices.Contains(late, hypervisor) })
+	r.Logger.Info("starting the agents", "agents", len(early))
+	r.agentsStart = time.Now()
+	if err := r.fleets.StartAgents(ctx); err != nil {
 		return err
 	}
-	if err := r.waitForSwitches(ctx, setupTimeout, 1); err != nil {
+	err = waitUntil(ctx, setupTimeout, "the cold start", func(ctx context.Context) error {
+		progress, err := r.fleets.GetProgress(ctx)
+		if err == nil && progress.MasterlessCount > len(late) {
+			return fmt.Errorf("%d agents have no master", progress.MasterlessCount-len(late))
+		}
+		return err
+	})
+	if err != nil {
 		// The load still runs, so that the report shows the state of the cluster.
-		r.report.AddViolation(checker.Violation{Kind: kindScenarioFailed, Message: "cold start: " + err.Error()})
+		r.report.AddViolation(checker.Violation{Kind: kindScenarioFailed, Message: err.Error()})
 		return context.Cause(ctx)
 	}
-	if err := r.waitForBalance(ctx); err != nil {
+	if err := r.waitForBalance(ctx, early); err != nil {
 		return err
 	}
 	// The agents open their standby connections within this time.
 	return wait.Sleep(ctx, 1500*time.Millisecond)
 }
 
-func (r *run) startAgents(ctx context.Context) error {
-	r.Logger.Info("starting the agents", "agents", len(r.hypervisors))
-	r.agentsStart = time.Now()
-	return r.fleets.StartAgents(ctx)
-}
-
 // InjectFault implements fault.Agents.
 func (r *run) InjectFault(ctx context.Context, action fault.Action, hypervisors, reachable []string) (undo func() error, err error) {
 	switch {
 	case action == fault.ColdStart:
-		return func() error { return r.startAgents(ctx) }, nil
+		return func() error { r.lateAgentsStart = time.Now(); return r.startLateAgents() }, nil
 	case action == fault.PartitionAgents && len(hypervisors) == len(r.hypervisors) && r.hosts != nil:
 		return underlay.PartitionAgents(r.hosts)
 	}

@@ -105,7 +105,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 		r.addWarning(fmt.Sprintf("the driver itself did not run for %v: the machine is overloaded, and the latencies include that", longestStall.Round(time.Millisecond)))
 	}
 	// Overload looks like a fault to the polls, and must not excuse the recovery from an injected one.
-	if r.cluster == nil && !r.Scenario.PartitionsAllAgents && !r.Scenario.StartsAgents {
+	if r.cluster == nil && !r.Scenario.PartitionsAllAgents && r.Scenario.SelectLate == nil {
 		if err := r.addExternalEvents(); err != nil {
 			return err
 		}
@@ -145,7 +145,8 @@ func (r *run) runScenario(ctx context.Context) {
 	environment := &scenario.Environment{
 		Topology: r.topology, Cluster: r.cluster, Fleets: r.fleetProcesses,
 		Injector: fault.NewInjector(r.cluster, r.monitor, r, r.Seed, r.Logger), Agents: r.fleets,
-		Hypervisors: r.hypervisors, Placement: r.buildPlacement(), WaitForBalance: r.waitForBalance, WaitForConvergence: r.waitForConvergence,
+		Hypervisors: r.hypervisors, Placement: r.buildPlacement(r.hypervisors),
+		WaitForBalance: func(ctx context.Context) error { return r.waitForBalance(ctx, r.hypervisors) }, WaitForConvergence: r.waitForConvergence,
 		Random: rand.New(rand.NewPCG(r.Seed, 1)),
 		Start:  r.loadInterval.Start, Duration: r.Duration, FaultCount: r.FaultCount, BeforeFault: r.Hooks.BeforeFault,
 	}
@@ -153,6 +154,9 @@ func (r *run) runScenario(ctx context.Context) {
 		r.report.AddViolation(checker.Violation{Kind: kindScenarioFailed, Message: err.Error()})
 	}
 	r.events, r.stalls = environment.Injector.GetEvents(), environment.Stalls
+	if len(r.events) > 0 && r.events[0].Action == fault.ColdStart {
+		r.events[0].Start = r.loadInterval.Start // Those agents were also absent for the very first change.
+	}
 
 	prepared := r.Scenario.EstimateMaxDuration(r.Duration, r.FaultCount)
 	if elapsed := time.Since(r.loadInterval.Start); r.Replay == nil && !r.Scenario.Idle && elapsed > prepared+time.Second {

@@ -214,7 +214,11 @@ func (r *run) measureSnapshots() (snapshots []report.Snapshot) {
 	for _, snapshot := range r.snapshots {
 		sweptAt := r.fromRecordTime(snapshot.SweptAt)
 		if snapshot.PreviousMaster == "" {
-			r.report.ColdStartMs = max(r.report.ColdStartMs, report.ToMilliseconds(sweptAt.Sub(r.agentsStart)))
+			start := r.agentsStart
+			if r.lateAgentsStart.After(start) && sweptAt.After(r.lateAgentsStart) {
+				start = r.lateAgentsStart
+			}
+			r.report.ColdStartMs = max(r.report.ColdStartMs, report.ToMilliseconds(sweptAt.Sub(start)))
 		}
 		preference := r.preferences[snapshot.Hypervisor]
 		snapshots = append(snapshots, report.Snapshot{

@@ -116,7 +116,7 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("scenario %s needs at least %d voting controllers, not %d", o.Scenario.Name, o.Scenario.MinVoterCount, voterCount)
 	case o.Topology != nil && !o.Scenario.Remote:
 		return fmt.Errorf("scenario %s injects faults into controllers, which a run with a topology cannot do; use scenario external", o.Scenario.Name)
-	case o.Scenario.StartsAgents && o.FaultCount > 1:
+	case o.Scenario.SelectLate != nil && !o.Scenario.IsRepeatable() && o.FaultCount > 1:
 		return fmt.Errorf("scenario %s cannot be repeated %d times, because the switches are empty only once", o.Scenario.Name, o.FaultCount)
 	case o.Scenario.NeedsUnderlay && o.Local.Underlay == nil:
 		return fmt.Errorf("scenario %s needs an underlay", o.Scenario.Name)

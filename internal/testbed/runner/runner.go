@@ -46,14 +46,16 @@ type run struct {
 	origin       time.Time
 	originRecord history.Time
 	clockOffsets []benchfleet.ClockOffset
-	agentsStart  time.Time
-	loadInterval fault.Interval
-	events       []fault.Event
-	stalls       []fault.Event
-	evidence     history.Run
-	setupCount   int // The number of setup calls that precede the changes in evidence.Calls.
-	snapshots    []benchfleet.Snapshot
-	report       report.Report
+	// The agents of Scenario.SelectLate start at lateAgentsStart, by startLateAgents.
+	agentsStart, lateAgentsStart time.Time
+	startLateAgents              func() error
+	loadInterval                 fault.Interval
+	events                       []fault.Event
+	stalls                       []fault.Event
+	evidence                     history.Run
+	setupCount                   int // The number of setup calls that precede the changes in evidence.Calls.
+	snapshots                    []benchfleet.Snapshot
+	report                       report.Report
 }
 
 // Run carries out one run. An error means that the run could not be

@@ -73,20 +73,20 @@ func (r *run) assignWeights(ctx context.Context) error {
 	return nil
 }
 
-// buildPlacement returns the hypervisors whose first choice each controller is.
-func (r *run) buildPlacement() map[string][]string {
+// buildPlacement returns those of hypervisors whose first choice each controller is.
+func (r *run) buildPlacement(hypervisors []string) map[string][]string {
 	placement := make(map[string][]string)
-	for _, hypervisor := range r.hypervisors {
+	for _, hypervisor := range hypervisors {
 		firstChoice := r.preferences[hypervisor][0]
 		placement[firstChoice] = append(placement[firstChoice], hypervisor)
 	}
 	return placement
 }
 
-// waitForBalance returns when each controller has its share of the agents. No
+// waitForBalance returns when each controller has its share of the agents of hypervisors. No
 // promise depends on that, so a timeout is only a warning.
-func (r *run) waitForBalance(ctx context.Context) error {
-	placement := r.buildPlacement()
+func (r *run) waitForBalance(ctx context.Context, hypervisors []string) error {
+	placement := r.buildPlacement(hypervisors)
 	err := waitUntil(ctx, balanceTimeout, "the agents to return to their first choice", func(context.Context) error {
 		for index, sample := range r.monitor.GetSamples() {
 			name := r.topology.Controllers[index].Name

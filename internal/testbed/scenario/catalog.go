@@ -66,13 +66,13 @@ var All = []Scenario{
 	},
 	{
 		Name: "cold-start", Description: "All agents start with empty switches while the load runs.",
-		StartsAgents: true, Remote: true, runScript: runColdStart, faultDuration: leadIn + ConvergenceTimeout + recoveryAllowance,
+		SelectLate: slices.Clone[[]string], lateStart: leadIn, Remote: true, runScript: waitForColdStart, faultDuration: leadIn + ConvergenceTimeout + recoveryAllowance,
 	},
 	{
 		Name: "chaos", Description: "Every fault action once, in a seeded order, overlapping.",
 		MinVoterCount: 5, NeedsProxies: true, PrefersUnderlay: true, NeedsSyncDelay: true,
 		NeedsOldDisks: true, LosesUnsyncedWrites: true, SelectPartitionable: selectChaosHypervisors,
-		runFault: runChaos, faultDuration: 75 * time.Second,
+		SelectLate: selectChaosHypervisors, lateStart: leadIn + 3*time.Second, runFault: runChaos, faultDuration: 90 * time.Second,
 	},
 	{Name: "soak", Description: "SIGSTOP a random controller or fleet for 150 ms about once a second.", DefaultDuration: time.Minute, runScript: runSoak},
 	{
@@ -260,12 +260,16 @@ func (e *Environment) claimSite(ctx context.Context) ([]*cluster.Controller, err
 	return slices.Concat(voters, nonVoters[:(len(nonVoters)*2+2)/5]), err
 }
 
-func runSitePartition(ctx context.Context, e *Environment) error {
+func (e *Environment) partitionSite(ctx context.Context, duration time.Duration) error {
 	site, err := e.claimSite(ctx)
 	if err != nil {
 		return err
 	}
-	if err := e.Injector.PartitionSite(ctx, site, e.Outage); err != nil {
+	return e.Injector.PartitionSite(ctx, site, duration)
+}
+
+func runSitePartition(ctx context.Context, e *Environment) error {
+	if err := e.partitionSite(ctx, e.Outage); err != nil {
 		return err
 	}
 	return e.WaitForConvergence(ctx)
@@ -289,8 +293,8 @@ func runAgentPartition(ctx context.Context, e *Environment) error {
 	return e.WaitForConvergence(ctx)
 }
 
-func runColdStart(ctx context.Context, e *Environment) error {
-	if err := e.Injector.InjectAgents(ctx, fault.ColdStart, e.Hypervisors, nil, leadIn); err != nil {
+func waitForColdStart(ctx context.Context, e *Environment) error {
+	if err := e.sleepUntilOffset(ctx, leadIn); err != nil {
 		return err
 	}
 	if err := e.WaitForConvergence(ctx); err != nil {

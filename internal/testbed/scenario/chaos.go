@@ -12,12 +12,15 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
+// partitionAllAgents stands for fault.PartitionAgents on every hypervisor.
+const partitionAllAgents fault.Action = "partition_all_agents"
+
 // selectChaosHypervisors returns the fifth of the hypervisors whose agents chaos faults.
 func selectChaosHypervisors(hypervisors []string) []string {
 	return hypervisors[:(len(hypervisors)+4)/5]
 }
 
-// runChaos runs four sequences of faults concurrently, so up to three
+// runChaos runs four sequences of faults concurrently, so up to four
 // controllers are faulty at once and the majority is sometimes lost. The disk
 // faults share one sequence: each waits for the recovery from the last, since
 // losing several disks at once can by design require an operator.
@@ -25,15 +28,17 @@ func runChaos(ctx context.Context, e *Environment) error {
 	transient := []fault.Action{
 		fault.Kill, fault.Kill, fault.Pause, fault.Stop, fault.Isolate, fault.Lag, fault.BlockInbound, fault.BlockOutbound, fault.SlowDisk, fault.Starve,
 	}
+	agentActions := []fault.Action{fault.RestartAgent, fault.RestartAgent, fault.PartitionAgents, fault.PartitionAgents}
 	if e.Cluster.Controllers[0].Host != nil {
-		transient = append(transient, fault.LinkActions...)
+		transient = append(append(transient, fault.LinkActions...), fault.PartitionSite)
+		agentActions = append(agentActions, partitionAllAgents)
 	}
 	shuffleActions(e.Random, transient...)
 	sequences := [][]fault.Action{
 		transient[:len(transient)/2],
 		transient[len(transient)/2:],
 		shuffleActions(e.Random, fault.Reboot, fault.WipeDisk, fault.CorruptDisk, fault.RestoreOldDisk),
-		shuffleActions(e.Random, fault.RestartAgent, fault.RestartAgent, fault.PartitionAgents, fault.PartitionAgents),
+		shuffleActions(e.Random, agentActions...),
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, actions := range sequences {
@@ -61,7 +66,12 @@ func (e *Environment) injectRandomly(ctx context.Context, action fault.Action, r
 		return err
 	}
 	duration := drawDuration(random, 100*time.Millisecond, 5*time.Second)
-	if action.TargetsAgents() {
+	switch {
+	case action == partitionAllAgents:
+		return e.Injector.InjectAgents(ctx, fault.PartitionAgents, e.Hypervisors, nil, duration)
+	case action == fault.PartitionSite:
+		return e.partitionSite(ctx, duration)
+	case action.TargetsAgents():
 		candidates := selectChaosHypervisors(e.Hypervisors)
 		a, b := random.IntN(len(candidates)), random.IntN(len(candidates))
 		return e.Injector.InjectAgents(ctx, action, slices.Clone(candidates[min(a, b):max(a, b)+1]), nil, duration)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
 	"github.com/nalora-cloud/holdfast/internal/testbed/process"
@@ -36,8 +38,9 @@ type Scenario struct {
 	MinVoterCount int
 	// Outage is the length of the fault, in the scenarios that let the user change it. It is 0 in the others.
 	Outage time.Duration
-	// StartsAgents says that the agents first start during the load.
-	StartsAgents bool
+	// SelectLate, if set, returns the hypervisors whose agents first start lateStart into the load.
+	SelectLate func(hypervisors []string) []string
+	lateStart  time.Duration
 	// PartitionsAllAgents drops real packets if the run has an underlay. Otherwise every agent gets a relay.
 	PartitionsAllAgents bool
 	// Idle runs without load.
@@ -110,6 +113,9 @@ func Find(name string) (Scenario, error) {
 	return Scenario{}, fmt.Errorf("unknown scenario %q: expected one of %s", name, strings.Join(names, ", "))
 }
 
+// IsRepeatable reports whether the scenario has a fault that Environment.FaultCount repeats.
+func (s Scenario) IsRepeatable() bool { return s.runFault != nil }
+
 // EstimateMaxDuration returns how much load to prepare. Run normally returns much earlier.
 func (s Scenario) EstimateMaxDuration(duration time.Duration, faultCount int) time.Duration {
 	if s.runFault == nil {
@@ -125,7 +131,14 @@ func (s Scenario) Run(ctx context.Context, environment *Environment) error {
 	if run == nil {
 		run = s.repeatFault
 	}
-	if err := run(ctx, environment); err != nil {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return run(groupContext, environment) })
+	if s.SelectLate != nil {
+		group.Go(func() error {
+			return environment.Injector.InjectAgents(groupContext, fault.ColdStart, s.SelectLate(environment.Hypervisors), nil, s.lateStart)
+		})
+	}
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	return environment.sleepUntilOffset(ctx, environment.Duration)
