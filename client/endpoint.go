@@ -12,7 +12,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -166,7 +166,7 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 func (e *endpoint) probe(ctx context.Context, owner *pool) *holdfastv1.LocalStatus {
 	// The resolver needs longer than probeTimeout to reach its second name server.
 	if e.getOpenConnection() == nil {
-		if _, err := lossrepair.Resolve(ctx, e.address); err != nil {
+		if _, err := dial.Resolve(ctx, e.address); err != nil {
 			e.disconnect(err)
 			return nil
 		}

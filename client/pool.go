@@ -14,7 +14,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/dial"
 )
 
 const (
@@ -59,7 +59,7 @@ func newPool(seeds []string, tlsConfig *tls.Config, dialer Dialer) *pool {
 	protocols.SetHTTP2(true)
 	p := &pool{
 		transport: &http.Transport{
-			DialContext:        lossrepair.NewHTTPDialer(dialer),
+			DialContext:        dial.NewHTTPDialer(dialer),
 			TLSClientConfig:    tlsConfig.Clone(),
 			Protocols:          &protocols,
 			DisableCompression: true,

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -155,7 +155,7 @@ func New(config Config) (*Agent, error) {
 func (a *Agent) setControllers(controllers []Controller) {
 	for _, controller := range controllers {
 		if a.config.Dial == nil {
-			lossrepair.Prefetch(controller.Address)
+			dial.Prefetch(controller.Address)
 		}
 	}
 	a.selector.setControllers(controllers)

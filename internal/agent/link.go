@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -90,7 +91,7 @@ func (l *link) connect() (err error) {
 	if config.Dial != nil {
 		l.socket, err = config.Dial(l.ctx, l.controller)
 	} else {
-		l.socket, err = lossrepair.Dial(l.ctx, &net.Dialer{KeepAlive: -1}, l.controller.Address)
+		l.socket, err = dial.Connect(l.ctx, &net.Dialer{KeepAlive: -1}, l.controller.Address)
 	}
 	if err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -44,7 +44,7 @@ type Config struct {
 	// FileSystem holds DataDirectory; nil means the operating system's.
 	FileSystem vfs.FS
 	// DialerAdapter is nil on the operating system's network.
-	DialerAdapter lossrepair.DialerAdapter
+	DialerAdapter dial.DialerAdapter
 	// GetWallTime stamps entries; nil means time.Now. No timer depends on it.
 	GetWallTime func() time.Time
 }

@@ -4,7 +4,7 @@ import (
 	"net"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/dial"
 )
 
 // Network opens a controller's sockets. A nil field means the operating
@@ -12,7 +12,7 @@ import (
 type Network struct {
 	Listen          func(network, address string) (net.Listener, error)
 	ListenDatagrams func(listener net.Addr) (datagram.Socket, error)
-	DialerAdapter   lossrepair.DialerAdapter
+	DialerAdapter   dial.DialerAdapter
 }
 
 func (n *Network) setDefaults() {

@@ -15,7 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi/peerapiconnect"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -35,7 +35,7 @@ type peerClients struct {
 	localName   string
 	credentials *pki.Credentials
 	local       peerClient
-	dialer      lossrepair.Dialer
+	dialer      dial.Dialer
 
 	mutex   sync.Mutex
 	remotes map[string]remotePeer
@@ -47,7 +47,7 @@ type remotePeer struct {
 	client    peerClient
 }
 
-func newPeerClients(localName string, credentials *pki.Credentials, local peerClient, adapter lossrepair.DialerAdapter) *peerClients {
+func newPeerClients(localName string, credentials *pki.Credentials, local peerClient, adapter dial.DialerAdapter) *peerClients {
 	dialer := adapter.Adapt(&net.Dialer{Timeout: connectionTimeout})
 	return &peerClients{localName: localName, credentials: credentials, local: local, dialer: dialer, remotes: map[string]remotePeer{}}
 }
@@ -62,7 +62,7 @@ func (p *peerClients) getClient(member consensus.Member) peerClient {
 	remote := p.remotes[member.Name]
 	if remote.address != member.APIAddress {
 		transport := &http.Transport{
-			DialContext:         lossrepair.NewHTTPDialer(p.dialer),
+			DialContext:         dial.NewHTTPDialer(p.dialer),
 			TLSClientConfig:     p.credentials.NewClientConfig(member.Name),
 			TLSHandshakeTimeout: connectionTimeout,
 			ForceAttemptHTTP2:   true,

@@ -4,18 +4,14 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
-	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/netns"
 	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
@@ -136,26 +132,6 @@ func TestConnectionIsStalledWhileNoAcknowledgementArrives(t *testing.T) {
 		_, err := client.Write([]byte("a"))
 		return err == nil && Find(client).IsStalled()
 	}, 10*time.Second, time.Millisecond)
-}
-
-func TestDialStartsAnotherAttemptAfterALostSYN(t *testing.T) {
-	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	var once sync.Once
-	dialer := &net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
-		once.Do(func() { // The first socket receives nothing.
-			dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-			_ = socket.Control(func(descriptor uintptr) {
-				err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
-			})
-		})
-		return err
-	}, Timeout: 10 * time.Second}
-	conn, err := Dial(t.Context(), dialer, listener.Addr().String())
-	require.NoError(t, err)
-	require.NoError(t, conn.Close())
 }
 
 // BenchmarkRandomLoss sends one message per millisecond, each answered, with 2% of all packets

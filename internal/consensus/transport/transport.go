@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
@@ -55,7 +56,7 @@ type Config struct {
 	Handler Handler
 	Logger  *slog.Logger
 	// DialerAdapter is optional.
-	DialerAdapter lossrepair.DialerAdapter
+	DialerAdapter dial.DialerAdapter
 	// GetReport, if set, describes the replica in the answer to a discovery. It may block.
 	GetReport func() *schema.Report
 }
@@ -194,7 +195,7 @@ func (t *Transport) dial(name, address string) (connection, error) {
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3},
 		Control:         func(_, _ string, socket syscall.RawConn) error { return setUnacknowledgedTimeout(socket) },
 	}
-	raw, err := lossrepair.Dial(t.ctx, t.DialerAdapter.Adapt(&dialer), address)
+	raw, err := dial.Connect(t.ctx, t.DialerAdapter.Adapt(&dialer), address)
 	if err != nil {
 		return connection{}, err
 	}

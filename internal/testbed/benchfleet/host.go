@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/testbed/fault"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/link"
@@ -172,7 +172,7 @@ func (h *host) dialController(ctx context.Context, controller agent.Controller) 
 	if !reachable {
 		return nil, errUnreachable
 	}
-	connection, err := lossrepair.Dial(ctx, &net.Dialer{}, controller.Address)
+	connection, err := dial.Connect(ctx, &net.Dialer{}, controller.Address)
 	if err != nil {
 		return nil, err
 	}

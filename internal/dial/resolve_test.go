@@ -1,4 +1,4 @@
-package lossrepair
+package dial
 
 import (
 	"context"
@@ -37,7 +37,7 @@ func waitForLookup() {
 func dialOnce(t *testing.T, address string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	conn, err := Dial(ctx, &net.Dialer{}, address)
+	conn, err := Connect(ctx, &net.Dialer{}, address)
 	if err == nil {
 		conn.Close()
 	}

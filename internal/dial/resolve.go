@@ -1,4 +1,4 @@
-package lossrepair
+package dial
 
 import (
 	"context"

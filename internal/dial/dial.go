@@ -1,4 +1,6 @@
-package lossrepair
+// Package dial opens the TCP connections of agents, controllers and clients. A lost
+// SYN costs it milliseconds, and an outage of DNS nothing for a name that it has resolved.
+package dial
 
 import (
 	"context"
@@ -6,9 +8,11 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 )
 
-// The kernel repeats a lost SYN after 1 s. Dial starts further attempts after 25 and 125 ms, and then every 400 ms.
+// The kernel repeats a lost SYN after 1 s. Connect starts further attempts after 25 and 125 ms, and then every 400 ms.
 const (
 	firstRedialDelay  = 25 * time.Millisecond
 	redialDelayFactor = 4
@@ -34,19 +38,19 @@ func (a DialerAdapter) Adapt(dialer *net.Dialer) Dialer {
 // NewHTTPDialer returns an http.Transport.DialContext for HTTPS, whose connections have repair enabled.
 func NewHTTPDialer(dialer Dialer) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, _, address string) (net.Conn, error) {
-		socket, err := Dial(ctx, dialer, address)
+		socket, err := Connect(ctx, dialer, address)
 		if err != nil {
 			return nil, err
 		}
-		conn := Wrap(socket)
+		conn := lossrepair.Wrap(socket)
 		conn.EnableRepair()
 		return conn, nil
 	}
 }
 
-// Dial connects to a TCP address, with at most two sockets: the first attempt, and the
+// Connect connects to a TCP address, with at most two sockets: the first attempt, and the
 // latest. The attempts rotate through the results of Resolve. The dialer's timeout starts after that.
-func Dial(ctx context.Context, dialer Dialer, address string) (net.Conn, error) {
+func Connect(ctx context.Context, dialer Dialer, address string) (net.Conn, error) {
 	addresses, err := Resolve(ctx, address)
 	if err != nil {
 		return nil, err
