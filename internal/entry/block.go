@@ -207,7 +207,9 @@ type Block struct {
 	Operation Operation
 	Partition PartitionID
 	Count     int
-	payload   []byte
+	// Size is the number of bytes that the block takes in its chunk.
+	Size    int
+	payload []byte
 }
 
 // GetEntry returns an entry of an OperationPut block.
@@ -254,6 +256,7 @@ func DecodeBlocks(chunks []Chunk) iter.Seq[Block] {
 
 // DecodeBlock decodes the first block of chunk and returns the remaining bytes.
 func (d *Decoder) DecodeBlock(chunk Chunk) (Block, Chunk, error) {
+	chunkSize := len(chunk)
 	header, size := binary.Uvarint(chunk)
 	block := Block{Operation: Operation(header & (1<<operationBits - 1)), Partition: PartitionID(header >> operationBits)}
 	if size <= 0 || block.Partition == 0 || block.Operation < OperationKeep || block.Operation >= operationLimit {
@@ -261,13 +264,15 @@ func (d *Decoder) DecodeBlock(chunk Chunk) (Block, Chunk, error) {
 	}
 	chunk = chunk[size:]
 	if block.Operation == OperationKeep {
+		block.Size = size
 		return block, chunk, nil
 	}
 	count, size := binary.Uvarint(chunk)
 	if size <= 0 || count > 1<<26 {
 		return Block{}, nil, fmt.Errorf("%w: count %d in partition %#x", ErrMalformed, count, block.Partition)
 	}
-	chunk, block.Count = chunk[size:], int(count)
+	chunk = chunk[size:]
+	block.Count, block.Size = int(count), chunkSize-len(chunk)
 	if block.Operation == OperationPackedPut || block.Operation == OperationPackedDelete {
 		return d.unpackBlock(block, chunk)
 	}
@@ -275,7 +280,7 @@ func (d *Decoder) DecodeBlock(chunk Chunk) (Block, Chunk, error) {
 	if payloadSize > len(chunk) {
 		return Block{}, nil, fmt.Errorf("%w: %d bytes of %d in partition %#x", ErrMalformed, len(chunk), payloadSize, block.Partition)
 	}
-	block.payload = chunk[:payloadSize]
+	block.payload, block.Size = chunk[:payloadSize], block.Size+payloadSize
 	return block, chunk[payloadSize:], nil
 }
 
@@ -288,6 +293,6 @@ func (d *Decoder) unpackBlock(block Block, payload []byte) (Block, Chunk, error)
 	if reader.isInvalid {
 		return Block{}, nil, fmt.Errorf("%w: invalid runs of %d entries in partition %#x", ErrMalformed, block.Count, block.Partition)
 	}
-	block.payload = d.unpacked[start:]
+	block.payload, block.Size = d.unpacked[start:], block.Size+len(payload)-len(reader.remaining)
 	return block, reader.remaining, nil
 }

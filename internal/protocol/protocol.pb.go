@@ -868,8 +868,10 @@ type Hello struct {
 	FollowsMismatch bool `protobuf:"varint,12,opt,name=follows_mismatch,json=followsMismatch,proto3" json:"follows_mismatch,omitempty"`
 	// Version 2. After the snapshot, the controller's frames may arrive over UDP: see package datagram.
 	AcceptsDatagrams bool `protobuf:"varint,14,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Version 3. Some of the partitions are from an interrupted transfer, and so not from switch_version.
+	IsResumed     bool `protobuf:"varint,30,opt,name=is_resumed,json=isResumed,proto3" json:"is_resumed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -989,6 +991,13 @@ func (x *Hello) GetFollowsMismatch() bool {
 func (x *Hello) GetAcceptsDatagrams() bool {
 	if x != nil {
 		return x.AcceptsDatagrams
+	}
+	return false
+}
+
+func (x *Hello) GetIsResumed() bool {
+	if x != nil {
+		return x.IsResumed
 	}
 	return false
 }
@@ -1743,7 +1752,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\ais_full\x18( \x01(\bR\x06isFull\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x8f\x04\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xae\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -1763,7 +1772,9 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\tR\fbuildVersion\x12%\n" +
 	"\x0eswitch_version\x18\v \x01(\x04R\rswitchVersion\x12)\n" +
 	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\x12+\n" +
-	"\x11accepts_datagrams\x18\x0e \x01(\bR\x10acceptsDatagrams\"\xc4\x02\n" +
+	"\x11accepts_datagrams\x18\x0e \x01(\bR\x10acceptsDatagrams\x12\x1d\n" +
+	"\n" +
+	"is_resumed\x18\x1e \x01(\bR\tisResumed\"\xc4\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

@@ -211,6 +211,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.SwitchVersion = m.SwitchVersion
 	r.FollowsMismatch = m.FollowsMismatch
 	r.AcceptsDatagrams = m.AcceptsDatagrams
+	r.IsResumed = m.IsResumed
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -750,6 +751,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.AcceptsDatagrams != that.AcceptsDatagrams {
+		return false
+	}
+	if this.IsResumed != that.IsResumed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1650,6 +1654,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsResumed {
+		i--
+		if m.IsResumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.AcceptsDatagrams {
 		i--
@@ -2596,6 +2612,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.AcceptsDatagrams {
 		n += 2
+	}
+	if m.IsResumed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4562,6 +4581,26 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsDatagrams = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsResumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsResumed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

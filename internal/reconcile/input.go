@@ -15,7 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
-// Errors of Receive. Each one discards what was staged and leaves the input as it was.
+// Errors of Receive. Each one discards all that is staged and leaves the input as it was.
 var (
 	// ErrIncomplete means that the entry count or the digest differs from the master's.
 	ErrIncomplete = errors.New("view does not match its digest")
@@ -56,7 +56,8 @@ type Input struct {
 	fence      vswitch.Fence
 	generation uint64
 	// next is the fence of the snapshot in progress, without its version.
-	next vswitch.Fence
+	next       vswitch.Fence
+	wastedSize uint64
 }
 
 // Change is the net effect of a verified snapshot or delta. An entry whose
@@ -103,19 +104,13 @@ func (in *Input) Encode() []entry.Chunk {
 	return encoder.Finish()
 }
 
-// GetInventory returns the partitions and the low halves of their digests, for a protocol.Hello.
+// GetInventory returns the partitions of the input, without the stage, and the low halves of their digests.
 func (in *Input) GetInventory() (partitions, digests []uint64) {
 	partitions, digests = make([]uint64, 0, in.partitions.Len()), make([]uint64, 0, in.partitions.Len())
 	for id, p := range in.partitions.All() {
 		partitions, digests = append(partitions, id[0]), append(digests, p.digestLow)
 	}
 	return partitions, digests
-}
-
-// Detach ends the session: it discards what is staged, and accepts nothing but a new snapshot.
-func (in *Input) Detach() {
-	in.phase = phaseDetached
-	in.releaseStage()
 }
 
 func (in *Input) acquireStage() {
@@ -148,16 +143,19 @@ func (in *Input) Receive(frame protocol.Frame, commit func(*Change)) (entryCount
 		err = fmt.Errorf("%w: type %d in phase %d", ErrSequence, frame.Type, in.phase)
 	}
 	if err != nil {
-		in.Detach()
+		in.DiscardStage()
 	}
 	return entryCount, err
 }
 
-// beginSnapshot marks every partition stale.
+// beginSnapshot marks every partition stale, also the staged ones.
 func (in *Input) beginSnapshot(payload []byte) error {
 	var begin protocol.SnapshotBegin
 	if err := begin.UnmarshalVT(payload); err != nil {
 		return err
+	}
+	if begin.Cluster != in.next.Cluster {
+		in.DiscardStage()
 	}
 	in.next = vswitch.Fence{Cluster: begin.Cluster, Hypervisor: begin.Hypervisor, Epoch: begin.Epoch, Version: in.fence.Version}
 	if !in.next.IsPinned() {
@@ -209,36 +207,50 @@ func (in *Input) stageBlocks(chunk entry.Chunk) (entryCount int, err error) {
 }
 
 func (in *Input) stageBlock(block *entry.Block) (entryCount int, err error) {
-	switch block.Operation {
-	case entry.OperationKeep:
+	if block.Operation == entry.OperationKeep {
 		in.unmarkPartition(block.Partition)
-	case entry.OperationReplace:
-		in.stagePartition(block.Partition).mark(block.Count)
-	case entry.OperationPut:
-		return block.Count, in.stagePartition(block.Partition).put(block)
-	case entry.OperationDelete:
-		in.stagePartition(block.Partition).delete(block)
-		return block.Count, nil
+		return 0, nil
 	}
-	return 0, nil
+	staged := in.stagePartition(block.Partition)
+	switch block.Operation {
+	case entry.OperationReplace:
+		in.replacePartition(staged, block.Count)
+	case entry.OperationPut:
+		entryCount, err = block.Count, staged.put(block)
+	case entry.OperationDelete:
+		entryCount = block.Count
+		staged.delete(block)
+	}
+	if in.phase == phaseSnapshot {
+		staged.receivedSize += block.Size
+	}
+	return entryCount, err
 }
 
-// unmarkPartition records that the snapshot accounts for the partition, and returns its entries.
-func (in *Input) unmarkPartition(id entry.PartitionID) entryTable {
-	p := in.partitions.GetPointer(key{uint64(id)})
-	if p == nil {
-		return entryTable{}
+// unmarkPartition records that the snapshot accounts for the partition. It
+// returns the input's entries, and the staged partition if there is one.
+func (in *Input) unmarkPartition(id entry.PartitionID) (current entryTable, staged *stagedPartition) {
+	if p := in.partitions.GetPointer(key{uint64(id)}); p != nil {
+		p.generation, current = in.generation, p.entries
 	}
-	p.generation = in.generation
-	return p.entries
+	if staged = in.findStaged(id); staged != nil {
+		staged.generation = in.generation
+	}
+	return current, staged
 }
 
 func (in *Input) stagePartition(id entry.PartitionID) *stagedPartition {
-	in.acquireStage()
-	if index, found := in.stage.indexes.Get(key{uint64(id)}); found {
-		return &in.stage.partitions[index]
+	current, staged := in.unmarkPartition(id)
+	if staged == nil {
+		staged = in.stage.addPartition(id, current, in.generation)
 	}
-	return in.stage.addPartition(id, in.unmarkPartition(id))
+	return staged
+}
+
+// replacePartition discards what is staged for a partition, and marks all of its entries stale.
+func (in *Input) replacePartition(staged *stagedPartition, expectedCount int) {
+	in.wastedSize += uint64(staged.receivedSize)
+	staged.mark(expectedCount)
 }
 
 // endSnapshot verifies the snapshot and sweeps whatever is still marked.
@@ -254,9 +266,15 @@ func (in *Input) endSnapshot(payload []byte, commit func(*Change)) error {
 	if end.Version < end.Epoch || end.Version < in.fence.Version {
 		return fmt.Errorf("%w: version %d, epoch %d, input version %d", ErrNotCurrent, end.Version, end.Epoch, in.fence.Version)
 	}
+	in.acquireStage()
+	for index := range in.stage.partitions {
+		if staged := &in.stage.partitions[index]; staged.generation != in.generation {
+			in.replacePartition(staged, 0)
+		}
+	}
 	for id, p := range in.partitions.All() {
 		if p.generation != in.generation {
-			in.stagePartition(entry.PartitionID(id[0])).mark(0)
+			in.replacePartition(in.stagePartition(entry.PartitionID(id[0])), 0)
 		}
 	}
 	in.next.Version, in.next.History = end.Version, loghistory.ID(end.History)
@@ -279,7 +297,6 @@ func (in *Input) endDelta(payload []byte, commit func(*Change)) error {
 // commitStage applies the staged changes if they lead to the expected summary.
 func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit func(*Change)) error {
 	in.acquireStage()
-	defer in.releaseStage()
 	staged, change, summary := in.stage.partitions, &in.stage.change, in.summary
 	for index := range staged {
 		staged[index].collectChange(in.seed, change)
@@ -294,12 +311,13 @@ func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit
 	change.IsSnapshot, change.BaseVersion = in.phase == phaseSnapshot, in.fence.Version
 	in.summary, in.fence, in.phase = summary, fence, phaseStreaming
 	commit(change)
+	in.releaseStage()
 	return nil
 }
 
 func (in *Input) applyPartition(staged *stagedPartition, removed []entry.Record) {
 	id := key{uint64(staged.id)}
-	if staged.current.Len()+int(staged.difference.Count) == 0 {
+	if staged.getCount() == 0 {
 		in.partitions.Delete(id)
 		return
 	}
@@ -318,7 +336,7 @@ func (in *Input) applyPartition(staged *stagedPartition, removed []entry.Record)
 	if staged.puts.Len() == 0 {
 		return
 	}
-	p.entries.Reserve(staged.current.Len() + int(staged.difference.Count))
+	p.entries.Reserve(staged.getCount())
 	for entryKey, value := range staged.puts.All() {
 		p.entries.Put(entryKey, value)
 	}

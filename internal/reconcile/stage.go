@@ -49,7 +49,13 @@ type stagedPartition struct {
 	unmarked []uint64
 	// deletes holds the keys to remove from a partition that is not marked.
 	deletes hashtable.Table[key, struct{}]
-	// difference is the partition's new summary minus its current one.
+	// generation is the input's generation when a session last accounted for the partition.
+	generation uint64
+	// missingCount is the number of entries that the last Replace announced and that have not arrived.
+	missingCount int
+	// receivedSize is the number of bytes of the snapshots' blocks since the last Replace.
+	receivedSize int
+	// difference is the partition's new summary minus its current one, as of collectChange.
 	difference entry.Summary
 	// removedStart and removedEnd delimit the partition's part of the change's Removed records.
 	removedStart, removedEnd int
@@ -66,17 +72,17 @@ func (s *stage) release() {
 	stagePool.Put(s)
 }
 
-func (s *stage) addPartition(id entry.PartitionID, current entryTable) *stagedPartition {
+func (s *stage) addPartition(id entry.PartitionID, current entryTable, generation uint64) *stagedPartition {
 	s.indexes.Reserve(len(s.blocks))
 	s.indexes.Put(key{uint64(id)}, len(s.partitions))
 	s.partitions = slices.Grow(s.partitions, 1)[:len(s.partitions)+1]
 	staged := &s.partitions[len(s.partitions)-1]
-	staged.id, staged.current = id, current
+	staged.id, staged.current, staged.generation = id, current, generation
 	return staged
 }
 
 func (p *stagedPartition) reset() {
-	p.marked, p.difference = false, entry.Summary{}
+	p.marked, p.missingCount, p.receivedSize = false, 0, 0
 	p.puts.Clear()
 	p.deletes.Clear()
 }
@@ -84,7 +90,7 @@ func (p *stagedPartition) reset() {
 // mark makes every entry stale. expectedCount entries are about to follow.
 func (p *stagedPartition) mark(expectedCount int) {
 	p.reset()
-	p.marked = true
+	p.marked, p.missingCount = true, expectedCount
 	wordCount := (p.current.SlotCount() + 63) / 64
 	p.unmarked = slices.Grow(p.unmarked[:0], wordCount)[:wordCount]
 	clear(p.unmarked)
@@ -97,6 +103,7 @@ func (p *stagedPartition) mark(expectedCount int) {
 }
 
 func (p *stagedPartition) put(block *entry.Block) error {
+	p.missingCount = max(0, p.missingCount-block.Count)
 	if !p.marked {
 		// In a delta, nearly every entry differs.
 		p.puts.Reserve(p.puts.Len() + block.Count)
@@ -149,7 +156,7 @@ func (p *stagedPartition) delete(block *entry.Block) {
 
 // collectChange appends the partition's net change to change, and sets p.difference.
 func (p *stagedPartition) collectChange(seed entry.Seed, change *Change) {
-	p.removedStart = len(change.Removed)
+	p.removedStart, p.difference = len(change.Removed), entry.Summary{}
 	defer func() { p.removedEnd = len(change.Removed) }()
 	remove := func(entryKey key, value uint64) {
 		record := entry.Record{Partition: p.id, Entry: entry.Entry{Key: entryKey[0], Value: value}}
@@ -181,6 +188,9 @@ func (p *stagedPartition) collectChange(seed entry.Seed, change *Change) {
 		p.difference.Add(seed.Summarize(record))
 	}
 }
+
+// getCount returns the partition's new number of entries, as of collectChange.
+func (p *stagedPartition) getCount() int { return p.current.Len() + int(p.difference.Count) }
 
 func (p *stagedPartition) countUnmarked() int {
 	count := 0

@@ -40,7 +40,9 @@ type Acquisition struct {
 // handleHello queues an Acquire for c, or refuses at once and proposes nothing.
 func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
 	inventory := view.NewInventory(hello.Partitions, hello.Digests, hello.AcceptsPatches)
-	inventory.Version = hello.SwitchVersion
+	if !hello.IsResumed {
+		inventory.Version = hello.SwitchVersion
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if c.state != stateStandby {
