@@ -85,8 +85,9 @@ type Status struct {
 	Moves           uint64
 	Snapshots       uint64
 	SnapshotEntries uint64
-	SnapshotBytes   uint64
-	LastSweep       time.Time
+	// SnapshotBytes counts all that was received. WastedSnapshotBytes is the part that was discarded before any sweep.
+	SnapshotBytes, WastedSnapshotBytes uint64
+	LastSweep                          time.Time
 	// LeaveReason names why the last session with a verified snapshot ended.
 	LeaveReason string
 	// HoldReason says why the agent writes nothing until it is adopted.

@@ -87,7 +87,7 @@ func (s *session) newHello() *protocol.Hello {
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
 	hello.SwitchVersion, hello.AcceptsDatagrams, hello.FollowsMismatch = a.table.getVersion(), s.receiver != nil, a.needsFullSnapshot
 	if encoding != SnapshotFull && !a.needsFullSnapshot {
-		hello.Partitions, hello.Digests = a.table.getInventory()
+		a.table.fillHello(hello)
 	}
 	return hello
 }
@@ -106,7 +106,7 @@ func (s *session) finish(reason error) {
 	if s.isSwept.Load() {
 		a.updateStatus(func(status *Status) { status.Master, status.LeaveReason = "", getLeaveReasonName(reason) })
 	} else {
-		a.updateStatus(s.countSnapshot)
+		s.countSnapshot()
 	}
 	if a.lifetime.Err() == nil {
 		a.config.Logger.Info("left the controller", "controller", s.controller.Name, "reason", reason)
@@ -178,6 +178,8 @@ func (s *session) handleFrame(frame protocol.Frame) error {
 		return s.handleRefusal(frame.Payload)
 	case protocol.TypeSegment:
 		return s.startDatagrams(frame)
+	case protocol.TypeSketchRequest:
+		return s.handleSketchRequest(frame)
 	case protocol.TypeQuery:
 		return s.handleQuery(frame.Payload)
 	}
@@ -228,6 +230,16 @@ func (s *session) handleRefusal(payload []byte) error {
 	return err
 }
 
+func (s *session) handleSketchRequest(frame protocol.Frame) error {
+	var request protocol.SketchRequest
+	if err := request.UnmarshalVT(frame.Payload); err != nil {
+		return err
+	}
+	s.viewSize, s.snapshotSize = s.viewSize+frame.GetSize(), s.snapshotSize+frame.GetSize()
+	s.sendMessage(s.agent.table.answerSketchRequest(&request))
+	return nil
+}
+
 // handleView passes a frame of a snapshot or a delta to the table.
 func (s *session) handleView(frame protocol.Frame) error {
 	a := s.agent
@@ -259,8 +271,8 @@ func (s *session) handleView(frame protocol.Frame) error {
 func (s *session) recordSweep() {
 	a, master := s.agent, s.controller.Name
 	a.table.flush(true)
+	s.countSnapshot()
 	a.updateStatus(func(status *Status) {
-		s.countSnapshot(status)
 		status.Master, status.LastSweep = master, time.Now()
 		status.Snapshots++
 		if a.lastMaster != "" && a.lastMaster != master {
@@ -272,9 +284,13 @@ func (s *session) recordSweep() {
 		"entries", s.snapshotEntries, "bytes", s.snapshotSize, "duration", time.Since(s.helloTime))
 }
 
-func (s *session) countSnapshot(status *Status) {
-	status.SnapshotEntries += uint64(s.snapshotEntries)
-	status.SnapshotBytes += uint64(s.snapshotSize)
+func (s *session) countSnapshot() {
+	wastedSize := s.agent.table.takeWastedSize()
+	s.agent.updateStatus(func(status *Status) {
+		status.SnapshotEntries += uint64(s.snapshotEntries)
+		status.SnapshotBytes += uint64(s.snapshotSize)
+		status.WastedSnapshotBytes += wastedSize
+	})
 }
 
 // handleQuery answers in the background, since reading a table back takes time.

@@ -99,13 +99,19 @@ func (t *table) getFollower() *reconcile.Input {
 	return t.input
 }
 
-func (t *table) getInventory() (partitions, digests []uint64) {
+func (t *table) fillHello(hello *protocol.Hello) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.getFollower().GetInventory()
+	t.getFollower().FillHello(hello)
 }
 
-// detach discards an incomplete snapshot or delta.
+func (t *table) answerSketchRequest(request *protocol.SketchRequest) *protocol.Sketches {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getFollower().AnswerSketchRequest(request)
+}
+
+// detach ends a session. The next one can continue an incomplete snapshot or delta.
 func (t *table) detach() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -113,6 +119,13 @@ func (t *table) detach() {
 	if t.retained != nil {
 		t.retained.discardFrames()
 	}
+}
+
+// takeWastedSize returns the bytes of snapshots that were discarded since its last call.
+func (t *table) takeWastedSize() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.input.TakeWastedSize()
 }
 
 // getVersion returns the version that a snapshot's history must extend.
@@ -142,6 +155,7 @@ func (t *table) prepareSnapshot(begin *protocol.SnapshotBegin) (isFork bool) {
 	}
 	t.logger.Error("holding the table until an operator runs adopt", "reason", reason)
 	t.holdReason.Store(&reason)
+	t.input.DiscardStage()
 	if t.preview == nil || t.preview.GetFence().Cluster != begin.Cluster || t.preview.GetFence().Version >= begin.Epoch {
 		t.preview = &reconcile.Input{}
 	}

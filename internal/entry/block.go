@@ -26,8 +26,9 @@ const (
 	// above, from agent protocol 3 on. A Decoder returns the plain ones.
 	OperationPackedPut
 	OperationPackedDelete
-
-	operationLimit
+	// OperationDeleteFingerprints deletes the entries with some fingerprints,
+	// which it carries like the keys of an OperationPackedDelete. It answers a sketch.
+	OperationDeleteFingerprints
 )
 
 // getItemSize returns the number of payload bytes per count of a plain block.
@@ -35,7 +36,7 @@ func (o Operation) getItemSize() int {
 	switch o {
 	case OperationPut:
 		return EncodedSize
-	case OperationDelete:
+	case OperationDelete, OperationDeleteFingerprints:
 		return keySize
 	}
 	return 0
@@ -143,28 +144,16 @@ func (e *Encoder) Delete(partition PartitionID, keys []uint64) {
 	}
 }
 
-// addSorted adds blocks of OperationPut or OperationDelete for entries, whose keys
-// ascend strictly. With isPacked, each block takes the shorter of the two forms.
-func (e *Encoder) addSorted(operation Operation, partition PartitionID, entries []Entry, isPacked bool) {
-	if len(entries) == 0 {
-		return
+// DeleteFingerprints adds OperationDeleteFingerprints blocks, which must be the first blocks of
+// their partition. fingerprints are distinct.
+func (e *Encoder) DeleteFingerprints(partition PartitionID, fingerprints []uint64) {
+	var entries []Entry
+	for _, fingerprint := range slices.Sorted(slices.Values(fingerprints)) {
+		entries = append(entries, Entry{Key: fingerprint})
 	}
-	hasValues, payload := operation == OperationPut, make([]byte, 0, maxChunkSize)
 	for block := range slices.Chunk(entries, maxBlockCount) {
-		form := operation + OperationPackedPut - OperationPut
-		if isPacked {
-			payload = appendRuns(payload[:0], block, hasValues)
-		}
-		if !isPacked || len(payload) >= len(block)*operation.getItemSize() {
-			form, payload = operation, payload[:0]
-			for _, entry := range block {
-				payload = binary.LittleEndian.AppendUint64(payload, entry.Key)
-				if hasValues {
-					payload = binary.LittleEndian.AppendUint64(payload, entry.Value)
-				}
-			}
-		}
-		e.beginCountedBlock(form, partition, len(block), len(payload))
+		payload := appendRuns(nil, block, false)
+		e.beginCountedBlock(OperationDeleteFingerprints, partition, len(block), len(payload))
 		e.open = append(e.open, payload...)
 	}
 }
@@ -218,7 +207,7 @@ func (b *Block) GetEntry(index int) Entry {
 	return Entry{binary.LittleEndian.Uint64(bytes), binary.LittleEndian.Uint64(bytes[keySize:])}
 }
 
-// GetKey returns a key of an OperationDelete block.
+// GetKey returns a key of an OperationDelete block, or a fingerprint.
 func (b *Block) GetKey(index int) uint64 {
 	return binary.LittleEndian.Uint64(b.payload[index*keySize:])
 }
@@ -259,7 +248,7 @@ func (d *Decoder) DecodeBlock(chunk Chunk) (Block, Chunk, error) {
 	chunkSize := len(chunk)
 	header, size := binary.Uvarint(chunk)
 	block := Block{Operation: Operation(header & (1<<operationBits - 1)), Partition: PartitionID(header >> operationBits)}
-	if size <= 0 || block.Partition == 0 || block.Operation < OperationKeep || block.Operation >= operationLimit {
+	if size <= 0 || block.Partition == 0 || block.Operation < OperationKeep {
 		return Block{}, nil, fmt.Errorf("%w: header %#x", ErrMalformed, header)
 	}
 	chunk = chunk[size:]
@@ -273,7 +262,7 @@ func (d *Decoder) DecodeBlock(chunk Chunk) (Block, Chunk, error) {
 	}
 	chunk = chunk[size:]
 	block.Count, block.Size = int(count), chunkSize-len(chunk)
-	if block.Operation == OperationPackedPut || block.Operation == OperationPackedDelete {
+	if block.Operation >= OperationPackedPut {
 		return d.unpackBlock(block, chunk)
 	}
 	payloadSize := block.Count * block.Operation.getItemSize()
@@ -285,7 +274,9 @@ func (d *Decoder) DecodeBlock(chunk Chunk) (Block, Chunk, error) {
 }
 
 func (d *Decoder) unpackBlock(block Block, payload []byte) (Block, Chunk, error) {
-	block.Operation -= OperationPackedPut - OperationPut
+	if block.Operation != OperationDeleteFingerprints {
+		block.Operation -= OperationPackedPut - OperationPut
+	}
 	reader, start := runReader{remaining: payload, isInvalid: block.Count > maxBlockCount}, len(d.unpacked)
 	if !reader.isInvalid {
 		d.unpacked = reader.appendUnpacked(d.unpacked, block.Count, block.Operation == OperationPut)

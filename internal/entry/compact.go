@@ -2,6 +2,7 @@ package entry
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 )
@@ -18,6 +19,7 @@ type compactor struct {
 	blocks          []Block
 	changes         []keyedChange
 	puts, deletions []Entry
+	payload         []byte
 }
 
 var compactorPool = sync.Pool{New: func() any { return new(compactor) }}
@@ -49,6 +51,7 @@ func Compact(chunks []Chunk, isPacked bool, isOmitted func(PartitionID) bool) []
 // encodePartition adds the net effect of one partition's blocks, of which only the first may be a Replace.
 func (c *compactor) encodePartition(blocks []Block, isPacked bool, encoder *Encoder) {
 	c.changes, c.puts, c.deletions = c.changes[:0], c.puts[:0], c.deletions[:0]
+	var fingerprints []uint64
 	for _, block := range blocks {
 		for index := range block.Count {
 			switch position := int32(len(c.changes)); block.Operation {
@@ -56,6 +59,8 @@ func (c *compactor) encodePartition(blocks []Block, isPacked bool, encoder *Enco
 				c.changes = append(c.changes, keyedChange{block.GetEntry(index), position, false})
 			case OperationDelete:
 				c.changes = append(c.changes, keyedChange{Entry{Key: block.GetKey(index)}, position, true})
+			case OperationDeleteFingerprints:
+				fingerprints = append(fingerprints, block.GetKey(index))
 			}
 		}
 	}
@@ -79,9 +84,34 @@ func (c *compactor) encodePartition(blocks []Block, isPacked bool, encoder *Enco
 	case blocks[0].Operation == OperationReplace:
 		encoder.beginCountedBlock(OperationReplace, partition, len(c.puts), 0)
 		c.deletions = c.deletions[:0]
+	case len(fingerprints) > 0:
+		encoder.DeleteFingerprints(partition, fingerprints)
 	case len(c.changes) == 0: // Any other block unmarks the partition too.
 		encoder.Keep(partition)
 	}
-	encoder.addSorted(OperationDelete, partition, c.deletions, isPacked)
-	encoder.addSorted(OperationPut, partition, c.puts, isPacked)
+	c.encodeSorted(OperationDelete, partition, c.deletions, isPacked, encoder)
+	c.encodeSorted(OperationPut, partition, c.puts, isPacked, encoder)
+}
+
+// encodeSorted adds blocks of OperationPut or OperationDelete for entries, whose keys
+// ascend strictly. With isPacked, each block takes the shorter of the two forms.
+func (c *compactor) encodeSorted(operation Operation, partition PartitionID, entries []Entry, isPacked bool, encoder *Encoder) {
+	hasValues := operation == OperationPut
+	for block := range slices.Chunk(entries, maxBlockCount) {
+		form := operation + OperationPackedPut - OperationPut
+		if isPacked {
+			c.payload = appendRuns(c.payload[:0], block, hasValues)
+		}
+		if !isPacked || len(c.payload) >= len(block)*operation.getItemSize() {
+			form, c.payload = operation, c.payload[:0]
+			for _, entry := range block {
+				c.payload = binary.LittleEndian.AppendUint64(c.payload, entry.Key)
+				if hasValues {
+					c.payload = binary.LittleEndian.AppendUint64(c.payload, entry.Value)
+				}
+			}
+		}
+		encoder.beginCountedBlock(form, partition, len(block), len(c.payload))
+		encoder.open = append(encoder.open, c.payload...)
+	}
 }

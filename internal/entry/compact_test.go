@@ -1,8 +1,10 @@
 package entry
 
 import (
+	"encoding/hex"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -110,8 +112,8 @@ func TestTruncatedPackedBlocksAreMalformed(t *testing.T) {
 		entries = append(entries, Entry{1 + index*index, index * 7})
 	}
 	var encoder Encoder
-	encoder.addSorted(OperationPut, 1, entries, true)
-	chunk := encoder.Finish()[0]
+	encoder.Put(1, entries)
+	chunk := Compact(encoder.Finish(), true, nil)[0]
 	require.EqualValues(t, OperationPackedPut, chunk[0]&(1<<operationBits-1))
 	for length := range chunk {
 		_, _, err := new(Decoder).DecodeBlock(chunk[:length])
@@ -119,22 +121,47 @@ func TestTruncatedPackedBlocksAreMalformed(t *testing.T) {
 	}
 }
 
-func FuzzDecodeBlock(f *testing.F) {
-	for seed := range uint64(4) {
-		chunks, _ := generateChunks(rand.New(rand.NewPCG(seed, 0)))
-		for _, chunk := range Compact(chunks, true, nil) {
-			f.Add(chunk)
+// requireBlocksOrError decodes chunk up to its first error.
+func requireBlocksOrError(t *testing.T, chunk Chunk) {
+	var decoder Decoder
+	for len(chunk) > 0 {
+		block, remaining, err := decoder.DecodeBlock(chunk)
+		if err != nil {
+			require.ErrorIs(t, err, ErrMalformed)
+			return
 		}
+		require.Len(t, block.payload, block.Count*block.Operation.getItemSize())
+		require.Equal(t, len(chunk)-len(remaining), block.Size)
+		chunk = remaining
 	}
-	f.Fuzz(func(t *testing.T, chunk []byte) {
-		var decoder Decoder
-		for len(chunk) > 0 {
-			block, remaining, err := decoder.DecodeBlock(chunk)
-			if err != nil {
-				return
-			}
-			require.Len(t, block.payload, block.Count*block.Operation.getItemSize())
-			chunk = remaining
+}
+
+// encodeExample returns one block of each packed operation.
+func encodeExample() Chunk {
+	var encoder Encoder
+	encoder.DeleteFingerprints(1, []uint64{1 << 40, 77})
+	encoder.Delete(1, []uint64{1, 2, 3, 9})
+	encoder.Put(1, []Entry{{1<<60 | 1, 0x0100}, {1<<60 | 2, 0x0201}, {1<<60 | 5, 0x0300}, {2 << 60, 1 << 63}})
+	return Compact(encoder.Finish(), true, nil)[0]
+}
+
+func TestCorruptPackedBlocksDecodeOrFail(t *testing.T) {
+	random, example := rand.New(rand.NewPCG(1, 1)), encodeExample()
+	for range 20_000 {
+		chunk := slices.Clone(example)
+		for range 1 + random.IntN(4) {
+			chunk[random.IntN(len(chunk))] = byte(random.Uint32())
 		}
-	})
+		requireBlocksOrError(t, chunk)
+	}
+}
+
+// Agents and controllers of different releases must agree on these bytes.
+func TestPackedFormatIsFixed(t *testing.T) {
+	require.Equal(t, "0f02024db2ffffffff1fffffffff0f0e04040105240d04038180808080808080100202800281062d01fbffffffffffffff0f008086808080808080800100", hex.EncodeToString(encodeExample()))
+}
+
+func FuzzDecodeBlock(f *testing.F) {
+	f.Add(encodeExample())
+	f.Fuzz(requireBlocksOrError)
 }

@@ -44,3 +44,20 @@ func (s Seed) Summarize(record Record) Summary {
 	hash := xxh3.Hash128Seed(bytes[:], uint64(s))
 	return Summary{1, hash.Hi, hash.Lo}
 }
+
+// FingerprintBits is the width of a fingerprint. Two entries of a partition that
+// have the same one can make a snapshot fail its verification, which costs a full one.
+const FingerprintBits = 48
+
+// Fingerprint returns a short name for an entry, with its value, inside its
+// partition. It is several times faster than Summarize, and part of the wire format.
+func (s Seed) Fingerprint(e Entry) uint64 {
+	return MixBits(MixBits(uint64(s)^e.Key)^e.Value) >> (64 - FingerprintBits)
+}
+
+// MixBits is the finalizer of SplitMix64: a bijection in which each bit of the result depends on all bits of number.
+func MixBits(number uint64) uint64 {
+	number = (number ^ number>>30) * 0xbf58476d1ce4e5b9
+	number = (number ^ number>>27) * 0x94d049bb133111eb
+	return number ^ number>>31
+}

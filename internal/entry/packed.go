@@ -88,7 +88,8 @@ type runReader struct {
 }
 
 func (r *runReader) readBytes(size int) []byte {
-	if r.isInvalid = r.isInvalid || size > len(r.remaining); r.isInvalid {
+	if r.isInvalid || size > len(r.remaining) {
+		r.isInvalid = true
 		return make([]byte, size)
 	}
 	bytes := r.remaining[:size]

@@ -41,6 +41,8 @@ const (
 	// TypeSegment follows a snapshot if Hello.accepts_datagrams is set, and is from
 	// then on the controller's only frame type. Package datagram defines its payload.
 	TypeSegment
+	TypeSketchRequest
+	TypeSketches
 )
 
 // Message is a message that can be framed.
@@ -60,6 +62,8 @@ func (*SnapshotEnd) getFrameType() FrameType   { return TypeSnapshotEnd }
 func (*Delta) getFrameType() FrameType         { return TypeDelta }
 func (*Query) getFrameType() FrameType         { return TypeQuery }
 func (*Reply) getFrameType() FrameType         { return TypeReply }
+func (*SketchRequest) getFrameType() FrameType { return TypeSketchRequest }
+func (*Sketches) getFrameType() FrameType      { return TypeSketches }
 
 // AppendHeader starts a frame with a payload of size bytes.
 func AppendHeader(buffer []byte, frameType FrameType, size int) []byte {

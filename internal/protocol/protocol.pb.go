@@ -9,6 +9,8 @@
 //   controller: Welcome
 //   standby:    Probe -> Status, ...
 //   agent:      Hello
+//   controller: SketchRequest, optionally
+//   agent:      Sketches, if requested
 //   controller: Refusal, or SnapshotBegin, blocks..., SnapshotEnd, (blocks..., Delta)...
 //
 // Status, Welcome and Query may occur between any two frames of the controller.
@@ -154,7 +156,7 @@ func (x Query_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Query_Kind.Descriptor instead.
 func (Query_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Problem_Scope int32
@@ -209,7 +211,7 @@ func (x Problem_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Scope.Descriptor instead.
 func (Problem_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Welcome opens a connection, and is repeated when the placement changes.
@@ -1072,6 +1074,212 @@ func (x *Refusal) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+// Version 3. SketchRequest precedes a snapshot if large partitions have digests
+// that the controller's history lacks. Package sketch defines its contents.
+type SketchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    []*RequestedSketch     `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SketchRequest) Reset() {
+	*x = SketchRequest{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SketchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SketchRequest) ProtoMessage() {}
+
+func (x *SketchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SketchRequest.ProtoReflect.Descriptor instead.
+func (*SketchRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SketchRequest) GetPartitions() []*RequestedSketch {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+type RequestedSketch struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The sketch.Estimator of the controller's entries.
+	Estimator []byte `protobuf:"bytes,2,opt,name=estimator,proto3" json:"estimator,omitempty"`
+	// The agent leaves out a larger sketch, since the whole partition is then shorter.
+	MaxCellCount  uint32 `protobuf:"varint,3,opt,name=max_cell_count,json=maxCellCount,proto3" json:"max_cell_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestedSketch) Reset() {
+	*x = RequestedSketch{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestedSketch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestedSketch) ProtoMessage() {}
+
+func (x *RequestedSketch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestedSketch.ProtoReflect.Descriptor instead.
+func (*RequestedSketch) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RequestedSketch) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *RequestedSketch) GetEstimator() []byte {
+	if x != nil {
+		return x.Estimator
+	}
+	return nil
+}
+
+func (x *RequestedSketch) GetMaxCellCount() uint32 {
+	if x != nil {
+		return x.MaxCellCount
+	}
+	return 0
+}
+
+// Version 3. Sketches answers a SketchRequest, for the content that the Hello listed.
+type Sketches struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sketches      []*Sketch              `protobuf:"bytes,1,rep,name=sketches,proto3" json:"sketches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sketches) Reset() {
+	*x = Sketches{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sketches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sketches) ProtoMessage() {}
+
+func (x *Sketches) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sketches.ProtoReflect.Descriptor instead.
+func (*Sketches) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Sketches) GetSketches() []*Sketch {
+	if x != nil {
+		return x.Sketches
+	}
+	return nil
+}
+
+type Sketch struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The sketch.Table of the agent's entries.
+	Cells         []uint64 `protobuf:"fixed64,2,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sketch) Reset() {
+	*x = Sketch{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sketch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sketch) ProtoMessage() {}
+
+func (x *Sketch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sketch.ProtoReflect.Descriptor instead.
+func (*Sketch) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Sketch) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Sketch) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type SnapshotBegin struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Cluster    string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1086,7 +1294,7 @@ type SnapshotBegin struct {
 
 func (x *SnapshotBegin) Reset() {
 	*x = SnapshotBegin{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1306,7 @@ func (x *SnapshotBegin) String() string {
 func (*SnapshotBegin) ProtoMessage() {}
 
 func (x *SnapshotBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1319,7 @@ func (x *SnapshotBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBegin.ProtoReflect.Descriptor instead.
 func (*SnapshotBegin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotBegin) GetCluster() string {
@@ -1159,7 +1367,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1379,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1392,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotEnd) GetCluster() string {
@@ -1253,7 +1461,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1473,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1486,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Delta) GetBaseVersion() uint64 {
@@ -1345,7 +1553,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1565,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1578,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Query) GetId() uint64 {
@@ -1457,7 +1665,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1677,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1690,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1589,7 +1797,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1809,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1822,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Health) GetProblems() []*Problem {
@@ -1643,7 +1851,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1863,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1876,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Problem) GetScope() Problem_Scope {
@@ -1787,7 +1995,20 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x11REASON_SUPERSEDED\x10\x03\x12\x18\n" +
 	"\x14REASON_RESYNCHRONIZE\x10\x04\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x05\x12\x15\n" +
-	"\x11REASON_OVERLOADED\x10\x06\"\x82\x01\n" +
+	"\x11REASON_OVERLOADED\x10\x06\"V\n" +
+	"\rSketchRequest\x12E\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\v2%.holdfast.protocol.v1.RequestedSketchR\n" +
+	"partitions\"s\n" +
+	"\x0fRequestedSketch\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1c\n" +
+	"\testimator\x18\x02 \x01(\fR\testimator\x12$\n" +
+	"\x0emax_cell_count\x18\x03 \x01(\rR\fmaxCellCount\"D\n" +
+	"\bSketches\x128\n" +
+	"\bsketches\x18\x01 \x03(\v2\x1c.holdfast.protocol.v1.SketchR\bsketches\"<\n" +
+	"\x06Sketch\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
+	"\x05cells\x18\x02 \x03(\x06R\x05cells\"\x82\x01\n" +
 	"\rSnapshotBegin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -1878,45 +2099,51 @@ func file_internal_protocol_protocol_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_protocol_protocol_proto_goTypes = []any{
-	(Refusal_Reason)(0),   // 0: holdfast.protocol.v1.Refusal.Reason
-	(Query_Kind)(0),       // 1: holdfast.protocol.v1.Query.Kind
-	(Problem_Scope)(0),    // 2: holdfast.protocol.v1.Problem.Scope
-	(*Welcome)(nil),       // 3: holdfast.protocol.v1.Welcome
-	(*Placement)(nil),     // 4: holdfast.protocol.v1.Placement
-	(*Probe)(nil),         // 5: holdfast.protocol.v1.Probe
-	(*WriteReport)(nil),   // 6: holdfast.protocol.v1.WriteReport
-	(*Writes)(nil),        // 7: holdfast.protocol.v1.Writes
-	(*Status)(nil),        // 8: holdfast.protocol.v1.Status
-	(*Suspect)(nil),       // 9: holdfast.protocol.v1.Suspect
-	(*Hello)(nil),         // 10: holdfast.protocol.v1.Hello
-	(*Refusal)(nil),       // 11: holdfast.protocol.v1.Refusal
-	(*SnapshotBegin)(nil), // 12: holdfast.protocol.v1.SnapshotBegin
-	(*SnapshotEnd)(nil),   // 13: holdfast.protocol.v1.SnapshotEnd
-	(*Delta)(nil),         // 14: holdfast.protocol.v1.Delta
-	(*Query)(nil),         // 15: holdfast.protocol.v1.Query
-	(*Reply)(nil),         // 16: holdfast.protocol.v1.Reply
-	(*Health)(nil),        // 17: holdfast.protocol.v1.Health
-	(*Problem)(nil),       // 18: holdfast.protocol.v1.Problem
+	(Refusal_Reason)(0),     // 0: holdfast.protocol.v1.Refusal.Reason
+	(Query_Kind)(0),         // 1: holdfast.protocol.v1.Query.Kind
+	(Problem_Scope)(0),      // 2: holdfast.protocol.v1.Problem.Scope
+	(*Welcome)(nil),         // 3: holdfast.protocol.v1.Welcome
+	(*Placement)(nil),       // 4: holdfast.protocol.v1.Placement
+	(*Probe)(nil),           // 5: holdfast.protocol.v1.Probe
+	(*WriteReport)(nil),     // 6: holdfast.protocol.v1.WriteReport
+	(*Writes)(nil),          // 7: holdfast.protocol.v1.Writes
+	(*Status)(nil),          // 8: holdfast.protocol.v1.Status
+	(*Suspect)(nil),         // 9: holdfast.protocol.v1.Suspect
+	(*Hello)(nil),           // 10: holdfast.protocol.v1.Hello
+	(*Refusal)(nil),         // 11: holdfast.protocol.v1.Refusal
+	(*SketchRequest)(nil),   // 12: holdfast.protocol.v1.SketchRequest
+	(*RequestedSketch)(nil), // 13: holdfast.protocol.v1.RequestedSketch
+	(*Sketches)(nil),        // 14: holdfast.protocol.v1.Sketches
+	(*Sketch)(nil),          // 15: holdfast.protocol.v1.Sketch
+	(*SnapshotBegin)(nil),   // 16: holdfast.protocol.v1.SnapshotBegin
+	(*SnapshotEnd)(nil),     // 17: holdfast.protocol.v1.SnapshotEnd
+	(*Delta)(nil),           // 18: holdfast.protocol.v1.Delta
+	(*Query)(nil),           // 19: holdfast.protocol.v1.Query
+	(*Reply)(nil),           // 20: holdfast.protocol.v1.Reply
+	(*Health)(nil),          // 21: holdfast.protocol.v1.Health
+	(*Problem)(nil),         // 22: holdfast.protocol.v1.Problem
 }
 var file_internal_protocol_protocol_proto_depIdxs = []int32{
 	4,  // 0: holdfast.protocol.v1.Welcome.controllers:type_name -> holdfast.protocol.v1.Placement
 	7,  // 1: holdfast.protocol.v1.Probe.writes:type_name -> holdfast.protocol.v1.Writes
 	6,  // 2: holdfast.protocol.v1.Probe.write_report:type_name -> holdfast.protocol.v1.WriteReport
-	17, // 3: holdfast.protocol.v1.Probe.health:type_name -> holdfast.protocol.v1.Health
+	21, // 3: holdfast.protocol.v1.Probe.health:type_name -> holdfast.protocol.v1.Health
 	9,  // 4: holdfast.protocol.v1.Status.suspects:type_name -> holdfast.protocol.v1.Suspect
 	0,  // 5: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
-	1,  // 6: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	7,  // 7: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
-	17, // 8: holdfast.protocol.v1.Reply.health:type_name -> holdfast.protocol.v1.Health
-	18, // 9: holdfast.protocol.v1.Health.problems:type_name -> holdfast.protocol.v1.Problem
-	2,  // 10: holdfast.protocol.v1.Problem.scope:type_name -> holdfast.protocol.v1.Problem.Scope
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 6: holdfast.protocol.v1.SketchRequest.partitions:type_name -> holdfast.protocol.v1.RequestedSketch
+	15, // 7: holdfast.protocol.v1.Sketches.sketches:type_name -> holdfast.protocol.v1.Sketch
+	1,  // 8: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	7,  // 9: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
+	21, // 10: holdfast.protocol.v1.Reply.health:type_name -> holdfast.protocol.v1.Health
+	22, // 11: holdfast.protocol.v1.Health.problems:type_name -> holdfast.protocol.v1.Problem
+	2,  // 12: holdfast.protocol.v1.Problem.scope:type_name -> holdfast.protocol.v1.Problem.Scope
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_protocol_proto_init() }
@@ -1930,7 +2157,7 @@ func file_internal_protocol_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_protocol_proto_rawDesc), len(file_internal_protocol_protocol_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

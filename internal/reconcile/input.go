@@ -220,6 +220,9 @@ func (in *Input) stageBlock(block *entry.Block) (entryCount int, err error) {
 	case entry.OperationDelete:
 		entryCount = block.Count
 		staged.delete(block)
+	case entry.OperationDeleteFingerprints:
+		entryCount = block.Count
+		staged.deleteFingerprints(in.seed, block)
 	}
 	if in.phase == phaseSnapshot {
 		staged.receivedSize += block.Size
@@ -233,7 +236,8 @@ func (in *Input) unmarkPartition(id entry.PartitionID) (current entryTable, stag
 	if p := in.partitions.GetPointer(key{uint64(id)}); p != nil {
 		p.generation, current = in.generation, p.entries
 	}
-	if staged = in.findStaged(id); staged != nil {
+	staged = in.findStaged(id)
+	if staged != nil {
 		staged.generation = in.generation
 	}
 	return current, staged

@@ -28,7 +28,8 @@ func (in *Input) FillHello(hello *protocol.Hello) {
 			add(id[0], p.digestLow)
 		}
 	}
-	if hello.IsResumed = in.stage != nil; !hello.IsResumed {
+	hello.IsResumed = in.stage != nil
+	if !hello.IsResumed {
 		return
 	}
 	for index := range in.stage.partitions {
@@ -42,7 +43,8 @@ func (in *Input) FillHello(hello *protocol.Hello) {
 // Detach ends the session. The input then accepts nothing but a new snapshot.
 // It keeps what is staged, apart from a partition whose replacement is incomplete.
 func (in *Input) Detach() {
-	if in.phase = phaseDetached; in.stage == nil {
+	in.phase = phaseDetached
+	if in.stage == nil {
 		return
 	}
 	s, stagedCount := in.stage, 0
@@ -70,7 +72,8 @@ func (in *Input) Detach() {
 
 // DiscardStage is Detach that keeps nothing of an incomplete snapshot or delta.
 func (in *Input) DiscardStage() {
-	if in.phase = phaseDetached; in.stage == nil {
+	in.phase = phaseDetached
+	if in.stage == nil {
 		return
 	}
 	for index := range in.stage.partitions {

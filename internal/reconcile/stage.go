@@ -142,14 +142,59 @@ func (p *stagedPartition) delete(block *entry.Block) {
 	}
 	for index := range block.Count {
 		prefetchEntry(&p.current, block, index+prefetchDistance)
-		entryKey := key{block.GetKey(index)}
-		p.puts.Delete(entryKey)
-		switch slot, found := p.current.Find(entryKey); {
-		case !found:
-		case p.marked:
-			p.unmarked[slot/64] &^= 1 << (slot % 64)
-		default:
-			p.deletes.Insert(entryKey)
+		p.deleteKey(key{block.GetKey(index)})
+	}
+}
+
+func (p *stagedPartition) deleteKey(entryKey key) {
+	p.puts.Delete(entryKey)
+	switch slot, found := p.current.Find(entryKey); {
+	case !found:
+	case p.marked:
+		p.unmarked[slot/64] &^= 1 << (slot % 64)
+	default:
+		p.deletes.Insert(entryKey)
+	}
+}
+
+func (p *stagedPartition) deleteFingerprints(seed entry.Seed, block *entry.Block) {
+	var fingerprints hashtable.Table[key, struct{}]
+	fingerprints.Reserve(4 * block.Count) // Most lookups miss, which is fast in a sparse table.
+	for index := range block.Count {
+		fingerprints.Insert(key{block.GetKey(index)})
+	}
+	stale := make([]key, 0, block.Count)
+	for held := range p.listEntries {
+		if _, isStale := fingerprints.Find(key{seed.Fingerprint(held)}); isStale {
+			stale = append(stale, key{held.Key})
+		}
+	}
+	for _, entryKey := range stale {
+		p.deleteKey(entryKey)
+	}
+}
+
+func (p *stagedPartition) isMarked(slot int) bool {
+	return p.marked && p.unmarked[slot/64]>>(slot%64)&1 == 0
+}
+
+// listEntries iterates over the partition's content with the staged changes.
+func (p *stagedPartition) listEntries(yield func(entry.Entry) bool) {
+	for slot := range p.current.SlotCount() {
+		entryKey, value := p.current.GetSlot(slot)
+		if entryKey == (key{}) || p.isMarked(slot) {
+			continue
+		}
+		if p.puts.Len()+p.deletes.Len() > 0 && (p.puts.GetPointer(entryKey) != nil || p.deletes.GetPointer(entryKey) != nil) {
+			continue
+		}
+		if !yield(entry.Entry{Key: entryKey[0], Value: value}) {
+			return
+		}
+	}
+	for entryKey, value := range p.puts.All() {
+		if !yield(entry.Entry{Key: entryKey[0], Value: value}) {
+			return
 		}
 	}
 }
@@ -165,7 +210,7 @@ func (p *stagedPartition) collectChange(seed entry.Seed, change *Change) {
 	}
 	if p.marked && p.countUnmarked() < p.current.Len() {
 		for slot := range p.current.SlotCount() {
-			if entryKey, value := p.current.GetSlot(slot); entryKey != (key{}) && p.unmarked[slot/64]>>(slot%64)&1 == 0 {
+			if entryKey, value := p.current.GetSlot(slot); entryKey != (key{}) && p.isMarked(slot) {
 				remove(entryKey, value)
 			}
 		}

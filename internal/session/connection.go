@@ -84,6 +84,8 @@ type connection struct {
 	acquireNonce uint64
 	// subscribed is nil, or is closed when the subscription that the last Hello started has been made.
 	subscribed chan struct{}
+	// sketchAnswers is nil until a SketchRequest has been queued.
+	sketchAnswers chan *protocol.Sketches
 	// switchVersion is from the last Hello, and receiptVersion is that of the last receipt sent.
 	switchVersion, receiptVersion uint64
 	epoch                         uint64
@@ -189,6 +191,8 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 		c.hasSentHello = true
 		c.endStandby()
 		return c.hub.handleHello(c, hello)
+	case protocol.TypeSketches:
+		return c.handleSketches(frame.Payload)
 	case protocol.TypeReply:
 		reply := &protocol.Reply{}
 		if err := reply.UnmarshalVT(frame.Payload); err != nil {

@@ -22,9 +22,10 @@ func (t *transferContent) appendNext(buffer []byte) (frames []byte, isLast bool)
 }
 
 // estimateSnapshotSize returns the expected size of c's snapshot in bytes, which orders the transfers.
-// It waits until subscribed is closed.
+// It waits until subscribed is closed, and for reconcileSnapshot.
 func (h *Hub) estimateSnapshotSize(c *connection, subscribed <-chan struct{}) int {
 	<-subscribed
+	h.reconcileSnapshot(c)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if c.state != stateSnapshot {
@@ -92,7 +93,8 @@ func (h *Hub) recordSnapshotFallback(c *connection, reason string) {
 // releaseSubscriber unsubscribes c in the background. The caller holds Hub.mutex.
 func (c *connection) releaseSubscriber() {
 	h, store, subscriber := c.hub, c.hub.store, c.subscriber
-	if c.subscriber = nil; subscriber == nil {
+	c.subscriber = nil
+	if subscriber == nil {
 		return
 	}
 	go func() {

@@ -25,8 +25,8 @@ type backlogPartition struct {
 	isDeferred bool
 	// isAbsent means that the agent needs no drop if the partition leaves the view.
 	isAbsent bool
-	// digest, unless 0, is that of the agent's content. The partition did not have
-	// it before searchedVersion, as far as the history tells.
+	// digest, unless 0, is that of the agent's content. The
+	// partition did not have it before searchedVersion, as far as the history tells.
 	digest, searchedVersion uint64
 }
 
@@ -36,6 +36,16 @@ type image struct {
 	// chunks and the result of getPacked replace the partition.
 	chunks    []entry.Chunk
 	getPacked func() []entry.Chunk
+}
+
+func (i *image) listEntries(yield func(entry.Entry) bool) {
+	for block := range entry.DecodeBlocks(i.chunks) {
+		for index := 0; block.Operation == entry.OperationPut && index < block.Count; index++ {
+			if !yield(block.GetEntry(index)) {
+				return
+			}
+		}
+	}
 }
 
 func (u *Subscriber) isLagging() bool {
@@ -83,31 +93,52 @@ func (u *Subscriber) deferCrossing(p *partition, isEntering bool) {
 		return
 	}
 	u.backlog.resizeDeferred(deferred, 0)
+	deferred.digest = 0
 	if deferred.isAbsent {
 		u.backlog.partitions.Delete([1]uint64{uint64(p.getID())})
 	}
 }
 
+// patchDeferred queues a patch for each deferred partition that has had the agent's digest
+// by now: a store that lags can be behind the agent at Subscribe. Those partitions
+// are then no longer deferred. It returns the others that have a digest.
+func (s *Store) patchDeferred(subscriber *Subscriber) (unpatched []partitionIndex) {
+	if subscriber.backlog == nil {
+		return nil
+	}
+	for id, deferred := range subscriber.backlog.partitions.All() {
+		if deferred.digest == 0 {
+			continue
+		}
+		index := s.findSubscribed(subscriber, entry.PartitionID(id[0]))
+		if index == 0 {
+			continue
+		}
+		p, tracked := s.partitions.get(index), subscriber.backlog.partitions.GetPointer(id)
+		if deferred.digest == p.digestLow {
+			subscriber.queue.Keep(p.getID())
+		} else if s.history.encodePatch(p, deferred.digest, 0, deferred.searchedVersion, &subscriber.queue) != patchEncoded {
+			tracked.searchedVersion, unpatched = s.version, append(unpatched, index)
+			continue
+		}
+		subscriber.backlog.resizeDeferred(tracked, 0)
+		*tracked = backlogPartition{}
+	}
+	return unpatched
+}
+
 // encodeDeferred queues the deferred partitions of subscriber. It returns the large ones instead.
 func (s *Store) encodeDeferred(subscriber *Subscriber) (images []*image) {
+	s.patchDeferred(subscriber)
 	var missing []partitionIndex
 	for id, deferred := range subscriber.backlog.partitions.All() {
 		if !deferred.isDeferred {
 			continue
 		}
-		index := s.findSubscribed(subscriber, entry.PartitionID(id[0]))
-		if index == 0 {
+		if index := s.findSubscribed(subscriber, entry.PartitionID(id[0])); index != 0 {
+			missing = append(missing, index)
+		} else {
 			subscriber.queue.Replace(entry.PartitionID(id[0]), nil)
-			continue
-		}
-		// The agent's content may be from a version that the store had not reached at Subscribe.
-		switch p := s.partitions.get(index); {
-		case deferred.digest == 0:
-			missing = append(missing, index)
-		case deferred.digest == p.digestLow:
-			subscriber.queue.Keep(p.getID())
-		case s.history.encodePatch(p, deferred.digest, 0, deferred.searchedVersion, &subscriber.queue) != patchEncoded:
-			missing = append(missing, index)
 		}
 	}
 	prefetchStart(missing, s.prefetchContent)

@@ -62,7 +62,9 @@ type segment struct {
 
 // history holds the recent changes, in order of their sequence numbers.
 type history struct {
-	disabled bool
+	disabled    bool
+	maxSize     int
+	maxDuration time.Duration
 	// segments[0] contains the record with firstSequence.
 	segments      []segment
 	expired       segment
@@ -85,7 +87,7 @@ func (h *history) advance(now time.Time) {
 	h.now = int64(now.Sub(h.start))
 	for h.recordCount > 0 {
 		oldest := h.getRecord(0)
-		if h.size <= historySize && h.now-oldest.time <= int64(historyDuration) {
+		if h.size <= h.maxSize && h.now-oldest.time <= int64(h.maxDuration) {
 			return
 		}
 		h.size -= recordSize + int(oldest.payloadSize)

@@ -65,7 +65,7 @@ func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
 			store.Apply(version, update, time.Time{})
 		}
 	}
-	store.history = history{firstSequence: 1, horizon: version}
+	store.history = history{maxSize: historySize, maxDuration: historyDuration, firstSequence: 1, horizon: version}
 	return store
 }
 

@@ -1,0 +1,82 @@
+package session
+
+import (
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// sketchTimeout is the time after which a snapshot does without the agent's sketches.
+// It is below the time for which an agent waits without progress.
+const sketchTimeout = time.Second
+
+// reconcileSnapshot replaces whole partitions of c's snapshot by patches, where the history has
+// none, in one round trip to the agent. c must be subscribed. A failover does not need it.
+func (h *Hub) reconcileSnapshot(c *connection) {
+	needsSketches := false
+	c.accessSnapshot(func() {
+		needsSketches = c.release.ProtocolVersion >= protocol.Version3 && h.store.NeedsSketches(c.subscriber)
+	})
+	if !needsSketches {
+		return
+	}
+	h.transferGate.enter()
+	reconciliation, _ := h.requestSketches(c)
+	h.transferGate.leave()
+	if reconciliation == nil {
+		return
+	}
+	select {
+	case answer := <-c.sketchAnswers:
+		h.transferGate.enter()
+		defer h.transferGate.leave()
+		reconciliation.ComputePatches(answer)
+		c.accessSnapshot(func() { h.store.FinishReconciliation(c.subscriber, reconciliation) })
+	case <-time.After(sketchTimeout):
+	}
+}
+
+// requestSketches queues a request of requestSize bytes, or returns nil.
+func (h *Hub) requestSketches(c *connection) (requested *view.Reconciliation, requestSize int) {
+	var reconciliation *view.Reconciliation
+	c.accessSnapshot(func() { reconciliation = h.store.StartReconciliation(c.subscriber) })
+	if reconciliation == nil {
+		return nil, 0
+	}
+	request := reconciliation.NewRequest()
+	if len(request.Partitions) == 0 {
+		return nil, 0
+	}
+	frame := protocol.AppendMessage(nil, request)
+	c.accessSnapshot(func() {
+		requested, c.sketchAnswers = reconciliation, make(chan *protocol.Sketches, 1)
+		h.statistics.SnapshotBytes += uint64(len(frame))
+		c.queueFrames(frame)
+	})
+	return requested, len(frame)
+}
+
+// accessSnapshot calls access under Hub.mutex, unless c's session has ended.
+func (c *connection) accessSnapshot(access func()) {
+	c.hub.mutex.Lock()
+	defer c.hub.mutex.Unlock()
+	if c.state == stateSnapshot {
+		access()
+	}
+}
+
+// handleSketches ignores an answer that is late or that was not requested.
+func (c *connection) handleSketches(payload []byte) error {
+	answer := &protocol.Sketches{}
+	if err := answer.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	c.accessSnapshot(func() {
+		select {
+		case c.sketchAnswers <- answer:
+		default:
+		}
+	})
+	return nil
+}

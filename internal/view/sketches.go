@@ -1,0 +1,136 @@
+package view
+
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/hashtable"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/sketch"
+)
+
+const (
+	// minSketchedSize is the packed size in bytes below which a partition is sent whole.
+	// An estimator and the smallest table take 200 bytes.
+	minSketchedSize = 512
+	// maxSketchCount keeps a request well below protocol.MaxControllerFrameSize.
+	maxSketchCount = 4096
+)
+
+// Reconciliation computes patches without the history, from an agent's sketches of the partitions
+// that a snapshot would otherwise replace. Its methods do not use the Store, so
+// call them outside of the Store's lock: they hash every entry of those partitions.
+type Reconciliation struct {
+	seed       entry.Seed
+	version    uint64
+	partitions map[entry.PartitionID]*reconciledPartition
+}
+
+type reconciledPartition struct {
+	image *image
+	// heldDigest is the agent's, and digest is the image's.
+	heldDigest, digest uint64
+	// patch leads from the one to the other. It is nil until a sketch is decoded.
+	patch     []entry.Chunk
+	hasSketch bool
+}
+
+// listSketchable returns the partitions of subscriber's snapshot that could gain from a sketch.
+func (s *Store) listSketchable(subscriber *Subscriber) []partitionIndex {
+	return slices.DeleteFunc(s.patchDeferred(subscriber), func(index partitionIndex) bool { return s.partitions.get(index).getSize() <= minSketchedSize })
+}
+
+// NeedsSketches reports whether subscriber's snapshot would replace large partitions that the agent has.
+func (s *Store) NeedsSketches(subscriber *Subscriber) bool {
+	return len(s.listSketchable(subscriber)) > 0
+}
+
+// StartReconciliation takes the current content of those partitions.
+func (s *Store) StartReconciliation(subscriber *Subscriber) *Reconciliation {
+	r, indexes := &Reconciliation{s.seed, s.version, map[entry.PartitionID]*reconciledPartition{}}, s.listSketchable(subscriber)
+	for _, index := range indexes[:min(len(indexes), maxSketchCount)] {
+		p := s.partitions.get(index)
+		r.partitions[p.getID()] = &reconciledPartition{image: s.getImage(index), heldDigest: subscriber.trackPartition(p).digest, digest: p.digestLow}
+	}
+	return r
+}
+
+// FinishReconciliation queues the patches of r in place of whole partitions.
+// It must precede subscriber's first TakeChanges.
+func (s *Store) FinishReconciliation(subscriber *Subscriber, r *Reconciliation) {
+	for id, reconciled := range r.partitions {
+		// A partition that has left the view meanwhile has lost its digest.
+		deferred := subscriber.backlog.partitions.GetPointer([1]uint64{uint64(id)})
+		if reconciled.patch != nil && deferred != nil && deferred.digest == reconciled.heldDigest {
+			subscriber.queue.ShareChunks(reconciled.patch)
+			deferred.digest, deferred.searchedVersion, deferred.isAbsent = reconciled.digest, r.version, false
+		}
+	}
+	s.patchDeferred(subscriber) // The history has the changes since the images.
+}
+
+// listFingerprints appends the fingerprints of whole's entries to buffer.
+func (r *Reconciliation) listFingerprints(whole *image, buffer []uint64) []uint64 {
+	for current := range whole.listEntries {
+		buffer = append(buffer, r.seed.Fingerprint(current))
+	}
+	return buffer
+}
+
+// NewRequest returns the request for the agent. It may have no partitions.
+func (r *Reconciliation) NewRequest() *protocol.SketchRequest {
+	request := &protocol.SketchRequest{}
+	var fingerprints []uint64
+	for id, reconciled := range r.partitions {
+		packedSize := entry.GetSize(reconciled.image.getPacked())
+		if packedSize < minSketchedSize {
+			continue
+		}
+		fingerprints = r.listFingerprints(reconciled.image, fingerprints[:0])
+		estimator := sketch.NewEstimator(fingerprints)
+		// The patch takes about a third as many bytes as the table, and the two together must be shorter than the partition.
+		request.Partitions = append(request.Partitions,
+			&protocol.RequestedSketch{Partition: uint64(id), Estimator: estimator[:], MaxCellCount: uint32(packedSize * 3 / 4 / sketch.CellSize)})
+	}
+	return request
+}
+
+// ComputePatches decodes the agent's answer, which it overwrites. It ignores a
+// sketch that is repeated, that does not decode, or that r cannot have requested.
+func (r *Reconciliation) ComputePatches(answer *protocol.Sketches) {
+	for _, received := range answer.Sketches {
+		reconciled := r.partitions[entry.PartitionID(received.Partition)]
+		if reconciled != nil && !reconciled.hasSketch && len(received.Cells)*sketch.CellSize <= entry.GetSize(reconciled.image.getPacked()) {
+			reconciled.hasSketch, reconciled.patch = true, r.computePatch(reconciled.image, received.Cells)
+		}
+	}
+}
+
+// computePatch returns the blocks that turn the entries in table into those of whole, or nil.
+func (r *Reconciliation) computePatch(whole *image, table sketch.Table) []entry.Chunk {
+	difference, isDecoded := table.DecodeDifference(r.listFingerprints(whole, nil))
+	// Equal fingerprints beside different digests mean a collision.
+	if !isDecoded || len(difference) == 0 {
+		return nil
+	}
+	// The fingerprints that no entry of the image claims are those of the agent's stale entries.
+	var unclaimed hashtable.Table[[1]uint64, struct{}]
+	unclaimed.Reserve(4 * len(difference)) // Most lookups miss, which is fast in a sparse table.
+	for _, fingerprint := range difference {
+		unclaimed.Insert([1]uint64{fingerprint})
+	}
+	var missing []entry.Entry
+	var stale []uint64
+	for current := range whole.listEntries {
+		if _, isMissing := unclaimed.Delete([1]uint64{r.seed.Fingerprint(current)}); isMissing {
+			missing = append(missing, current)
+		}
+	}
+	for fingerprint := range unclaimed.All() {
+		stale = append(stale, fingerprint[0])
+	}
+	var encoder entry.Encoder
+	encoder.DeleteFingerprints(whole.id, stale)
+	encoder.Put(whole.id, missing)
+	return encoder.Finish()
+}
