@@ -14,8 +14,8 @@ import (
 // The history is bounded by time, because a bound on the number of changes
 // would cover only milliseconds at peak load, and by size.
 const (
-	historyDuration = 15 * time.Second
-	historySize     = 32 << 20
+	historyDuration = 5 * time.Minute
+	historySize     = 256 << 20
 	recordSize      = int(unsafe.Sizeof(record{}))
 	// segmentLength is the number of records in one allocation. Growing a single
 	// slice would copy 20 MB under the hub's lock at peak load.

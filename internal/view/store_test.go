@@ -23,6 +23,7 @@ func newTenantResources(number uint32) []intent.Resource {
 
 func TestDeletedResourcesAndExpiredHistoryReleaseTheirMemory(t *testing.T) {
 	store, now := NewStore(1, 0, nil), time.Unix(1, 0)
+	store.SetHistoryLimits(historySize, 15*time.Second)
 	subscriber := store.Subscribe("id", &Inventory{}, func() {})
 	var update Update
 	applyChange := func(change intent.Change) {
