@@ -217,7 +217,7 @@ func (h *Hub) Publish(publications ...Publication) {
 			h.applyAcquisition(acquisition)
 		}
 		h.sender.lateness = h.commitDelay.measureLateness(now, publication.Time)
-		h.store.Apply(publication.Version, publication.Update, now)
+		h.store.Apply(publication.Version, publication.Update)
 		h.sender.lateness = 0
 	}
 }

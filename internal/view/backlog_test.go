@@ -24,7 +24,7 @@ func TestLaggingSubscriberCostsAboutOneView(t *testing.T) {
 	var update view.Update
 	apply := func(operations []*holdfastv1.Operation) {
 		view.DeriveUpdate(intenttest.Apply(state, intenttest.NewRequest(operations...)).Changes, &update)
-		store.Apply(state.GetVersion(), &update, time.Unix(1, 0))
+		store.Apply(state.GetVersion(), &update)
 	}
 	for operations := range slices.Chunk(generated.Initial, 1000) {
 		apply(operations)

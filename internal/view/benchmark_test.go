@@ -73,7 +73,6 @@ type replica struct {
 	update    view.Update
 	chunks    []entry.Chunk
 	frames    []byte
-	now       time.Time
 }
 
 func (r *replica) subscribe(hypervisor string, inventory *view.Inventory) (subscriber *view.Subscriber) {
@@ -83,8 +82,7 @@ func (r *replica) subscribe(hypervisor string, inventory *view.Inventory) (subsc
 }
 
 func (r *replica) applyUpdate() {
-	r.now = r.now.Add(time.Second / benchmarkRate)
-	r.store.Apply(r.store.GetVersion()+1, &r.update, r.now)
+	r.store.Apply(r.store.GetVersion()+1, &r.update)
 }
 
 func (r *replica) drainQueues() {
@@ -143,7 +141,7 @@ func BenchmarkStore(b *testing.B) {
 	}
 	perItem := func(count int) time.Duration { return time.Duration(count) * time.Microsecond }
 	for b.Loop() {
-		r := &replica{now: time.Unix(1, 0)}
+		r := &replica{}
 		bytesBefore, durationBefore := collectGarbage()
 		measure("build-ms", time.Millisecond, func() { r.store = view.NewStore(1, 1, view.DeriveState(recorded.initial)) })
 		measure("snapshot-µs", perItem(len(mastered)), func() {

@@ -41,7 +41,7 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 				} else {
 					view.DeriveUpdate(intenttest.Apply(state, generator.GenerateRequest()).Changes, &update)
 				}
-				incremental.Apply(state.GetVersion(), &update, time.Time{})
+				incremental.Apply(state.GetVersion(), &update)
 				snapshot := state.Snapshot()
 				whole := view.NewStore(1, state.GetVersion(), view.DeriveState(snapshot))
 				affected, known := incremental.GetAffectedHypervisors(state.GetVersion())

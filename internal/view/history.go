@@ -5,18 +5,16 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"time"
 	"unsafe"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// The history is bounded by time, because a bound on the number of changes
-// would cover only milliseconds at peak load, and by size.
 const (
-	historyDuration = 5 * time.Minute
-	historySize     = 256 << 20
-	recordSize      = int(unsafe.Sizeof(record{}))
+	// historySize covers about 50 s at 2,000 changes/s, and any time without changes. Beyond it a
+	// patch saves little over sketches, and its search holds the lock longer: see journal/snapshots.md.
+	historySize = 32 << 20
+	recordSize  = int(unsafe.Sizeof(record{}))
 	// segmentLength is the number of records in one allocation. Growing a single
 	// slice would copy 20 MB under the hub's lock at peak load.
 	segmentLength = 512
@@ -44,7 +42,6 @@ const (
 // record is one recent change, or a part of one. It has no pointers.
 type record struct {
 	version   uint64
-	time      int64
 	partition entry.PartitionID
 	previous  uint64
 	// previousChunk is the sequence number of the partition's previous record with a chunk.
@@ -62,9 +59,8 @@ type segment struct {
 
 // history holds the recent changes, in order of their sequence numbers.
 type history struct {
-	disabled    bool
-	maxSize     int
-	maxDuration time.Duration
+	disabled bool
+	maxSize  int
 	// segments[0] contains the record with firstSequence.
 	segments      []segment
 	expired       segment
@@ -73,23 +69,14 @@ type history struct {
 	size          int
 	// horizon is the last version that the records do not cover.
 	horizon uint64
-	start   time.Time
-	now     int64
 	// patch is scratch space of encodePatch.
 	patch []entry.Chunk
 }
 
-// advance sets the time of the following records and drops those that have expired.
-func (h *history) advance(now time.Time) {
-	if h.start.IsZero() {
-		h.start = now
-	}
-	h.now = int64(now.Sub(h.start))
-	for h.recordCount > 0 {
+// dropOldest drops the records beyond maxSize.
+func (h *history) dropOldest() {
+	for h.size > h.maxSize {
 		oldest := h.getRecord(0)
-		if h.size <= h.maxSize && h.now-oldest.time <= int64(h.maxDuration) {
-			return
-		}
 		h.size -= recordSize + int(oldest.payloadSize)
 		h.horizon = oldest.version
 		h.firstSequence++
@@ -135,7 +122,7 @@ func (h *history) append(added record, payload []byte) (sequence uint64) {
 		h.segments, h.expired = append(h.segments, segment{h.expired.records, h.expired.payloads[:0]}), segment{}
 	}
 	last := &h.segments[segmentIndex]
-	added.time, added.payloadOffset, added.payloadSize = h.now, uint32(len(last.payloads)), uint16(len(payload))
+	added.payloadOffset, added.payloadSize = uint32(len(last.payloads)), uint16(len(payload))
 	last.records[offset], last.payloads = added, append(last.payloads, payload...)
 	h.recordCount++
 	h.size += recordSize + len(payload)

@@ -2,7 +2,6 @@ package view_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,9 +23,9 @@ func TestOnlyAHistoryThatShouldHaveThePatchReportsAMiss(t *testing.T) {
 			AddedDependencies: []view.Dependency{{Parent: root, Child: network}}, AddedRoots: []view.Root{{Hypervisor: "hv", Partition: root}},
 		})
 	})
-	store.Apply(2, nil, time.Unix(1, 0))
+	store.Apply(2, nil)
 	held := store.GetRecords("hv")
-	store.Apply(3, &view.Update{Added: newRecords(network, 100, 101)}, time.Unix(1, 0))
+	store.Apply(3, &view.Update{Added: newRecords(network, 100, 101)})
 	hasMissedPatch := func(records []entry.Record, version uint64) bool {
 		inventory := newInventory(records)
 		inventory.Version = version
@@ -39,7 +38,7 @@ func TestOnlyAHistoryThatShouldHaveThePatchReportsAMiss(t *testing.T) {
 	require.False(t, hasMissedPatch(unknown, 1), "the version is older than the history")
 	require.False(t, hasMissedPatch(unknown, 4), "the version is newer than the store")
 
-	store.Apply(4, &view.Update{Removed: newRecords(network, 1, 100)}, time.Unix(1, 0))
+	store.Apply(4, &view.Update{Removed: newRecords(network, 1, 100)})
 	require.False(t, hasMissedPatch(held, 2), "the patch is larger than the partition")
 	require.True(t, hasMissedPatch(unknown, 4), "the agent has the large change")
 }

@@ -32,7 +32,7 @@ func BenchmarkRaise(b *testing.B) {
 		var update view.Update
 		view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion2)).Changes, &update)
 		start := time.Now()
-		store.Apply(state.GetVersion(), &update, start)
+		store.Apply(state.GetVersion(), &update)
 		b.ReportMetric(float64(time.Since(start).Milliseconds()), "store-ms")
 	}
 }

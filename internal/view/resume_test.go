@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,7 +94,7 @@ func (l *testLog) newStore(version int) *view.Store {
 
 func (l *testLog) advanceStore(store *view.Store, version int) {
 	for int(store.GetVersion()) < version {
-		store.Apply(store.GetVersion()+1, l.updates[store.GetVersion()], time.Unix(1, 0))
+		store.Apply(store.GetVersion()+1, l.updates[store.GetVersion()])
 	}
 }
 

@@ -74,14 +74,14 @@ func BenchmarkReturn(b *testing.B) {
 	}
 	newStore := func() *view.Store { return view.NewStore(seed, state.GetVersion(), view.DeriveState(state.Snapshot())) }
 	initial, running, longRunning, restarted := newStore(), newStore(), newStore(), newStore()
-	longRunning.SetHistoryLimits(math.MaxInt, math.MaxInt64)
+	longRunning.SetMaxHistorySize(math.MaxInt)
 	var update view.Update
 	changes := generated.Changes
 	applyChange := func() {
 		scatterMACs(b, changes[0].Operations)
 		view.DeriveUpdate(intenttest.Apply(state, intenttest.NewRequest(changes[0].Operations...)).Changes, &update)
 		for _, store := range []*view.Store{running, longRunning, restarted} {
-			store.Apply(state.GetVersion(), &update, time.Unix(1, 0).Add(changes[0].At))
+			store.Apply(state.GetVersion(), &update)
 		}
 		changes = changes[1:]
 	}

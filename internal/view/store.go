@@ -2,7 +2,6 @@ package view
 
 import (
 	"iter"
-	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
@@ -62,10 +61,10 @@ func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
 	}
 	if state != nil {
 		for update := range state {
-			store.Apply(version, update, time.Time{})
+			store.Apply(version, update)
 		}
 	}
-	store.history = history{maxSize: historySize, maxDuration: historyDuration, firstSequence: 1, horizon: version}
+	store.history = history{maxSize: historySize, firstSequence: 1, horizon: version}
 	return store
 }
 
@@ -73,9 +72,9 @@ func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
 func (s *Store) GetVersion() uint64 { return s.version }
 
 // Apply advances the store to version. The update may be nil.
-func (s *Store) Apply(version uint64, update *Update, now time.Time) {
+func (s *Store) Apply(version uint64, update *Update) {
 	s.version = version
-	s.history.advance(now)
+	s.history.dropOldest()
 	if update == nil {
 		return
 	}

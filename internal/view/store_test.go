@@ -2,7 +2,6 @@ package view
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,14 +21,13 @@ func newTenantResources(number uint32) []intent.Resource {
 }
 
 func TestDeletedResourcesAndExpiredHistoryReleaseTheirMemory(t *testing.T) {
-	store, now := NewStore(1, 0, nil), time.Unix(1, 0)
-	store.SetHistoryLimits(historySize, 15*time.Second)
+	store := NewStore(1, 0, nil)
+	store.SetMaxHistorySize(20 * recordSize)
 	subscriber := store.Subscribe("id", &Inventory{}, func() {})
 	var update Update
 	applyChange := func(change intent.Change) {
 		DeriveUpdate([]intent.Change{change}, &update)
-		now = now.Add(time.Second)
-		store.Apply(store.GetVersion()+1, &update, now)
+		store.Apply(store.GetVersion()+1, &update)
 	}
 	for number := range uint32(2000) {
 		resources := newTenantResources(number + 1)

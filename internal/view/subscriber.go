@@ -131,6 +131,8 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 	}
 	snapshot := &subscriber.queue
 	entered := s.changeReferences(subscriber, s.roots[hypervisor], 1)
+	// For an agent that is older than the history, the search would read all changes of each busy partition in vain.
+	searchesHistory := inventory.acceptsPatches && (inventory.Version == 0 || inventory.Version >= s.history.horizon)
 	var hasKept, hasMissed bool
 	for _, index := range entered {
 		p := s.partitions.get(index)
@@ -142,7 +144,7 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 			continue
 		}
 		outcome := patchUnsuitable
-		if known && inventory.acceptsPatches {
+		if known && searchesHistory {
 			outcome = s.history.encodePatch(p, digest, inventory.Version, 0, snapshot)
 		}
 		if outcome != patchEncoded {

@@ -123,10 +123,11 @@ func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests 
 		deriveUpdate = view.DeriveConcurrently
 		store.ForceConcurrency()
 	}
+	store.SetMaxHistorySize(len(hypervisors) * len(requests) * 8) // Some agents outlast it.
 	var update view.Update
-	for step, request := range requests {
+	for _, request := range requests {
 		deriveUpdate(intenttest.Apply(state, request).Changes, &update)
-		store.Apply(state.GetVersion(), &update, time.Unix(1, 0).Add(time.Duration(step)*100*time.Millisecond))
+		store.Apply(state.GetVersion(), &update)
 		for index := range agents {
 			agent := &agents[index]
 			agent.hypervisor = hypervisors[index]

@@ -52,6 +52,9 @@ func (x transfer) encodeFrames(cost *transferCost) (frames []protocol.Frame) {
 	x.input.FillHello(&hello)
 	cost.helloSize += hello.SizeVT()
 	inventory := view.NewInventory(hello.Partitions, hello.Digests, true)
+	if !hello.IsResumed {
+		inventory.Version = x.input.GetFence().Version
+	}
 	var subscriber *view.Subscriber
 	runLocked(func() { subscriber = x.store.Subscribe(x.hypervisor, inventory, func() {}) })
 	defer x.store.Unsubscribe(subscriber)

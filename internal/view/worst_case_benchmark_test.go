@@ -127,7 +127,7 @@ func BenchmarkWorstTransactions(b *testing.B) {
 		executedAt := time.Now()
 		var update view.Update
 		view.DeriveUpdate(changes, &update)
-		store.Apply(state.GetVersion(), &update, executedAt)
+		store.Apply(state.GetVersion(), &update)
 		publishDuration, queuedBytes := time.Since(executedAt), 0
 		runtime.ReadMemStats(&after)
 		for _, subscriber := range subscribers {

@@ -65,7 +65,7 @@ func generateRounds(b *testing.B, generated *workload.Workload, changeCount int)
 		for _, change := range changes {
 			var update view.Update
 			view.DeriveUpdate(execute(change.Operations), &update)
-			store.Apply(state.GetVersion(), &update, time.Time{})
+			store.Apply(state.GetVersion(), &update)
 		}
 		var deltas round
 		for index, subscriber := range subscribers {
