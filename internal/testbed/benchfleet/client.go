@@ -106,7 +106,7 @@ func (c *Client) StartAgents(ctx context.Context) error {
 func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
 	parts, err := callAll[Progress](ctx, c, pathProgress, nil)
 	total := Progress{MinVersion: math.MaxUint64}
-	var wastedBytes uint64
+	var snapshots SnapshotTotals
 	for _, part := range parts {
 		total.MasterlessCount += part.MasterlessCount
 		total.MinVersion = min(total.MinVersion, part.MinVersion)
@@ -114,9 +114,9 @@ func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
 		total.WriteCount += part.WriteCount
 		total.CPUSeconds += part.CPUSeconds
 		total.MaxRSSBytes += part.MaxRSSBytes
-		if part.WastedSnapshotBytes != nil {
-			wastedBytes += *part.WastedSnapshotBytes
-			total.WastedSnapshotBytes = &wastedBytes
+		if part.Snapshots != nil {
+			snapshots.add(*part.Snapshots)
+			total.Snapshots = &snapshots
 		}
 	}
 	return total, err

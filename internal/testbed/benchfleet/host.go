@@ -39,6 +39,8 @@ type host struct {
 	lastStatus agent.Status // Of the current agent, at its last snapshot.
 	lastMaster string
 	snapshots  []Snapshot
+	// earlierBytes sums over the agents that were stopped.
+	earlierBytes SnapshotTotals
 
 	networkMutex sync.Mutex
 	// restrictions holds each active RestrictAgents fault's reachable controllers.
@@ -94,6 +96,22 @@ func (h *host) observeAgent() (hasMaster bool) {
 	return status.Master != ""
 }
 
+// sumSnapshotBytes requires agentMutex.
+func (h *host) sumSnapshotBytes() SnapshotTotals {
+	totals := h.earlierBytes
+	if h.agent != nil {
+		status := h.agent.GetStatus()
+		totals.add(SnapshotTotals{ReceivedBytes: status.SnapshotBytes, DiscardedBytes: status.WastedSnapshotBytes})
+	}
+	return totals
+}
+
+func (h *host) getSnapshotTotals() SnapshotTotals {
+	h.agentMutex.Lock()
+	defer h.agentMutex.Unlock()
+	return h.sumSnapshotBytes()
+}
+
 func (h *host) listSnapshots() []Snapshot {
 	h.observeAgent()
 	h.agentMutex.Lock()
@@ -123,6 +141,7 @@ func (h *host) addStopCount(delta int) {
 	switch {
 	case h.stopCount > 0 && h.agent != nil:
 		h.stopAgent()
+		h.earlierBytes = h.sumSnapshotBytes()
 		h.agent = nil
 	case h.stopCount == 0 && h.agent == nil:
 		if err := h.startAgent(); err != nil {

@@ -46,8 +46,16 @@ type Progress struct {
 	WriteCount  uint64
 	CPUSeconds  float64
 	MaxRSSBytes uint64
-	// WastedSnapshotBytes were received and never swept. It is nil if the fleet's release does not count them.
-	WastedSnapshotBytes *uint64
+	// Snapshots is nil if the fleet's release does not count discarded bytes.
+	Snapshots *SnapshotTotals
+}
+
+// SnapshotTotals counts the bytes of snapshots that agents received, and those of them that no sweep used.
+type SnapshotTotals struct{ ReceivedBytes, DiscardedBytes uint64 }
+
+func (t *SnapshotTotals) add(other SnapshotTotals) {
+	t.ReceivedBytes += other.ReceivedBytes
+	t.DiscardedBytes += other.DiscardedBytes
 }
 
 // Snapshot is one verified snapshot of one agent.

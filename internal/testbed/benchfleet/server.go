@@ -194,11 +194,12 @@ func (s *server) startAgents(struct{}) (none struct{}, err error) {
 }
 
 func (s *server) getProgress(struct{}) (Progress, error) {
-	progress := Progress{MinVersion: math.MaxUint64}
+	progress := Progress{MinVersion: math.MaxUint64, Snapshots: new(SnapshotTotals)}
 	for _, host := range s.getHosts() {
 		if !host.observeAgent() {
 			progress.MasterlessCount++
 		}
+		progress.Snapshots.add(host.getSnapshotTotals())
 		state := host.recorder.GetState()
 		progress.MinVersion = min(progress.MinVersion, state.Fence.Version)
 		progress.FlowCount += state.FlowCount

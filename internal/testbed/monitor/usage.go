@@ -18,6 +18,8 @@ type Usage struct {
 	MaxRSSBytes uint64
 	// NetworkBytes counts the IP bytes that the controller's network namespace sent.
 	NetworkBytes float64
+	// SnapshotBytes is holdfast_snapshot_sent_bytes_total.
+	SnapshotBytes float64
 	// SentBytes is holdfast_sent_bytes_total, by cause.
 	SentBytes map[string]float64
 	// HasSnapshotFallback says that holdfast_snapshot_fallbacks_total has been above 0.
@@ -40,6 +42,7 @@ func (m *Monitor) GetUsage() []Usage {
 func (u *Usage) addScrape(previous, current Usage) {
 	u.CPUSeconds += getIncrease(previous.CPUSeconds, current.CPUSeconds)
 	u.NetworkBytes += getIncrease(previous.NetworkBytes, current.NetworkBytes)
+	u.SnapshotBytes += getIncrease(previous.SnapshotBytes, current.SnapshotBytes)
 	for cause, byteCount := range current.SentBytes {
 		u.SentBytes[cause] += getIncrease(previous.SentBytes[cause], byteCount)
 	}
@@ -82,17 +85,16 @@ func scrapeUsage(ctx context.Context, metricsAddress string) (usage Usage, err e
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
-	for _, metric := range families["process_cpu_seconds_total"].GetMetric() {
-		usage.CPUSeconds = metric.GetCounter().GetValue()
+	sumCounters := func(name string) (sum float64) {
+		for _, metric := range families[name].GetMetric() {
+			sum += metric.GetCounter().GetValue()
+		}
+		return sum
 	}
-	for _, metric := range families["holdfast_snapshot_fallbacks_total"].GetMetric() {
-		usage.HasSnapshotFallback = metric.GetCounter().GetValue() > 0
-	}
+	usage.CPUSeconds, usage.NetworkBytes = sumCounters("process_cpu_seconds_total"), sumCounters("process_network_transmit_bytes_total")
+	usage.SnapshotBytes, usage.HasSnapshotFallback = sumCounters("holdfast_snapshot_sent_bytes_total"), sumCounters("holdfast_snapshot_fallbacks_total") > 0
 	for _, metric := range families["process_resident_memory_bytes"].GetMetric() {
 		usage.MaxRSSBytes = uint64(metric.GetGauge().GetValue())
-	}
-	for _, metric := range families["process_network_transmit_bytes_total"].GetMetric() {
-		usage.NetworkBytes = metric.GetCounter().GetValue()
 	}
 	usage.SentBytes = map[string]float64{}
 	for _, metric := range families["holdfast_sent_bytes_total"].GetMetric() {

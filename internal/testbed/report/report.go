@@ -65,7 +65,9 @@ type Report struct {
 	ResyncMsMax     float64 `json:"resync_ms_max"`
 	SnapshotEntries uint64  `json:"snapshot_entries"`
 	SnapshotBytes   uint64  `json:"snapshot_bytes"`
-	// WastedSnapshotBytes is nil if the agents' release does not count them.
+	// SentSnapshotBytes covers the whole load. WastedSnapshotBytes is the part that was
+	// never swept. It is nil if the agents' release does not count that.
+	SentSnapshotBytes   uint64  `json:"sent_snapshot_bytes"`
 	WastedSnapshotBytes *uint64 `json:"wasted_snapshot_bytes"`
 	Elections           int     `json:"elections"`
 	FalseElections      int     `json:"false_elections"`

@@ -51,7 +51,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	printCounts("Bytes/s of the controllers", r.BytesPerSecondByCause)
 	printLine("Snapshots\t%d entries, %d bytes", r.SnapshotEntries, r.SnapshotBytes)
 	if r.WastedSnapshotBytes != nil {
-		printLine("  never swept\t%d bytes", *r.WastedSnapshotBytes)
+		printLine("  never swept\t%d of the %d bytes that were sent", *r.WastedSnapshotBytes, r.SentSnapshotBytes)
 	}
 	for _, f := range r.Faults {
 		if f.ConvergenceMs > 0 {

@@ -122,6 +122,16 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	return cmp.Or(r.findCrash(), context.Cause(ctx), err)
 }
 
+// limitLinks follows the import, which is not measured and could take many minutes on a slow link.
+func (r *run) limitLinks(context.Context) error {
+	for _, host := range r.hosts {
+		if err := host.LimitRates(*r.Local.Underlay); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *run) findCrash() error {
 	for index, fleet := range r.fleetProcesses {
 		if err := fleet.GetExitError(); err != nil {

@@ -131,7 +131,7 @@ func (r *run) gatherEvidence(ctx context.Context) (err error) {
 		return err
 	}
 
-	for _, runPhase := range []func(context.Context) error{r.assignWeights, r.importIntent, r.prepareAgents, r.driveLoad, r.collectEvidence} {
+	for _, runPhase := range []func(context.Context) error{r.assignWeights, r.importIntent, r.limitLinks, r.prepareAgents, r.driveLoad, r.collectEvidence} {
 		if err := runPhase(ctx); err != nil {
 			return err
 		}

@@ -117,6 +117,9 @@ func TestScenarios(t *testing.T) {
 				if len(result.Faults) != 1 || result.ConvergenceMs == 0 || !result.Faults[0].ConvergedUnderLoad || result.SnapshotBytes == 0 {
 					t.Errorf("the faults are %+v, with %d snapshot bytes; expected one that converges under load, through snapshots", result.Faults, result.SnapshotBytes)
 				}
+				if wasted := result.WastedSnapshotBytes; wasted == nil || *wasted >= result.SentSnapshotBytes {
+					t.Errorf("the report lacks the wasted bytes, or has all %d sent snapshot bytes as wasted", result.SentSnapshotBytes)
+				}
 			case "majority-loss", "majority-partition", "power-loss", "old-disk":
 				if result.NoMajorityMs == 0 || result.Coverage.RefusedWrites == 0 {
 					t.Errorf("no majority for %v ms and %d refused writes, expected both above 0", result.NoMajorityMs, result.Coverage.RefusedWrites)

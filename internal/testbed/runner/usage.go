@@ -89,10 +89,21 @@ func (r *run) recordUsage(before, after usage) {
 	result.FleetRSSBytes = after.fleets.MaxRSSBytes
 	result.FleetBytesPerFlow = roundToHundredths(float64(after.fleets.MaxRSSBytes) / float64(max(1, after.fleets.FlowCount)))
 	result.SwitchWrites = after.fleets.WriteCount - before.fleets.WriteCount
-	if wasted := after.fleets.WastedSnapshotBytes; wasted != nil {
-		result.WastedSnapshotBytes = new(*wasted - *before.fleets.WastedSnapshotBytes)
-	}
 	r.recordTraffic(before, after)
+	r.recordSnapshotBytes(before, after)
+}
+
+// recordSnapshotBytes counts as wasted what the agents discarded, and what was sent and never arrived.
+func (r *run) recordSnapshotBytes(before, after usage) {
+	for index, controller := range after.controllers {
+		r.report.SentSnapshotBytes += uint64(controller.SnapshotBytes - before.controllers[index].SnapshotBytes)
+	}
+	if earlier, later := before.fleets.Snapshots, after.fleets.Snapshots; later != nil {
+		receivedBytes := later.ReceivedBytes - earlier.ReceivedBytes
+		// A killed controller's last bytes were never scraped.
+		r.report.SentSnapshotBytes = max(r.report.SentSnapshotBytes, receivedBytes)
+		r.report.WastedSnapshotBytes = new(r.report.SentSnapshotBytes - receivedBytes + later.DiscardedBytes - earlier.DiscardedBytes)
+	}
 }
 
 func (r *run) recordTraffic(before, after usage) {

@@ -68,7 +68,7 @@ func Isolate() error {
 	return syscall.Exec(executable, os.Args, append(os.Environ(), isolatedVariable+"=1"))
 }
 
-// Conditions hold for the whole run.
+// Conditions describes the network. Build applies the loss, and Host.LimitRates the rates.
 type Conditions struct {
 	// LossPercent is the share of all packets that are dropped.
 	LossPercent float64
@@ -115,7 +115,7 @@ func Build(hostCount int, conditions Conditions) (hosts []*Host, err error) {
 		host := &Host{Address: address.String(), link: fmt.Sprintf("host%d", index)}
 		if host.Namespace, err = netns.New(); err == nil {
 			// The router has already had its chance to drop what another host sent.
-			err = errors.Join(host.connect(), host.limitRates(conditions),
+			err = errors.Join(host.connect(),
 				runNFT(host.Namespace, formatTable("loss", "ip saddr "+RouterAddress+" "+lossRule)))
 		}
 		hosts = append(hosts, host)
@@ -131,8 +131,8 @@ func (h *Host) connect() error {
 		"link set lo up\nlink set eth0 up\naddress add %s/32 dev eth0\nroute add default via %s dev eth0 onlink metric 2", h.Address, RouterAddress))
 }
 
-// limitRates puts one FIFO queue in front of the host's link, with no priority for any traffic.
-func (h *Host) limitRates(conditions Conditions) error {
+// LimitRates puts one FIFO queue in front of the host's link, with no priority for any traffic.
+func (h *Host) LimitRates(conditions Conditions) error {
 	if conditions.PacketRate == 0 && conditions.LinkMbit == 0 {
 		return nil
 	}
