@@ -53,7 +53,7 @@ type Config struct {
 	Switch      vswitch.Switch
 	// RuntimeDirectory, unless empty, keeps the input across agent restarts.
 	RuntimeDirectory string
-	// StateDirectory, unless empty, keeps the learned controllers across restarts and reboots.
+	// StateDirectory, unless empty, keeps the learned controllers and the last receipt across restarts and reboots.
 	StateDirectory string
 	// Dial, unless nil, replaces the TCP dialer.
 	Dial func(ctx context.Context, controller Controller) (net.Conn, error)
@@ -101,7 +101,7 @@ type Status struct {
 type Agent struct {
 	config      Config
 	table       *table
-	witness     *witness
+	versions    *versionReporter
 	writeCounts *writeCountTracker
 	learned     *learnedControllers
 	queries     *queryRunner
@@ -143,11 +143,11 @@ func New(config Config) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{
-		config: config, table: table, witness: &witness{target: config.Switch}, writeCounts: newWriteCountTracker(config),
+		config: config, table: table, writeCounts: newWriteCountTracker(config),
 		learned: loadLearnedControllers(config), queries: newQueryRunner(table),
 		unreachableLog: rate.Sometimes{Interval: 30 * time.Second}, expectedEpoch: config.Switch.GetState().Fence.Epoch,
 	}
-	a.selector = newSelector(&a.config, a)
+	a.selector, a.versions = newSelector(&a.config, a), loadVersionReporter(&a.config)
 	a.setControllers(a.learned.listInitialControllers())
 	return a, nil
 }
@@ -201,6 +201,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.table.repair()
 	a.background.Go(func() { a.table.writeContinuously(ctx) })
 	a.background.Go(func() { a.learned.saveContinuously(ctx) })
+	a.background.Go(func() { a.versions.saveContinuously(ctx) })
 	a.lifetime, a.startTime, a.timer = ctx, time.Now(), time.NewTimer(0)
 	for {
 		select {

@@ -184,7 +184,7 @@ func (l *link) sendProbe(frames []byte, probe *protocol.Probe) {
 	if session := l.session.Load(); session != nil {
 		isAwaited = session.fillProbe(probe) || len(frames) > 0
 	}
-	l.agent.witness.fillProbe(probe)
+	l.agent.versions.fillProbe(probe)
 	probe.WriteReport = l.agent.writeCounts.getReport(l.controller.Name, l.processID.Load())
 	l.write(protocol.AppendMessage(frames, probe), isAwaited)
 }

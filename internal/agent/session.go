@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -154,7 +153,7 @@ func (s *session) fillProbe(probe *protocol.Probe) (isAwaited bool) {
 // handleStatus requires Agent.mutex.
 func (s *session) handleStatus(status *protocol.Status) {
 	if len(status.Receipt) > 0 && s.isSwept.Load() && !s.agent.table.isHeld() {
-		s.agent.witness.setReceipt(slices.Clone(status.Receipt))
+		s.agent.versions.recordReceipt(status)
 	}
 	if status.Nonce == s.probedNonce {
 		s.echoedWriteCount = s.probedWriteCount

@@ -95,7 +95,7 @@ func newAgentCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Hypervisor, "hypervisor", "", "`ID` of this hypervisor (default: the name in the certificate)")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", "", "`directory` that survives restarts but not reboots, such as /run/holdfast-agent")
-	flags.StringVar(&config.StateDirectory, "state-directory", "", "`directory` that keeps the learned controllers across reboots (default: $STATE_DIRECTORY, which systemd sets, or --runtime-directory)")
+	flags.StringVar(&config.StateDirectory, "state-directory", "", "`directory` that keeps the learned controllers and the last receipt across reboots (default: $STATE_DIRECTORY, which systemd sets, or --runtime-directory)")
 	addCredentialFlags(flags, &files)
 	options, switchOptions := addAgentFlags(flags), addSwitchFlags(flags)
 	addDaemonFlags(command)

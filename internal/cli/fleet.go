@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,7 @@ func newFleetCommand() *cobra.Command {
 	caKeyFile := flags.String("ca-key-file", "", "PEM `file` with the CA key, which issues the agents' certificates")
 	count := flags.Uint("hypervisors", 20, "`number` of agents")
 	firstIndex := flags.Uint("first-index", 0, "`index` in the first agent's name")
+	stateDirectory := flags.String("state-directory", "", "`directory` in which each agent gets a state directory (default: none)")
 	options := addAgentFlags(flags)
 	addDaemonFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -41,9 +43,11 @@ func newFleetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			created, err := agent.New(agent.Config{
-				Hypervisor: hypervisor, Controllers: controllers, Credentials: credentials, Switch: memory.New(), Tuning: options.tuning,
-			})
+			config := agent.Config{Hypervisor: hypervisor, Controllers: controllers, Credentials: credentials, Switch: memory.New(), Tuning: options.tuning}
+			if *stateDirectory != "" {
+				config.StateDirectory = filepath.Join(*stateDirectory, hypervisor)
+			}
+			created, err := agent.New(config)
 			if err != nil {
 				return err
 			}

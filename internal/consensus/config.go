@@ -45,6 +45,8 @@ type Config struct {
 	FileSystem vfs.FS
 	// DialerAdapter is nil on the operating system's network.
 	DialerAdapter dial.DialerAdapter
+	// ObserveSync, if set, receives the duration of each write and sync of the log.
+	ObserveSync func(time.Duration)
 	// GetWallTime stamps entries; nil means time.Now. No timer depends on it.
 	GetWallTime func() time.Time
 }
@@ -70,6 +72,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.FileSystem == nil {
 		c.FileSystem = vfs.Default
+	}
+	if c.ObserveSync == nil {
+		c.ObserveSync = func(time.Duration) {}
 	}
 	if c.GetWallTime == nil {
 		c.GetWallTime = time.Now

@@ -17,7 +17,6 @@ const (
 	maxCheckpointTransfers = 4
 	// checkpointRetryDelay separates the transfers to a member that cannot store one.
 	checkpointRetryDelay = 250 * time.Millisecond
-	discoveryInterval    = 200 * time.Millisecond
 )
 
 // host implements replica.Host. Its methods run in the Raft loop.
@@ -86,21 +85,6 @@ func (n *Node) verifyCheckpoint() error {
 		return err
 	}
 	return nil
-}
-
-// runDiscovery asks seed for the membership while the replica cannot find its cluster.
-func (n *Node) runDiscovery(seed string) {
-	for isRunning := true; isRunning; isRunning = wait.Sleep(n.ctx, discoveryInterval) == nil {
-		if isSearching, _ := query(n, n.replica.IsSearching); !isSearching {
-			continue
-		}
-		report, err := n.transport.Discover(seed)
-		if err != nil {
-			n.config.Logger.Debug("seed did not answer", "seed", seed, "error", err)
-			continue
-		}
-		n.submit(func() { n.replica.ReportDiscovery(seed, report.ClusterId, report.Membership) })
-	}
 }
 
 // peerHandler implements transport.Handler.

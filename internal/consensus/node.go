@@ -57,6 +57,8 @@ type Node struct {
 	membersChanged             atomic.Pointer[chan struct{}]
 	leadership                 atomic.Pointer[Leadership]
 	suspects                   atomic.Pointer[suspectList]
+	// silentSeeds is a set of strings.
+	silentSeeds sync.Map
 }
 
 // Start opens the data directory and runs the node. It waits neither for a
@@ -236,9 +238,11 @@ func query[T any](n *Node, read func() T) (result T, ok bool) {
 func (n *Node) runWriter() (err error) {
 	defer convertPanic(&err)
 	for writes := n.writes.takeAll(n.ctx); writes != nil; writes = n.writes.takeAll(n.ctx) {
+		startedAt := time.Now()
 		if err := n.directory.log.Write(writes...); err != nil {
 			return fmt.Errorf("write the log: %w", err)
 		}
+		n.config.ObserveSync(time.Since(startedAt))
 		if err := n.recordFile.Update(writes[len(writes)-1].State); err != nil {
 			return fmt.Errorf("write the runtime record: %w", err)
 		}

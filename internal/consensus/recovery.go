@@ -16,13 +16,13 @@ import (
 
 const confirmationInterval = 50 * time.Millisecond
 
-// Witnesses summarizes the receipts that agents have presented to this controller.
-type Witnesses = replica.Witnesses
+// AgentVersions summarizes the receipts that agents have presented to this controller.
+type AgentVersions = replica.AgentVersions
 
-// ReportWitnesses gives a recovery without a leader the agents' evidence. The
+// ReportAgentVersions gives a recovery without a leader the agents' evidence. The
 // counts expire after one second, so the caller repeats it while no leader is known.
-func (n *Node) ReportWitnesses(witnesses Witnesses) {
-	n.submit(func() { n.replica.ReportWitnesses(witnesses) })
+func (n *Node) ReportAgentVersions(agentVersions AgentVersions) {
+	n.submit(func() { n.replica.ReportAgentVersions(agentVersions) })
 }
 
 // Resume passes on an operator's assertion that no running member's disk was restored

@@ -133,7 +133,7 @@ func TestPowerLossNeedsFourOfFiveAndTheAgents(t *testing.T) {
 	requireRefusals(t, c.members[:4]...)
 	waitUntil(t, "the agents' receipts stand in for the absent voter", func() bool {
 		for _, member := range c.members[:4] {
-			member.ReportWitnesses(Witnesses{ExpectedCount: 3, PresentedCount: 2, HighestIndex: committedIndex, ClaimedIndex: committedIndex})
+			member.ReportAgentVersions(AgentVersions{ExpectedCount: 3, PresentedCount: 2, HighestIndex: committedIndex, ClaimedIndex: committedIndex})
 		}
 		return c.members[0].GetReplicaLag().CurrentFor > 0
 	})

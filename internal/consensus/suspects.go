@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 )
 
 // Suspect is a member that a majority of voters considers silent or degraded.
@@ -22,6 +23,12 @@ type suspectList struct {
 func (n *Node) GetSuspects() (suspects []Suspect, changed <-chan struct{}) {
 	list := n.suspects.Load()
 	return list.suspects, list.changed
+}
+
+// GetHealthStatistics returns the zero value once the node has stopped.
+func (n *Node) GetHealthStatistics() replica.HealthStatistics {
+	statistics, _ := query(n, n.replica.GetHealthStatistics)
+	return statistics
 }
 
 // publishSuspects runs in the Raft loop.

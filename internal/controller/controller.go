@@ -80,9 +80,10 @@ func runOnce(ctx context.Context, config Config) error {
 	c := &controller{config: config, logger: config.Logger, startedAt: time.Now(), machine: newStateMachine()}
 	c.limits, c.sockets = newCallLimits(config.MaxConcurrentWrites), sockets
 	c.settingsChanged = make(chan struct{}, 1)
+	c.metrics = monitor.NewMetrics(c.collectMetrics)
 	c.node, err = startNode(ctx, consensus.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
-		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
+		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, ObserveSync: c.metrics.ObserveSync, PeerRoutes: config.PeerRoutes,
 		StateMachine: c.machine, Logger: config.Logger, DialerAdapter: config.Network.DialerAdapter,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown,
@@ -96,7 +97,6 @@ func runOnce(ctx context.Context, config Config) error {
 		Name:           config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.history.Load, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
 	})
-	c.metrics = monitor.NewMetrics(c.collectMetrics)
 	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c}, config.Network.DialerAdapter)
 	c.api = c.newAPIServer()
 	c.machine.attach(c.hub, c.applySettings)
@@ -161,7 +161,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { c.followSuspects(running) })
 	tasks.Go(func() { c.resignDrainedLeadership(running) })
-	tasks.Go(func() { runPeriodically(running, witnessInterval, c.reportWitnesses) })
+	tasks.Go(func() { runPeriodically(running, agentVersionsInterval, c.reportAgentVersions) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleCluster) })
 	c.logger.Info("controller started", "name", c.config.Name, "api_address", sockets.api.Addr().String())

@@ -14,6 +14,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/backup"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -84,11 +85,13 @@ func (s clusterService) waitUntilDrained(ctx context.Context, name string, versi
 		}
 		var target *holdfastv1.LocalStatus
 		hasSuccessor := false
+		suspects, _ := s.node.GetSuspects()
 		for _, result := range s.gatherReports(ctx, false) {
 			if status := result.report.GetStatus(); result.member.Name == name {
 				target = status
 			} else if result.member.Voter && status.GetReady() && !status.Draining {
-				hasSuccessor = true
+				suspect, isSuspected := health.FindSuspect(suspects, result.member.Name)
+				hasSuccessor = hasSuccessor || !isSuspected || suspect.IsRecovering
 			}
 		}
 		isAbsent := !target.GetCurrent() && !isConnected(local, name)

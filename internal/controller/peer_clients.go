@@ -112,23 +112,26 @@ func (c *controller) gatherReportsWithin(ctx context.Context, includeAgents bool
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	status := c.node.GetStatus()
-	results := make([]memberReport, len(status.Members))
+	return callMembers(status.Members, func(member consensus.Member) memberReport {
+		ctx, cancel := c.limitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= suspectTimeout })
+		defer cancel()
+		response, err := c.peers.getClient(member).GetReport(ctx, connect.NewRequest(&peerapi.GetReportRequest{IncludeAgents: includeAgents}))
+		if err != nil {
+			return memberReport{member: member, err: explainPeerError(ctx, err)}
+		}
+		if clusterID := response.Msg.GetStatus().GetClusterId(); clusterID != "" && clusterID != status.ClusterID {
+			return memberReport{member: member, err: fmt.Errorf("it belongs to cluster %q, expected %q", clusterID, status.ClusterID)}
+		}
+		return memberReport{member: member, report: response.Msg}
+	})
+}
+
+// callMembers runs call for all members at once, and returns the results in their order.
+func callMembers[Result any](members []consensus.Member, call func(consensus.Member) Result) []Result {
+	results := make([]Result, len(members))
 	var calls sync.WaitGroup
-	for position, member := range status.Members {
-		calls.Go(func() {
-			result := &results[position]
-			result.member = member
-			ctx, cancel := c.limitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= suspectTimeout })
-			defer cancel()
-			response, err := c.peers.getClient(member).GetReport(ctx, connect.NewRequest(&peerapi.GetReportRequest{IncludeAgents: includeAgents}))
-			if err != nil {
-				result.err = explainPeerError(ctx, err)
-			} else if clusterID := response.Msg.GetStatus().GetClusterId(); clusterID != "" && clusterID != status.ClusterID {
-				result.err = fmt.Errorf("it belongs to cluster %q, expected %q", clusterID, status.ClusterID)
-			} else {
-				result.report = response.Msg
-			}
-		})
+	for index, member := range members {
+		calls.Go(func() { results[index] = call(member) })
 	}
 	calls.Wait()
 	return results

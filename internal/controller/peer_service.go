@@ -33,6 +33,7 @@ func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.
 		TransactionCount:   s.machine.transactionCount.Load(),
 		ApplyLatencyCounts: s.metrics.GetApplyLatencyCounts(),
 		UnreachableVoters:  s.node.ListUnreachableVoters(),
+		SilentSeeds:        s.node.ListSilentSeeds(),
 	}
 	if call.Msg.IncludeAgents {
 		report.Agents = s.listLocalAgents()

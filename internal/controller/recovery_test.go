@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
@@ -222,6 +223,86 @@ func TestPowerCutThatLosesOneControllerIsUnattended(t *testing.T) {
 	f.startControllers(f.Controllers[1:]...)
 	f.requirePort(f.Controllers[1], port)
 	f.requireUnchangedSwitches(writeCount)
+}
+
+// restartFleet replaces the fleet after a power cut, so that the switches are empty. It does not wait for them.
+func (f *fixture) restartFleet(stateDirectory string) (waitForSwitches func()) {
+	f.fleet.Kill()
+	started := make(chan error, 1)
+	go func() {
+		var err error
+		f.fleet, err = f.StartFleet(f.ctx, fleetSize, "--state-directory", stateDirectory)
+		started <- err
+	}()
+	return func() { f.requireNoError(<-started) }
+}
+
+func TestPowerCutThatIncludesTheHypervisorsIsUnattended(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f, stateDirectory := startFixture(t, cluster.Options{}), t.TempDir()
+	f.startFleet(fleetSize, "--state-directory", stateDirectory)
+	port, _ := f.writePort()
+	f.waitForSavedVersions(stateDirectory, fleetSize, 1)
+	f.fleet.Pause()
+	f.powerOff(f.Controllers...)
+	waitForSwitches := f.restartFleet(stateDirectory)
+	f.startControllers(f.Controllers[1:]...)
+	waitForSwitches()
+	f.requirePort(f.Controllers[1], port)
+}
+
+// waitForSavedVersions returns once agentCount agents have saved a receipt and at least version.
+func (f *fixture) waitForSavedVersions(stateDirectory string, agentCount int, version uint64) {
+	f.waitUntil(func() error {
+		paths, err := filepath.Glob(filepath.Join(stateDirectory, "*", "receipt"))
+		paths = slices.DeleteFunc(paths, func(path string) bool {
+			content, _ := os.ReadFile(path)
+			return len(content) < 8 || binary.BigEndian.Uint64(content) < version
+		})
+		if len(paths) < agentCount {
+			return fmt.Errorf("%d agents have saved version %d, expected %d", len(paths), version, agentCount)
+		}
+		return err
+	})
+}
+
+func TestSavedReceiptOfOneAgentRefutesOldDisks(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f, stateDirectory := startFixture(t, cluster.Options{}), t.TempDir()
+	f.startFleet(fleetSize, "--state-directory", stateDirectory)
+	f.waitForSavedVersions(stateDirectory, fleetSize, 1)
+	// Without a reboot, the controllers keep the member IDs that the copies have.
+	var restores []func()
+	for _, controller := range f.Controllers[1:] {
+		controller.Kill()
+		restores = append(restores, f.copyDirectory(controller.DataDirectory))
+	}
+	// All agents but hv-0 get their old receipts back too.
+	f.fleet.Pause()
+	for index := 1; index < fleetSize; index++ {
+		restores = append(restores, f.copyDirectory(filepath.Join(stateDirectory, fmt.Sprint("hv-", index))))
+	}
+	f.fleet.Resume()
+	f.startControllers(f.Controllers[1:]...)
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+	version := f.apply(putHypervisor(100), putPort(100))
+	f.waitForSavedVersions(stateDirectory, fleetSize, version)
+	f.waitForStatus(f.Controllers[0], func(status *holdfastv1.GetStatusResponse) bool {
+		return findController(status, f.Controllers[0].Name).Status.GetAppliedIndex() >= version
+	})
+
+	f.fleet.Kill()
+	f.powerOff(f.Controllers...)
+	for _, restore := range restores {
+		restore()
+	}
+	waitForSwitches := f.restartFleet(stateDirectory)
+	f.startControllers(f.Controllers[1:]...)
+	f.requireRefusals(f.Controllers[1], f.Controllers[4])
+	f.waitForWarning(f.Controllers[1], "the best")
+	f.startControllers(f.Controllers[0])
+	waitForSwitches()
+	f.requirePort(f.Controllers[1], "port-100")
 }
 
 func TestForceQuorumRefusesAWorseLog(t *testing.T) {

@@ -2,6 +2,9 @@ package controller
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,4 +39,19 @@ func (s clusterService) resume(ctx context.Context, request *holdfastv1.ResumeRe
 		return nil
 	}
 	return newError(connect.CodeUnavailable, "the cluster did not resume: %s", strings.Join(s.getClusterStatus(ctx).Warnings, " "))
+}
+
+// listSeedWarnings names the addresses for which a recovery after a power cut would wait in vain.
+func listSeedWarnings(reports []memberReport) (warnings []string) {
+	namesBySeed := map[string][]string{}
+	for _, result := range reports {
+		for _, seed := range result.report.GetSilentSeeds() {
+			namesBySeed[seed] = append(namesBySeed[seed], result.member.Name)
+		}
+	}
+	for _, seed := range slices.Sorted(maps.Keys(namesBySeed)) {
+		warnings = append(warnings, fmt.Sprintf("The peer address %s is no member's and does not answer, so a recovery after a power cut may wait for it. "+
+			"Delete it from `peers` on %s, and restart each in turn.", seed, strings.Join(namesBySeed[seed], ", ")))
+	}
+	return warnings
 }

@@ -97,7 +97,7 @@ func (c *controller) getClusterStatus(ctx context.Context) *holdfastv1.GetStatus
 	agents := mergeAgents(reports, snapshot)
 	status.Agents = summarizeAgents(agents)
 	c.describeFeatureVersions(status, reports, agents)
-	status.Warnings = listWarnings(local, status)
+	status.Warnings = append(listWarnings(local, status), listSeedWarnings(reports)...)
 	return status
 }
 

@@ -16,7 +16,7 @@ var causeDescriptions = map[health.Cause]string{
 	health.CauseStarved:     "it waits for a CPU far longer than the others",
 	health.CauseLossyLink:   "its link loses packets",
 	health.CauseSlowLink:    "its round trips have become far longer than the others'",
-	health.CauseSlowApply:   "it applies the log far later than the others",
+	health.CauseSlowApply:   "it receives or applies the log far later than the others",
 	health.CauseFlapping:    "it falls silent repeatedly",
 }
 
@@ -62,4 +62,14 @@ func (c *controller) collectSuspectMetrics(scrape monitor.Scrape, members []cons
 		scrape.WithLabels(map[string]string{"controller": member.Name, "cause": string(suspect.Cause)}).
 			AddFlag("suspected", "Whether a majority of voters suspects the controller, its hold-down included.", isSuspected)
 	}
+	statistics := c.node.GetHealthStatistics()
+	for cause := range causeDescriptions {
+		scrape.WithLabels(map[string]string{"cause": string(cause)}).
+			AddCounter("verdicts", "Times that this process has seen a controller become a suspect, by the first cause.", statistics.VerdictCounts[cause])
+	}
+	for name, roundTrip := range statistics.RoundTrips {
+		scrape.WithLabels(map[string]string{"controller": name}).
+			AddGauge("peer_round_trip_seconds", "The latest round trip of a health probe to the controller.", roundTrip.Seconds())
+	}
+	scrape.AddGauge("failure_timeout_seconds", "The silence after which a voter is suspected, as adapted to the jitter.", statistics.FailureTimeout.Seconds())
 }

@@ -664,7 +664,9 @@ type Status struct {
 	// Version 3. This session's own snapshot or large delta is being sent, so its bytes should arrive.
 	IsTransferring bool `protobuf:"varint,21,opt,name=is_transferring,json=isTransferring,proto3" json:"is_transferring,omitempty"`
 	// Version 3. On a standby connection: a Hello would now get REASON_OVERLOADED. An agent keeps its master then.
-	IsFull        bool `protobuf:"varint,40,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	IsFull bool `protobuf:"varint,40,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// Version 3. With receipt: the number of the controller's agents. The more, the less often each saves its receipt.
+	SessionCount  uint32 `protobuf:"varint,60,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +790,13 @@ func (x *Status) GetIsFull() bool {
 		return x.IsFull
 	}
 	return false
+}
+
+func (x *Status) GetSessionCount() uint32 {
+	if x != nil {
+		return x.SessionCount
+	}
+	return 0
 }
 
 // Suspect is a hint. It may be wrong or late.
@@ -1941,7 +1950,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xd3\x03\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xf8\x03\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -1957,7 +1966,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\bR\x0fdetectsFailures\x12+\n" +
 	"\x11transfer_progress\x18\x14 \x01(\x04R\x10transferProgress\x12'\n" +
 	"\x0fis_transferring\x18\x15 \x01(\bR\x0eisTransferring\x12\x17\n" +
-	"\ais_full\x18( \x01(\bR\x06isFull\"B\n" +
+	"\ais_full\x18( \x01(\bR\x06isFull\x12#\n" +
+	"\rsession_count\x18< \x01(\rR\fsessionCount\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xae\x04\n" +

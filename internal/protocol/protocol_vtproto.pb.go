@@ -154,6 +154,7 @@ func (m *Status) CloneVT() *Status {
 	r.TransferProgress = m.TransferProgress
 	r.IsTransferring = m.IsTransferring
 	r.IsFull = m.IsFull
+	r.SessionCount = m.SessionCount
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -753,6 +754,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsFull != that.IsFull {
+		return false
+	}
+	if this.SessionCount != that.SessionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1666,6 +1670,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SessionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsFull {
 		i--
@@ -2937,6 +2948,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.IsFull {
 		n += 3
+	}
+	if m.SessionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4525,6 +4539,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFull = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionCount", wireType)
+			}
+			m.SessionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

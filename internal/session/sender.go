@@ -232,7 +232,7 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	} else if !c.leaving && h.leaveLimiter.AllowN(now, 1) {
 		c.leaving, statusDue = true, true
 	}
-	status.RequestsProbe, status.Receipt = false, nil
+	status.RequestsProbe, status.Receipt, status.SessionCount = false, nil, 0
 	if c.state == stateStreaming && !c.transferring {
 		hasChanges = c.subscriber.HasChanges()
 		probeDue := c.needsProbe(h.store.GetVersion())
@@ -246,7 +246,8 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	// A heartbeat that joins a delta costs no packet, and keeps the agent's receipt current.
 	if statusDue || hasChanges && statusAge >= protocol.HeartbeatInterval/2 {
 		if c.state == stateStreaming && !c.transferring {
-			status.RequestsProbe, status.Receipt = c.startSample(now) || status.RequestsProbe, c.getReceipt()
+			status.RequestsProbe = c.startSample(now) || status.RequestsProbe
+			c.fillReceipt(status)
 		}
 		c.lastStatus, c.hasPendingStatus, status.Nonce, status.Leaving = now, false, c.probe.Nonce, c.leaving
 		s.frames = protocol.AppendMessage(s.frames, status)

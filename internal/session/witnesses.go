@@ -49,15 +49,15 @@ func (h *Hub) ListWitnesses() map[string]Witness {
 	return maps.Clone(h.witnesses.byHypervisor)
 }
 
-// getReceipt returns the receipt for the views' version, unless c has it already. The caller holds Hub.mutex.
-func (c *connection) getReceipt() []byte {
+// fillReceipt adds the receipt for the views' version, unless c has it already. The caller holds Hub.mutex.
+func (c *connection) fillReceipt(status *protocol.Status) {
 	h := c.hub
 	if c.receiptVersion == h.store.GetVersion() {
-		return nil
+		return
 	}
 	c.receiptVersion = h.store.GetVersion()
 	if loghistory.GetReceiptVersion(h.receipt) != c.receiptVersion {
 		h.receipt = h.config.GetHistory().IssueReceipt(h.clusterID, c.receiptVersion)
 	}
-	return h.receipt
+	status.Receipt, status.SessionCount = h.receipt, uint32(len(h.sessions))
 }

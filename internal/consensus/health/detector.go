@@ -42,7 +42,7 @@ type SegmentCounts struct{ Sent, Lost int }
 
 // Progress describes this member's replica at one instant.
 type Progress struct {
-	// SyncDelay and ApplyDelay are the ages of the oldest unfinished write and of the oldest unapplied entry.
+	// SyncDelay and ApplyDelay are the ages of the oldest unfinished write, and of the oldest committed entry that is not applied.
 	SyncDelay, ApplyDelay time.Duration
 	// IsTransferring is set while large entries or a checkpoint may fill the member's link.
 	IsTransferring bool

@@ -170,10 +170,13 @@ func (d *Detector) isReportCurrent(m *member) bool {
 	return m == d.self || (m.report != nil && !m.isDisconnected && d.now-m.heardAt < connectTimeout && m.roundTrip-m.baseline < connectTimeout/2)
 }
 
-// GetRoundTrip returns the latest round trip to the member called name, or 0 if none has been measured.
-func (d *Detector) GetRoundTrip(name string) time.Duration {
-	if m := d.membersByName[name]; m != nil && d.now-m.heardAt < connectTimeout {
-		return m.roundTrip
+// GetRoundTrips returns the latest round trip to each member that answers probes.
+func (d *Detector) GetRoundTrips() map[string]time.Duration {
+	roundTrips := map[string]time.Duration{}
+	for _, m := range d.members {
+		if m.roundTrip > 0 && d.now-m.heardAt < connectTimeout {
+			roundTrips[m.name] = m.roundTrip
+		}
 	}
-	return 0
+	return roundTrips
 }

@@ -21,7 +21,7 @@ const (
 	CauseLossyLink Cause = "lossy_link"
 	// CauseSlowLink is a member with long round trips.
 	CauseSlowLink Cause = "slow_link"
-	// CauseSlowApply is a member whose state machine is behind.
+	// CauseSlowApply is a member that receives or applies the log late.
 	CauseSlowApply Cause = "slow_apply"
 	// CauseFlapping is a member that has failed repeatedly within a short time.
 	CauseFlapping Cause = "flapping"

@@ -199,7 +199,7 @@ func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive bool, conf
 	case cause == CauseLossyLink || cause == CauseSlowLink:
 		isExplained = m.wasLoaded
 	case cause == CauseStarved || cause == CauseSlowApply:
-		isExplained = float64(m.report.CpuCores) > max(minBusyCores, g.medianCPUCores)
+		isExplained = float64(m.report.CpuCores) > max(minBusyCores, g.medianCPUCores) || (cause == CauseSlowApply && m.wasLoaded)
 	}
 	if isExplained {
 		f.explainedAt = d.now + probeInterval

@@ -71,7 +71,7 @@ func (r *Replica) receiveSubscription(from *peer, request *schema.Subscription) 
 	s.inflights.FreeLE(request.DurableIndex)
 
 	needsCheckpoint := s.nextIndex <= r.log.compactedIndex
-	isBehind := r.state.CommitIndex < r.expectedIndex && r.now-r.expectedAt > maxUpstreamLag
+	isBehind := r.getReplicationLag() > maxUpstreamLag
 	isRefused := r.raft == nil || isBehind || (needsCheckpoint && r.now < r.refusesCheckpointsUntil)
 	if isRefused {
 		from.subscriber = nil

@@ -23,8 +23,8 @@ type evidence struct {
 	silentSeeds []string
 	// isDiscoveryOver is set once members and agents that this disk does not list have had time to connect.
 	isDiscoveryOver bool
-	// witnesses has no counts if they have expired.
-	witnesses Witnesses
+	// agentVersions has no counts if they have expired.
+	agentVersions AgentVersions
 }
 
 // evaluation is the verdict on the evidence.
@@ -119,8 +119,8 @@ func (e evidence) describeShortfall(voterSets [][]*schema.Member, members []*sch
 			return e.describeMissingVoters(voters, requiredCount) + "; " + resumeAdvice
 		}
 		// Any number of the answers may come from old disks, so an absent member may hold the only copy of an entry.
-		if absentees := e.listAbsentees(members); len(absentees) > 0 && !e.witnesses.supportsLog(bestLogEnd) {
-			return fmt.Sprintf("waiting for %s, which may hold later writes%s; %s", strings.Join(absentees, ", "), e.witnesses.describeShortfall(bestLogEnd), resumeAdvice)
+		if absentees := e.listAbsentees(members); len(absentees) > 0 && !e.agentVersions.supportsLog(bestLogEnd) {
+			return fmt.Sprintf("waiting for %s, which may hold later writes%s; %s", strings.Join(absentees, ", "), e.agentVersions.describeShortfall(bestLogEnd), resumeAdvice)
 		}
 		if !e.isDiscoveryOver {
 			return "listening for later members and for agents' receipts"

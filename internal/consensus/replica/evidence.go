@@ -22,7 +22,7 @@ func (r *Replica) BuildReport() *schema.Report {
 	}
 	end := r.log.getEnd()
 	report.Term, report.LastTerm, report.LastIndex = r.durableState.Term, end.term, end.index
-	report.KnownCommitIndex = max(r.committedIndex, r.witnesses.HighestIndex)
+	report.KnownCommitIndex = max(r.committedIndex, r.agentVersions.HighestIndex)
 	report.CountedIds, report.IsUnverified, report.IsConfirmed = getCountedIDs(r.state), !r.isProven(), r.isConfirmed
 	report.HasLeader, report.IsLeader = r.leader != nil, r.leader == r.self && r.hasResponsiveMajority()
 	report.Membership, report.PendingMemberships = r.membership, r.log.getMembershipsAfter(r.membership.GetIndex())
@@ -41,7 +41,7 @@ func (r *Replica) hasFreshReport(p *peer) bool {
 func (r *Replica) collectEvidence() evidence {
 	result := evidence{
 		reports: []*schema.Report{r.BuildReport()}, membership: r.newestMembership,
-		isDiscoveryOver: r.now >= r.discoveryEndsAt, witnesses: r.getCurrentWitnesses(),
+		isDiscoveryOver: r.now >= r.discoveryEndsAt, agentVersions: r.getCurrentAgentVersions(),
 	}
 	for _, p := range r.peers {
 		if r.hasFreshReport(p) && (p.report.Term >= r.fenceTerm || len(p.report.CountedIds) == 0) {
@@ -51,19 +51,20 @@ func (r *Replica) collectEvidence() evidence {
 	// Receipts can miss the last write. That risk is taken for a power cut, but not
 	// when a voter was stopped and the others may have committed without it.
 	if slices.ContainsFunc(result.reports, (*schema.Report).GetWasStopped) {
-		result.witnesses = Witnesses{}
+		result.agentVersions = AgentVersions{}
 	}
 	// A seed whose member this disk saw removed counts too: it may have been added again since.
 	for _, seed := range r.Seeds {
-		if !slices.Contains(r.answeredSeeds, seed) && !hasPeerAddress(r.newestMembership, seed) {
+		if !slices.Contains(r.answeredSeeds, seed) && !r.HasPeerAddress(seed) {
 			result.silentSeeds = append(result.silentSeeds, seed)
 		}
 	}
 	return result
 }
 
-func hasPeerAddress(membership *schema.Membership, address string) bool {
-	return slices.ContainsFunc(membership.GetMembers(), func(member *schema.Member) bool { return member.PeerAddress == address })
+// HasPeerAddress reports whether address is that of a member.
+func (r *Replica) HasPeerAddress(address string) bool {
+	return slices.ContainsFunc(r.newestMembership.GetMembers(), func(member *schema.Member) bool { return member.PeerAddress == address })
 }
 
 // ConfirmDisks records an operator's assertion that the disks of this replica, and of

@@ -93,6 +93,25 @@ func TestPeriodicLargeEntriesDoNotExcuseASlowLink(t *testing.T) {
 	require.True(t, s.runUntil(time.Second, func() bool { return slices.Contains(followers, s.findLeader()) }))
 }
 
+func TestFollowerThatReceivesNoEntriesIsSuspected(t *testing.T) {
+	s, leader, followers := startSettledSimulation(t, 1, nil)
+	s.getLink(leader, followers[0]).dropsLargePackets = true
+	require.True(t, s.runUntil(time.Second, func() bool { return len(followers[1].replica.GetSuspects()) > 0 }))
+	require.Equal(t, followers[0].name, followers[1].replica.GetSuspects()[0].Name)
+	require.Same(t, leader, s.findLeader())
+}
+
+func TestFollowerWithStalledProposalsIsNotCurrent(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	s.getLink(followers[0], leader).dropsLargePackets = true
+	r := followers[0].replica
+	s.runFor(time.Second)
+	require.Less(t, r.realNow-r.GetReplicaLag().RoundStartedAt, MaxStaleness)
+	s.propose(followers[0], nil)
+	s.runFor(MaxStaleness + tickInterval)
+	require.Greater(t, r.realNow-r.GetReplicaLag().RoundStartedAt, MaxStaleness)
+}
+
 func TestTransferWaitsForASuccessorWithASlowDisk(t *testing.T) {
 	s, leader, followers := startSimulation(t, 1, nil)
 	followers[3].extraSyncDuration = 60 * time.Millisecond

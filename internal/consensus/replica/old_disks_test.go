@@ -24,7 +24,7 @@ type oldDiskSchedule struct {
 func newOldDiskSchedule(seed uint64, rule wrongRule) *oldDiskSchedule {
 	s := &oldDiskSchedule{copies: map[*simulatedNode][]simulatedDisk{}}
 	s.simulation = newSimulation(seed, []int{1, 2, 3, 5}[seed%4], 0)
-	s.rule, s.hasBlindWitnesses = rule, rule == outvoteOneOldDisk
+	s.rule, s.hasStaleReceipts = rule, rule == outvoteOneOldDisk
 	s.syncDuration = []time.Duration{500, 5000}[s.random.IntN(2)] * time.Microsecond
 	s.addEmptyNodes(5)
 	return s

@@ -99,9 +99,12 @@ func (r *Replica) startReadRound(isTick bool) {
 	r.needsReadRound = false
 	if r.leader == r.self {
 		r.receiveReadRequest(r.self, request)
-	} else {
-		r.sendControl(r.leader, &schema.Control{Body: &schema.Control_ReadRequest{ReadRequest: request}})
+		return
 	}
+	// A replica whose proposals cannot reach the leader cannot acquire a switch, and must not appear current.
+	// So the request queues behind them, except while a large one is within its time.
+	followsRelays := len(r.inflight) > 0 && r.now >= r.transferringUntil
+	r.Host.Send(r.leader.name, schema.Message{Control: &schema.Control{Body: &schema.Control_ReadRequest{ReadRequest: request}}, FollowsRelays: followsRelays})
 }
 
 // receiveReadResponse also answers all earlier rounds, which started before this one.

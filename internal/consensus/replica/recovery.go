@@ -39,7 +39,7 @@ const (
 )
 
 type recoveryState struct {
-	witnessState
+	agentVersionState
 	unprovenReason string
 	// recoveryDetail says what a recovery waits for.
 	recoveryDetail                                     string

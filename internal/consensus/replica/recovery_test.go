@@ -31,12 +31,12 @@ func requireResumed(t *testing.T, s *simulation, n *simulatedNode) {
 	require.NoError(t, s.proposeAndWait(n), n.replica.GetStatus().Detail)
 }
 
-// presentWitnesses reports *witnesses to every running replica periodically.
-func (s *simulation) presentWitnesses(witnesses *Witnesses) {
+// presentAgentVersions reports *agentVersions to every running replica periodically.
+func (s *simulation) presentAgentVersions(agentVersions *AgentVersions) {
 	for _, n := range s.nodes {
-		n.runStep(func() { n.replica.ReportWitnesses(*witnesses) })
+		n.runStep(func() { n.replica.ReportAgentVersions(*agentVersions) })
 	}
-	s.schedule(100*time.Millisecond, func() { s.presentWitnesses(witnesses) })
+	s.schedule(100*time.Millisecond, func() { s.presentAgentVersions(agentVersions) })
 }
 
 // restoreFirstVoter grows one voter to five, and returns the first with the disk that it had alone.
@@ -82,7 +82,7 @@ func TestFormerSingleVoterCatchesUp(t *testing.T) {
 
 func TestOutvotingLetsAFormerSingleVoterFork(t *testing.T) {
 	s, first := restoreFirstVoter(t, true)
-	s.hasBlindWitnesses = true
+	s.hasStaleReceipts = true
 	first.start()
 	require.ErrorContains(t, catchPanic(func() error { s.runFor(time.Second); return nil }), "is lost: node-00 applied")
 }
@@ -143,7 +143,7 @@ func TestRemovedVoterWithdraws(t *testing.T) {
 // restoreTwoDisks leaves a write only on the stopped nodes[2], and starts the others.
 func restoreTwoDisks(t *testing.T, rule wrongRule) (s *simulation) {
 	s, _, _ = startSimulation(t, 1, nil)
-	s.rule, s.hasBlindWitnesses = rule, rule == outvoteOneOldDisk
+	s.rule, s.hasStaleReceipts = rule, rule == outvoteOneOldDisk
 	oldDisks := []simulatedDisk{s.nodes[0].disk, s.nodes[1].disk}
 	s.nodes[3].crash(true)
 	s.nodes[4].crash(true)
@@ -161,11 +161,11 @@ func TestTwoOldDisksWaitForTheIntactCopy(t *testing.T) {
 	s := restoreTwoDisks(t, correctRules)
 	requireWaiting(t, s, s.nodes[0], "waiting for node-02, which may hold later writes")
 	// Stopped voters rule out receipts, which here have missed the write.
-	witnesses := Witnesses{ExpectedCount: 6, PresentedCount: 6}
-	s.presentWitnesses(&witnesses)
+	agentVersions := AgentVersions{ExpectedCount: 6, PresentedCount: 6}
+	s.presentAgentVersions(&agentVersions)
 	requireWaiting(t, s, s.nodes[0], "waiting for node-02, which may hold later writes")
 
-	witnesses.ClaimedIndex = s.acknowledgedIndex
+	agentVersions.ClaimedIndex = s.acknowledgedIndex
 	s.runFor(time.Second)
 	for _, n := range s.nodes[3:] {
 		n.powerOff()
@@ -174,7 +174,7 @@ func TestTwoOldDisksWaitForTheIntactCopy(t *testing.T) {
 	requireWaiting(t, s, s.nodes[0], "a switch reports version")
 
 	// A receipt refutes even the operator.
-	witnesses.HighestIndex = s.acknowledgedIndex
+	agentVersions.HighestIndex = s.acknowledgedIndex
 	s.runFor(time.Second)
 	s.nodes[3].runStep(s.nodes[3].replica.ConfirmDisks)
 	requireWaiting(t, s, s.nodes[0], "was committed, but the best voter's log ends at")
@@ -213,7 +213,7 @@ func TestReceiptsStandInForARemovedSeed(t *testing.T) {
 	}
 	startNodes(leader, followers[1], followers[2], followers[3])
 	requireWaiting(t, s, leader, "waiting for peer address "+followers[0].getPeerAddress())
-	s.presentWitnesses(&Witnesses{ExpectedCount: 3, PresentedCount: 2})
+	s.presentAgentVersions(&AgentVersions{ExpectedCount: 3, PresentedCount: 2})
 	requireResumed(t, s, leader)
 }
 
@@ -223,15 +223,15 @@ func TestReceiptsStandInForOneAbsentVoter(t *testing.T) {
 	for _, n := range s.nodes {
 		n.powerOff()
 	}
-	witnesses := Witnesses{ExpectedCount: 6, PresentedCount: 6, HighestIndex: s.acknowledgedIndex}
-	s.presentWitnesses(&witnesses)
+	agentVersions := AgentVersions{ExpectedCount: 6, PresentedCount: 6, HighestIndex: s.acknowledgedIndex}
+	s.presentAgentVersions(&agentVersions)
 	startNodes(followers[:3]...)
 	requireWaiting(t, s, followers[0], "4 of 5 voters with an intact disk")
-	witnesses.PresentedCount = 3
+	agentVersions.PresentedCount = 3
 	s.runFor(time.Second)
 	followers[3].start()
 	requireWaiting(t, s, followers[0], "receipts from 4 of 6 agents (3 presented)")
-	witnesses.PresentedCount = 4
+	agentVersions.PresentedCount = 4
 	requireResumed(t, s, followers[0])
 }
 

@@ -117,7 +117,7 @@ type Replica struct {
 func New(config Config, disk Disk, record *Record) *Replica {
 	r := &Replica{Config: config, nonce: config.Random.Uint64() | 1}
 	r.peersByName, r.peersByID = map[string]*peer{}, map[uint64]*peer{}
-	r.self = r.getPeer(config.Name)
+	r.self, r.verdictCounts = r.getPeer(config.Name), map[health.Cause]uint64{}
 	r.detector = health.New(health.Config{
 		Name: config.Name, Host: config.Host, Nonce: r.nonce, FailureTimeout: config.FailureTimeout, HoldDown: config.HoldDown,
 	})

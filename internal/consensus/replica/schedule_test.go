@@ -150,23 +150,23 @@ func (s *schedule) exposeOldDisk() {
 	}
 	followers := slices.DeleteFunc(slices.Clone(s.nodes[:s.voterCount]), func(n *simulatedNode) bool { return n == leader })
 	s.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
-	faulty, witness, oldDisk := followers[0], followers[1], followers[0].disk
-	s.partition(leader, faulty, witness)
+	faulty, holder, oldDisk := followers[0], followers[1], followers[0].disk
+	s.partition(leader, faulty, holder)
 	if s.random.IntN(2) == 0 {
 		// The acknowledgement that completes the majority is still to come.
-		s.getLink(leader, witness).extraDelay = s.drawDuration(400 * time.Millisecond)
+		s.getLink(leader, holder).extraDelay = s.drawDuration(400 * time.Millisecond)
 	}
 	s.propose(leader, nil)
 	s.runFor(s.drawDuration(60 * time.Millisecond))
 	s.replaceDisk(faulty, oldDisk, true)
 	if s.random.IntN(2) == 0 {
-		s.partition(leader, witness)
+		s.partition(leader, holder)
 	} else {
 		s.partition(leader)
-		s.getLink(witness, leader).isBlocked = false
+		s.getLink(holder, leader).isBlocked = false
 	}
 	if s.random.IntN(4) == 0 {
-		s.replaceDisk(witness, simulatedDisk{state: &schema.DiskState{}}, true)
+		s.replaceDisk(holder, simulatedDisk{state: &schema.DiskState{}}, true)
 	}
 	s.runFor(s.drawDuration(time.Second))
 }
@@ -244,7 +244,7 @@ func newScheduleWithLearners(seed uint64, rule wrongRule, learnerCount int) *sch
 	voterCount := []int{5, 5, 5, 3}[seed%4]
 	s := &schedule{simulation: newSimulation(seed, voterCount, learnerCount), voterCount: voterCount}
 	// With one old disk, recoveries must be safe whatever the agents have seen.
-	s.rule, s.hasBlindWitnesses = rule, true
+	s.rule, s.hasStaleReceipts = rule, true
 	s.oneWayDelay = []time.Duration{100, 1000, 5000}[s.random.IntN(3)] * time.Microsecond
 	s.syncDuration = []time.Duration{500, 2000, 20000}[s.random.IntN(3)] * time.Microsecond
 	s.lossRate = []float64{0, 0, 0.02, 0.2}[s.random.IntN(4)]

@@ -100,9 +100,9 @@ func (n *simulatedNode) start() {
 	if n.getVerdicts != nil {
 		n.replica.overrideSuspects = func() []health.Suspect { return n.getVerdicts(n) }
 	}
-	if n.hasBlindWitnesses {
+	if n.hasStaleReceipts {
 		n.replica.discoveryEndsAt = 0
-		n.replica.witnessState = witnessState{Witnesses{ExpectedCount: 1, PresentedCount: 1}, never}
+		n.replica.agentVersionState = agentVersionState{AgentVersions{ExpectedCount: 1, PresentedCount: 1}, never}
 	}
 	n.runStep(func() {})
 	n.connect()

@@ -29,8 +29,8 @@ type simulation struct {
 	disableFastElection       bool
 	failureTimeout            time.Duration
 	rule                      wrongRule
-	// hasBlindWitnesses lets every recovery proceed at once on receipts that miss every write.
-	hasBlindWitnesses bool
+	// hasStaleReceipts lets every recovery proceed at once on receipts that miss every write.
+	hasStaleReceipts bool
 	// getVerdicts, if set, replaces the detector of every node.
 	getVerdicts func(*simulatedNode) []health.Suspect
 	// checkpointInterval is the number of entries between checkpoints.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -32,6 +33,8 @@ type suspicionState struct {
 	// watchedMembership is the one that detector has.
 	watchedMembership *schema.Membership
 	suspects          []health.Suspect
+	// verdictCounts counts the starts of suspicions by their first cause.
+	verdictCounts map[health.Cause]uint64
 	// overrideSuspects, which only simulations set, replaces the detector's verdicts.
 	overrideSuspects func() []health.Suspect
 
@@ -54,6 +57,21 @@ type replacementAttempt struct {
 // GetSuspects returns the suspected members, sorted by name. The slice is never modified.
 func (r *Replica) GetSuspects() []health.Suspect { return r.suspects }
 
+// HealthStatistics is the failure detector's part of the metrics.
+type HealthStatistics struct {
+	// VerdictCounts counts, by cause, the times that this replica has seen a member become a suspect.
+	VerdictCounts map[health.Cause]uint64
+	// RoundTrips has the latest round trip to each member that answers probes.
+	RoundTrips map[string]time.Duration
+	// FailureTimeout is adapted to the jitter.
+	FailureTimeout time.Duration
+}
+
+// GetHealthStatistics returns a copy.
+func (r *Replica) GetHealthStatistics() HealthStatistics {
+	return HealthStatistics{maps.Clone(r.verdictCounts), r.detector.GetRoundTrips(), r.detector.GetTimeout()}
+}
+
 // runDetector acts on the current verdicts, and returns the time of its next deadline.
 func (r *Replica) runDetector() time.Duration {
 	if r.overrideSuspects != nil {
@@ -74,10 +92,18 @@ func (r *Replica) runDetector() time.Duration {
 func (r *Replica) measureProgress() health.Progress {
 	r.sampleBacklog()
 	return health.Progress{
-		SyncDelay: r.getWriteAge(), ApplyDelay: r.getBacklogAge(),
+		SyncDelay: r.getWriteAge(), ApplyDelay: max(r.getBacklogAge(), r.getReplicationLag()),
 		IsTransferring: r.now < r.transferringUntil || r.checkpointSendCount > 0,
 		CanVote:        r.raft != nil && r.isVotingMember(),
 	}
+}
+
+// getReplicationLag returns for how long this replica has lacked an entry that a leader confirmed as committed.
+func (r *Replica) getReplicationLag() time.Duration {
+	if r.state.CommitIndex >= r.expectedIndex {
+		return 0
+	}
+	return r.now - r.expectedAt
 }
 
 // recordTransfer notes a message that was sent or received.
@@ -89,7 +115,11 @@ func (r *Replica) recordTransfer(message schema.Message) {
 
 func (r *Replica) setSuspects(suspects []health.Suspect) {
 	for _, suspect := range suspects {
-		if previous, _ := health.FindSuspect(r.suspects, suspect.Name); previous.Cause != suspect.Cause {
+		previous, wasSuspected := health.FindSuspect(r.suspects, suspect.Name)
+		if !wasSuspected {
+			r.verdictCounts[suspect.Cause]++
+		}
+		if previous.Cause != suspect.Cause {
 			r.Logger.Warn("member is suspected", "member", suspect.Name, "cause", suspect.Cause, "failure_timeout", r.detector.GetTimeout())
 		}
 	}

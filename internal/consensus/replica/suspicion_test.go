@@ -195,7 +195,7 @@ func TestResumedMemberDoesNotMakeTheLeaderRepeatAppends(t *testing.T) {
 func TestRandomSchedulesWithSlowDisks(t *testing.T) {
 	runSchedules(t, 100, func(seed uint64) (*simulation, func() error) {
 		s := &schedule{simulation: newSimulation(seed, 5, 0), voterCount: 5}
-		s.hasBlindWitnesses = true
+		s.hasStaleReceipts = true
 		s.startWrongVerdicts(seed)
 		return s.simulation, func() error {
 			s.startAll()

@@ -87,25 +87,25 @@ func TestSimulationCatchesWrongRules(t *testing.T) {
 func TestFenceStopsALateCommit(t *testing.T) {
 	runScenario := func(rule wrongRule) {
 		s, leader, followers := startSimulation(t, 1, nil)
-		s.rule, s.hasBlindWitnesses = rule, true
-		faulty, witness, rebooted, lagging := followers[0], followers[1], followers[2], followers[3]
+		s.rule, s.hasStaleReceipts = rule, true
+		faulty, holder, rebooted, lagging := followers[0], followers[1], followers[2], followers[3]
 		oldDisk := faulty.disk
-		s.partition(leader, faulty, witness)
-		s.getLink(leader, witness).extraDelay = 100 * time.Millisecond
+		s.partition(leader, faulty, holder)
+		s.getLink(leader, holder).extraDelay = 100 * time.Millisecond
 		s.propose(leader, nil)
 		s.runFor(3 * time.Millisecond)
 
 		s.partition(leader)
-		s.getLink(witness, leader).isBlocked = false
+		s.getLink(holder, leader).isBlocked = false
 		faulty.crash(false)
 		rebooted.crash(false)
 		faulty.disk, faulty.record, rebooted.record = oldDisk, nil, nil
-		for _, n := range []*simulatedNode{witness, lagging} {
+		for _, n := range []*simulatedNode{holder, lagging} {
 			n.runStep(func() { n.replica.ReportDisconnected(leader.name) })
 		}
 		s.startAll()
 		require.True(t, s.runUntil(90*time.Millisecond, func() bool { return faulty.replica.raft != nil && rebooted.replica.raft != nil }))
-		s.partition(leader, witness)
+		s.partition(leader, holder)
 		s.runFor(time.Second)
 		require.NoError(t, s.proposeAndWait(faulty))
 	}

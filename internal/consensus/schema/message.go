@@ -9,16 +9,18 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Message is one unit of peer traffic. Exactly one field is set.
+// Message is one unit of peer traffic. Exactly one of Raft and Control is set.
 type Message struct {
 	Raft    *raftpb.Message
 	Control *Control
+	// FollowsRelays sends a small message on the connection of the relayed proposals. The receiver does not see it.
+	FollowsRelays bool
 }
 
 // IsBulk reports whether the message may be large, and so must not share a
 // connection with heartbeats and votes.
 func (m Message) IsBulk() bool {
-	return m.Raft.GetType() == raftpb.MsgApp || m.Control.GetRelay() != nil
+	return m.Raft.GetType() == raftpb.MsgApp || m.Control.GetRelay() != nil || m.FollowsRelays
 }
 
 // IsHealthProbe reports whether the message is for the failure detector.

@@ -125,7 +125,7 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 		if err != nil {
 			return err
 		}
-		if message.IsBulk() {
+		if key.lane == bulkLane {
 			repair.SendAcknowledgement()
 		}
 		if repeated := message.Control.GetHello(); repeated != nil {

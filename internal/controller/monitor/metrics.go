@@ -28,6 +28,7 @@ type Metrics struct {
 	calls        *prometheus.CounterVec
 	appliedCalls prometheus.Counter
 	applyLatency prometheus.Histogram
+	syncLatency  prometheus.Histogram
 }
 
 // NewMetrics returns a registry that calls collect at each scrape.
@@ -43,6 +44,10 @@ func NewMetrics(collect func(Scrape)) *Metrics {
 	m.applyLatency = factory.NewHistogram(prometheus.HistogramOpts{
 		Namespace: namespace, Name: "apply_duration_seconds", Buckets: latencyBounds,
 		Help: "Time from receiving a transaction until it is committed and applied on this controller.",
+	})
+	m.syncLatency = factory.NewHistogram(prometheus.HistogramOpts{
+		Namespace: namespace, Name: "log_sync_duration_seconds", Buckets: latencyBounds,
+		Help: "Time to write and sync one batch of the log.",
 	})
 	factory.NewGauge(prometheus.GaugeOpts{
 		Namespace: namespace, Name: "build_info", Help: "The release of the binary.",
@@ -63,6 +68,9 @@ func (m *Metrics) CountCall(procedure, outcome string) {
 
 // ObserveApply records the latency of an applied transaction.
 func (m *Metrics) ObserveApply(latency time.Duration) { m.applyLatency.Observe(latency.Seconds()) }
+
+// ObserveSync records the duration of a sync of the log.
+func (m *Metrics) ObserveSync(duration time.Duration) { m.syncLatency.Observe(duration.Seconds()) }
 
 // GetApplyLatencyCounts returns the value of peerapi.Report.ApplyLatencyCounts.
 func (m *Metrics) GetApplyLatencyCounts() []uint64 {

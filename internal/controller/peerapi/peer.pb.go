@@ -83,8 +83,10 @@ type Report struct {
 	TransactionCount uint64 `protobuf:"varint,5,opt,name=transaction_count,json=transactionCount,proto3" json:"transaction_count,omitempty"`
 	// The voters with which this controller could not commit full-size entries now.
 	UnreachableVoters []string `protobuf:"bytes,6,rep,name=unreachable_voters,json=unreachableVoters,proto3" json:"unreachable_voters,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The addresses in this controller's peers that belong to no member and do not answer.
+	SilentSeeds   []string `protobuf:"bytes,60,rep,name=silent_seeds,json=silentSeeds,proto3" json:"silent_seeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -155,6 +157,13 @@ func (x *Report) GetTransactionCount() uint64 {
 func (x *Report) GetUnreachableVoters() []string {
 	if x != nil {
 		return x.UnreachableVoters
+	}
+	return nil
+}
+
+func (x *Report) GetSilentSeeds() []string {
+	if x != nil {
+		return x.SilentSeeds
 	}
 	return nil
 }
@@ -550,7 +559,7 @@ func (*ListWitnessesRequest) Descriptor() ([]byte, []int) {
 type ListWitnessesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Witnesses     []*Witness             `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Reports       []*AgentVersionReport  `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,14 +601,14 @@ func (x *ListWitnessesResponse) GetClusterId() string {
 	return ""
 }
 
-func (x *ListWitnessesResponse) GetWitnesses() []*Witness {
+func (x *ListWitnessesResponse) GetReports() []*AgentVersionReport {
 	if x != nil {
-		return x.Witnesses
+		return x.Reports
 	}
 	return nil
 }
 
-type Witness struct {
+type AgentVersionReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Hypervisor     string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
 	ReceiptVersion uint64                 `protobuf:"varint,2,opt,name=receipt_version,json=receiptVersion,proto3" json:"receipt_version,omitempty"`
@@ -609,20 +618,20 @@ type Witness struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Witness) Reset() {
-	*x = Witness{}
+func (x *AgentVersionReport) Reset() {
+	*x = AgentVersionReport{}
 	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Witness) String() string {
+func (x *AgentVersionReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Witness) ProtoMessage() {}
+func (*AgentVersionReport) ProtoMessage() {}
 
-func (x *Witness) ProtoReflect() protoreflect.Message {
+func (x *AgentVersionReport) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -634,26 +643,26 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
+// Deprecated: Use AgentVersionReport.ProtoReflect.Descriptor instead.
+func (*AgentVersionReport) Descriptor() ([]byte, []int) {
 	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Witness) GetHypervisor() string {
+func (x *AgentVersionReport) GetHypervisor() string {
 	if x != nil {
 		return x.Hypervisor
 	}
 	return ""
 }
 
-func (x *Witness) GetReceiptVersion() uint64 {
+func (x *AgentVersionReport) GetReceiptVersion() uint64 {
 	if x != nil {
 		return x.ReceiptVersion
 	}
 	return 0
 }
 
-func (x *Witness) GetSwitchVersion() uint64 {
+func (x *AgentVersionReport) GetSwitchVersion() uint64 {
 	if x != nil {
 		return x.SwitchVersion
 	}
@@ -735,14 +744,15 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
 	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"9\n" +
 	"\x10GetReportRequest\x12%\n" +
-	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\x9f\x02\n" +
+	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\xc2\x02\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
 	"\rswitch_writes\x18\x03 \x01(\x04R\fswitchWrites\x120\n" +
 	"\x14apply_latency_counts\x18\x04 \x03(\x04R\x12applyLatencyCounts\x12+\n" +
 	"\x11transaction_count\x18\x05 \x01(\x04R\x10transactionCount\x12-\n" +
-	"\x12unreachable_voters\x18\x06 \x03(\tR\x11unreachableVoters\"/\n" +
+	"\x12unreachable_voters\x18\x06 \x03(\tR\x11unreachableVoters\x12!\n" +
+	"\fsilent_seeds\x18< \x03(\tR\vsilentSeeds\"/\n" +
 	"\x11FindCallerRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"*\n" +
 	"\x12FindCallerResponse\x12\x14\n" +
@@ -771,12 +781,12 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\a \x01(\rR\x0efeatureVersion\"N\n" +
 	"\x15QuerySwitchesResponse\x125\n" +
 	"\areplies\x18\x01 \x03(\v2\x1b.holdfast.protocol.v1.ReplyR\areplies\"\x16\n" +
-	"\x14ListWitnessesRequest\"r\n" +
+	"\x14ListWitnessesRequest\"y\n" +
 	"\x15ListWitnessesResponse\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x1c.holdfast.peerapi.v1.WitnessR\twitnesses\"y\n" +
-	"\aWitness\x12\x1e\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12A\n" +
+	"\areports\x18\x02 \x03(\v2'.holdfast.peerapi.v1.AgentVersionReportR\areports\"\x84\x01\n" +
+	"\x12AgentVersionReport\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
 	"hypervisor\x12'\n" +
@@ -822,7 +832,7 @@ var file_internal_controller_peerapi_peer_proto_goTypes = []any{
 	(*QuerySwitchesResponse)(nil),   // 7: holdfast.peerapi.v1.QuerySwitchesResponse
 	(*ListWitnessesRequest)(nil),    // 8: holdfast.peerapi.v1.ListWitnessesRequest
 	(*ListWitnessesResponse)(nil),   // 9: holdfast.peerapi.v1.ListWitnessesResponse
-	(*Witness)(nil),                 // 10: holdfast.peerapi.v1.Witness
+	(*AgentVersionReport)(nil),      // 10: holdfast.peerapi.v1.AgentVersionReport
 	(*SwitchCondition)(nil),         // 11: holdfast.peerapi.v1.SwitchCondition
 	(*v1.LocalStatus)(nil),          // 12: holdfast.v1.LocalStatus
 	(*v1.AgentStatus)(nil),          // 13: holdfast.v1.AgentStatus
@@ -836,7 +846,7 @@ var file_internal_controller_peerapi_peer_proto_depIdxs = []int32{
 	11, // 2: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
 	14, // 3: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
 	15, // 4: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
-	10, // 5: holdfast.peerapi.v1.ListWitnessesResponse.witnesses:type_name -> holdfast.peerapi.v1.Witness
+	10, // 5: holdfast.peerapi.v1.ListWitnessesResponse.reports:type_name -> holdfast.peerapi.v1.AgentVersionReport
 	16, // 6: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
 	0,  // 7: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
 	2,  // 8: holdfast.peerapi.v1.PeerService.FindCaller:input_type -> holdfast.peerapi.v1.FindCallerRequest

@@ -73,6 +73,11 @@ func (m *Report) CloneVT() *Report {
 		copy(tmpContainer, rhs)
 		r.UnreachableVoters = tmpContainer
 	}
+	if rhs := m.SilentSeeds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SilentSeeds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -250,12 +255,12 @@ func (m *ListWitnessesResponse) CloneVT() *ListWitnessesResponse {
 	}
 	r := new(ListWitnessesResponse)
 	r.ClusterId = m.ClusterId
-	if rhs := m.Witnesses; rhs != nil {
-		tmpContainer := make([]*Witness, len(rhs))
+	if rhs := m.Reports; rhs != nil {
+		tmpContainer := make([]*AgentVersionReport, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Witnesses = tmpContainer
+		r.Reports = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -268,11 +273,11 @@ func (m *ListWitnessesResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Witness) CloneVT() *Witness {
+func (m *AgentVersionReport) CloneVT() *AgentVersionReport {
 	if m == nil {
-		return (*Witness)(nil)
+		return (*AgentVersionReport)(nil)
 	}
-	r := new(Witness)
+	r := new(AgentVersionReport)
 	r.Hypervisor = m.Hypervisor
 	r.ReceiptVersion = m.ReceiptVersion
 	r.SwitchVersion = m.SwitchVersion
@@ -283,7 +288,7 @@ func (m *Witness) CloneVT() *Witness {
 	return r
 }
 
-func (m *Witness) CloneMessageVT() proto.Message {
+func (m *AgentVersionReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -386,6 +391,15 @@ func (this *Report) EqualVT(that *Report) bool {
 	}
 	for i, vx := range this.UnreachableVoters {
 		vy := that.UnreachableVoters[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SilentSeeds) != len(that.SilentSeeds) {
+		return false
+	}
+	for i, vx := range this.SilentSeeds {
+		vy := that.SilentSeeds[i]
 		if vx != vy {
 			return false
 		}
@@ -625,17 +639,17 @@ func (this *ListWitnessesResponse) EqualVT(that *ListWitnessesResponse) bool {
 	if this.ClusterId != that.ClusterId {
 		return false
 	}
-	if len(this.Witnesses) != len(that.Witnesses) {
+	if len(this.Reports) != len(that.Reports) {
 		return false
 	}
-	for i, vx := range this.Witnesses {
-		vy := that.Witnesses[i]
+	for i, vx := range this.Reports {
+		vy := that.Reports[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Witness{}
+				p = &AgentVersionReport{}
 			}
 			if q == nil {
-				q = &Witness{}
+				q = &AgentVersionReport{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -652,7 +666,7 @@ func (this *ListWitnessesResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Witness) EqualVT(that *Witness) bool {
+func (this *AgentVersionReport) EqualVT(that *AgentVersionReport) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -670,8 +684,8 @@ func (this *Witness) EqualVT(that *Witness) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Witness) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Witness)
+func (this *AgentVersionReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AgentVersionReport)
 	if !ok {
 		return false
 	}
@@ -781,6 +795,17 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SilentSeeds) > 0 {
+		for iNdEx := len(m.SilentSeeds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SilentSeeds[iNdEx])
+			copy(dAtA[i:], m.SilentSeeds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentSeeds[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.UnreachableVoters) > 0 {
 		for iNdEx := len(m.UnreachableVoters) - 1; iNdEx >= 0; iNdEx-- {
@@ -1265,9 +1290,9 @@ func (m *ListWitnessesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Witnesses) > 0 {
-		for iNdEx := len(m.Witnesses) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Witnesses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Reports) > 0 {
+		for iNdEx := len(m.Reports) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Reports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1287,7 +1312,7 @@ func (m *ListWitnessesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	return len(dAtA) - i, nil
 }
 
-func (m *Witness) MarshalVT() (dAtA []byte, err error) {
+func (m *AgentVersionReport) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1300,12 +1325,12 @@ func (m *Witness) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Witness) MarshalToVT(dAtA []byte) (int, error) {
+func (m *AgentVersionReport) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *AgentVersionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1473,6 +1498,12 @@ func (m *Report) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.SilentSeeds) > 0 {
+		for _, s := range m.SilentSeeds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1630,8 +1661,8 @@ func (m *ListWitnessesResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Witnesses) > 0 {
-		for _, e := range m.Witnesses {
+	if len(m.Reports) > 0 {
+		for _, e := range m.Reports {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1640,7 +1671,7 @@ func (m *ListWitnessesResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *Witness) SizeVT() (n int) {
+func (m *AgentVersionReport) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2023,6 +2054,38 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnreachableVoters = append(m.UnreachableVoters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentSeeds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SilentSeeds = append(m.SilentSeeds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2875,7 +2938,7 @@ func (m *ListWitnessesResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Reports", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2902,8 +2965,8 @@ func (m *ListWitnessesResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witnesses = append(m.Witnesses, &Witness{})
-			if err := m.Witnesses[len(m.Witnesses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Reports = append(m.Reports, &AgentVersionReport{})
+			if err := m.Reports[len(m.Reports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2929,7 +2992,7 @@ func (m *ListWitnessesResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Witness) UnmarshalVT(dAtA []byte) error {
+func (m *AgentVersionReport) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2952,10 +3015,10 @@ func (m *Witness) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Witness: wiretype end group for non-group")
+			return fmt.Errorf("proto: AgentVersionReport: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Witness: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: AgentVersionReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -51,13 +51,23 @@ func (h *Host) DropLarge(size int) (undo func() error, err error) {
 // DropAll drops every packet in both directions.
 func (h *Host) DropAll() (undo func() error, err error) { return h.dropPackets("drop", "drop") }
 
-// DropOutside drops every packet between the host and anything but the hosts of site.
-func (h *Host) DropOutside(site []*Host) (undo func() error, err error) {
+// DropLargeWith is DropLarge for the paths between the host and peers only.
+func (h *Host) DropLargeWith(peers []*Host, size int) (undo func() error, err error) {
+	rule := fmt.Sprintf("{ %s } ip length > %d drop", joinAddresses(peers), size)
+	return h.dropPackets("ip daddr "+rule, "ip saddr "+rule)
+}
+
+func joinAddresses(hosts []*Host) string {
 	var addresses []string
-	for _, host := range site {
+	for _, host := range hosts {
 		addresses = append(addresses, host.Address)
 	}
-	set := strings.Join(addresses, ", ")
+	return strings.Join(addresses, ", ")
+}
+
+// DropOutside drops every packet between the host and anything but the hosts of site.
+func (h *Host) DropOutside(site []*Host) (undo func() error, err error) {
+	set := joinAddresses(site)
 	return h.dropPackets("ip daddr != { "+set+" } drop", "ip saddr != { "+set+" } drop")
 }
 

@@ -99,14 +99,14 @@ hidden int old_voters, new_voters, running, counted, trusted, old_disks, acknowl
 #define HAS_QUORUM(mask, length) \
   ((!NEEDS_OLD(length) || HAS_MAJORITY(mask, old_voters)) && (!NEEDS_NEW(length) || HAS_MAJORITY(mask, new_voters)))
 
-#define HAS_WITNESSES (RECEIPTS == STALE_RECEIPTS || (RECEIPTS == CURRENT_RECEIPTS && floor_length >= commit_index))
+#define HAS_RECEIPTS (RECEIPTS == STALE_RECEIPTS || (RECEIPTS == CURRENT_RECEIPTS && floor_length >= commit_index))
 #ifdef OUTVOTE_ONE_OLD_DISK
 #define HAS_EVIDENCE(voters) OUTVOTES_ONE(subset & counted, voters)
 #else
 /* evidence.describeShortfall */
 #define HAS_EVIDENCE(voters) (HAS_MAJORITY(subset & counted, voters) && \
   (COUNT(subset & trusted & voters) >= INTERSECTION_SIZE(voters) || \
-   (OUTVOTES_ONE(subset & counted, voters) && (absent == 0 || HAS_WITNESSES))))
+   (OUTVOTES_ONE(subset & counted, voters) && (absent == 0 || HAS_RECEIPTS))))
 #endif
 
 inline compute_masks() {

@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// witnessLifetime is how long the counts of one ReportWitnesses call are used.
-const witnessLifetime = time.Second
+// agentVersionsLifetime is how long the counts of one ReportAgentVersions call are used.
+const agentVersionsLifetime = time.Second
 
-// Witnesses summarizes the receipts that agents without a session have
+// AgentVersions summarizes the receipts that agents without a session have
 // presented. A receipt is an authenticated statement by a master that an index
 // of this cluster incarnation was committed.
-type Witnesses struct {
+type AgentVersions struct {
 	// ExpectedCount is the number of hypervisors that have a master in the local state.
 	ExpectedCount int
 	// PresentedCount is the number of those that recently presented a valid receipt.
@@ -19,37 +19,37 @@ type Witnesses struct {
 	// HighestIndex is the highest index in any valid receipt. It proves that the index was committed.
 	HighestIndex uint64
 	// ClaimedIndex is the highest switch version that those agents state. It is not
-	// authenticated, so it only withdraws the witnesses' support for a shorter log.
+	// authenticated, so it only withdraws the agents' support for a shorter log.
 	ClaimedIndex uint64
 }
 
-type witnessState struct {
-	witnesses         Witnesses
-	witnessesExpireAt time.Duration
+type agentVersionState struct {
+	agentVersions         AgentVersions
+	agentVersionsExpireAt time.Duration
 }
 
-// ReportWitnesses replaces the agents' evidence. HighestIndex never decreases.
-func (r *Replica) ReportWitnesses(witnesses Witnesses) {
-	witnesses.HighestIndex = max(witnesses.HighestIndex, r.witnesses.HighestIndex)
-	r.witnesses, r.witnessesExpireAt = witnesses, r.now+witnessLifetime
+// ReportAgentVersions replaces the agents' evidence. HighestIndex never decreases.
+func (r *Replica) ReportAgentVersions(agentVersions AgentVersions) {
+	agentVersions.HighestIndex = max(agentVersions.HighestIndex, r.agentVersions.HighestIndex)
+	r.agentVersions, r.agentVersionsExpireAt = agentVersions, r.now+agentVersionsLifetime
 }
 
-func (r *Replica) getCurrentWitnesses() Witnesses {
-	if r.now >= r.witnessesExpireAt {
-		return Witnesses{HighestIndex: r.witnesses.HighestIndex}
+func (r *Replica) getCurrentAgentVersions() AgentVersions {
+	if r.now >= r.agentVersionsExpireAt {
+		return AgentVersions{HighestIndex: r.agentVersions.HighestIndex}
 	}
-	return r.witnesses
+	return r.agentVersions
 }
 
 // supportsLog reports whether most agents have seen nothing past logEnd. That does
 // not exclude a write that was acknowledged after the last receipt, so it only
 // stands in for absent members when one old disk is outvoted anyway.
-func (w Witnesses) supportsLog(logEnd position) bool {
+func (w AgentVersions) supportsLog(logEnd position) bool {
 	return 2*w.PresentedCount > w.ExpectedCount && w.ExpectedCount > 0 && w.ClaimedIndex <= logEnd.index
 }
 
 // describeShortfall continues a sentence that names the absent members.
-func (w Witnesses) describeShortfall(logEnd position) string {
+func (w AgentVersions) describeShortfall(logEnd position) string {
 	switch {
 	case w.ClaimedIndex > logEnd.index:
 		return fmt.Sprintf(" (a switch reports version %d, and the best log ends at %d)", w.ClaimedIndex, logEnd.index)

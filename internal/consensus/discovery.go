@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+const (
+	discoveryInterval = 200 * time.Millisecond
+	// seedCheckInterval applies while the replica has a leader, to a seed that is no member's peer address.
+	seedCheckInterval = 5 * time.Second
+)
+
+// runDiscovery asks seed for the membership while the replica cannot find its cluster. Otherwise
+// it checks a seed that the membership lacks, which may be another name of a member, or left over.
+func (n *Node) runDiscovery(seed string) {
+	var checkedAt time.Time
+	for isRunning := true; isRunning; isRunning = wait.Sleep(n.ctx, discoveryInterval) == nil {
+		if isSearching, _ := query(n, n.replica.IsSearching); isSearching {
+			n.askSeed(seed)
+			continue
+		}
+		isListed, _ := query(n, func() bool { return n.replica.HasPeerAddress(seed) })
+		if isListed {
+			n.silentSeeds.Delete(seed)
+		} else if time.Since(checkedAt) >= seedCheckInterval {
+			n.checkSeed(seed)
+			checkedAt = time.Now()
+		}
+	}
+}
+
+func (n *Node) askSeed(seed string) {
+	report, err := n.transport.Discover(seed)
+	if err != nil {
+		n.config.Logger.Debug("seed did not answer", "seed", seed, "error", err)
+		return
+	}
+	n.submit(func() { n.replica.ReportDiscovery(seed, report.ClusterId, report.Membership) })
+}
+
+func (n *Node) checkSeed(seed string) {
+	_, err := n.transport.Discover(seed)
+	if err == nil {
+		n.silentSeeds.Delete(seed)
+		return
+	}
+	if _, wasSilent := n.silentSeeds.Swap(seed, true); !wasSilent && n.ctx.Err() == nil {
+		n.config.Logger.Warn("an address in peers is no member's and does not answer; a recovery after a power cut may wait for it", "address", seed, "error", err)
+	}
+}
+
+// ListSilentSeeds returns the Seeds that are no member's peer address and do not answer.
+func (n *Node) ListSilentSeeds() []string {
+	return slices.DeleteFunc(slices.Clone(n.config.Seeds), func(seed string) bool {
+		_, isSilent := n.silentSeeds.Load(seed)
+		return !isSilent
+	})
+}
