@@ -34,7 +34,7 @@ A checkpoint at feature version 1 must stay readable by the first release, and a
 
 ## Feature version 1
 
-The state machine must accept what the first release accepts, so the receiving controller tries the transaction first. A snapshot for each would make the apply loop copy pages, so a trial of up to 512 units runs in place and is rolled back. A larger one runs on a shared snapshot, one at a time and until it commits. What stays open until the raise:
+The state machine must accept what the first release accepts, so the receiving controller tries the transaction first, and [records a rejection](one-outcome-per-request.md) in its place. A snapshot for each would make the apply loop copy pages, so a trial of up to 512 units runs in place and is rolled back. A larger one runs on a shared snapshot, one at a time and until it commits. What stays open until the raise:
 
 - Each controller can let one large transaction, and its small ones in flight, past a quota.
 - A transaction that is invalid in the trial is proposed, so that its outcome is recorded. If a concurrent one makes it valid, only the stateless part of the work budget has applied.
