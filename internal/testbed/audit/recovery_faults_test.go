@@ -185,7 +185,10 @@ func restoreAllButOneWithoutReboot(r *run) {
 	}
 	// With a reboot, the same disks would have recovered within recoveryAllowance.
 	r.holdMajorityLoss(recoveryAllowance, c)
-	r.runCommand(4, "status")
+	if exitCode, output := r.tryCommand("status"); exitCode != 4 {
+		r.expectSuccess(fmt.Errorf("expected no quorum before it is forced: %s", output))
+		return
+	}
 	r.runForceQuorum(old[0], 7)
 	r.runForceQuorum(intact, 0)
 	r.applyToEach(old, (*cluster.Controller).WipeDisk)
