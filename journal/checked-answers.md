@@ -43,5 +43,7 @@ Agents now answer a query with the problems that their hosts would have at the n
 | Test | Why it passed | Now | Planted defect, on 2 cores |
 |---|---|---|---|
 | Concurrent transactions at a quota, at feature version 1 | Fair admission serialized one tenant's transactions. | Each caller is charged to another tenant, and syncs take 300 ms. | The gate is released before the commit: 6 of 6 runs fail, and 6 of 6 on 32 cores. |
-| Faults between an upload and its commit | Fixed delays, a lighter load below 8 cores, and no check that a fault hit | The same load everywhere. Each fault waits for `holdfast_pending_uploads`, and all five must hit. | RUNNER |
-| A majority of disks that are known to be old | The case was removed when its expectation proved wrong. | It requires refusals for 6 s, although every member runs, and then a forced quorum. It runs by default. | OLDDISK |
+| Faults between an upload and its commit | Fixed delays, a lighter load below 8 cores, and no check that a fault hit | The same load everywhere. Each fault waits for `holdfast_pending_uploads`, and all five must hit. | A commit ends the oldest upload, which differs only after an abandoned one: 10,562 violations. No transaction is uploaded: 0 of 5 hits. One run each. |
+| A majority of disks that are known to be old | The case was removed when its expectation proved wrong. | It requires refusals for 6 s, although every member runs, and then a forced quorum. It runs by default. | A disk that the runtime record shows to be old counts as rebooted: 1,275 answers without a majority, in one run. |
+
+The upload test does not detect two other planted defects. An abandoned upload that never releases its tenants passed, and a commit that skips deduplication showed no violation of its own: the workload's large transactions are idempotent puts to tenants with no other changes.
