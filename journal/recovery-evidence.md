@@ -47,6 +47,26 @@ power cut. If those voters are rebooted too, only the receipts remain.
 An empty disk now answers probes. Otherwise a power cut with one wiped disk would wait
 for a member that is running.
 
+## Saved receipts
+
+Receipts were only in memory. After a power cut that included the hypervisors, four of five
+voters and all agents returned and waited for `resume`, while the VMs had no network.
+
+A receipt of any age proves that its version was committed, so a saved one refutes an old
+disk as well as a fresh one does. What it cannot prove is that the agent heard of nothing
+later. It is weaker than one in memory in three ways:
+
+| Weakness | Answer |
+|---|---|
+| It lacks what arrived after the last save. | The save follows each receipt and each reported version at once, with `O_DSYNC`, in place: a rename would need a second sync. The agent then waits a random time, on average 10 ms for each agent of its master. One current agent is enough to refute, so the fleet's window stays near 10 ms at any size, and a hypervisor at Nalora syncs every 8 s. |
+| The agent may have been stopped long before the last write. | If its switch still has a table there was no power cut, and the saved receipt is not presented. A hypervisor that was powered off first cannot be told from one that lost power with the controllers. That is the existing assumption about agents that were cut off. |
+| A failing disk keeps an old one. | A failed save deletes the file. |
+
+A loss still needs two old disks, the absence of every intact copy, and a write that no
+answering agent saved. I rejected a fixed interval of 1 s: all agents of a quiet cluster save
+together, and would then all be blind for the same second. A write-ahead marker ("later
+versions may follow") would be exact, but is always set under load, when power cuts also happen.
+
 ## Seeds
 
 Waiting for every seed makes a stale `peers` entry block every power cut without
@@ -57,6 +77,8 @@ member that is in nobody's `peers`, so I kept the rule, stated it, and made the
 schedule start such a member within the discovery period.
 
 The [independent check](independent-check.md) reversed that: every seed counts again.
+A controller now asks each seed that is no member's address every 5 s, and `status` warns of a
+silent one long before a power cut.
 
 ## Withdrawal
 

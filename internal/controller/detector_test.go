@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 )
 
@@ -107,6 +108,32 @@ func TestDrainedVotersDoNotKeepElectingASlowOne(t *testing.T) {
 	}
 	time.Sleep(4 * time.Second)
 	require.LessOrEqual(t, getTerm()-term, uint64(8), "elections")
+}
+
+// A verdict needs the votes of both followers, which run different releases.
+func TestVerdictsFormDuringAnUpgrade(t *testing.T) {
+	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinary(t)
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 3, Binary: releasedBinary})
+	leader, followers := f.findRoles()
+	followers[0].Kill()
+	followers[0].Command[0] = currentBinary
+	f.startControllers(followers[0])
+	f.waitForStatus(followers[0], func(status *holdfastv1.GetStatusResponse) bool {
+		return !slices.ContainsFunc(status.Controllers, func(c *holdfastv1.ControllerStatus) bool { return c.Suspect != nil || !c.Status.GetCurrent() })
+	})
+	leader.Pause()
+	defer leader.Resume()
+	for _, follower := range followers {
+		service := f.dial(follower)
+		f.waitUntil(func() error {
+			suspects := mustCall(f, service.GetLocalStatus, &holdfastv1.GetLocalStatusRequest{}).Suspects
+			if len(suspects) != 1 || suspects[0].Name != leader.Name {
+				return fmt.Errorf("%s suspects %v, expected %s", follower.Name, suspects, leader.Name)
+			}
+			return nil
+		})
+	}
 }
 
 func TestStatusWarnsOfARemovedPeerAddress(t *testing.T) {
