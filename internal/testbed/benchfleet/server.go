@@ -187,9 +187,11 @@ func (s *server) configureHost(h *host, hypervisor string, settings Settings, au
 }
 
 func (s *server) startAgents(struct{}) (none struct{}, err error) {
+	var starts sync.WaitGroup
 	for _, host := range s.getHosts() {
-		host.addStopCount(-1)
+		starts.Go(func() { host.addStopCount(-1) })
 	}
+	starts.Wait()
 	return none, nil
 }
 
@@ -240,9 +242,12 @@ func (s *server) undoFault(id uint64) (none struct{}, err error) {
 	undos := s.undos[id]
 	delete(s.undos, id)
 	s.mutex.Unlock()
+	// In turn, the last agents would start seconds late, behind the snapshots of the first.
+	var group sync.WaitGroup
 	for _, undo := range undos {
-		undo()
+		group.Go(undo)
 	}
+	group.Wait()
 	return none, nil
 }
 
