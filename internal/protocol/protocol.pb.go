@@ -1086,8 +1086,10 @@ func (x *Refusal) GetRetryAfterMs() uint32 {
 // Version 3. SketchRequest precedes a snapshot if large partitions have digests
 // that the controller's history lacks. Package sketch defines its contents.
 type SketchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partitions    []*RequestedSketch     `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Partitions []*RequestedSketch     `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The entry.Seed of the fingerprints, also of those in the snapshot. It is random, so no collision recurs.
+	Seed          uint64 `protobuf:"fixed64,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1129,13 @@ func (x *SketchRequest) GetPartitions() []*RequestedSketch {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *SketchRequest) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
 }
 
 type RequestedSketch struct {
@@ -2005,11 +2014,12 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x11REASON_SUPERSEDED\x10\x03\x12\x18\n" +
 	"\x14REASON_RESYNCHRONIZE\x10\x04\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x05\x12\x15\n" +
-	"\x11REASON_OVERLOADED\x10\x06\"V\n" +
+	"\x11REASON_OVERLOADED\x10\x06\"j\n" +
 	"\rSketchRequest\x12E\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2%.holdfast.protocol.v1.RequestedSketchR\n" +
-	"partitions\"s\n" +
+	"partitions\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\x06R\x04seed\"s\n" +
 	"\x0fRequestedSketch\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x1c\n" +
 	"\testimator\x18\x02 \x01(\fR\testimator\x12$\n" +

@@ -259,6 +259,7 @@ func (m *SketchRequest) CloneVT() *SketchRequest {
 		return (*SketchRequest)(nil)
 	}
 	r := new(SketchRequest)
+	r.Seed = m.Seed
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*RequestedSketch, len(rhs))
 		for k, v := range rhs {
@@ -911,6 +912,9 @@ func (this *SketchRequest) EqualVT(that *SketchRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.Seed != that.Seed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2086,6 +2090,12 @@ func (m *SketchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Seed != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Seed))
+		i--
+		dAtA[i] = 0x11
+	}
 	if len(m.Partitions) > 0 {
 		for iNdEx := len(m.Partitions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Partitions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3065,6 +3075,9 @@ func (m *SketchRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Seed != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5324,6 +5337,16 @@ func (m *SketchRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seed", wireType)
+			}
+			m.Seed = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Seed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,8 @@ type Input struct {
 	// next is the fence of the snapshot in progress, without its version.
 	next       vswitch.Fence
 	wastedSize uint64
+	// fingerprintSeed is from the last SketchRequest.
+	fingerprintSeed entry.Seed
 }
 
 // Change is the net effect of a verified snapshot or delta. An entry whose
@@ -222,7 +224,7 @@ func (in *Input) stageBlock(block *entry.Block) (entryCount int, err error) {
 		staged.delete(block)
 	case entry.OperationDeleteFingerprints:
 		entryCount = block.Count
-		staged.deleteFingerprints(in.seed, block)
+		staged.deleteFingerprints(in.fingerprintSeed, block)
 	}
 	if in.phase == phaseSnapshot {
 		staged.receivedSize += block.Size

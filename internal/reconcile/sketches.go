@@ -10,6 +10,7 @@ import (
 // them. It leaves out those that differ so much that their sketch would not pay.
 func (in *Input) AnswerSketchRequest(request *protocol.SketchRequest) *protocol.Sketches {
 	answer := &protocol.Sketches{}
+	in.fingerprintSeed = entry.Seed(request.Seed)
 	var fingerprints []uint64
 	for _, requested := range request.Partitions {
 		if len(requested.Estimator) != len(sketch.Estimator{}) {
@@ -22,7 +23,7 @@ func (in *Input) AnswerSketchRequest(request *protocol.SketchRequest) *protocol.
 		}
 		fingerprints = fingerprints[:0]
 		for held := range staged.listEntries {
-			fingerprints = append(fingerprints, in.seed.Fingerprint(held))
+			fingerprints = append(fingerprints, in.fingerprintSeed.Fingerprint(held))
 		}
 		differenceCount := sketch.NewEstimator(fingerprints).EstimateDifference(sketch.Estimator(requested.Estimator))
 		if cellCount := sketch.GetCellCount(differenceCount); cellCount <= int(requested.MaxCellCount) {

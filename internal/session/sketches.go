@@ -1,8 +1,10 @@
 package session
 
 import (
+	"math/rand/v2"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
@@ -40,7 +42,7 @@ func (h *Hub) reconcileSnapshot(c *connection) {
 // requestSketches queues a request of requestSize bytes, or returns nil.
 func (h *Hub) requestSketches(c *connection) (requested *view.Reconciliation, requestSize int) {
 	var reconciliation *view.Reconciliation
-	c.accessSnapshot(func() { reconciliation = h.store.StartReconciliation(c.subscriber) })
+	c.accessSnapshot(func() { reconciliation = h.store.StartReconciliation(c.subscriber, entry.Seed(rand.Uint64())) })
 	if reconciliation == nil {
 		return nil, 0
 	}

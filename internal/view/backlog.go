@@ -7,10 +7,11 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
 )
 
-// backlog bounds the queue of a subscriber that lags. A partition's changes are
-// queued until they exceed its size. From then on the partition is deferred:
-// nothing more is queued for it, and TakeChanges sends its content at that time.
-// So a subscriber holds at most about one view, however long it waits.
+// backlog bounds the queue of a subscriber that lags. Once the queue is full, a
+// partition's changes are queued only until they exceed its size. From then on the
+// partition is deferred: nothing more is queued for it, and TakeChanges sends its
+// content at that time. So a subscriber holds at most about one and a half views,
+// however long it waits. A partition that the agent lacks is deferred from the start.
 type backlog struct {
 	partitions hashtable.Table[[1]uint64, backlogPartition]
 	// deferredSize is the sum of the sizes of the deferred partitions.
@@ -48,8 +49,18 @@ func (i *image) listEntries(yield func(entry.Entry) bool) {
 	}
 }
 
-func (u *Subscriber) isLagging() bool {
-	return u.backlog != nil || u.queue.GetSize() > MaxSmallQueueSize
+// isFull reports whether changes are tracked by partition. That takes ten times as long
+// as copying them, so it begins only at a size that a single transaction rarely reaches.
+func (u *Subscriber) isFull() bool {
+	return u.queue.GetSize() > MaxSmallQueueSize+int(u.heldCount)*entry.EncodedSize/2
+}
+
+func (u *Subscriber) isDeferred(p *partition) bool {
+	if u.backlog == nil {
+		return false
+	}
+	tracked := u.backlog.partitions.GetPointer([1]uint64{uint64(p.getID())})
+	return tracked != nil && tracked.isDeferred
 }
 
 // trackPartition returns the state of p, which is valid until the next call.
@@ -61,15 +72,18 @@ func (u *Subscriber) trackPartition(p *partition) *backlogPartition {
 	return tracked
 }
 
-// admitChange reports whether a change of p with size bytes should be queued. If not, p is deferred.
-func (u *Subscriber) admitChange(p *partition, size int) bool {
-	tracked := u.trackPartition(p)
-	if !tracked.isDeferred && !u.backlog.declinesPatches && tracked.size+size <= p.getSize() {
-		tracked.size += size
-		return true
+// admitChange reports whether a change of p should be queued. If not, p is deferred.
+func (u *Subscriber) admitChange(p *partition, chunks []entry.Chunk) bool {
+	isAdmitted := !u.isDeferred(p) && (u.backlog == nil || !u.backlog.declinesPatches)
+	if isAdmitted && u.isFull() {
+		tracked := u.trackPartition(p)
+		tracked.size += entry.GetSize(chunks)
+		isAdmitted = tracked.size <= p.getSize()
 	}
-	u.deferPartition(p, false)
-	return false
+	if !isAdmitted {
+		u.deferPartition(p, false)
+	}
+	return isAdmitted
 }
 
 // deferPartition defers p, or updates its size if it is deferred already.

@@ -200,3 +200,25 @@ func TestReturnToARestartedControllerCostsWhatChanged(t *testing.T) {
 		require.Less(t, cost.sketchSize+cost.downstreamSize, min(400+60*changeCount, whole.downstreamSize), "%d changes", changeCount)
 	}
 }
+
+func TestFingerprintCollisionFailsTheVerification(t *testing.T) {
+	log, input := newTestLog(1), &reconcile.Input{}
+	transfer{store: log.newStore(log.getVersion()), hypervisor: testHypervisor, input: input}.complete(t, &transferCost{})
+	before := slices.Collect(input.All())
+	update := &view.Update{}
+	for ip := range entry.IP(2) {
+		key := entry.Neighbor{IP: 1<<30 + ip}.Encode().Key
+		colliding := entry.Entry{Key: key, Value: entry.MixBits(uint64(fingerprintSeed) ^ key)}
+		update.Added = append(update.Added, entry.Record{Partition: getNetworkID(networkCount - 1), Entry: colliding})
+	}
+	require.Equal(t, fingerprintSeed.Fingerprint(update.Added[0].Entry), fingerprintSeed.Fingerprint(update.Added[1].Entry))
+	log.updates = append(log.updates, update)
+	log.changeEntries(networkCount-1, 1)
+
+	x := transfer{store: log.newStore(log.getVersion()), hypervisor: testHypervisor, input: input}
+	frames := x.encodeFrames(&transferCost{})
+	x.receiveFrames(t, frames[:len(frames)-1])
+	_, err := input.Receive(frames[len(frames)-1], nil)
+	require.ErrorIs(t, err, reconcile.ErrIncomplete)
+	requireSameRecords(t, before, slices.Collect(input.All()))
+}

@@ -15,6 +15,8 @@ const (
 	minSketchedSize = 512
 	// maxSketchCount keeps a request well below protocol.MaxControllerFrameSize.
 	maxSketchCount = 4096
+	// maxAnswerSize bounds the sum of a request's tables, in bytes.
+	maxAnswerSize = protocol.MaxAgentFrameSize / 2
 )
 
 // Reconciliation computes patches without the history, from an agent's sketches of the partitions
@@ -45,9 +47,9 @@ func (s *Store) NeedsSketches(subscriber *Subscriber) bool {
 	return len(s.listSketchable(subscriber)) > 0
 }
 
-// StartReconciliation takes the current content of those partitions.
-func (s *Store) StartReconciliation(subscriber *Subscriber) *Reconciliation {
-	r, indexes := &Reconciliation{s.seed, s.version, map[entry.PartitionID]*reconciledPartition{}}, s.listSketchable(subscriber)
+// StartReconciliation takes the current content of those partitions. seed, for the fingerprints, should be random.
+func (s *Store) StartReconciliation(subscriber *Subscriber, seed entry.Seed) *Reconciliation {
+	r, indexes := &Reconciliation{seed, s.version, map[entry.PartitionID]*reconciledPartition{}}, s.listSketchable(subscriber)
 	for _, index := range indexes[:min(len(indexes), maxSketchCount)] {
 		p := s.partitions.get(index)
 		r.partitions[p.getID()] = &reconciledPartition{image: s.getImage(index), heldDigest: subscriber.trackPartition(p).digest, digest: p.digestLow}
@@ -79,7 +81,7 @@ func (r *Reconciliation) listFingerprints(whole *image, buffer []uint64) []uint6
 
 // NewRequest returns the request for the agent. It may have no partitions.
 func (r *Reconciliation) NewRequest() *protocol.SketchRequest {
-	request := &protocol.SketchRequest{}
+	request, remainingSize := &protocol.SketchRequest{Seed: uint64(r.seed)}, maxAnswerSize
 	var fingerprints []uint64
 	for id, reconciled := range r.partitions {
 		packedSize := entry.GetSize(reconciled.image.getPacked())
@@ -89,8 +91,10 @@ func (r *Reconciliation) NewRequest() *protocol.SketchRequest {
 		fingerprints = r.listFingerprints(reconciled.image, fingerprints[:0])
 		estimator := sketch.NewEstimator(fingerprints)
 		// The patch takes about a third as many bytes as the table, and the two together must be shorter than the partition.
+		maxTableSize := min(packedSize*3/4, remainingSize)
+		remainingSize -= maxTableSize
 		request.Partitions = append(request.Partitions,
-			&protocol.RequestedSketch{Partition: uint64(id), Estimator: estimator[:], MaxCellCount: uint32(packedSize * 3 / 4 / sketch.CellSize)})
+			&protocol.RequestedSketch{Partition: uint64(id), Estimator: estimator[:], MaxCellCount: uint32(maxTableSize / sketch.CellSize)})
 	}
 	return request
 }

@@ -18,13 +18,15 @@ const (
 // Subscriber is the queue of changes to one hypervisor's view.
 type Subscriber struct {
 	// The struct is two cache lines, and a change writes only the first.
-	// backlog is nil while queue is small and has all changes.
+	// backlog is nil while queue has all changes and is not full.
 	backlog *backlog
 	summary entry.Summary
 	queue   entry.Encoder
 	notify  func()
 	// index identifies the subscriber in partition.subscribers.
 	index uint32
+	// heldCount is the number of entries in the view at the last TakeChanges.
+	heldCount uint32
 }
 
 type subscriberSet struct {
@@ -173,7 +175,7 @@ func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Change
 	if subscriber.backlog != nil {
 		changes.images, subscriber.backlog = s.encodeDeferred(subscriber), nil
 	}
-	changes.Chunks = subscriber.queue.Flush(buffer)
+	changes.Chunks, subscriber.heldCount = subscriber.queue.Flush(buffer), uint32(subscriber.summary.Count)
 	changes.imageStart = len(changes.Chunks)
 	for _, whole := range changes.images {
 		changes.Chunks = append(changes.Chunks, whole.chunks...)
@@ -200,7 +202,7 @@ func (u *Subscriber) GetQueuedSize() int {
 func (u *Subscriber) queueChange(p *partition, chunks []entry.Chunk, isShared bool, difference entry.Summary) {
 	wasEmpty := !u.HasChanges()
 	switch {
-	case u.isLagging() && !u.admitChange(p, entry.GetSize(chunks)):
+	case (u.backlog != nil || u.queue.GetSize() > MaxSmallQueueSize) && !u.admitChange(p, chunks):
 	case isShared:
 		u.queue.ShareChunks(chunks)
 	default:
@@ -243,7 +245,7 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 		subscriber := s.subscribers.byIndex[subscriberIndex]
 		wasEmpty := !subscriber.HasChanges()
 		switch {
-		case subscriber.isLagging() || isEntering && p.getSize() > maxCopiedSize:
+		case subscriber.isDeferred(p) || isEntering && (p.getSize() > maxCopiedSize || subscriber.isFull()):
 			subscriber.deferCrossing(p, isEntering)
 		case isEntering && entries == nil:
 			entries = s.collectEntries(p)

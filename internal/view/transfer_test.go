@@ -12,7 +12,10 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
-const testCluster = "cluster"
+const (
+	testCluster                = "cluster"
+	fingerprintSeed entry.Seed = 7
+)
 
 // transfer is one snapshot from a store to an agent's input, as a session makes it.
 type transfer struct {
@@ -63,7 +66,7 @@ func (x transfer) encodeFrames(cost *transferCost) (frames []protocol.Frame) {
 	if !x.declinesSketches {
 		runLocked(func() {
 			if x.store.NeedsSketches(subscriber) {
-				reconciliation = x.store.StartReconciliation(subscriber)
+				reconciliation = x.store.StartReconciliation(subscriber, fingerprintSeed)
 			}
 		})
 	}
