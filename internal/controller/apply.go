@@ -158,7 +158,7 @@ func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byt
 		group.changes[position] = slices.Clone(outcome.Changes)
 		group.speculated[position], isWriting = outcome.Speculated, outcome.Speculated != nil
 		publication := &group.publications[position]
-		publication.Version, publication.Time = entry.Index, entry.Time
+		publication.Version = entry.Index
 		for _, acquisition := range outcome.Acquisitions {
 			publication.Acquisitions = append(publication.Acquisitions, session.Acquisition(acquisition))
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
 
@@ -81,6 +82,7 @@ func runOnce(ctx context.Context, config Config) error {
 	c.limits, c.sockets = newCallLimits(config.MaxConcurrentWrites), sockets
 	c.settingsChanged = make(chan struct{}, 1)
 	c.metrics = monitor.NewMetrics(c.collectMetrics)
+	egressScheduler := egress.NewScheduler()
 	c.node, err = startNode(ctx, consensus.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, ObserveSync: c.metrics.ObserveSync, PeerRoutes: config.PeerRoutes,
@@ -93,8 +95,8 @@ func runOnce(ctx context.Context, config Config) error {
 	}
 	c.committer, c.scheduler = newCommitter(c.node.StartProposals), c.newScheduler()
 	c.hub = session.NewHub(session.Config{
-		DatagramSocket: openDatagramSocket(&config, sockets.agent),
-		Name:           config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
+		DatagramSocket: openDatagramSocket(&config, sockets.agent), Egress: egressScheduler,
+		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.history.Load, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
 	})
 	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c}, config.Network.DialerAdapter)

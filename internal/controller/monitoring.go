@@ -94,6 +94,12 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	for cause, count := range hub.MessagesByCause {
 		scrape.WithLabels(map[string]string{"cause": cause}).AddCounter("agent_messages_by_cause", "Messages sent to agents, by cause.", count)
 	}
+	for cause, size := range hub.BytesByCause {
+		scrape.WithLabels(map[string]string{"cause": cause}).AddCounter("agent_sent_bytes_by_cause", "Bytes sent to agents, by cause.", size)
+	}
+	scrape.AddGauge("bulk_rate_limit_bytes", "The bytes per second that snapshots, large deltas and checkpoints may take, with 512 added per packet.", hub.BulkRate)
+	scrape.AddGauge("waiting_transfers", "Snapshots, large deltas and checkpoints that wait for their turn.", float64(hub.WaitingTransfers))
+	scrape.AddGauge("session_backlog_seconds", "The 90th percentile over the sessions of the age of their oldest unsent or unapplied change.", c.hub.GetBacklog().Age.Seconds())
 	scrape.AddGauge("datagram_sessions", "Mastered agents whose deltas are sent over UDP. The others use TCP.", float64(hub.DatagramSessions))
 	scrape.AddCounter("datagrams_sent", "UDP datagrams sent to agents.", hub.DatagramsSent)
 	scrape.AddCounter("datagram_fallbacks", "Times that a session has moved from UDP to TCP.", hub.DatagramFallbacks)

@@ -39,8 +39,8 @@ type pendingVersion struct {
 // progressTracker tells a replica or a switch that is stalled from one that
 // merely trails a stream of changes.
 type progressTracker struct {
-	mutex    sync.Mutex
-	replica  pendingVersion
+	mutex   sync.Mutex
+	replica pendingVersion
 	// switches has the sampled versions that each switch had not reached, oldest first.
 	switches map[string][]pendingVersion
 }

@@ -6,19 +6,39 @@ type Packet struct {
 	Route *Route
 }
 
-// Counts are events of senders.
-type Counts struct {
-	// Segments counts the messages that went to the connection.
-	Segments                               uint64
-	FollowUps, Retransmissions, PathProbes uint64
-	Fallbacks                              uint64
-}
+// Cause is the reason for bytes that are not a message's first copy.
+type Cause uint8
+
+// The causes. The first two add bytes to a message's datagram, and the others are datagrams of their own.
+const (
+	CauseHeader Cause = iota
+	CauseRedundancy
+	CauseTailLossProbe
+	CauseRetransmission
+	CausePathProbe
+	CauseCount
+)
 
 // Batch collects the datagrams for one system call. The zero value is empty.
 type Batch struct {
 	Packets []Packet
-	Counts  Counts
-	buffer  []byte
+	ByCause [CauseCount]struct{ Messages, Bytes int }
+	// FallbackCount counts the streams that have moved to their connection.
+	FallbackCount int
+	buffer        []byte
+}
+
+func (b *Batch) addMessage(cause Cause, size uint64) {
+	b.ByCause[cause].Messages++
+	b.ByCause[cause].Bytes += int(size)
+}
+
+// GetOverheadSize returns the bytes of all causes.
+func (b *Batch) GetOverheadSize() (size int) {
+	for _, count := range b.ByCause {
+		size += count.Bytes
+	}
+	return size
 }
 
 // Reset empties the batch and keeps its memory.

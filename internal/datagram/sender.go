@@ -14,6 +14,9 @@ import (
 const (
 	// repeatedMessageCount is the number of earlier messages that a datagram repeats, as far as they fit.
 	repeatedMessageCount = 2
+	// A tail loss probe is sent this long after the last urgent message, sooner while packets are being lost.
+	tailLossProbeDelay      = 60 * time.Millisecond
+	lossyTailLossProbeDelay = 20 * time.Millisecond
 	// An acknowledgement is requested this often while urgent messages are sent, and otherwise.
 	activeRequestInterval = 500 * time.Millisecond
 	idleRequestInterval   = 2 * time.Second
@@ -51,14 +54,14 @@ type Sender struct {
 	connectionOffset uint64
 	// messageOffsets are the starts of the last messages, oldest first.
 	messageOffsets [repeatedMessageCount]uint64
-	// Follow-ups are sent until base has reached urgentEnd.
-	urgentEnd     uint64
-	followUpCount int
-	lastSent      time.Time
+	// Tail loss probes are sent until base has reached urgentEnd.
+	urgentEnd      uint64
+	lossProbeCount int
+	lastSent       time.Time
 
-	request   request
-	roundTrip time.Duration
-	lostCount uint64
+	request                 request
+	roundTrip, minRoundTrip time.Duration
+	lostCount               uint64
 	// repairNumber is the packet number of the last retransmission.
 	repairNumber uint64
 	// probeNumber is that of the first unanswered path probe to route, or 0.
@@ -74,18 +77,29 @@ type request struct {
 	count               int
 }
 
-// Timing says when a follow-up repeats the last message.
-type Timing struct {
-	FollowUpDelay time.Duration
-	// IsLossy makes the first follow-up request no acknowledgement, since such follow-ups are then frequent.
-	IsLossy bool
+// RepairPolicy says how much is spent on repairing a loss before it is reported.
+type RepairPolicy struct {
+	// TailLossProbeDelay is the time after which the last message is repeated.
+	TailLossProbeDelay time.Duration
+	// IsRedundant makes each datagram repeat earlier messages. Tail loss
+	// probes are then frequent, so the first one requests no acknowledgement.
+	IsRedundant bool
+}
+
+// NewRepairPolicy returns the policy while messages wait for queueTime before they are sent.
+// The delay grows with it, so that probes do not displace changes on a congested link.
+func NewRepairPolicy(isRedundant bool, queueTime time.Duration) RepairPolicy {
+	if isRedundant {
+		return RepairPolicy{max(lossyTailLossProbeDelay, queueTime*3/2), true}
+	}
+	return RepairPolicy{max(tailLossProbeDelay, queueTime*3/2), false}
 }
 
 // Feedback is what one acknowledgement says about the network.
 type Feedback struct {
 	// RoundTrip is 0 without a sample.
-	RoundTrip time.Duration
-	LostCount int
+	RoundTrip, MinRoundTrip time.Duration
+	LostCount               int
 }
 
 // NewSender returns a sender for the connection between localAddress and peerAddress.
@@ -104,10 +118,11 @@ func (s *Sender) GetSessionID() uint64 { return s.sealer.sessionID }
 func (s *Sender) IsActive() bool { return s.isActive.Load() }
 
 // Start begins the stream with an empty segment. Until then, frames go to the connection unchanged.
-func (s *Sender) Start() {
+// minRoundTrip is that of the connection, or 0 if it is unknown.
+func (s *Sender) Start(minRoundTrip time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isStarted = true
+	s.isStarted, s.minRoundTrip = true, minRoundTrip
 	s.writeSegments(nil)
 }
 
@@ -153,15 +168,15 @@ type Delivery uint8
 const (
 	// DeliveryDeferred leaves the repair to the next message.
 	DeliveryDeferred Delivery = iota
-	// DeliveryUrgent adds follow-ups until the message is acknowledged.
+	// DeliveryUrgent adds tail loss probes until the message is acknowledged.
 	DeliveryUrgent
 	// DeliveryReliable uses the connection, for this message and all unacknowledged ones.
 	DeliveryReliable
 )
 
-// Send sends message, or a follow-up if message is empty and one is due.
+// Send sends message, or a tail loss probe if message is empty and one is due.
 // It must be called again at nextCall, unless that is zero.
-func (s *Sender) Send(now time.Time, message []byte, delivery Delivery, timing Timing, batch *Batch) (nextCall time.Time) {
+func (s *Sender) Send(now time.Time, message []byte, delivery Delivery, policy RepairPolicy, batch *Batch) (nextCall time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.request.count >= minRequestCount && now.Sub(s.request.firstSent) >= pathTimeout+2*s.roundTrip {
@@ -170,38 +185,42 @@ func (s *Sender) Send(now time.Time, message []byte, delivery Delivery, timing T
 	switch {
 	case len(message) > 0 && (!s.IsActive() || delivery == DeliveryReliable || len(s.unacknowledged)+len(message) > maxUnacknowledgedSize):
 		s.writeSegments(message)
-		s.urgentEnd, s.followUpCount, s.lastSent = s.getEnd(), 0, now
-		batch.Counts.Segments++
+		s.urgentEnd, s.lossProbeCount, s.lastSent = s.getEnd(), 0, now
 	case len(message) > 0:
-		s.sendMessage(now, message, delivery == DeliveryUrgent, batch)
-	case s.needsFollowUp() && now.Sub(s.lastSent) >= timing.FollowUpDelay:
-		s.followUpCount++
-		s.sendRange(now, s.getRepeatOffset(s.getEnd()), s.getEnd(), !timing.IsLossy || s.followUpCount > 1 || s.request.count > 0, batch)
-		batch.Counts.FollowUps++
+		s.sendMessage(now, message, delivery == DeliveryUrgent, policy.IsRedundant, batch)
+	case s.needsLossProbe() && now.Sub(s.lastSent) >= policy.TailLossProbeDelay:
+		s.lossProbeCount++
+		start := s.getRepeatOffset(s.getEnd())
+		s.sendRange(now, start, s.getEnd(), !policy.IsRedundant || s.lossProbeCount > 1 || s.request.count > 0, batch)
+		batch.addMessage(CauseTailLossProbe, s.getEnd()-start)
 	}
-	if !s.needsFollowUp() {
+	if !s.needsLossProbe() {
 		return time.Time{}
 	}
-	return s.lastSent.Add(timing.FollowUpDelay)
+	return s.lastSent.Add(policy.TailLossProbeDelay)
 }
 
-func (s *Sender) needsFollowUp() bool {
+func (s *Sender) needsLossProbe() bool {
 	return s.IsActive() && (s.base < s.urgentEnd || s.request.count > 0)
 }
 
-func (s *Sender) sendMessage(now time.Time, message []byte, isUrgent bool, batch *Batch) {
+func (s *Sender) sendMessage(now time.Time, message []byte, isUrgent, isRedundant bool, batch *Batch) {
 	start := s.getEnd()
 	s.unacknowledged = append(s.unacknowledged, message...)
 	interval := idleRequestInterval
 	if isUrgent {
-		s.urgentEnd, s.followUpCount, interval = s.getEnd(), 0, activeRequestInterval
+		s.urgentEnd, s.lossProbeCount, interval = s.getEnd(), 0, activeRequestInterval
 	}
 	if s.request.count > 0 || len(s.unacknowledged) > maxUnacknowledgedSize/4 {
 		interval = requestRetryInterval
 	}
-	// The datagrams of a long message have room for earlier bytes in the first one.
-	firstEnd := start + uint64((len(message)-1)%maxPayloadSize+1)
-	s.sendRange(now, min(start, s.getRepeatOffset(firstEnd)), s.getEnd(), now.Sub(s.request.lastSent) >= interval, batch)
+	repeatStart := start
+	if isRedundant {
+		// The datagrams of a long message have room for earlier bytes in the first one.
+		repeatStart = min(start, s.getRepeatOffset(start+uint64((len(message)-1)%maxPayloadSize+1)))
+		batch.ByCause[CauseRedundancy].Bytes += int(start - repeatStart)
+	}
+	s.sendRange(now, repeatStart, s.getEnd(), now.Sub(s.request.lastSent) >= interval, batch)
 	copy(s.messageOffsets[:], s.messageOffsets[1:])
 	s.messageOffsets[repeatedMessageCount-1] = start
 }
@@ -232,6 +251,7 @@ func (s *Sender) appendDatagram(flags byte, offset uint64, payload []byte, batch
 	start := len(batch.buffer)
 	buffer := binary.BigEndian.AppendUint64(append(s.sealer.appendHeader(batch.buffer), flags), offset)
 	batch.buffer = s.sealer.sealPacket(append(buffer, payload...), start)
+	batch.ByCause[CauseHeader].Bytes += len(batch.buffer) - start - len(payload)
 	batch.Packets = append(batch.Packets, Packet{slices.Clip(batch.buffer[start:]), s.route})
 }
 
@@ -242,7 +262,7 @@ func (s *Sender) deactivatePath(now time.Time, batch *Batch) {
 	s.isActive.Store(false)
 	s.request, s.lastFailure, s.holdDown = request{}, now, min(max(2*s.holdDown, minHoldDown), maxHoldDown)
 	s.writeSegments(nil)
-	batch.Counts.Fallbacks++
+	batch.FallbackCount++
 }
 
 // HandleDatagram processes packet, which it overwrites. It ignores one that is not the agent's.
@@ -267,7 +287,7 @@ func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrP
 	s.lostCount = max(received.lostCount, s.lostCount)
 	if s.request.number != 0 && received.highestNumber == s.request.number {
 		s.roundTrip, s.request.number = now.Sub(s.request.lastSent), 0
-		feedback.RoundTrip = s.roundTrip
+		feedback.RoundTrip, feedback.MinRoundTrip = s.roundTrip, s.minRoundTrip
 	}
 	// An answer without progress leaves the request open, so a path that drops only large datagrams fails too.
 	// An offset below base waits for the connection.
@@ -279,7 +299,7 @@ func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrP
 	if received.offset == s.base && received.gapEnd > s.base && received.highestNumber >= s.repairNumber {
 		s.sendRange(now, s.base, received.gapEnd, false, batch)
 		s.repairNumber = s.sealer.lastNumber
-		batch.Counts.Retransmissions++
+		batch.addMessage(CauseRetransmission, received.gapEnd-s.base)
 	}
 	return feedback
 }
@@ -304,6 +324,6 @@ func (s *Sender) validatePath(now time.Time, received acknowledgement, source ne
 		}
 		s.request.lastSent = now
 		s.appendDatagram(flagPathProbe|flagRequestsAcknowledgement, 0, make([]byte, maxPayloadSize), batch)
-		batch.Counts.PathProbes++
+		batch.addMessage(CausePathProbe, maxPayloadSize)
 	}
 }

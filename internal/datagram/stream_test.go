@@ -19,7 +19,7 @@ var (
 	testSecrets       = Secrets{7, bytes.Repeat([]byte{1}, secretSize), bytes.Repeat([]byte{2}, secretSize)}
 	controllerAddress = netip.MustParseAddr("192.0.2.1")
 	agentAddress      = netip.MustParseAddrPort("192.0.2.2:40000")
-	testTiming        = Timing{FollowUpDelay: 20 * time.Millisecond, IsLossy: true}
+	testPolicy        = NewRepairPolicy(true, 0)
 )
 
 // pair is a sender and a receiver on a network with steps of 1 ms.
@@ -33,12 +33,13 @@ type pair struct {
 	// getDelays returns the delay of each copy of a datagram.
 	getDelays func(packet []byte, isDownstream bool) []time.Duration
 	// segmentDelay is that of the connection.
-	segmentDelay       time.Duration
-	datagrams, frames  []delivery
-	sent, received     []byte
-	counts             Counts
-	datagramCount      int
-	acknowledgedLosses int
+	segmentDelay                          time.Duration
+	datagrams, frames                     []delivery
+	sent, received                        []byte
+	policy                                RepairPolicy
+	segmentCount, fallbackCount, sentSize int
+	datagramCount                         int
+	acknowledgedLosses                    int
 }
 
 type delivery struct {
@@ -49,15 +50,16 @@ type delivery struct {
 func deliverOnce([]byte, bool) []time.Duration { return []time.Duration{time.Millisecond} }
 
 func newPair(t testing.TB) *pair {
-	p := &pair{t: t, now: time.Unix(1e9, 0), getDelays: deliverOnce}
+	p := &pair{t: t, now: time.Unix(1e9, 0), getDelays: deliverOnce, policy: testPolicy}
 	p.receiver = NewReceiver(testSecrets, p)
 	p.sender = NewSender(testSecrets, controllerAddress, agentAddress.Addr(), func(frames []byte) bool {
 		frame, err := protocol.NewReader(bytes.NewReader(frames), protocol.MaxControllerFrameSize).ReadFrame()
 		require.NoError(t, err)
+		p.segmentCount++
 		p.frames = append(p.frames, delivery{p.now.Add(p.segmentDelay), func() { require.NoError(t, p.receiver.insertSegment(frame, p.now)) }})
 		return true
 	})
-	p.sender.Start()
+	p.sender.Start(0)
 	return p
 }
 
@@ -65,7 +67,7 @@ func newActivePair(t testing.TB) *pair {
 	p := newPair(t)
 	p.advance(10 * time.Millisecond)
 	require.True(t, p.sender.IsActive())
-	p.datagramCount = 0
+	p.datagramCount, p.segmentCount, p.sentSize = 0, 0, 0
 	return p
 }
 
@@ -90,9 +92,9 @@ func (p *pair) transmit(packet []byte, isDownstream bool, handle func([]byte)) {
 }
 
 func (p *pair) transmitBatch(batch *Batch) {
-	p.counts.Segments += batch.Counts.Segments
-	p.counts.Fallbacks += batch.Counts.Fallbacks
+	p.fallbackCount += batch.FallbackCount
 	for _, packet := range batch.Packets {
+		p.sentSize += len(packet.Data)
 		p.transmit(packet.Data, true, p.receiver.handleDatagram)
 	}
 }
@@ -103,7 +105,7 @@ func (p *pair) send(size int, mode Delivery) {
 		message[index] = byte((len(p.sent) + index) * 2654435761 >> 16)
 	}
 	var batch Batch
-	p.sent, p.nextCall = append(p.sent, message...), p.sender.Send(p.now, message, mode, testTiming, &batch)
+	p.sent, p.nextCall = append(p.sent, message...), p.sender.Send(p.now, message, mode, p.policy, &batch)
 	p.transmitBatch(&batch)
 }
 
@@ -153,6 +155,7 @@ func TestStreamSurvivesLossDuplicationAndReordering(t *testing.T) {
 			t.Parallel()
 			random, p := rand.New(rand.NewPCG(seed, 1)), newPair(t)
 			loss, maxDelay := []float64{0.005, 0.1, 0.5}[seed%3], 1+random.IntN(60)
+			p.policy = NewRepairPolicy(seed%2 == 0, 0)
 			p.segmentDelay = time.Duration(random.IntN(50)) * time.Millisecond
 			p.getDelays = func([]byte, bool) (delays []time.Duration) {
 				for range 1 + random.IntN(10)/9 {
@@ -170,7 +173,7 @@ func TestStreamSurvivesLossDuplicationAndReordering(t *testing.T) {
 			p.send(1, DeliveryUrgent)
 			p.advance(2 * time.Second)
 			p.requireDelivered()
-			require.True(t, p.nextCall.IsZero(), "follow-ups continue")
+			require.True(t, p.nextCall.IsZero(), "tail loss probes continue")
 		})
 	}
 }
@@ -182,8 +185,24 @@ func TestSteadyDeltasCostOnePacketEach(t *testing.T) {
 		p.advance(15 * time.Millisecond)
 	}
 	p.requireDelivered()
-	require.Zero(t, p.counts.Segments)
+	require.Zero(t, p.segmentCount)
 	require.InDelta(t, 1000+15*time.Second/activeRequestInterval, p.datagramCount, 5)
+}
+
+func TestNothingIsRepeatedWithoutRedundancy(t *testing.T) {
+	const size, count = 130, 100
+	p := newActivePair(t)
+	p.policy = NewRepairPolicy(false, 0)
+	for range count {
+		p.send(size, DeliveryUrgent)
+		p.advance(15 * time.Millisecond)
+	}
+	require.Equal(t, count*(headerSize+1+offsetSize+size+tagSize), p.sentSize)
+	p.dropNext(1)
+	p.send(size, DeliveryUrgent)
+	p.send(size, DeliveryUrgent)
+	p.advance(3 * time.Millisecond)
+	p.requireDelivered()
 }
 
 func TestNextMessageRepairsLossesWithoutRoundTrip(t *testing.T) {
@@ -198,11 +217,11 @@ func TestNextMessageRepairsLossesWithoutRoundTrip(t *testing.T) {
 	require.Equal(t, repeatedMessageCount, p.acknowledgedLosses)
 }
 
-func TestFollowUpRepairsTailLoss(t *testing.T) {
+func TestProbeRepairsTailLoss(t *testing.T) {
 	p := newActivePair(t)
 	p.dropNext(1)
 	p.send(130, DeliveryUrgent)
-	p.advance(testTiming.FollowUpDelay)
+	p.advance(testPolicy.TailLossProbeDelay)
 	require.Empty(t, p.received)
 	p.advance(time.Millisecond)
 	p.requireDelivered()
@@ -221,7 +240,7 @@ func TestDatagramsRepairADelayedSegment(t *testing.T) {
 	p := newActivePair(t)
 	p.segmentDelay = 200 * time.Millisecond
 	p.send(100, DeliveryReliable)
-	p.advance(testTiming.FollowUpDelay + time.Millisecond)
+	p.advance(testPolicy.TailLossProbeDelay + time.Millisecond)
 	p.requireDelivered()
 }
 
@@ -253,7 +272,7 @@ func TestStreamFallsBackAndReturns(t *testing.T) {
 					require.Equal(t, isActive, p.sender.IsActive())
 				}
 				sendHeartbeats(false)
-				require.LessOrEqual(t, p.counts.Fallbacks, uint64(1))
+				require.LessOrEqual(t, p.fallbackCount, 1)
 				p.getDelays = deliverOnce
 				sendHeartbeats(true)
 			})

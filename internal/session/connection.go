@@ -8,12 +8,14 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -36,7 +38,9 @@ const (
 
 // connection is one agent's connection, which carries at most one session.
 type connection struct {
-	hub        *Hub
+	hub *Hub
+	// ctx ends with the connection.
+	ctx        context.Context
 	hypervisor string
 	address    string
 	transport  *queuedConn
@@ -45,13 +49,15 @@ type connection struct {
 	stream    *datagram.Sender
 	repair    *lossrepair.Conn
 	querySlot *semaphore.Weighted
+	// hasTurn means that a transfer has begun, and does not wait for the budget.
+	hasTurn atomic.Bool
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
-	// These fields belong to the sender. followUpTime identifies the valid entry
-	// of sender.followUps, and roundNumber is that of the last output.
-	followUpTime time.Time
-	roundNumber  uint64
-	standby      standbyState
+	// These fields belong to the sender. roundNumber is that of the last output.
+	lossProbeTime  time.Time
+	isInLossProbes bool
+	roundNumber    uint64
+	standby        standbyState
 
 	// Hub.mutex guards the following fields.
 	state       state
@@ -77,7 +83,8 @@ type connection struct {
 	probedVersion uint64
 	// sampleStart is zero unless a round trip is being measured.
 	sampleStart, nextSample time.Time
-	lostCount               int
+	path                    *egress.Path
+	lag                     lagState
 
 	release      Release // From the last Hello.
 	inventory    *view.Inventory
@@ -97,11 +104,13 @@ type connection struct {
 func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
 	transport := newQueuedConn(raw)
 	defer transport.Close()
-	defer context.AfterFunc(ctx, func() { transport.Close() })()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { transport.Close() })
 	repair := lossrepair.Wrap(transport)
 	c := &connection{
-		hub: h, address: raw.RemoteAddr().String(), transport: transport, repair: repair, tls: tls.Server(repair, h.tlsConfig),
-		probe: &protocol.Probe{}, lastProbe: time.Now(), querySlot: semaphore.NewWeighted(1),
+		hub: h, ctx: ctx, address: raw.RemoteAddr().String(), transport: transport, repair: repair, tls: tls.Server(repair, h.tlsConfig),
+		probe: &protocol.Probe{}, lastProbe: time.Now(), querySlot: semaphore.NewWeighted(1), path: egress.NewPath(transport.socket),
 	}
 	err := c.register()
 	if err == nil {
@@ -234,8 +243,11 @@ func (c *connection) queueFrames(frames []byte) {
 
 // schedule queues the connection behind those with older changes. The caller holds Hub.mutex.
 func (c *connection) schedule() {
+	if c.transferring {
+		return // The transfer's end schedules it.
+	}
 	// A large delta takes longest to send and to apply, so it is not held for coalescing.
-	if c.state == stateStreaming && !c.transferring && c.subscriber.IsLarge() {
+	if c.state == stateStreaming && c.subscriber.IsLarge() {
 		c.scheduleUrgently()
 		return
 	}
@@ -243,7 +255,7 @@ func (c *connection) schedule() {
 		if sender.scheduled.isEmpty() {
 			wait.Signal(sender.signal)
 		}
-		c.scheduledTime = time.Now().Add(-sender.lateness)
+		c.scheduledTime = time.Now()
 		sender.scheduled.push(c, c.scheduledTime)
 	}
 }
@@ -286,22 +298,11 @@ func (c *connection) end(refusal *protocol.Refusal) {
 
 // write sends frames without blocking, over TCP, and reports success. A loss is repaired in a round trip.
 func (c *connection) write(frames []byte) bool {
-	defer c.repair.ScheduleFollowUp(lossrepair.PromptDelay)
+	defer c.protectWrite()
 	return c.stream.WriteReliably(frames)
 }
 
-// protectRoundOutput follows a write of the sender. Datagrams repair their own stream, and a lost heartbeat can wait.
-func (c *connection) protectRoundOutput(delivery datagram.Delivery) {
-	// deltaFollowUpDelay is above the usual gap between two deltas at peak load, so that the next one serves as the follow-up.
-	const deltaFollowUpDelay = 25 * time.Millisecond
-	switch {
-	case c.stream.IsActive():
-	case delivery == datagram.DeliveryReliable:
-		c.repair.ScheduleFollowUp(lossrepair.PromptDelay)
-	case delivery == datagram.DeliveryUrgent:
-		c.repair.ScheduleFollowUp(deltaFollowUpDelay)
-	}
-}
+func (c *connection) protectWrite() { c.repair.ScheduleFollowUp(lossrepair.PromptDelay) }
 
 // writeConnection lies below stream. An error closes the connection, which its reader then notices.
 func (c *connection) writeConnection(frames []byte) bool {

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 )
 
 // datagramServer receives the acknowledgements of all sessions. It never takes Hub.mutex.
@@ -18,8 +18,6 @@ type datagramServer struct {
 
 	mutex   sync.Mutex
 	streams map[uint64]*datagram.Sender
-	// unpacedCount is the number of retransmissions and path probes that the pacer has yet to count.
-	unpacedCount atomic.Int64
 }
 
 // openStream creates c.stream, after the handshake.
@@ -35,12 +33,14 @@ func (h *Hub) startDatagrams(c *connection) {
 	h.mutex.Lock()
 	// Under this lock, the stream is not added after unregister has removed it.
 	usesDatagrams := h.datagrams.socket != nil && c.acceptsDatagrams && c.state == stateStreaming
+	var sample egress.Sample
 	if usesDatagrams {
 		h.datagrams.addStream(c.stream)
+		sample, _ = c.path.Measure()
 	}
 	h.mutex.Unlock()
 	if usesDatagrams {
-		c.stream.Start()
+		c.stream.Start(sample.MinRoundTrip)
 	}
 }
 
@@ -63,7 +63,8 @@ func (d *datagramServer) getStream(sessionID uint64) *datagram.Sender {
 }
 
 // receiveDatagrams closes the socket when ctx ends.
-func (d *datagramServer) receiveDatagrams(ctx context.Context, congestion *congestionControl, counters *messageCounters) {
+func (h *Hub) receiveDatagrams(ctx context.Context) {
+	d := &h.datagrams
 	context.AfterFunc(ctx, func() { d.socket.Close() })
 	var batch datagram.Batch
 	buffer := make([]byte, datagram.MaxSize)
@@ -78,12 +79,21 @@ func (d *datagramServer) receiveDatagrams(ctx context.Context, congestion *conge
 		}
 		now := time.Now()
 		feedback := stream.HandleDatagram(now, buffer[:size], source, &batch)
-		congestion.addFeedback(now, feedback.RoundTrip, feedback.LostCount)
-		if len(batch.Packets) > 0 {
-			d.socket.WritePackets(batch.Packets)
-			counters.addBatch(&batch)
-			d.unpacedCount.Add(int64(len(batch.Packets)))
-			batch.Reset()
+		h.config.Egress.AddLoss(feedback.LostCount)
+		if feedback.RoundTrip > 0 {
+			h.config.Egress.AddSample(now, egress.Sample{RoundTrip: feedback.RoundTrip, MinRoundTrip: feedback.MinRoundTrip})
 		}
+		h.config.Egress.Charge(now, egress.ClassDelta, 0, len(batch.Packets))
+		h.flushBatch(now, &batch)
 	}
+}
+
+// flushBatch sends and empties batch. It charges the bytes that the datagrams add to their messages.
+func (h *Hub) flushBatch(now time.Time, batch *datagram.Batch) {
+	if len(batch.Packets) > 0 {
+		h.datagrams.socket.WritePackets(batch.Packets)
+		h.config.Egress.Charge(now, egress.ClassDelta, batch.GetOverheadSize(), 0)
+	}
+	h.traffic.addBatch(batch)
+	batch.Reset()
 }

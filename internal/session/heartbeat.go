@@ -13,6 +13,8 @@ const (
 	receiptBurst = 20
 	// reportedStaleness is the staleness from which heartbeats are frequent, so that an agent sees it pass its limit.
 	reportedStaleness = 200 * time.Millisecond
+	// maxSilence keeps a session whose changes wait for the budget from looking silent, which takes 100 ms.
+	maxSilence = 80 * time.Millisecond
 )
 
 // isHeartbeatDue reports whether c's heartbeat cannot wait for the next scan.
@@ -31,20 +33,24 @@ func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status) bool
 	return true
 }
 
-// mustLeaveQueue reports whether a connection whose changes have waited for queueTime is served by this scan.
+// isSilentTooLong reports whether a connection whose changes have waited for queueTime gets a heartbeat without them.
 // An agent that relies on its own timer counts from its last heartbeat, which may precede those changes.
-func mustLeaveQueue(queueTime, heartbeatAge time.Duration, needsFrequentHeartbeats bool) bool {
-	return queueTime >= maxQueueTime || needsFrequentHeartbeats && heartbeatAge >= maxQueueTime
+func isSilentTooLong(queueTime, heartbeatAge time.Duration, needsFrequentHeartbeats bool) bool {
+	return heartbeatAge >= maxSilence && (needsFrequentHeartbeats || queueTime >= maxSilence)
 }
 
 // needsFrequentHeartbeats reports whether c's agent either relies on its own timer or may be about to move.
 func (c *connection) needsFrequentHeartbeats(status *protocol.Status) bool {
-	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || c.state != stateStreaming || c.leaving ||
+	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || c.state != stateStreaming || c.transferring || c.leaving ||
 		status.GetStaleness() > reportedStaleness || status.IsFailing(c.hub.config.Name)
 }
 
-// shouldLeave reports whether c's agent must be asked to move. An agent of
-// protocol version 1 reads no suspects, so a failing master drains it.
-func (c *connection) shouldLeave(status *protocol.Status) bool {
-	return c.hub.isLeaving() || c.release.ProtocolVersion < protocol.Version2 && status.IsFailing(c.hub.config.Name)
+// appendStatus completes status for c and appends it. The caller holds Hub.mutex.
+func (c *connection) appendStatus(buffer []byte, status *protocol.Status, now time.Time) []byte {
+	c.lastStatus, c.hasPendingStatus = now, false
+	status.Nonce, status.Leaving, status.TransferProgress, status.IsTransferring = c.probe.Nonce, c.leaving, 0, false
+	if c.transferring {
+		status.TransferProgress, status.IsTransferring = c.hub.config.Egress.GetProgress(), c.hasTurn.Load()
+	}
+	return protocol.AppendMessage(buffer, status)
 }

@@ -8,13 +8,13 @@ import (
 )
 
 func TestLongQueueKeepsTheHeartbeatGap(t *testing.T) {
-	for age := time.Duration(0); age <= 2*maxQueueTime; age += time.Millisecond {
+	for age := time.Duration(0); age <= 2*maxSilence; age += time.Millisecond {
 		for queueTime := time.Duration(0); queueTime <= age; queueTime += time.Millisecond {
-			if !mustLeaveQueue(queueTime, age, true) {
+			if !isSilentTooLong(queueTime, age, true) {
 				require.Less(t, age+tickInterval+150*time.Millisecond, 250*time.Millisecond, "age %s, queue time %s", age, queueTime)
 			}
 		}
 	}
-	require.False(t, mustLeaveQueue(30*time.Millisecond, 30*time.Millisecond, true))
-	require.False(t, mustLeaveQueue(30*time.Millisecond, 300*time.Millisecond, false))
+	require.False(t, isSilentTooLong(30*time.Millisecond, 30*time.Millisecond, true))
+	require.False(t, isSilentTooLong(30*time.Millisecond, 300*time.Millisecond, false))
 }

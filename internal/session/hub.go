@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -52,8 +53,10 @@ type Config struct {
 	ProposeAcquire func(ctx context.Context, requests []Acquire) error
 	// DatagramSocket has the port of the listener, and Serve closes it. If it is nil, sessions use only TCP.
 	DatagramSocket datagram.Socket
-	Tuning         Tuning
-	Logger         *slog.Logger
+	// Egress is shared with the controller's other bulk writers. Nil means one of the hub's own.
+	Egress *egress.Scheduler
+	Tuning Tuning
+	Logger *slog.Logger
 }
 
 // Tuning holds the settings that trade speed. The zero value is the default.
@@ -80,9 +83,7 @@ type Hub struct {
 	tlsConfig      *tls.Config
 	sender         *sender
 	datagrams      datagramServer
-	congestion     congestionControl
-	messages       messageCounters
-	transferGate   gate
+	traffic        trafficCounters
 	holdDown       holdDown
 	witnesses      witnessTable
 	returnLimiter  *rate.Limiter
@@ -101,6 +102,8 @@ type Hub struct {
 	// subscriptionMutex admits one goroutine at a time to mutex for the longer
 	// operations on subscribers, so that Publish waits for at most one of them.
 	subscriptionMutex sync.Mutex
+	// turnMutex is held by the caller of lockInTurn that waits for mutex.
+	turnMutex sync.Mutex
 
 	// mutex guards the following fields, and those of the sender and connections.
 	mutex     sync.Mutex
@@ -119,7 +122,6 @@ type Hub struct {
 	// subscriptionQueue is empty unless a goroutine runs subscribeQueued.
 	subscriptionQueue []queuedSubscription
 	acquireQueue      []Acquire
-	commitDelay       commitDelay
 	statistics        Statistics
 }
 
@@ -128,6 +130,7 @@ func NewHub(config Config) *Hub {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Tuning.HoldDown = cmp.Or(config.Tuning.HoldDown, DefaultHoldDown)
 	config.Tuning.MessageRate = cmp.Or(config.Tuning.MessageRate, DefaultMessageRate)
+	config.Egress = cmp.Or(config.Egress, egress.NewScheduler())
 	if config.GetHistory == nil {
 		config.GetHistory = func() *loghistory.Table { return nil }
 	}
@@ -135,7 +138,6 @@ func NewHub(config Config) *Hub {
 		witnesses:      witnessTable{byHypervisor: map[string]Witness{}},
 		config:         config,
 		tlsConfig:      config.Credentials.NewServerConfig(pki.RoleAgent),
-		transferGate:   make(gate, max(1, runtime.GOMAXPROCS(0)/2)),
 		returnLimiter:  rate.NewLimiter(handoverRate, handoverRate/50),
 		leaveLimiter:   rate.NewLimiter(handoverRate, handoverRate/50),
 		receiptLimiter: rate.NewLimiter(receiptRate, receiptBurst),
@@ -163,7 +165,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() { h.proposeAcquires(ctx) })
 	group.Go(func() { h.sender.run(ctx) })
 	if h.datagrams.socket != nil {
-		group.Go(func() { h.datagrams.receiveDatagrams(ctx, &h.congestion, &h.messages) })
+		group.Go(func() { h.receiveDatagrams(ctx) })
 	}
 	// A handshake costs about a millisecond. The limit keeps a burst of them from
 	// taking more than a third of the CPU, or four cores, from Raft and sessions.
@@ -189,8 +191,6 @@ type Publication struct {
 	Version      uint64
 	Update       *view.Update
 	Acquisitions []Acquisition
-	// Time, unless zero, is when the leader appended the entry, by the leader's clock.
-	Time time.Time
 }
 
 // Publish advances the views by consecutive log entries. It takes several at
@@ -203,7 +203,7 @@ func (h *Hub) Publish(publications ...Publication) {
 		// Heartbeats need the lock too, and a batch of large transactions takes far longer than their interval.
 		if index > 0 && time.Since(now) > maxPublishDuration {
 			h.mutex.Unlock()
-			h.mutex.Lock() // A goroutine that has waited for 1 ms acquires the mutex first.
+			h.lockInTurn()
 			now = time.Now()
 		}
 		if h.store == nil {
@@ -216,10 +216,16 @@ func (h *Hub) Publish(publications ...Publication) {
 		for _, acquisition := range publication.Acquisitions {
 			h.applyAcquisition(acquisition)
 		}
-		h.sender.lateness = h.commitDelay.measureLateness(now, publication.Time)
 		h.store.Apply(publication.Version, publication.Update)
-		h.sender.lateness = 0
 	}
+}
+
+// lockInTurn acquires mutex after any other caller that already waits for it. sync.Mutex alone
+// promises no order, so a holder that releases and acquires it again could starve the sender.
+func (h *Hub) lockInTurn() {
+	h.turnMutex.Lock()
+	defer h.turnMutex.Unlock()
+	h.mutex.Lock()
 }
 
 // Reset replaces the views by those of state, from view.DeriveState, at version.

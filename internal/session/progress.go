@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
@@ -15,7 +16,7 @@ type Info struct {
 	Address    string
 	Epoch      uint64
 	Release    Release
-	// SentVersion is the last version sent; Version is the last that the switch is known to hold.
+	// SentVersion is the last version sent or queued; Version is the last that the switch is known to hold.
 	SentVersion uint64
 	Version     uint64
 	// ReportAge is the time since the agent's last report. A healthy agent reports about once a second.
@@ -35,11 +36,15 @@ type Statistics struct {
 	DatagramSessions int
 	// Slowdown is the factor, at least 1, by which congestion lowers the packet rate.
 	Slowdown float64
+	// BulkRate is the limit of egress.ClassBulk, and WaitingTransfers counts the transfers that wait for it.
+	BulkRate         float64
+	WaitingTransfers int
 
 	SessionsStarted uint64
 	HellosRefused   uint64
 	MessagesSent    uint64
 	MessagesByCause map[string]uint64
+	BytesByCause    map[string]uint64
 	DatagramsSent   uint64
 	// DatagramFallbacks counts the times that a session has moved from UDP to TCP.
 	DatagramFallbacks uint64
@@ -57,9 +62,13 @@ func (h *Hub) ListSessions() []Info {
 	now := time.Now()
 	infos := make([]Info, 0, len(h.sessions))
 	for _, c := range h.sessions {
+		sentVersion := c.sentVersion
+		if !c.getUnsentSince().IsZero() {
+			sentVersion = h.store.GetVersion()
+		}
 		infos = append(infos, Info{
 			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release,
-			SentVersion: c.sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
+			SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
 			FlowCount: c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
 			DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health,
 		})
@@ -74,36 +83,31 @@ func (h *Hub) GetStatistics() Statistics {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	statistics := h.statistics
-	statistics.SwitchWrites += h.switchWrites.getTotal()
-	statistics.Sessions, statistics.Slowdown = len(h.sessions), h.congestion.getSlowdown()
+	statistics.SwitchWrites = h.switchWrites.getTotal()
+	statistics.Sessions, statistics.Slowdown = len(h.sessions), h.config.Egress.GetSlowdown()
+	statistics.BulkRate, statistics.WaitingTransfers = h.config.Egress.GetRate(egress.ClassBulk), h.config.Egress.GetWaitingCount()
 	statistics.Connections = len(h.sender.connections)
 	for _, c := range h.sessions {
 		if c.stream.IsActive() {
 			statistics.DatagramSessions++
 		}
 	}
-	h.messages.fillStatistics(&statistics)
+	h.traffic.fillStatistics(&statistics)
 	return statistics
 }
 
-// recordProbe stores a session's report; the next heartbeat echoes its nonce. An agent of
-// protocol version 1 has no WriteReport, so only the growth within its session can be counted.
+// recordProbe stores a session's report; the next heartbeat echoes its nonce.
 func (c *connection) recordProbe(probe *protocol.Probe) {
-	getTotal := func(writes *protocol.Writes) uint64 {
-		return writes.GetAdds() + writes.GetModifies() + writes.GetDeletes()
-	}
 	h := c.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if before, after := getTotal(c.probe.Writes), getTotal(probe.Writes); probe.WriteReport == nil && c.probe.Writes != nil && after > before {
-		h.statistics.SwitchWrites += after - before
-	}
 	c.probe, c.lastProbe = probe, time.Now()
 	if probe.RequestsStatus {
 		c.hasPendingStatus, c.needsReliableStatus = true, true
 		c.scheduleUrgently()
 	}
 	c.finishSample(c.lastProbe)
+	c.recordAppliedVersion()
 	c.releaseWaiters()
 }
 

@@ -19,8 +19,7 @@ var ErrNoSession = errors.New("no session with the agent")
 // Query sends query to the agent of hypervisor and waits for its reply. The
 // agent's own failure is in the reply's Error field.
 //
-// An agent has one query at a time. One of protocol version 1 would run any
-// number of them ahead of its deltas.
+// An agent has one query at a time, so that queries cannot delay its deltas.
 func (h *Hub) Query(ctx context.Context, hypervisor string, query *protocol.Query) (*protocol.Reply, error) {
 	h.mutex.Lock()
 	c := h.sessions[hypervisor]
@@ -29,7 +28,7 @@ func (h *Hub) Query(ctx context.Context, hypervisor string, query *protocol.Quer
 		return nil, fmt.Errorf("%w of hypervisor %q", ErrNoSession, hypervisor)
 	}
 	isDuplicate, flowCount := c.probe.DuplicateIdentity, c.probe.FlowCount
-	isUnpaged := query.Kind == protocol.Query_KIND_LIST_FLOWS && (!query.IsPaged || c.release.ProtocolVersion < protocol.Version2)
+	isUnpaged := query.Kind == protocol.Query_KIND_LIST_FLOWS && !query.IsPaged
 	h.mutex.Unlock()
 	switch {
 	case isDuplicate: // The answer of either switch would pass for that of both.

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
 )
 
 // queuedConn is a net.Conn whose Write never blocks: what the socket does not
@@ -83,18 +81,6 @@ func (q *queuedConn) drainQueue() {
 }
 
 func (q *queuedConn) isCongested() bool { return q.congested.Load() }
-
-// getLostCount returns the number of retransmitted segments that the peer did not report as duplicates.
-func (q *queuedConn) getLostCount() int {
-	if q.socket == nil {
-		return 0
-	}
-	info, err := tcpinfo.Get(q.socket)
-	if err != nil { // The connection is closed.
-		return 0
-	}
-	return int(info.Total_retrans) - int(info.Dsack_dups)
-}
 
 // HasQueuedBytes implements lossrepair.Queue.
 func (q *queuedConn) HasQueuedBytes() bool { return q.isCongested() }

@@ -1,48 +1,47 @@
 package session
 
 import (
+	"container/heap"
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 const (
-	// tickInterval is the period of the scan for due heartbeats and ended congestion.
+	// tickInterval is the period of the scan for due heartbeats and drained sockets.
 	tickInterval = 10 * time.Millisecond
-	// maxInlineSize is the size of the largest delta that the sender writes itself.
-	maxInlineSize = view.MaxSmallQueueSize
 	// A packet costs up to 15 µs in the kernel, so a round has a writer for every outputsPerWriter outputs.
 	outputsPerWriter = 48
 	maxWriterCount   = 4
 )
 
-// sender writes the deltas and control frames of all connections, in short
-// rounds: first control frames and follow-ups, then the oldest changes.
+// sender writes the small deltas and control frames of all connections, in short
+// rounds: first control frames and tail loss probes, then the oldest changes.
 type sender struct {
 	hub    *Hub
 	signal chan struct{}
+	// The fields of Backlog.
+	backlogAge, backlogSize atomic.Int64
 
 	// Hub.mutex guards these fields.
 	connections []*connection
 	// scheduled has the connections with changes, and urgent those whose frames are not coalesced.
 	scheduled, urgent timedQueue
-	// lateness is that of the entry that is being published.
-	lateness time.Duration
 
 	// The remaining fields belong to the goroutine of run.
-	pacer     pacer
-	followUps timedQueue
-	nextScan  time.Time
-	// queueTime is how long the oldest queued change had waited at the start of the round.
-	queueTime    time.Duration
-	sessionCount int
-	roundNumber  uint64
+	coalescer             coalescer
+	lossProbes            deadlineHeap
+	nextScan, nextBacklog time.Time
+	backlogAges           []time.Duration
+	roundNumber           uint64
 
 	// The output of one round.
 	frames  []byte
@@ -52,19 +51,30 @@ type sender struct {
 	batches []datagram.Batch
 }
 
-// output is a connection's part of sender.frames. An empty part stands for a follow-up.
+// output is a connection's part of sender.frames. An empty part stands for a tail loss probe.
 type output struct {
 	connection *connection
 	start, end int
 	delivery   datagram.Delivery
-	// followUpTime is the result of writing it.
-	followUpTime time.Time
+}
+
+// deadlineHeap has each connection at most once, by a time that is no later than its next tail loss probe.
+type deadlineHeap []timedConnection
+
+func (d deadlineHeap) Len() int           { return len(d) }
+func (d deadlineHeap) Less(a, b int) bool { return d[a].time.Before(d[b].time) }
+func (d deadlineHeap) Swap(a, b int)      { d[a], d[b] = d[b], d[a] }
+func (d *deadlineHeap) Push(item any)     { *d = append(*d, item.(timedConnection)) }
+func (d *deadlineHeap) Pop() any {
+	last := len(*d) - 1
+	(*d)[last], *d = timedConnection{}, (*d)[:last]
+	return nil
 }
 
 func newSender(hub *Hub) *sender {
 	s := &sender{hub: hub, signal: make(chan struct{}, 1), batches: make([]datagram.Batch, min(maxWriterCount, max(1, runtime.GOMAXPROCS(0)/2)))}
 	if tuning := hub.config.Tuning; !tuning.DisableCoalescing {
-		s.pacer.messageRate = float64(tuning.MessageRate)
+		s.coalescer.messageRate = float64(tuning.MessageRate)
 	}
 	return s
 }
@@ -72,7 +82,7 @@ func newSender(hub *Hub) *sender {
 func (s *sender) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	signal, packetCount := s.signal, 0
+	signal := s.signal
 	for {
 		select {
 		case <-signal:
@@ -81,118 +91,142 @@ func (s *sender) run(ctx context.Context) {
 			return
 		}
 		now := time.Now()
-		unpacedCount := int(s.hub.datagrams.unpacedCount.Swap(0))
-		packetRate, isLossy := s.hub.congestion.addSent(now, packetCount+unpacedCount, s.sessionCount)
-		s.pacer.refillTokens(now, packetRate)
-		s.pacer.addPackets(unpacedCount)
-		hasBacklog := s.prepareRound(now)
-		packetCount = s.writeRound(now, datagram.Timing{FollowUpDelay: getFollowUpDelay(isLossy, s.queueTime), IsLossy: isLossy})
-		s.pacer.addPackets(packetCount - len(s.outputs))
+		queueTime, hasBacklog := s.prepareRound(now)
+		s.writeRound(now, datagram.NewRepairPolicy(s.hub.config.Egress.ShouldSendRedundancy(now), queueTime))
 
 		nextRound := s.nextScan
-		if !s.followUps.isEmpty() && s.followUps.getFirstTime().Before(nextRound) {
-			nextRound = s.followUps.getFirstTime()
+		if len(s.lossProbes) > 0 && s.lossProbes[0].time.Before(nextRound) {
+			nextRound = s.lossProbes[0].time
 		}
 		// With a backlog, new changes join it without waking the sender.
 		if signal = s.signal; hasBacklog {
 			signal, nextRound = nil, now
 		}
-		timer.Reset(max(nextRound.Sub(now), pacingInterval) - time.Since(now))
+		timer.Reset(max(nextRound.Sub(now), roundInterval) - time.Since(now))
 	}
 }
 
-// prepareRound encodes the frames that the pacer admits, and reports whether others wait.
-func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
+// prepareRound encodes the frames that are due. It returns how long the oldest change has waited, and whether others remain.
+func (s *sender) prepareRound(now time.Time) (queueTime time.Duration, hasBacklog bool) {
 	clear(s.outputs)
 	s.frames, s.outputs = s.frames[:0], s.outputs[:0]
 	h := s.hub
-	h.mutex.Lock()
+	h.lockInTurn()
 	defer h.mutex.Unlock()
 	status := h.getStatus()
 	s.roundNumber++
-	if s.sessionCount, s.queueTime = len(h.sessions), 0; !s.scheduled.isEmpty() {
-		s.queueTime = now.Sub(s.scheduled.getFirstTime())
+	if !s.scheduled.isEmpty() {
+		queueTime = now.Sub(s.scheduled.getFirstTime())
 	}
-	for !s.urgent.isEmpty() && s.pacer.hasPacketToken() {
+	messageCount := s.coalescer.startRound(now, len(h.sessions))
+	for !s.urgent.isEmpty() && len(s.outputs) < messageCount {
 		c := s.urgent.pop().connection
 		c.isUrgent = false
-		s.appendOutput(c, now, status, false)
+		s.appendOutput(c, now, status, s.hasBudget(now))
 	}
-	// A follow-up takes the connection's queued changes along.
-	for !s.followUps.isEmpty() && !s.followUps.getFirstTime().After(now) && s.pacer.hasPacketToken() {
-		if due := s.followUps.pop(); due.time.Equal(due.connection.followUpTime) {
-			due.connection.followUpTime = time.Time{}
-			s.appendOutput(due.connection, now, status, true)
-		}
+	for len(s.lossProbes) > 0 && !s.lossProbes[0].time.After(now) && len(s.outputs) < messageCount && s.hasBudget(now) {
+		s.appendLossProbe(now, status)
 	}
-	for !s.scheduled.isEmpty() && s.pacer.admitsChange(now.Sub(s.scheduled.getFirstTime()), len(s.scheduled.items)) {
+	for !s.scheduled.isEmpty() && len(s.outputs) < messageCount && s.hasBudget(now) &&
+		s.coalescer.isDue(now.Sub(s.scheduled.getFirstTime()), len(s.scheduled.items)) {
 		if next := s.scheduled.pop(); next.time.Equal(next.connection.scheduledTime) {
-			s.appendOutput(next.connection, now, status, false)
+			next.connection.scheduledTime = time.Time{}
+			s.appendOutput(next.connection, now, status, true)
 		}
 	}
 	if !now.Before(s.nextScan) {
-		s.nextScan = now.Add(tickInterval)
-		h.holdDown.observe(now, status.GetStaleness(), status.IsFailing(h.config.Name))
-		for _, c := range s.connections {
-			if c.state == stateStandby && len(c.frames) == 0 {
-				continue
-			}
-			// A queued connection keeps its position, unless that would delay its heartbeat too long.
-			if c.scheduledTime.IsZero() || mustLeaveQueue(now.Sub(c.scheduledTime), now.Sub(c.lastStatus), c.needsFrequentHeartbeats(status)) {
-				s.appendOutput(c, now, status, false)
-			}
-		}
+		s.scanConnections(now, status)
 	}
-	h.statistics.BytesSent += uint64(len(s.frames))
-	return !s.urgent.isEmpty() || !s.scheduled.isEmpty()
+	return queueTime, !s.urgent.isEmpty() || !s.scheduled.isEmpty()
 }
 
-// appendOutput encodes all that is due for c. The scan retries a connection that is congested.
-func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Status, isFollowUp bool) {
-	h := s.hub
-	// Two outputs of one connection could be written in either order.
-	if c.roundNumber == s.roundNumber {
+func (s *sender) hasBudget(now time.Time) bool {
+	return s.hub.config.Egress.GetWaitTime(now, egress.ClassDelta) <= 0
+}
+
+// appendLossProbe serves the first entry of lossProbes. A probe takes the connection's queued changes along.
+func (s *sender) appendLossProbe(now time.Time, status *protocol.Status) {
+	c := s.lossProbes[0].connection
+	if c.lossProbeTime.After(now) {
+		s.lossProbes[0].time = c.lossProbeTime
+		heap.Fix(&s.lossProbes, 0)
 		return
 	}
-	c.scheduledTime = time.Time{}
-	start, delivery, cause := len(s.frames), datagram.DeliveryDeferred, causeHeartbeat
-	if !c.transport.isCongested() {
-		probedVersion := c.probedVersion
-		if s.appendSessionFrames(c, now, status) {
-			delivery, cause = datagram.DeliveryUrgent, causeDelta
-			s.pacer.addDelta(len(s.frames) - start)
+	heap.Pop(&s.lossProbes)
+	if c.isInLossProbes = false; c.lossProbeTime.IsZero() || c.state == stateEnded {
+		return
+	}
+	if s.appendOutput(c, now, status, true); c.roundNumber != s.roundNumber {
+		s.addOutput(c, now, len(s.frames), datagram.DeliveryDeferred)
+	}
+}
+
+func (s *sender) scanConnections(now time.Time, status *protocol.Status) {
+	h := s.hub
+	s.nextScan = now.Add(tickInterval)
+	h.holdDown.observe(now, status.GetStaleness(), status.IsFailing(h.config.Name))
+	h.config.Egress.SetSessionCount(len(h.sessions))
+	if !now.Before(s.nextBacklog) {
+		s.nextBacklog = now.Add(protocol.HeartbeatInterval)
+		s.measureBacklog(now)
+	}
+	for _, c := range s.connections {
+		switch {
+		case c.state == stateStandby && len(c.frames) == 0:
+		case c.scheduledTime.IsZero():
+			s.appendOutput(c, now, status, s.hasBudget(now))
+		case isSilentTooLong(now.Sub(c.scheduledTime), now.Sub(c.lastStatus), c.needsFrequentHeartbeats(status)):
+			c.hasPendingStatus = true
+			s.appendOutput(c, now, status, false)
 		}
-		if c.probedVersion != probedVersion {
-			delivery = datagram.DeliveryUrgent
-		}
-		if len(c.frames) > 0 || c.needsReliableStatus {
-			s.frames, c.frames, c.needsReliableStatus = append(s.frames, c.frames...), nil, false
-			delivery, cause = datagram.DeliveryReliable, causeControl
-		}
+	}
+}
+
+// appendOutput encodes all that is due for c. Control frames and heartbeats never wait, and
+// changes do unless hasBudget is set. The scan retries a connection whose socket is full.
+func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Status, hasBudget bool) {
+	// Two outputs of one connection could be written in either order.
+	if c.roundNumber == s.roundNumber || c.transport.isCongested() {
+		return
+	}
+	start, delivery, reason := len(s.frames), datagram.DeliveryDeferred, causeHeartbeat
+	probedVersion := c.probedVersion
+	if s.appendSessionFrames(c, now, status, hasBudget) {
+		delivery, reason = datagram.DeliveryUrgent, causeDelta
+		s.coalescer.addDelta()
+	}
+	if c.probedVersion != probedVersion {
+		delivery = datagram.DeliveryUrgent
+	}
+	if len(c.frames) > 0 || c.needsReliableStatus {
+		s.frames, c.frames, c.needsReliableStatus = append(s.frames, c.frames...), nil, false
+		delivery, reason = datagram.DeliveryReliable, causeControl
 	}
 	if len(s.frames) > start {
-		h.messages.byCause[cause].Add(1)
-	} else if !isFollowUp || c.state == stateEnded {
-		return
+		s.hub.traffic.addMessage(reason, len(s.frames)-start)
+		s.addOutput(c, now, start, delivery)
 	}
-	s.outputs = append(s.outputs, output{connection: c, start: start, end: len(s.frames), delivery: delivery})
-	c.roundNumber = s.roundNumber
-	s.pacer.addPackets(1)
 }
 
-// writeRound returns the number of packets that it has sent.
-func (s *sender) writeRound(now time.Time, timing datagram.Timing) (packetCount int) {
+func (s *sender) addOutput(c *connection, now time.Time, start int, delivery datagram.Delivery) {
+	s.outputs, c.roundNumber = append(s.outputs, output{c, start, len(s.frames), delivery}), s.roundNumber
+	size := len(s.frames) - start
+	s.hub.config.Egress.Charge(now, egress.ClassDelta, size, max(1, egress.CountPackets(size)))
+}
+
+func (s *sender) writeRound(now time.Time, policy datagram.RepairPolicy) {
 	writerCount := min(len(s.batches), (len(s.outputs)+outputsPerWriter-1)/outputsPerWriter)
 	write := func(writer int) {
 		batch := &s.batches[writer]
-		for index := len(s.outputs) * writer / writerCount; index < len(s.outputs)*(writer+1)/writerCount; index++ {
-			output := &s.outputs[index]
-			output.followUpTime = output.connection.stream.Send(now, s.frames[output.start:output.end], output.delivery, timing, batch)
-			output.connection.protectRoundOutput(output.delivery)
+		for _, output := range s.outputs[len(s.outputs)*writer/writerCount : len(s.outputs)*(writer+1)/writerCount] {
+			c := output.connection
+			c.lossProbeTime = c.stream.Send(now, s.frames[output.start:output.end], output.delivery, policy, batch)
+			// Datagrams repair their own stream, and on TCP the next delta reveals the loss of one.
+			if output.delivery == datagram.DeliveryReliable && !c.stream.IsActive() {
+				c.protectWrite()
+			}
 		}
-		if len(batch.Packets) > 0 {
-			s.hub.datagrams.socket.WritePackets(batch.Packets)
-		}
+		s.hub.flushBatch(now, batch)
 	}
 	var writers sync.WaitGroup
 	for writer := 1; writer < writerCount; writer++ {
@@ -202,70 +236,73 @@ func (s *sender) writeRound(now time.Time, timing datagram.Timing) (packetCount 
 		write(0)
 	}
 	writers.Wait()
-
 	for _, output := range s.outputs {
-		c := output.connection
-		if !output.followUpTime.IsZero() && !output.followUpTime.Equal(c.followUpTime) {
-			s.followUps.push(c, output.followUpTime)
+		if c := output.connection; !c.lossProbeTime.IsZero() && !c.isInLossProbes {
+			c.isInLossProbes = true
+			heap.Push(&s.lossProbes, timedConnection{c, c.lossProbeTime})
 		}
-		c.followUpTime = output.followUpTime
 	}
-	for writer := range writerCount {
-		batch := &s.batches[writer]
-		s.hub.messages.addBatch(batch)
-		packetCount += len(batch.Packets) + int(batch.Counts.Segments)
-		batch.Reset()
-	}
-	return packetCount
 }
 
 // appendSessionFrames appends c's delta and heartbeat, as far as they are due.
-func (s *sender) appendSessionFrames(c *connection, now time.Time, status *protocol.Status) (hasChanges bool) {
+func (s *sender) appendSessionFrames(c *connection, now time.Time, status *protocol.Status, hasBudget bool) (hasChanges bool) {
 	if c.state == stateStandby || c.state == stateEnded {
+		c.scheduledTime = time.Time{}
 		return false
 	}
 	h := s.hub
-	statusAge := now.Sub(c.lastStatus)
 	statusDue := c.isHeartbeatDue(now, status)
-	if !c.shouldLeave(status) {
+	if !h.isLeaving() {
 		c.leaving = false
 	} else if !c.leaving && h.leaveLimiter.AllowN(now, 1) {
 		c.leaving, statusDue = true, true
 	}
 	status.RequestsProbe, status.Receipt, status.SessionCount = false, nil, 0
-	if c.state == stateStreaming && !c.transferring {
+	if c.admitChanges(now, hasBudget) {
 		hasChanges = c.subscriber.HasChanges()
 		probeDue := c.needsProbe(h.store.GetVersion())
+		// A heartbeat that joins a delta costs no packet, and keeps the agent's receipt current.
+		statusDue = statusDue || probeDue || hasChanges && now.Sub(c.lastStatus) >= protocol.HeartbeatInterval/2
 		if hasChanges || probeDue || statusDue && c.sentVersion < h.store.GetVersion() {
 			s.appendDelta(c)
 		}
-		if probeDue && !c.transferring {
-			c.probedVersion, status.RequestsProbe, statusDue = c.sentVersion, true, true
+		if probeDue {
+			c.probedVersion, status.RequestsProbe = c.sentVersion, true
 		}
-	}
-	// A heartbeat that joins a delta costs no packet, and keeps the agent's receipt current.
-	if statusDue || hasChanges && statusAge >= protocol.HeartbeatInterval/2 {
-		if c.state == stateStreaming && !c.transferring {
-			status.RequestsProbe = c.startSample(now) || status.RequestsProbe
+		if statusDue {
 			c.fillReceipt(status)
 		}
-		c.lastStatus, c.hasPendingStatus, status.Nonce, status.Leaving = now, false, c.probe.Nonce, c.leaving
-		s.frames = protocol.AppendMessage(s.frames, status)
+	}
+	if statusDue {
+		status.RequestsProbe = c.startSample(now) || status.RequestsProbe
+		s.frames = c.appendStatus(s.frames, status, now)
 	}
 	return hasChanges
 }
 
-// appendDelta appends all of c's queued changes, or starts their transfer if they are large.
+// admitChanges reports whether the sender writes c's queued changes, if any, itself and now.
+// Otherwise they stay in line, or become a bulk transfer if they are large.
+func (c *connection) admitChanges(now time.Time, hasBudget bool) bool {
+	switch {
+	case c.state != stateStreaming || c.transferring:
+	case c.subscriber.IsLarge():
+		c.transferring, c.lag.transferStart = true, now
+		go c.hub.transfer(c, causeLargeDelta, c.subscriber.GetQueuedSize(), 1, c.hub.takeLargeDelta)
+	case !hasBudget && c.subscriber.HasChanges():
+		c.schedule()
+		return false
+	}
+	c.scheduledTime = time.Time{}
+	return c.state == stateStreaming && !c.transferring
+}
+
 func (s *sender) appendDelta(c *connection) {
 	changes := s.hub.store.TakeChanges(c.subscriber, s.chunks[:0])
-	baseVersion := c.sentVersion
-	c.sentVersion = changes.Version
-	if changes.Size > maxInlineSize {
-		c.transferring, s.chunks = true, nil
-		go s.hub.sendLargeDelta(c, baseVersion, changes)
-		return
-	}
 	s.frames, _ = protocol.AppendBlocks(s.frames, changes.Chunks)
-	s.frames = protocol.AppendDelta(s.frames, baseVersion, changes.Version, s.hub.getHistoryID(changes.Version), changes.Summary)
-	s.chunks = changes.Chunks
+	s.frames = c.appendDeltaFrame(s.frames, c.sentVersion, changes)
+	c.sentVersion, s.chunks = changes.Version, changes.Chunks
+}
+
+func (c *connection) appendDeltaFrame(buffer []byte, baseVersion uint64, changes view.Changes) []byte {
+	return protocol.AppendDelta(buffer, baseVersion, changes.Version, c.hub.getHistoryID(changes.Version), changes.Summary)
 }

@@ -16,23 +16,30 @@ const sketchTimeout = time.Second
 // reconcileSnapshot replaces whole partitions of c's snapshot by patches, where the history has
 // none, in one round trip to the agent. c must be subscribed. A failover does not need it.
 func (h *Hub) reconcileSnapshot(c *connection) {
-	needsSketches := false
+	needsSketches, size := false, 0
 	c.accessSnapshot(func() {
 		needsSketches = c.release.ProtocolVersion >= protocol.Version3 && h.store.NeedsSketches(c.subscriber)
+		size = c.subscriber.GetQueuedSize()
 	})
 	if !needsSketches {
 		return
 	}
-	h.transferGate.enter()
-	reconciliation, _ := h.requestSketches(c)
-	h.transferGate.leave()
+	turns := h.config.Egress.NewTransfer(size, snapshotWeight)
+	if turns.WaitForTurn(c.ctx) != nil {
+		return
+	}
+	reconciliation, requestSize := h.requestSketches(c)
+	turns.EndTurn(requestSize)
 	if reconciliation == nil {
 		return
 	}
 	select {
 	case answer := <-c.sketchAnswers:
-		h.transferGate.enter()
-		defer h.transferGate.leave()
+		if turns.WaitForTurn(c.ctx) != nil {
+			return
+		}
+		// Charging the answer paces the agents' upstream too.
+		defer turns.EndTurn(answer.SizeVT())
 		reconciliation.ComputePatches(answer)
 		c.accessSnapshot(func() { h.store.FinishReconciliation(c.subscriber, reconciliation) })
 	case <-time.After(sketchTimeout):

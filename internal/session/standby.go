@@ -38,8 +38,7 @@ func (h *Hub) SetSuspects(suspects []*protocol.Suspect, detectsFailures bool) {
 		c.standby.mutex.Lock()
 		// A congested connection's agent reads nothing, and its queue must stay bounded.
 		if master := c.standby.master; current.IsFailing(master) != previous.IsFailing(master) && !c.transport.isCongested() {
-			h.messages.byCause[causeStandby].Add(1)
-			c.write(protocol.AppendMessage(nil, h.getStandbyStatus()))
+			c.write(h.encodeStandbyStatus(h.getStandbyStatus()))
 		}
 		c.standby.mutex.Unlock()
 	}
@@ -55,8 +54,7 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(h.getHistoryID(probe.SwitchVersion))
 	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(h.config.Name) &&
 		h.holdDown.getStableDuration(time.Now()) >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
-	h.messages.byCause[causeStandby].Add(1)
-	_, err := c.tls.Write(protocol.AppendMessage(nil, status))
+	_, err := c.tls.Write(h.encodeStandbyStatus(status))
 	c.standby.mutex.Unlock()
 	c.transport.waitUntilDrained()
 	return err
@@ -67,6 +65,12 @@ func (c *connection) endStandby() {
 	c.standby.mutex.Lock()
 	defer c.standby.mutex.Unlock()
 	c.standby.master = ""
+}
+
+func (h *Hub) encodeStandbyStatus(status *protocol.Status) []byte {
+	frame := protocol.AppendMessage(nil, status)
+	h.traffic.addMessage(causeStandby, len(frame))
+	return frame
 }
 
 func (h *Hub) getStandbyStatus() *protocol.Status {

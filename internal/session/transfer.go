@@ -1,61 +1,115 @@
 package session
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"sync"
+	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/view"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 )
 
-// gate limits how many transfers use the CPU at once, so that a snapshot storm
-// leaves cores to Raft and to the other sessions. A waiting agent still
-// receives heartbeats.
-type gate chan struct{}
-
-func (g gate) enter() { g <- struct{}{} }
-func (g gate) leave() { <-g }
+const (
+	// snapshotWeight orders a snapshot like a delta of that many times its size, so that present agents come before new ones.
+	snapshotWeight = 16
+	// sampleInterval is the mean time between two round-trip samples of a session on TCP.
+	sampleInterval = time.Second
+)
 
 var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // sendSnapshot sends c's snapshot. Changes queue up behind it.
 func (h *Hub) sendSnapshot(c *connection, subscribed <-chan struct{}) {
-	h.estimateSnapshotSize(c, subscribed)
-	h.transferGate.enter()
-	defer h.transferGate.leave()
-	if content := h.takeSnapshot(c); content != nil {
-		h.transfer(c, content)
+	if h.transfer(c, causeSnapshot, h.estimateSnapshotSize(c, subscribed), snapshotWeight, h.takeSnapshot) {
 		h.startDatagrams(c)
 	}
 }
 
-func (h *Hub) sendLargeDelta(c *connection, baseVersion uint64, changes view.Changes) {
-	h.transferGate.enter()
-	defer h.transferGate.leave()
-	h.transfer(c, &transferContent{chunks: c.compactChanges(changes).Chunks, last: protocol.AppendDelta(nil, baseVersion, changes.Version, h.getHistoryID(changes.Version), changes.Summary)})
+// takeLargeDelta returns all of c's queued changes, or nil if the session has ended.
+func (h *Hub) takeLargeDelta(c *connection) *transferContent {
+	h.mutex.Lock()
+	if c.state != stateStreaming {
+		h.mutex.Unlock()
+		return nil
+	}
+	changes, baseVersion := h.store.TakeChanges(c.subscriber, nil), c.sentVersion
+	c.sentVersion = changes.Version
+	h.mutex.Unlock()
+	return &transferContent{chunks: c.compactChanges(changes).Chunks, last: c.appendDeltaFrame(nil, baseVersion, changes)}
 }
 
-// transfer sends content, and then returns c
-// to its sender. The caller has entered the gate, which transfer leaves while
-// it waits for a slow agent.
-func (h *Hub) transfer(c *connection, content *transferContent) {
-	buffer := transferBuffers.Get().(*[]byte)
-	defer transferBuffers.Put(buffer)
-	size := 0
-	for done := false; !done; {
-		*buffer, done = content.appendNext((*buffer)[:0])
-		if !c.write(*buffer) {
-			return
+// transfer sends about size bytes as bulk, returns c to the sender, and reports success.
+// It calls take in its first turn, so that a wait costs no memory and sends nothing twice.
+func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(*connection) *transferContent) bool {
+	turns := h.config.Egress.NewTransfer(size, weight)
+	var content *transferContent
+	for isLast := false; !isLast; {
+		// The socket holds at most one unsent slice, so the budget sees what enters the network.
+		c.transport.waitUntilDrained()
+		c.hasTurn.Store(false)
+		if turns.WaitForTurn(c.ctx) != nil {
+			return false
 		}
-		size += len(*buffer)
-		if c.transport.isCongested() && !done {
-			h.transferGate.leave()
-			c.transport.waitUntilDrained()
-			h.transferGate.enter()
+		c.hasTurn.Store(true)
+		if content == nil {
+			content = take(c)
+		}
+		if content == nil {
+			turns.EndTurn(0)
+			return false
+		}
+		buffer := transferBuffers.Get().(*[]byte)
+		*buffer, isLast = content.appendNext(h.appendSampleRequest((*buffer)[:0], c, size))
+		isWritten := c.write(*buffer)
+		h.traffic.addMessage(reason, len(*buffer))
+		turns.EndTurn(len(*buffer))
+		if transferBuffers.Put(buffer); !isWritten {
+			return false
 		}
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.statistics.BytesSent += uint64(size)
 	c.transferring = false
+	c.hasTurn.Store(false)
 	c.scheduleUrgently()
+	return true
+}
+
+// appendSampleRequest measures a round trip ahead of a slice, so the budget gets samples in proportion to
+// the bulk rate, even without a streaming session. A short snapshot is spared the cost, because a failover waits for it.
+func (h *Hub) appendSampleRequest(buffer []byte, c *connection, transferSize int) []byte {
+	if transferSize < egress.SliceSize/2 {
+		return buffer
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !c.sampleStart.IsZero() {
+		return buffer
+	}
+	status := h.getStatus()
+	c.sampleStart, status.RequestsProbe = time.Now(), true
+	return c.appendStatus(buffer, status, c.sampleStart)
+}
+
+// startSample reports whether c's round trip is to be measured from now, by a probe.
+// Datagrams have their own samples. The caller holds Hub.mutex.
+func (c *connection) startSample(now time.Time) bool {
+	if now.Before(c.nextSample) || !c.sampleStart.IsZero() || c.stream.IsActive() {
+		return false
+	}
+	c.sampleStart, c.nextSample = now, now.Add(sampleInterval/2+rand.N(sampleInterval))
+	return true
+}
+
+// finishSample is called for each probe. The caller holds Hub.mutex.
+func (c *connection) finishSample(now time.Time) {
+	if c.sampleStart.IsZero() {
+		return
+	}
+	sample, lostCount := c.path.Measure()
+	// A busy agent inflates the probe's round trip, and delayed acknowledgements the kernel's. A queue inflates both.
+	roundTrip := now.Sub(c.sampleStart)
+	sample.RoundTrip, c.sampleStart = min(roundTrip, cmp.Or(sample.RoundTrip, roundTrip)), time.Time{}
+	c.hub.config.Egress.AddLoss(lostCount)
+	c.hub.config.Egress.AddSample(now, sample)
 }
