@@ -43,7 +43,9 @@ Agents now answer a query with the problems that their hosts would have at the n
 | Test | Why it passed | Now | Planted defect, on 2 cores |
 |---|---|---|---|
 | Concurrent transactions at a quota, at feature version 1 | Fair admission serialized one tenant's transactions. | Each caller is charged to another tenant, and syncs take 300 ms. | The gate is released before the commit: 6 of 6 runs fail, and 6 of 6 on 32 cores. |
-| Faults between an upload and its commit | Fixed delays, a lighter load below 8 cores, and no check that a fault hit | The same load everywhere. Each fault waits for `holdfast_pending_uploads`, and all five must hit. | A commit ends the oldest upload, which differs only after an abandoned one: 10,562 violations. No transaction is uploaded: 0 of 5 hits. One run each. |
+| Faults between an upload and its commit | Fixed delays, a lighter load below 8 cores, and no check that a fault hit | The same load everywhere. Each fault waits for `holdfast_pending_uploads`, and all five must hit. | A commit ends the oldest upload, which differs only after an abandoned one: 3 of 3 runs fail, one for each load below. No transaction is uploaded: 0 of 5 hits, in one run. |
 | A majority of disks that are known to be old | The case was removed when its expectation proved wrong. | It requires refusals for 6 s, although every member runs, and then a forced quorum. It runs by default. | A disk that the runtime record shows to be old counts as rebooted: 1,275 answers without a majority, in one run. |
+
+Once every fault hit, five controllers executed each large transaction twice, and the unmodified product missed the 5 s bound on two cores of a machine with a load average of 35 to 70. With 10,000 ports every 2 s, 1 of 3 runs had late changes; every 5 s, 1 of 4. With 5,000 ports every 5 s, which the test now uses on every machine, the worst change of two runs took 3.1 s. That is lighter than the former load on 8 cores or more.
 
 The upload test does not detect two other planted defects. An abandoned upload that never releases its tenants passed, and a commit that skips deduplication showed no violation of its own: the workload's large transactions are idempotent puts to tenants with no other changes.
