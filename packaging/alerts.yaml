@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "{{ $value }} switches have a problem that their agent cannot repair. `holdfast status --agents` names it."
 
+      - alert: HoldfastPortsAtConnectionLimit
+        expr: sum(holdfast_connection_limited_ports) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ports drop new connections. `holdfast status --agents` names them."
+
       - alert: HoldfastAgentsHeld
         expr: sum(holdfast_held_agents) > 0
         for: 1m

@@ -16,6 +16,7 @@ import (
 // A Probe repeats the health twice a second, so its size is bounded.
 const (
 	maxReportedProblems = 16
+	maxReportedPeers    = 64
 	maxProblemLength    = 300
 )
 
@@ -115,16 +116,26 @@ func (t *table) inspectHost(reply *protocol.Reply) {
 	}
 }
 
+func encodeSlots(slots []uint16) []byte {
+	var bits big.Int
+	for _, slot := range slots {
+		bits.SetBit(&bits, int(slot), 1)
+	}
+	return bits.Bytes()
+}
+
 // convertHealth returns nil if there is nothing to report.
 func convertHealth(health *vswitch.Health) *protocol.Health {
 	if health == nil || len(health.Problems)+len(health.UnusableSlots) == 0 {
 		return nil
 	}
-	var slots big.Int
-	for _, slot := range health.UnusableSlots {
-		slots.SetBit(&slots, int(slot), 1)
+	converted := &protocol.Health{
+		UnusableSlots: encodeSlots(health.UnusableSlots), LimitedSlots: encodeSlots(health.LimitedSlots),
+		UnreachablePeerCount: uint32(len(health.UnreachablePeers)),
 	}
-	converted := &protocol.Health{UnusableSlots: slots.Bytes()}
+	for _, peer := range health.UnreachablePeers[:min(len(health.UnreachablePeers), maxReportedPeers)] {
+		converted.UnreachablePeers = append(converted.UnreachablePeers, uint32(peer))
+	}
 	for _, problem := range health.Problems[:min(len(health.Problems), maxReportedProblems)] {
 		converted.Problems = append(converted.Problems, &protocol.Problem{
 			Scope: protocol.Problem_Scope(problem.Scope), Port: problem.Port,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -79,11 +80,13 @@ func (w waitHealth) listProblems() []*holdfastv1.SwitchProblem {
 type traceEndpoint struct {
 	hypervisor, port string
 	slot             uint16
+	tunnelIP         uint32
 }
 
 func newTraceEndpoint(snapshot *intent.Snapshot, portID string) traceEndpoint {
 	port := snapshot.FindResource(intent.KindPort, portID).(*intent.Port)
-	return traceEndpoint{snapshot.GetID(intent.KindHypervisor, port.Hypervisor), portID, port.Slot}
+	hypervisor := snapshot.GetID(intent.KindHypervisor, port.Hypervisor)
+	return traceEndpoint{hypervisor, portID, port.Slot, uint32(snapshot.FindResource(intent.KindHypervisor, hypervisor).(*intent.Hypervisor).TunnelIP)}
 }
 
 // judgeTrace corrects the verdict "delivered", which follows from the intent alone, by what the agents on the path report.
@@ -95,8 +98,8 @@ func (c *controller) judgeTrace(ctx context.Context, response *holdfastv1.TraceR
 		response.Reason = fmt.Sprintf("The intent delivers the packet, but two agents use the identity of %s.", slices.Min(duplicates))
 		return
 	}
-	for _, endpoint := range []traceEndpoint{source, destination} {
-		verdict, reason := judgeEndpoint(endpoint, conditions[endpoint.hypervisor], len(hypervisors) > 1)
+	for _, pair := range [][2]traceEndpoint{{source, destination}, {destination, source}} {
+		verdict, reason := judgeEndpoint(pair[0], pair[1], conditions[pair[0].hypervisor])
 		if verdict != "" {
 			response.Verdict, response.Reason, response.DeliveredPort = verdict, "The intent delivers the packet, but "+reason+".", ""
 			return
@@ -104,7 +107,8 @@ func (c *controller) judgeTrace(ctx context.Context, response *holdfastv1.TraceR
 	}
 	for _, hypervisor := range hypervisors {
 		if !reached[hypervisor] {
-			response.Warnings = append(response.Warnings, fmt.Sprintf("%s: no agent confirms that the switch holds version %d", hypervisor, response.Version))
+			response.Verdict, response.DeliveredPort = "unknown", ""
+			response.Reason = fmt.Sprintf("The intent delivers the packet, but no agent confirms that the switch of %s holds version %d.", hypervisor, response.Version)
 		}
 		for _, problem := range conditions[hypervisor].GetHealth().GetProblems() {
 			if problem.Port == "" || problem.Port == source.port || problem.Port == destination.port {
@@ -115,9 +119,20 @@ func (c *controller) judgeTrace(ctx context.Context, response *holdfastv1.TraceR
 }
 
 // judgeEndpoint returns empty strings if the endpoint's agent reports no obstacle.
-func judgeEndpoint(endpoint traceEndpoint, condition *peerapi.SwitchCondition, needsTunnel bool) (verdict, reason string) {
-	health := condition.GetHealth()
+func judgeEndpoint(endpoint, peer traceEndpoint, condition *peerapi.SwitchCondition) (verdict, reason string) {
+	health, needsTunnel := condition.GetHealth(), endpoint.hypervisor != peer.hypervisor
 	blocking := findBlockingProblem(health, needsTunnel)
+	hasSlot := func(slots []byte) bool { return new(big.Int).SetBytes(slots).Bit(int(endpoint.slot)) == 1 }
+	// The list of problems is bounded, so it may lack the one that a bit stands for.
+	describeProblems := func(scope protocol.Problem_Scope, port, fallback string) string {
+		var messages []string
+		for _, problem := range health.GetProblems() {
+			if problem.Scope == scope && problem.Port == port {
+				messages = append(messages, problem.Message)
+			}
+		}
+		return cmp.Or(strings.Join(messages, "; "), fallback)
+	}
 	switch {
 	case condition.GetHoldReason() != "":
 		return "unknown", fmt.Sprintf("the agent of %s holds another table: %s", endpoint.hypervisor, condition.HoldReason)
@@ -125,17 +140,29 @@ func judgeEndpoint(endpoint traceEndpoint, condition *peerapi.SwitchCondition, n
 		return "dropped", fmt.Sprintf("%s cannot forward it: %s", endpoint.hypervisor, blocking.Message)
 	case condition.GetSwitchError() != "":
 		return "unknown", fmt.Sprintf("the agent of %s cannot write its table: %s", endpoint.hypervisor, condition.SwitchError)
-	case new(big.Int).SetBytes(health.GetUnusableSlots()).Bit(int(endpoint.slot)) == 0:
-		return "", ""
+	case hasSlot(health.GetUnusableSlots()):
+		return "dropped", fmt.Sprintf("port %s has no usable interface on %s: %s", endpoint.port, endpoint.hypervisor,
+			describeProblems(protocol.Problem_SCOPE_PORT, endpoint.port, "no live interface has external_ids:iface-id="+endpoint.port))
+	case hasSlot(health.GetLimitedSlots()):
+		return "dropped", fmt.Sprintf("port %s on %s is %s", endpoint.port, endpoint.hypervisor,
+			describeProblems(protocol.Problem_SCOPE_PORT, endpoint.port, "at its connection limit"))
+	case needsTunnel && slices.Contains(health.GetUnreachablePeers(), peer.tunnelIP):
+		return "dropped", fmt.Sprintf("%s cannot reach %s: %s", endpoint.hypervisor, peer.hypervisor, describeProblems(protocol.Problem_SCOPE_PEER, "", "see `holdfast verify`"))
+	case needsTunnel && int(health.GetUnreachablePeerCount()) > len(health.GetUnreachablePeers()):
+		return "unknown", fmt.Sprintf("%s cannot reach %d hypervisors, which may include %s: %s", endpoint.hypervisor, health.UnreachablePeerCount, peer.hypervisor,
+			describeProblems(protocol.Problem_SCOPE_PEER, "", "see `holdfast verify`"))
 	}
-	var detail string
-	for _, problem := range health.GetProblems() {
-		if problem.Scope == protocol.Problem_SCOPE_PORT && problem.Port == endpoint.port {
-			detail = problem.Message
+	return "", ""
+}
+
+// countLimitedPorts returns the number of ports at their connection limit on the switches that this controller masters.
+func (c *controller) countLimitedPorts() (portCount int) {
+	for _, info := range c.hub.ListSessions() {
+		for _, slots := range info.Health.GetLimitedSlots() {
+			portCount += bits.OnesCount8(slots)
 		}
 	}
-	return "dropped", fmt.Sprintf("port %s has no usable interface on %s: %s", endpoint.port, endpoint.hypervisor,
-		cmp.Or(detail, "no live interface has external_ids:iface-id="+endpoint.port))
+	return portCount
 }
 
 // readConditions gives the switches one round to reach version. It asks only their masters, not the agents.

@@ -167,6 +167,7 @@ const (
 	Problem_SCOPE_TUNNEL      Problem_Scope = 2
 	Problem_SCOPE_PORT        Problem_Scope = 3
 	Problem_SCOPE_SETUP       Problem_Scope = 4
+	Problem_SCOPE_PEER        Problem_Scope = 5
 )
 
 // Enum value maps for Problem_Scope.
@@ -177,6 +178,7 @@ var (
 		2: "SCOPE_TUNNEL",
 		3: "SCOPE_PORT",
 		4: "SCOPE_SETUP",
+		5: "SCOPE_PEER",
 	}
 	Problem_Scope_value = map[string]int32{
 		"SCOPE_UNSPECIFIED": 0,
@@ -184,6 +186,7 @@ var (
 		"SCOPE_TUNNEL":      2,
 		"SCOPE_PORT":        3,
 		"SCOPE_SETUP":       4,
+		"SCOPE_PEER":        5,
 	}
 )
 
@@ -1809,8 +1812,13 @@ type Health struct {
 	Problems []*Problem `protobuf:"bytes,1,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The local ports that have no usable interface: bit N of this big-endian integer stands for slot N.
 	UnusableSlots []byte `protobuf:"bytes,2,opt,name=unusable_slots,json=unusableSlots,proto3" json:"unusable_slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The local ports that are at their connection limit, in the same form.
+	LimitedSlots []byte `protobuf:"bytes,3,opt,name=limited_slots,json=limitedSlots,proto3" json:"limited_slots,omitempty"`
+	// The tunnel IPs that the problems of SCOPE_PEER concern: the first of them, and the number of all.
+	UnreachablePeers     []uint32 `protobuf:"fixed32,4,rep,packed,name=unreachable_peers,json=unreachablePeers,proto3" json:"unreachable_peers,omitempty"`
+	UnreachablePeerCount uint32   `protobuf:"varint,5,opt,name=unreachable_peer_count,json=unreachablePeerCount,proto3" json:"unreachable_peer_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -1855,6 +1863,27 @@ func (x *Health) GetUnusableSlots() []byte {
 		return x.UnusableSlots
 	}
 	return nil
+}
+
+func (x *Health) GetLimitedSlots() []byte {
+	if x != nil {
+		return x.LimitedSlots
+	}
+	return nil
+}
+
+func (x *Health) GetUnreachablePeers() []uint32 {
+	if x != nil {
+		return x.UnreachablePeers
+	}
+	return nil
+}
+
+func (x *Health) GetUnreachablePeerCount() uint32 {
+	if x != nil {
+		return x.UnreachablePeerCount
+	}
+	return 0
 }
 
 // Problem is a defect that the agent cannot repair.
@@ -2090,21 +2119,26 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\bR\x11duplicateIdentity\x124\n" +
 	"\x06health\x18\v \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\x12#\n" +
 	"\rsetup_changes\x18\f \x03(\tR\fsetupChanges\x12-\n" +
-	"\x12unknown_interfaces\x18\r \x03(\tR\x11unknownInterfaces\"j\n" +
+	"\x12unknown_interfaces\x18\r \x03(\tR\x11unknownInterfaces\"\xf2\x01\n" +
 	"\x06Health\x129\n" +
 	"\bproblems\x18\x01 \x03(\v2\x1d.holdfast.protocol.v1.ProblemR\bproblems\x12%\n" +
-	"\x0eunusable_slots\x18\x02 \x01(\fR\runusableSlots\"\xd7\x01\n" +
+	"\x0eunusable_slots\x18\x02 \x01(\fR\runusableSlots\x12#\n" +
+	"\rlimited_slots\x18\x03 \x01(\fR\flimitedSlots\x12+\n" +
+	"\x11unreachable_peers\x18\x04 \x03(\aR\x10unreachablePeers\x124\n" +
+	"\x16unreachable_peer_count\x18\x05 \x01(\rR\x14unreachablePeerCount\"\xe7\x01\n" +
 	"\aProblem\x129\n" +
 	"\x05scope\x18\x01 \x01(\x0e2#.holdfast.protocol.v1.Problem.ScopeR\x05scope\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"c\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"s\n" +
 	"\x05Scope\x12\x15\n" +
 	"\x11SCOPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSCOPE_SWITCH\x10\x01\x12\x10\n" +
 	"\fSCOPE_TUNNEL\x10\x02\x12\x0e\n" +
 	"\n" +
 	"SCOPE_PORT\x10\x03\x12\x0f\n" +
-	"\vSCOPE_SETUP\x10\x04B4Z2github.com/nalora-cloud/holdfast/internal/protocolb\x06proto3"
+	"\vSCOPE_SETUP\x10\x04\x12\x0e\n" +
+	"\n" +
+	"SCOPE_PEER\x10\x05B4Z2github.com/nalora-cloud/holdfast/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_protocol_proto_rawDescOnce sync.Once

@@ -481,6 +481,7 @@ func (m *Health) CloneVT() *Health {
 		return (*Health)(nil)
 	}
 	r := new(Health)
+	r.UnreachablePeerCount = m.UnreachablePeerCount
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*Problem, len(rhs))
 		for k, v := range rhs {
@@ -492,6 +493,16 @@ func (m *Health) CloneVT() *Health {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.UnusableSlots = tmpBytes
+	}
+	if rhs := m.LimitedSlots; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LimitedSlots = tmpBytes
+	}
+	if rhs := m.UnreachablePeers; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachablePeers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1248,6 +1259,21 @@ func (this *Health) EqualVT(that *Health) bool {
 		}
 	}
 	if string(this.UnusableSlots) != string(that.UnusableSlots) {
+		return false
+	}
+	if string(this.LimitedSlots) != string(that.LimitedSlots) {
+		return false
+	}
+	if len(this.UnreachablePeers) != len(that.UnreachablePeers) {
+		return false
+	}
+	for i, vx := range this.UnreachablePeers {
+		vy := that.UnreachablePeers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.UnreachablePeerCount != that.UnreachablePeerCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2693,6 +2719,27 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreachablePeerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachablePeerCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.UnreachablePeers) > 0 {
+		for iNdEx := len(m.UnreachablePeers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.UnreachablePeers[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachablePeers)*4))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.LimitedSlots) > 0 {
+		i -= len(m.LimitedSlots)
+		copy(dAtA[i:], m.LimitedSlots)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LimitedSlots)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.UnusableSlots) > 0 {
 		i -= len(m.UnusableSlots)
 		copy(dAtA[i:], m.UnusableSlots)
@@ -3330,6 +3377,16 @@ func (m *Health) SizeVT() (n int) {
 	l = len(m.UnusableSlots)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LimitedSlots)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnreachablePeers) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UnreachablePeers)*4)) + len(m.UnreachablePeers)*4
+	}
+	if m.UnreachablePeerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachablePeerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6842,6 +6899,111 @@ func (m *Health) UnmarshalVT(dAtA []byte) error {
 				m.UnusableSlots = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitedSlots", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LimitedSlots = append(m.LimitedSlots[:0], dAtA[iNdEx:postIndex]...)
+			if m.LimitedSlots == nil {
+				m.LimitedSlots = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.UnreachablePeers = append(m.UnreachablePeers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.UnreachablePeers) == 0 {
+					m.UnreachablePeers = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.UnreachablePeers = append(m.UnreachablePeers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachablePeers", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachablePeerCount", wireType)
+			}
+			m.UnreachablePeerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachablePeerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,7 +35,7 @@ type LocalPort struct {
 	Tenant uint32
 }
 
-// Scope is the traffic that a Problem affects. The values are part of the wire format, in descending severity.
+// Scope is the traffic that a Problem affects. The values are part of the wire format.
 type Scope uint8
 
 // The scopes.
@@ -48,6 +48,8 @@ const (
 	ScopePort
 	// ScopeSetup affects no traffic yet, but a safeguard is missing.
 	ScopeSetup
+	// ScopePeer affects the traffic to some other hypervisors.
+	ScopePeer
 )
 
 // Problem is a defect that the Host cannot repair.
@@ -65,6 +67,10 @@ type Health struct {
 	// UnusableSlots are the local ports whose interface is defective or absent. The
 	// latter is no Problem, because a port may be created before its virtual machine.
 	UnusableSlots []uint16
+	// LimitedSlots are the local ports that are at their connection limit.
+	LimitedSlots []uint16
+	// UnreachablePeers are the tunnel IPs that the problems of ScopePeer concern.
+	UnreachablePeers []entry.IP
 }
 
 // Inspection is the result of Host.Inspect.

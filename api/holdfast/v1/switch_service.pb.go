@@ -1002,7 +1002,7 @@ func (x *AdoptResponse) GetSwitches() []*SwitchDifference {
 type SwitchProblem struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Hypervisor string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
-	// The traffic affected: switch (all), tunnel (that with other hypervisors),
+	// The traffic affected: switch (all), tunnel (that with other hypervisors), peer (that with some of them),
 	// port (that of one port) or setup (none yet, but a safeguard is missing).
 	Scope string `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
 	// The id of the port concerned, if any.

@@ -2,8 +2,6 @@ package ovscluster
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -74,13 +72,7 @@ func TestCommandsReportWhatCannotForward(t *testing.T) {
 		s.requireCommand(t, 0, "degraded (1): hv-0", "status")
 		s.requireCommand(t, 0, problem, "status --agents")
 		require.Equal(t, []string{problem}, s.getSwitch(t, 0).Problems)
-		master, _ := s.findMaster(t)
-		response, err := http.Get("http://" + master.MetricsAddress + "/metrics")
-		require.NoError(t, err)
-		defer response.Body.Close()
-		metrics, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		require.Contains(t, string(metrics), "\nholdfast_degraded_agents 1\n")
+		require.Contains(t, s.readMetrics(t), "\nholdfast_degraded_agents 1\n")
 		writeHypervisor(getTunnelIP(0))
 		s.requireCommand(t, 0, "live on", "apply --wait -f %s", file)
 		waitUntilHealthy(t)
@@ -136,7 +128,7 @@ func TestCommandsReportWhatCannotForward(t *testing.T) {
 	})
 	t.Run("AgentDown", func(t *testing.T) {
 		s.Agents[1].Kill()
-		s.waitForCommand(t, 0, "warning: hv-1: no agent confirms", "%s", traceRemote)
+		s.waitForCommand(t, exitCheckFailed, "no agent confirms that the switch of hv-1 holds", "%s", traceRemote)
 	})
 	t.Run("SingleHypervisorNeedsNoTunnel", func(t *testing.T) {
 		_, err := s.Commit(s.ctx, intenttest.Delete(intent.KindPort, remote.port.Id), intenttest.Delete(intent.KindHypervisor, "hv-1"))

@@ -4,19 +4,13 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
-	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
 func TestHostStackIsClosedToGuests(t *testing.T) {
@@ -50,6 +44,9 @@ func TestHostStackIsClosedToGuests(t *testing.T) {
 		return strings.Count(ruleset, `"`+guest.device+`"`) == 2
 	})
 	requireClosed()
+	host.MustRun(t, "nft add table inet unrelated")
+	requireClosed()
+	require.Equal(t, 1, strings.Count(s.readAgentLog(t), "restore nftables table holdfast-br-int"))
 
 	// The control: the filter outlives the agent, and is all that stops the packet.
 	s.Agents[0].Kill()
@@ -57,53 +54,6 @@ func TestHostStackIsClosedToGuests(t *testing.T) {
 	require.False(t, guest.canSendDatagram(t, guest.ip, host, silenceDuration))
 	host.MustRun(t, "nft flush ruleset")
 	require.True(t, guest.canSendDatagram(t, guest.ip, host, deliveryTimeout))
-}
-
-func TestTenantCannotFillConntrack(t *testing.T) {
-	t.Parallel()
-	qemutest.RunOnBothDatapaths(t, testConntrackLimits, clustertest.GetBinaryVariable(t))
-}
-
-func testConntrackLimits(t *testing.T) {
-	const capacity, redPortCount = 256, 16
-	s := newSite(t)
-	host := s.hosts[0]
-	countConnections := func() string { return host.MustRun(t, "ovs-appctl dpctl/ct-get-nconns") }
-	if host.GetDatapathType() == ovstest.KernelDatapath {
-		// Only a QEMU guest has this datapath, so the setting is the guest's.
-		const path = "/proc/sys/net/netfilter/nf_conntrack_max"
-		require.NoError(t, os.WriteFile(path, []byte(strconv.Itoa(capacity)), 0))
-		countConnections = func() string {
-			count, err := host.Namespace.Run("cat /proc/sys/net/netfilter/nf_conntrack_count")
-			require.NoError(t, err)
-			return count
-		}
-	} else {
-		host.MustRun(t, "ovs-appctl dpctl/ct-set-maxconns %d", capacity)
-	}
-	operations := slices.Concat(newTenant("red"), newTenant("blue"))
-	for index := range byte(redPortCount - 2) {
-		operations = append(operations, intenttest.Put(newPort("red-1", netip.AddrFrom4([4]byte{10, 0, 1, 100 + index}), "hv-0")))
-	}
-	s.applyIntent(t, operations...)
-	redClient, redServer := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
-	blueClient, blueServer := s.addMachine(t, 0, "blue-1", "10.0.1.10", "blue-open"), s.addMachine(t, 0, "blue-1", "10.0.1.11", "blue-open")
-	s.requireCommand(t, 0, "2 of 2 switches match", "verify")
-
-	const expectedCount = capacity / 4 / redPortCount
-	for range expectedCount {
-		redClient.requireConnection(t, redServer, 80)
-	}
-	connectionCount := expectedCount
-	for ; connectionCount < capacity; connectionCount++ {
-		connection, err := redClient.dialTCP(redServer.ip, 80, 2*time.Second)
-		if err != nil {
-			break
-		}
-		defer connection.Close()
-	}
-	require.Equal(t, expectedCount, connectionCount, "the table has %s entries", countConnections())
-	blueClient.requireConnection(t, blueServer, 80)
 }
 
 func TestSmallFragmentsPass(t *testing.T) {

@@ -13,6 +13,7 @@ func TestKernelDatapath(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
+		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,
 		"TunnelAdmitsOnlyRegisteredAddresses": testTunnelAdmitsOnlyRegisteredAddresses,
 	} {
 		t.Run(name, func(t *testing.T) {

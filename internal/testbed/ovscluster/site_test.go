@@ -36,7 +36,11 @@ func newSiteWithOptions(t *testing.T, options cluster.Options) *site {
 	options.VoterCount = GetVoterCount()
 	namespaces := [2]*ovstest.Namespace{ovstest.NewNamespace(t), ovstest.NewNamespace(t)}
 	namespaces[0].MustRun(t, "ip link add underlay type veth peer name underlay netns %s", namespaces[1].GetPath())
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	timeout := 4 * time.Minute
+	if *isFullSize {
+		timeout = 30 * time.Minute
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	s := &site{ctx: ctx}
 	var operations []*holdfastv1.Operation

@@ -17,8 +17,17 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 )
+
+// computeChecksum returns the Internet checksum of an even number of bytes.
+func computeChecksum(data []byte) uint16 {
+	var sum uint32
+	for word := range slices.Chunk(data, 2) {
+		sum += uint32(binary.BigEndian.Uint16(word))
+		sum = sum&0xffff + sum>>16
+	}
+	return ^uint16(sum)
+}
 
 // encodeGeneve returns the Geneve header and an inner UDP datagram from port 5060 to 5060.
 func encodeGeneve(t *testing.T, vni uint32, source, destination *machine) []byte {
@@ -29,12 +38,7 @@ func encodeGeneve(t *testing.T, vni uint32, source, destination *machine) []byte
 		packet = append(packet, mac...)
 	}
 	header := slices.Concat([]byte{0x45, 0, 0, 28, 0, 0, 0, 0, 64, unix.IPPROTO_UDP, 0, 0}, source.ip.AsSlice(), destination.ip.AsSlice())
-	var sum uint32
-	for word := range slices.Chunk(header, 2) {
-		sum += uint32(binary.BigEndian.Uint16(word))
-		sum = sum&0xffff + sum>>16
-	}
-	binary.BigEndian.PutUint16(header[10:], ^uint16(sum))
+	binary.BigEndian.PutUint16(header[10:], computeChecksum(header))
 	return slices.Concat(packet, []byte{0x08, 0}, header, []byte{0x13, 0xc4, 0x13, 0xc4, 0, 8, 0, 0})
 }
 
@@ -50,10 +54,7 @@ func testTunnelAdmitsOnlyRegisteredAddresses(t *testing.T) {
 	source.waitForPing(t, destination)
 	otherIPs := []string{"172.31.0.101", "172.31.0.102"}
 	for index, host := range s.hosts {
-		device := "br-phy"
-		if host.GetDatapathType() == ovstest.KernelDatapath {
-			device = "underlay"
-		}
+		device := getUnderlayDevice()
 		host.Namespace.MustRun(t, "ip address add %s/24 dev %s", otherIPs[index], device)
 		host.Namespace.MustRun(t, "ethtool -K %s tx off", device)
 	}

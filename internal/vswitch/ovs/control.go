@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,6 +13,9 @@ import (
 
 // controlTimeout bounds one command on the control socket.
 const controlTimeout = 5 * time.Second
+
+// errNoAnswer is any failure of a command other than its refusal.
+var errNoAnswer = errors.New("no answer")
 
 // dialControl connects to the socket of ovs-vswitchd that ovs-appctl uses.
 func dialControl(runDirectory string) (*net.UnixConn, error) {
@@ -27,7 +31,7 @@ func dialControl(runDirectory string) (*net.UnixConn, error) {
 func runControlCommand(runDirectory, command string, arguments ...string) (string, error) {
 	connection, err := dialControl(runDirectory)
 	if err != nil {
-		return "", fmt.Errorf("ovs-vswitchd command %s: %w", command, err)
+		return "", fmt.Errorf("%w to ovs-vswitchd command %s: %w", errNoAnswer, command, err)
 	}
 	defer connection.Close()
 	var reply struct{ Result, Error string }
@@ -39,7 +43,7 @@ func runControlCommand(runDirectory, command string, arguments ...string) (strin
 		err = json.NewDecoder(connection).Decode(&reply)
 	}
 	if err != nil {
-		return "", fmt.Errorf("ovs-vswitchd command %s: %w", command, err)
+		return "", fmt.Errorf("%w to ovs-vswitchd command %s: %w", errNoAnswer, command, err)
 	}
 	if reply.Error != "" {
 		return "", fmt.Errorf("ovs-vswitchd command %s: %s", command, strings.Join(strings.Fields(reply.Error), " "))

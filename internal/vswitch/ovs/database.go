@@ -157,6 +157,18 @@ func (d *database) listInterfaces(bridge *bridgeRow) (interfaces []attachedInter
 	return interfaces
 }
 
+// findInterface searches all bridges, and returns nil if none has an interface with name.
+func (d *database) findInterface(name string) (*bridgeRow, *interfaceRow) {
+	for _, bridge := range d.listBridges() {
+		for _, row := range d.listInterfaces(bridge) {
+			if row.Name == name {
+				return bridge, row.interfaceRow
+			}
+		}
+	}
+	return nil, nil
+}
+
 // createBridge creates the bridge in secure mode and without a controller, since
 // a later change of either setting flushes the table.
 func (d *database) createBridge(ctx context.Context, datapathType string) error {

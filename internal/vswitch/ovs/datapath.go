@@ -3,24 +3,22 @@ package ovs
 import (
 	"errors"
 	"fmt"
-	"math/bits"
+	"maps"
+	"math"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/conntrack"
 )
 
 const (
 	kernelDatapath    = "system"
 	userspaceDatapath = "netdev"
+	dummyDatapath     = "dummy"
 
-	// All zones and the host's own connections share one conntrack table. One port
-	// may fill 1/portShareDivisor of it, and one tenant's ports 1/tenantShareDivisor.
-	portShareDivisor   = 16
-	tenantShareDivisor = 4
 	// zonesPerCommand keeps the kernel's reply within one netlink page.
 	zonesPerCommand = 200
 
@@ -34,7 +32,7 @@ const (
 var (
 	errUnsupportedVersion = errors.New("unsupported Open vSwitch version")
 	versionPattern        = regexp.MustCompile(`\(Open vSwitch\) ((\d+)\.\S+)`)
-	zoneLimitPattern      = regexp.MustCompile(`zone=\d+,limit=\d+`)
+	zoneLimitPattern      = regexp.MustCompile(`zone=(\d+),limit=(\d+),count=(\d+)`)
 )
 
 // checkVersion returns an error that wraps errUnsupportedVersion if the running ovs-vswitchd is too old.
@@ -60,60 +58,101 @@ func (d datapath) runCommand(command string, arguments ...string) (string, error
 	return runControlCommand(d.runDirectory, "dpctl/"+command, append([]string{d.kind + "@ovs-" + d.kind}, arguments...)...)
 }
 
-// readConntrackUsage returns the number of connections in all zones, and the table's capacity.
-func (d datapath) readConntrackUsage() (count, capacity int, err error) {
-	readNumber := func(command, sysctl string) (int, error) {
-		var text string
-		var err error
-		if d.kind == kernelDatapath {
-			err = runInSwitchNamespace(d.runDirectory, func() error {
-				content, err := os.ReadFile("/proc/sys/net/netfilter/" + sysctl)
-				text = string(content)
-				return err
-			})
-		} else {
-			text, err = d.runCommand(command)
-		}
-		if err != nil {
-			return 0, err
-		}
-		return strconv.Atoi(strings.TrimSpace(text))
+// readConntrackUsage returns the table's totals.
+func (d datapath) readConntrackUsage() (usage conntrack.Usage, err error) {
+	if d.kind != kernelDatapath {
+		return readUsage(func(command string) (string, error) { return d.runCommand(command) }, "ct-get-nconns", "ct-get-maxconns")
 	}
-	if count, err = readNumber("ct-get-nconns", "nf_conntrack_count"); err == nil {
-		capacity, err = readNumber("ct-get-maxconns", "nf_conntrack_max")
-	}
-	return count, capacity, err
+	err = runInSwitchNamespace(d.runDirectory, func() error {
+		usage, err = readKernelUsage()
+		return err
+	})
+	return usage, err
 }
 
-// computeZoneLimit returns the limit for each of a tenant's portCount local
-// ports. portCount is rounded up to a power of two, so that limits seldom change.
-func computeZoneLimit(capacity, portCount int) int {
-	// The kernel reads a limit of 0 as unlimited.
-	return max(1, min(capacity/portShareDivisor, capacity/tenantShareDivisor>>bits.Len(uint(portCount-1))))
+// readKernelUsage must run in the namespace of ovs-vswitchd.
+func readKernelUsage() (conntrack.Usage, error) {
+	return readUsage(func(name string) (string, error) {
+		content, err := os.ReadFile("/proc/sys/net/netfilter/" + name)
+		return string(content), err
+	}, "nf_conntrack_count", "nf_conntrack_max")
 }
 
-// setZoneLimits writes the limits that differ. The zone of a freed slot keeps its limit, which affects no traffic.
-func (d datapath) setZoneLimits(capacity int, ports []vswitch.LocalPort) error {
-	portCounts := map[uint32]int{}
-	for _, port := range ports {
-		portCounts[port.Tenant]++
+func readUsage(read func(name string) (string, error), countName, capacityName string) (usage conntrack.Usage, err error) {
+	var count, capacity string
+	if count, err = read(countName); err == nil {
+		capacity, err = read(capacityName)
 	}
-	for chunk := range slices.Chunk(ports, zonesPerCommand) {
-		var zones, limits []string
-		for _, port := range chunk {
-			zones = append(zones, strconv.Itoa(int(port.Slot)))
-			limits = append(limits, fmt.Sprintf("zone=%d,limit=%d", port.Slot, computeZoneLimit(capacity, portCounts[port.Tenant])))
+	if err == nil {
+		_, err = fmt.Sscan(count+" "+capacity, &usage.Count, &usage.Capacity)
+	}
+	return usage, err
+}
+
+// zoneLimit is a zone's limit, and the number of its entries that the datapath
+// has counted against it. Those from before it had a limit may be missing.
+type zoneLimit struct {
+	limit, count int
+}
+
+func (z zoneLimit) isFull() bool { return z.limit > 0 && z.count >= z.limit }
+
+// adjustLimit returns a limit that admits between half of allowance and all of it.
+// It prefers the present one, because ovs-vswitchd logs each change.
+func (z zoneLimit) adjustLimit(allowance int) int {
+	switch room := z.limit - z.count; {
+	case allowance == 0:
+		return 1 // The kernel reads 0 as unlimited.
+	case 2*room >= allowance && room <= allowance:
+		return z.limit
+	}
+	return z.count + allowance - allowance/4
+}
+
+// getUnlimited returns the limit that restricts nothing. In the userspace datapath,
+// 0 admits nothing, and the deletion of a limit would lose the zone's count.
+func (d datapath) getUnlimited() int {
+	if d.kind == kernelDatapath {
+		return 0
+	}
+	return math.MaxInt32
+}
+
+// readZoneLimits gives a zone without a limit of its own the datapath's default.
+func (d datapath) readZoneLimits(zones []uint16) (map[uint16]zoneLimit, error) {
+	limits := make(map[uint16]zoneLimit, len(zones))
+	for chunk := range slices.Chunk(zones, zonesPerCommand) {
+		var numbers []string
+		for _, zone := range chunk {
+			numbers, limits[zone] = append(numbers, strconv.Itoa(int(zone))), zoneLimit{}
 		}
-		output, err := d.runCommand("ct-get-limits", "zone="+strings.Join(zones, ","))
+		output, err := d.runCommand("ct-get-limits", "zone="+strings.Join(numbers, ","))
 		if err != nil {
-			return err
+			return nil, err
 		}
-		current := zoneLimitPattern.FindAllString(output, -1)
-		limits = slices.DeleteFunc(limits, func(limit string) bool { return slices.Contains(current, limit) })
-		if len(limits) == 0 {
-			continue
+		for _, match := range zoneLimitPattern.FindAllStringSubmatch(output, -1) {
+			var zone uint16
+			var limit zoneLimit
+			if _, err := fmt.Sscan(strings.Join(match[1:], " "), &zone, &limit.limit, &limit.count); err != nil {
+				return nil, fmt.Errorf("parse the zone limit %q: %w", match[0], err)
+			}
+			limits[zone] = limit
 		}
-		if _, err := d.runCommand("ct-set-limits", limits...); err != nil {
+	}
+	return limits, nil
+}
+
+func (d datapath) setZoneLimits(limits map[uint16]int) error {
+	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(limits)), zonesPerCommand) {
+		var arguments []string
+		for _, zone := range chunk {
+			arguments = append(arguments, fmt.Sprintf("zone=%d,limit=%d", zone, limits[zone]))
+		}
+		_, err := d.runCommand("ct-set-limits", arguments...)
+		if err != nil && strings.Contains(err.Error(), "set via database") {
+			return fmt.Errorf("Open vSwitch accepts no limit from the agent while its database has any; remove those of `ovs-vsctl list-zone-limits %s` with del-zone-limit, and set external_ids:%s instead", d.kind, connectionLimitKey)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -5,16 +5,30 @@ import (
 )
 
 // hostCheck returns what would break on the observed host if its view had requirements.
-type hostCheck func(observed *observation, requirements vswitch.Requirements) []vswitch.Problem
+type hostCheck func(s *Switch, observed *observation, requirements vswitch.Requirements) []vswitch.Problem
 
 // featureChecks lists, by feature version, what the flows of that version demand
 // of a host in addition to those of the versions before it. A raise cannot be
 // undone, so a feature that depends on the host must add its check here.
 var featureChecks = [][]hostCheck{
-	1: nil,
+	1: {(*Switch).checkRoutes},
 	// Flows send from tunnel_ip, and accept only tunnel packets for it. That excludes NAT.
-	2: {(*observation).listTunnelProblems},
+	2: {(*Switch).checkTunnelSource},
 	3: nil,
+}
+
+// checkRoutes leaves the source address to the host's routes.
+func (s *Switch) checkRoutes(observed *observation, requirements vswitch.Requirements) []vswitch.Problem {
+	requirements.TunnelIP = 0
+	return s.retraceTunnels(*observed, requirements).routes.problems
+}
+
+func (s *Switch) checkTunnelSource(observed *observation, requirements vswitch.Requirements) []vswitch.Problem {
+	if observed.addressDefects == nil && observed.datapathType != dummyDatapath {
+		return append([]vswitch.Problem{newProblem(vswitch.ScopeSwitch, "cannot read the host's addresses")}, observed.problems...)
+	}
+	problems, _ := s.retraceTunnels(*observed, requirements).listTunnelProblems(requirements)
+	return problems
 }
 
 // CheckFeatureVersion implements vswitch.Host.
@@ -25,7 +39,7 @@ func (s *Switch) CheckFeatureVersion(featureVersion uint32, requirements vswitch
 	observed := s.maintainHost(true)
 	for _, checks := range featureChecks[:featureVersion+1] {
 		for _, check := range checks {
-			problems = append(problems, check(observed, requirements)...)
+			problems = append(problems, check(s, observed, requirements)...)
 		}
 	}
 	return problems

@@ -3,6 +3,7 @@ package ovs
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"net"
 	"reflect"
 	"slices"
@@ -14,7 +15,7 @@ import (
 
 var _ vswitch.Host = (*Switch)(nil)
 
-// observation is what one maintenance pass found. It is immutable, and independent of the requirements.
+// observation is what one maintenance pass found. It is immutable, and only routes depends on the requirements.
 type observation struct {
 	problems     []vswitch.Problem
 	interfaces   []attachedInterface
@@ -23,6 +24,10 @@ type observation struct {
 	// cannot be a tunnel_ip, or is empty. A nil map means that they are unknown.
 	addressDefects map[entry.IP]string
 	setupChanges   []string
+	// canTrace means that the switch answers and has its Geneve port. Otherwise routes is empty.
+	canTrace     bool
+	datapathType string
+	routes       routeFindings
 }
 
 func newProblem(scope vswitch.Scope, format string, arguments ...any) vswitch.Problem {
@@ -55,24 +60,27 @@ func (o *observation) setAddresses(addresses map[entry.IP]net.Interface, databas
 	}
 }
 
-// listTunnelProblems returns why the host cannot use the tunnel IP of requirements.
-func (o *observation) listTunnelProblems(requirements vswitch.Requirements) []vswitch.Problem {
-	if o.addressDefects == nil || requirements.TunnelIP == 0 {
-		return nil
+// listTunnelProblems returns why the host cannot use the tunnel IP of requirements, or else reach its peers from it.
+func (o *observation) listTunnelProblems(requirements vswitch.Requirements) (problems []vswitch.Problem, unreachablePeers []entry.IP) {
+	if o.addressDefects != nil && requirements.TunnelIP != 0 {
+		defect, found := o.addressDefects[requirements.TunnelIP]
+		if !found {
+			defect = "is not an address of this host"
+		}
+		if defect != "" {
+			return []vswitch.Problem{newProblem(vswitch.ScopeTunnel, "tunnel_ip %s %s", requirements.TunnelIP, defect)}, nil
+		}
 	}
-	defect, found := o.addressDefects[requirements.TunnelIP]
-	if !found {
-		defect = "is not an address of this host"
+	if o.routes.source != requirements.TunnelIP {
+		return nil, nil // The pass for the new address is about to start.
 	}
-	if defect == "" {
-		return nil
-	}
-	return []vswitch.Problem{newProblem(vswitch.ScopeTunnel, "tunnel_ip %s %s", requirements.TunnelIP, defect)}
+	return o.routes.problems, o.routes.unreachablePeers
 }
 
 // computeHealth returns the health of the observed host for requirements.
-func (o *observation) computeHealth(requirements vswitch.Requirements) vswitch.Health {
-	health := vswitch.Health{Problems: slices.Concat(o.problems, o.listTunnelProblems(requirements))}
+func (o *observation) computeHealth(requirements vswitch.Requirements, limits limiterFindings) vswitch.Health {
+	tunnelProblems, unreachablePeers := o.listTunnelProblems(requirements)
+	health := vswitch.Health{Problems: slices.Concat(o.problems, tunnelProblems, limits.problems), LimitedSlots: limits.limitedSlots, UnreachablePeers: unreachablePeers}
 	groups := groupByPort(o.interfaces)
 	for _, port := range requirements.Ports {
 		group := groups[port.Name]
@@ -92,21 +100,28 @@ func (s *Switch) updateHealth(update func()) {
 	s.healthMutex.Lock()
 	defer s.healthMutex.Unlock()
 	update()
-	previous, next := s.health.Load(), s.observation.computeHealth(s.requirements)
+	previous, next := s.health.Load(), s.observation.computeHealth(s.requirements, s.limiterFindings)
 	if reflect.DeepEqual(*previous, next) {
 		return
 	}
 	s.health.Store(&next)
 	for _, problem := range next.Problems {
 		if !slices.Contains(previous.Problems, problem) {
-			s.logger.Warn("found a problem", "problem", problem.Message)
+			s.getProblemLogger(problem).Warn("found a problem")
 		}
 	}
 	for _, problem := range previous.Problems {
 		if !slices.Contains(next.Problems, problem) {
-			s.logger.Info("a problem has ended", "problem", problem.Message)
+			s.getProblemLogger(problem).Info("a problem has ended")
 		}
 	}
+}
+
+func (s *Switch) getProblemLogger(problem vswitch.Problem) *slog.Logger {
+	if problem.Port == "" {
+		return s.logger.With("problem", problem.Message)
+	}
+	return s.logger.With("port", problem.Port, "problem", problem.Message)
 }
 
 func (s *Switch) getRequirements() vswitch.Requirements {
@@ -124,11 +139,25 @@ func (s *Switch) SetRequirements(requirements vswitch.Requirements) {
 // GetHealth implements vswitch.Host.
 func (s *Switch) GetHealth() *vswitch.Health { return s.health.Load() }
 
+// retraceTunnels returns observed with the routes for requirements, which need not be the switch's present ones.
+func (s *Switch) retraceTunnels(observed observation, requirements vswitch.Requirements) *observation {
+	if observed.canTrace && !isSameUnderlay(requirements, s.getRequirements()) {
+		observed.routes = s.traceTunnels(observed.datapathType, requirements)
+	}
+	return &observed
+}
+
+func isSameUnderlay(a, b vswitch.Requirements) bool {
+	return a.TunnelIP == b.TunnelIP && slices.Equal(a.Peers, b.Peers)
+}
+
 // Inspect implements vswitch.Host. It runs the next maintenance pass early, so it reports only what that cannot repair.
 func (s *Switch) Inspect(requirements vswitch.Requirements) vswitch.Inspection {
-	observed := s.maintainHost(true)
+	observed := s.retraceTunnels(*s.maintainHost(true), requirements)
+	s.healthMutex.Lock()
+	defer s.healthMutex.Unlock()
 	return vswitch.Inspection{
-		Health: observed.computeHealth(requirements), SetupChanges: observed.setupChanges,
+		Health: observed.computeHealth(requirements, s.limiterFindings), SetupChanges: observed.setupChanges,
 		UnknownInterfaces: listUnknownInterfaces(s.config.Bridge, observed.interfaces, requirements.Ports),
 	}
 }

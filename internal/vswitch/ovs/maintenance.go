@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,7 @@ import (
 const (
 	// maintenanceInterval is for the host filter and the addresses.
 	maintenanceInterval = time.Second
-	// datapathInterval is longer, because the kernel walks a zone's connections to report its limit.
+	// datapathInterval is for the checks that occupy the main thread of ovs-vswitchd.
 	datapathInterval = 5 * time.Second
 )
 
@@ -25,7 +26,7 @@ type maintenance struct {
 	// The last examination of the datapath: its time, its inputs and its findings.
 	datapathTime time.Time
 	link         *link
-	ports        []vswitch.LocalPort
+	requirements vswitch.Requirements
 	datapath     observation
 }
 
@@ -49,6 +50,7 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 		return observed
 	}
 	isOwned := s.isOwned.Load()
+	observed.datapathType = bridge.getDatapathType()
 	if link == nil && (isOwned || planProtocol(bridge) == nil) {
 		observed.addProblem(vswitch.ScopeSwitch, "not connected to ovs-vswitchd")
 		observed.interfaces = database.listInterfaces(bridge)
@@ -72,6 +74,8 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 			observed.addProblem(vswitch.ScopeTunnel, "Geneve port %s is missing", tunnelName)
 		} else if defect := tunnel.explainDefect(observed.blockedPorts); defect != "" {
 			observed.addProblem(vswitch.ScopeTunnel, "%s", defect)
+		} else {
+			observed.canTrace, observed.routes = findings.canTrace, findings.routes
 		}
 	}
 	return observed
@@ -95,26 +99,33 @@ func (s *Switch) examineSettings(database *database, bridge *bridgeRow, isOwned 
 	}
 }
 
-// maintainNetworkStack reads the host's addresses and, if mayFilter is set, closes the stack to the guests.
+// maintainNetworkStack reads the host's addresses and, if mayFilter is set, writes the hostFilter.
 func (s *Switch) maintainNetworkStack(database *database, bridge *bridgeRow, mayFilter bool, observed *observation) {
 	datapathType := bridge.getDatapathType()
 	if datapathType != kernelDatapath && datapathType != userspaceDatapath {
 		return // The dummy datapath has no kernel devices.
 	}
-	var devices []string
-	for _, row := range observed.interfaces {
-		if row.isKernelDevice() {
-			devices = append(devices, row.Name)
+	filter := &s.maintenance.filter
+	content := filterContent{skipsTunnelTracking: datapathType == kernelDatapath}
+	change, consequence := fmt.Sprint("stop tracking the connections of UDP port ", tunnelUDPPort), "tunnel packets fill the conntrack table"
+	if datapathType == userspaceDatapath {
+		change, consequence = "close the host's network stack to the bridge's interfaces", "guests can reach the host's network stack"
+		for _, row := range observed.interfaces {
+			if row.isKernelDevice() {
+				content.devices = append(content.devices, row.Name)
+			}
 		}
 	}
-	needsFilter := datapathType == userspaceDatapath
-	if needsFilter && !mayFilter {
-		observed.setupChanges = append(observed.setupChanges, "close the host's network stack to the bridge's interfaces")
+	if !mayFilter {
+		observed.setupChanges = append(observed.setupChanges, change)
 	}
 	err := runInSwitchNamespace(s.config.RunDirectory, func() error {
-		if needsFilter && mayFilter {
-			if err := s.maintenance.filter.setDevices(devices); err != nil {
-				observed.addProblem(vswitch.ScopeSetup, "guests can reach the host's network stack: write nftables table %s: %v", s.maintenance.filter.tableName, err)
+		if mayFilter {
+			isRepair, err := filter.setContent(content)
+			if err != nil {
+				observed.addProblem(vswitch.ScopeSetup, "%s: write nftables table %s: %v", consequence, filter.tableName, err)
+			} else if isRepair {
+				s.logger.Info("changed a setting", "change", "restore nftables table "+filter.tableName+", which another program had changed")
 			}
 		}
 		addresses, err := listAddresses()
@@ -128,33 +139,25 @@ func (s *Switch) maintainNetworkStack(database *database, bridge *bridgeRow, may
 	}
 }
 
-// maintainDatapath sets the conntrack limits and the fragment handling.
+// maintainDatapath sets the fragment handling, and traces the tunnels.
 func (s *Switch) maintainDatapath(link *link, bridge *bridgeRow, isComplete bool) observation {
-	m, ports := &s.maintenance, s.getRequirements().Ports
-	if !isComplete && link == m.link && slices.Equal(ports, m.ports) && time.Since(m.datapathTime) < datapathInterval {
+	m, requirements := &s.maintenance, s.getRequirements()
+	// A problem of the routes is checked again in each pass, because it fails `apply --wait`.
+	if !isComplete && link == m.link && isSameUnderlay(requirements, m.requirements) && len(m.datapath.routes.problems) == 0 && time.Since(m.datapathTime) < datapathInterval {
 		return m.datapath
 	}
-	m.link, m.ports, m.datapath = link, ports, s.examineDatapath(link, datapath{s.config.RunDirectory, bridge.getDatapathType()}, ports)
+	m.link, m.requirements, m.datapath = link, requirements, s.examineDatapath(link, datapath{s.config.RunDirectory, bridge.getDatapathType()}, requirements)
 	m.datapathTime = time.Now()
 	return m.datapath
 }
 
-func (s *Switch) examineDatapath(link *link, target datapath, ports []vswitch.LocalPort) (findings observation) {
+func (s *Switch) examineDatapath(link *link, target datapath, requirements vswitch.Requirements) (findings observation) {
 	// An OpenFlow request to a stalled ovs-vswitchd would take much longer to fail.
 	if err := checkVersion(s.config.RunDirectory); err != nil {
 		findings.addProblem(vswitch.ScopeSwitch, "ovs-vswitchd does not answer: %v", err)
 		return findings
 	}
-	count, capacity, err := target.readConntrackUsage()
-	if err == nil && capacity > 0 { // A capacity of 0 is unlimited.
-		err = target.setZoneLimits(capacity, ports)
-		if count >= capacity-capacity/20 {
-			findings.addProblem(vswitch.ScopeSetup, "the conntrack table is at least 95%% full; at its capacity of %d, new connections are dropped", capacity)
-		}
-	}
-	if err != nil {
-		findings.addProblem(vswitch.ScopeSetup, "cannot limit the ports' connections: %v", err)
-	}
+	findings.canTrace, findings.routes = true, s.traceTunnels(target.kind, requirements)
 	if err := target.enableReassembly(); err != nil {
 		findings.addProblem(vswitch.ScopeSetup, "cannot enable the reassembly of fragments: %v", err)
 	}

@@ -19,7 +19,7 @@ import (
 func runInSwitchNamespace(runDirectory string, function func() error) error {
 	processID, err := getSwitchProcessID(runDirectory)
 	if err != nil {
-		return fmt.Errorf("identify ovs-vswitchd: %w", err)
+		return fmt.Errorf("%w from ovs-vswitchd: %w", errNoAnswer, err)
 	}
 	if processID == 0 {
 		return errors.New("ovs-vswitchd is outside the agent's PID namespace")

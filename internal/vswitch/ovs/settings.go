@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/ovn-org/libovsdb/ovsdb"
 
@@ -14,7 +15,7 @@ import (
 const (
 	tunnelName      = "holdfast-geneve"
 	tunnelType      = "geneve"
-	tunnelUDPPort   = "6081"
+	tunnelUDPPort   = 6081
 	openFlowVersion = "OpenFlow14"
 	secureFailMode  = "secure"
 )
@@ -95,7 +96,7 @@ func planSettings(bridge *bridgeRow, interfaces []attachedInterface) (changes []
 // capturesTunnelTraffic reports whether the interface competes with the agent's
 // Geneve port. Open vSwitch gives a packet to the most specific port of any bridge.
 func (row *interfaceRow) capturesTunnelTraffic() bool {
-	return row.Type == tunnelType && cmp.Or(row.Options["dst_port"], tunnelUDPPort) == tunnelUDPPort
+	return row.Type == tunnelType && (row.Options["dst_port"] == "" || row.Options["dst_port"] == strconv.Itoa(tunnelUDPPort))
 }
 
 func findTunnel(interfaces []attachedInterface) (tunnel attachedInterface, found bool) {
@@ -157,7 +158,7 @@ func listForeignSettingProblems(database *database, own *bridgeRow) (problems []
 		}
 		for _, row := range database.listInterfaces(bridge) {
 			if row.capturesTunnelTraffic() {
-				problems = append(problems, newProblem(vswitch.ScopeTunnel, "Geneve port %s of bridge %s captures tunnel traffic on UDP port %s", row.Name, bridge.Name, tunnelUDPPort))
+				problems = append(problems, newProblem(vswitch.ScopeTunnel, "Geneve port %s of bridge %s captures tunnel traffic on UDP port %d", row.Name, bridge.Name, tunnelUDPPort))
 			}
 		}
 	}

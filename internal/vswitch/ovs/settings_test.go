@@ -3,6 +3,7 @@ package ovs_test
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs"
@@ -133,7 +135,7 @@ func TestDriftedSettingsAreRepaired(t *testing.T) {
 		{"ovs-ofctl set-frags br-int drop", "ovs-ofctl get-frags br-int", "normal"},
 		{"ovs-appctl dpctl/ipf-set-disabled v4", "ovs-appctl dpctl/ipf-get-status", "v4 enabled: 1"},
 		{"ovs-appctl dpctl/ipf-set-min-frag v4 1200", "ovs-appctl dpctl/ipf-get-status", "min v4 frag size: 400"},
-		{"ovs-appctl dpctl/ct-del-limits zone=1", "ovs-appctl dpctl/ct-get-limits", "zone=1,limit=187500,"},
+		{"ovs-appctl dpctl/ct-set-limits zone=1,limit=1024", "ovs-appctl dpctl/ct-get-limits", "zone=1,limit=2000000,"},
 		{"ovs-vsctl set Bridge br-int protocols=OpenFlow10", "ovs-vsctl get Bridge br-int protocols", "OpenFlow14"},
 	} {
 		_, _ = f.host.Run(strings.Fields(drift.command)[0], strings.Fields(drift.command)[1:]...) // set-frags fails if the repair is first.
@@ -206,7 +208,7 @@ func TestUnrepairableDefectsAreReported(t *testing.T) {
 	f.waitForProblem(vswitch.ScopeSwitch, "not connected to ovs-vswitchd")
 	require.NoError(t, f.host.StartSwitch())
 	f.waitUntilHealthy()
-	f.waitForOutput("ovs-appctl dpctl/ct-get-limits", "zone=2,limit=187500,")
+	f.waitForOutput("ovs-appctl dpctl/ct-get-limits", "zone=2,limit=")
 	f.waitForOutput("ovs-appctl dpctl/ipf-get-status", "min v4 frag size: 400")
 }
 
@@ -219,18 +221,62 @@ func TestStalledSwitchIsReported(t *testing.T) {
 	require.Empty(t, f.Inspect(vswitch.Requirements{}).Problems)
 }
 
-func TestZoneLimitsBoundEachTenant(t *testing.T) {
+func TestZoneLimitsBoundEachTenantUntilTheAgentStops(t *testing.T) {
 	t.Parallel()
 	const capacity, portCount = 3_000_000, 300 // More than one command's zones.
 	f := newOwnedFixture(t, newRequirements(append(slices.Repeat([]uint32{1}, portCount), 2)...))
-	totals := map[bool]int{}
-	for line := range strings.Lines(f.host.MustRun(t, "ovs-appctl dpctl/ct-get-limits")) {
-		var zone, limit int
-		if _, err := fmt.Sscanf(line, "zone=%d,limit=%d", &zone, &limit); err == nil {
-			totals[zone <= portCount] += limit
+	sumLimits := func() (totals [2]int) {
+		for line := range strings.Lines(f.host.MustRun(t, "ovs-appctl dpctl/ct-get-limits")) {
+			var zone, limit int
+			if _, err := fmt.Sscanf(line, "zone=%d,limit=%d", &zone, &limit); err == nil {
+				totals[zone/(portCount+1)] += limit
+			}
 		}
+		return totals
 	}
-	require.Equal(t, map[bool]int{true: capacity / 4 / 512 * portCount, false: capacity / 16}, totals)
+	f.waitForOutput("ovs-appctl dpctl/ct-get-limits", fmt.Sprint("zone=", portCount+1, ","))
+	for _, total := range sumLimits() {
+		require.Greater(t, total, capacity/2)
+		require.Less(t, total, capacity/9*8)
+	}
+	require.NoError(t, f.Close())
+	require.Equal(t, [2]int{portCount * math.MaxInt32, math.MaxInt32}, sumLimits())
+}
+
+func TestInvalidConnectionLimitIsReported(t *testing.T) {
+	t.Parallel()
+	f := newOwnedFixture(t, newRequirements(1))
+	f.host.MustRun(t, "ovs-vsctl add-port br-int vif -- set Interface vif type=dummy external_ids:iface-id=port-1 external_ids:holdfast-connection-limit=-1")
+	f.waitForProblem(vswitch.ScopeSetup, `external_ids:holdfast-connection-limit of interface vif is "-1", expected 0 to`)
+	f.host.MustRun(t, "ovs-vsctl set Interface vif external_ids:holdfast-connection-limit=77")
+	f.waitForOutput("ovs-appctl dpctl/ct-get-limits", "zone=1,limit=77,")
+	f.waitUntilHealthy()
+	require.NoError(t, f.Close())
+	require.Contains(t, f.host.MustRun(t, "ovs-appctl dpctl/ct-get-limits"), "zone=1,limit=77,", "the operator's limit outlives the agent")
+}
+
+func TestZoneLimitInDatabaseIsNamed(t *testing.T) {
+	t.Parallel()
+	f := newClosedFixture(t)
+	if !strings.Contains(f.host.MustRun(t, "ovsdb-client list-columns CT_Zone"), "\nlimit ") {
+		t.Skip("the database has zone limits from Open vSwitch 3.3")
+	}
+	f.reopenSwitch()
+	f.host.MustRun(t, "ovs-vsctl -- --id=@datapath create Datapath datapath_version=0 -- set Open_vSwitch . datapaths:dummy=@datapath")
+	f.host.MustRun(t, "ovs-vsctl set-zone-limit dummy 65000 10")
+	f.SetRequirements(newRequirements(1))
+	f.synchronizeTable(newFence(1, 1), newNeighbors(3))
+	f.waitForProblem(vswitch.ScopeSetup, "remove those of `ovs-vsctl list-zone-limits dummy`")
+	f.host.MustRun(t, "ovs-vsctl del-zone-limit dummy 65000")
+	f.waitUntilHealthy()
+	f.waitForOutput("ovs-appctl dpctl/ct-get-limits", "zone=1,limit=2000000,")
+}
+
+func TestEverySupportedFeatureVersionHasChecks(t *testing.T) {
+	t.Parallel()
+	f := newOwnedFixture(t, vswitch.Requirements{})
+	require.Empty(t, f.CheckFeatureVersion(protocol.SupportedFeatureVersion, vswitch.Requirements{}))
+	require.NotEmpty(t, f.CheckFeatureVersion(protocol.SupportedFeatureVersion+1, vswitch.Requirements{}))
 }
 
 // The package has no older release, so a mock answers on the control socket.

@@ -77,6 +77,11 @@ func openStateFile(config Config) (stateFile, error) {
 	return stateFile{file}, nil
 }
 
+// Close unlocks explicitly, because a child process that has not yet called exec shares the lock.
+func (f stateFile) Close() error {
+	return errors.Join(unix.Flock(int(f.Fd()), unix.LOCK_UN), f.File.Close())
+}
+
 func (f stateFile) loadState() (storedState, error) {
 	state := storedState{Format: stateFormat}
 	content, err := io.ReadAll(f)

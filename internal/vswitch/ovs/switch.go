@@ -63,11 +63,12 @@ type Switch struct {
 
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
-	// healthMutex guards requirements and observation, from which health is computed.
-	healthMutex  sync.Mutex
-	requirements vswitch.Requirements
-	observation  *observation
-	health       atomic.Pointer[vswitch.Health]
+	// healthMutex guards the next three fields, from which health is computed.
+	healthMutex     sync.Mutex
+	requirements    vswitch.Requirements
+	observation     *observation
+	limiterFindings limiterFindings
+	health          atomic.Pointer[vswitch.Health]
 
 	// mutex serializes the use of link and the changes of state.
 	mutex sync.Mutex
@@ -125,6 +126,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	}
 	s.maintainHost(false)
 	s.workers.Go(func() { s.maintainContinuously(lifetime) })
+	s.workers.Go(func() { s.limitConnections(lifetime) })
 	s.workers.Go(func() { s.guardMegaflows(lifetime) })
 	select {
 	case <-s.invalidated: // The caller's first Synchronize covers it.
