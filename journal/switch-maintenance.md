@@ -40,15 +40,7 @@ The filter and the address check run in the network namespace of ovs-vswitchd, f
 
 ## Connection limits
 
-| Option | Why not |
-|---|---|
-| `ct-set-limits default=N` | A tenant with many ports gets many times N. In the userspace datapath of 3.1, all zones without their own limit share one counter. |
-| A strict partition of the table | 55 VMs in 3/4 of 262,144 entries get 3,574 each: about 30 connections a second with `TIME_WAIT` |
-| Limits that follow the usage, as in a shared switch buffer | Needs exact counts each second. As far as I know the kernel's `nf_conncount` drops expired entries lazily; I did not measure it. |
-| Raising `nf_conntrack_max` | Global, and spends the host's memory without its operator's consent |
-| **1/16 per port, 1/4 per tenant** | Chosen: stateless, and it scales with the operator's table size |
-
-It is overcommitted, with two known gaps. Four tenants at their limits fill the table. And a lowered limit ends no connection, so a tenant that fills its ports and then adds more exceeds its quarter, by 1/8 of the table with each doubling beyond 4 ports. Rounding the port count to a power of two keeps that below the 0.17 per doubling of equal parts. The agent reports a table that is 95% full. The cost of a limit in the kernel's commit path is not measured: the kernel datapath runs only under emulation here.
+The second release gave each port a fixed part of the table. [connection-limits.md](connection-limits.md) has that design, why it failed, and its replacement.
 
 ## Reporting
 
