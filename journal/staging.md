@@ -22,6 +22,20 @@ Applying each differing entry as it arrives is simpler, but an interrupted snaps
 
 Marks cost nearly nothing. A partition is marked by a generation number. Inside a partition that is streamed in full, the marks are a bitset over the hash table's slots, which cannot move while the input is read-only. If the bit count equals the entry count, the scan for stale entries is skipped.
 
+## The stage outlives its session
+
+An agent that left a controller discarded its stage. Under overload agents leave often, so bytes were sent and no snapshot finished.
+
+| Option | Verdict |
+|---|---|
+| A resume token: version and offset | Needs the same snapshot on the next controller, which is at another version |
+| Apply each complete partition to the input | The input would be at no version, and a repair of the switch would install it |
+| Keep the stage, and list its digests in the `Hello` | Chosen. The controller needs no code for it, so the previous release resumes too |
+
+Partitions from several versions can meet in one stage. That is safe, because each is patched or kept by its digest, and the end marker verifies the sum. A partition whose replacement is incomplete is dropped, since the agent's old content is the better base for a patch. So a link must carry the largest partition in one session; resuming inside a partition was not built.
+
+Its own gain, in `TestSnapshotCompletesAlthoughEachMasterDiesDuringIt`: every controller dies after 110 KB of a snapshot of about 210 KB. The agent finishes on the second controller, and wastes under a tenth of the bytes. Without the stage, no controller could finish.
+
 ## Tables
 
 `internal/hashtable` is linear probing over pointer-free slots, with any slot count, a load of at most 3/4 and backward-shift deletion. Its seed changes at each resize: the stage copies tables in slot order, which is quadratic when two linear-probing tables share a hash function.

@@ -70,7 +70,7 @@ It needed three changes:
 
 - A `Hello` may be refused, so it must not replace a session's subscriber. A hypervisor can have several.
 - A snapshot omits empty partitions. A `Put` behind it would unmark the agent's stale entries of such a partition, so the first entries of a partition are sent as a `Replace`. `TestSubscribersReceiveTheComputedView` fails without this.
-- The changes behind the snapshot are patches. The first version sent them to agents that had declined patches, which `TestEachSnapshotEncodingWritesOnlyTheChange` caught. Those agents are subscribed after the commit.
+- The changes behind the snapshot are patches. The first version sent them to agents that had declined patches, which `TestEachSnapshotEncodingWritesOnlyTheChange` caught. For those agents, a change now defers its whole partition: see [snapshots.md](snapshots.md#backlogs).
 
 ## Rejected
 
