@@ -15,6 +15,8 @@ list_packages() {
 mapfile -t cluster_packages < <(list_packages cluster)
 mapfile -t socket_packages < <(list_packages socket)
 mapfile -t computation_packages < <(list_packages computation)
+# These run on one goroutine, so the race detector would find nothing in their long simulations.
+mapfile -t concurrent_packages < <(list_packages computation | grep -Ev '/consensus/(replica|health)')
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
@@ -30,19 +32,29 @@ run_stage() {
   echo "test.sh: $name took $((SECONDS - start)) s" >&2
 }
 
+# The race detector costs up to ten times the CPU, and -short gives it fewer seeds.
+run_race_stage() {
+  run_stage "$1 with the race detector" -race -short "${@:2}"
+}
+
+# start_in_background waits for the command on a small machine.
+start_in_background() {
+  "$@" &
+  ((core_count >= 16)) || wait
+}
+
 run_socket_stages() {
   run_stage "the socket tests" "${socket_packages[@]}"
-  run_stage "the socket tests with the race detector" -race -short "${socket_packages[@]}" ./internal/testbed/racetest
+  run_race_stage "the socket tests" "${socket_packages[@]}" ./internal/testbed/racetest
 }
 
 # Computations use every core, so they end before the tests with deadlines in real time begin.
-# The race detector costs up to ten times the CPU, and -short gives it fewer seeds.
-run_stage "the computations" "${computation_packages[@]}"
-run_stage "the computations with the race detector" -race -short "${computation_packages[@]}"
+start_in_background run_stage "the computations" "${computation_packages[@]}"
+run_race_stage "the computations" "${concurrent_packages[@]}"
+wait
 
 go build -buildvcs=false -o "$work_directory/holdfast" ./cmd/holdfast
-run_socket_stages &
-((core_count >= 16)) || wait
+start_in_background run_socket_stages
 HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" "${cluster_packages[@]}"
 wait
 [ ! -e "$work_directory/failed" ]
