@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The defaults of Linux for the largest buffers of a connection.
-const sendBufferSize, receiveBufferSize = 4 << 20, 6 << 20
+// The buffers have the defaults of Linux. The send buffer grows to twice the congestion window.
+const minSendBufferSize, receiveBufferSize = 64 << 10, 6 << 20
 
 // conn is one end of a TCP connection, as its process sees it. tcp.go has the protocol.
 type conn struct {
@@ -73,16 +73,25 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	return 0, c.wrapError("read", err)
 }
 
-func (c *conn) Write(data []byte) (int, error) {
+func (c *conn) Write(data []byte) (count int, err error) {
 	c.network.mutex.Lock()
 	defer c.network.mutex.Unlock()
-	err := c.writers.waitUntil(func() bool { return c.unsent.Len() < sendBufferSize || c.isReleased || c.err != nil })
-	if err := c.wrapError("write", err); err != nil {
-		return 0, err
+	for count < len(data) {
+		waitErr := c.writers.waitUntil(func() bool { return c.getFreeBufferSize() > 0 || c.isReleased || c.err != nil })
+		if err := c.wrapError("write", waitErr); err != nil {
+			return count, err
+		}
+		accepted := data[count:min(len(data), count+c.getFreeBufferSize())]
+		c.unsent.Write(accepted)
+		count += len(accepted)
+		c.transmit()
 	}
-	c.unsent.Write(data)
-	c.transmit()
-	return len(data), nil
+	return count, nil
+}
+
+func (c *conn) getFreeBufferSize() int {
+	c.sendBufferSize = max(c.sendBufferSize, minSendBufferSize, 2*int(c.window)*segmentSize)
+	return c.sendBufferSize - c.unsent.Len() - (c.sentBytes - c.acknowledgedBytes)
 }
 
 func (c *conn) Close() error {

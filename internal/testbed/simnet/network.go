@@ -1,10 +1,11 @@
-// Package simnet is a packet network for tests in virtual time (testing/synctest).
+// Package simnet is a packet network for tests in virtual time.
 // Each host has one finite FIFO queue in each direction, which all of its
 // connections and datagrams share. Packets are lost only to a full queue or a filter.
 package simnet
 
 import (
 	"container/heap"
+	"maps"
 	"net/netip"
 	"sync"
 	"time"
@@ -14,7 +15,7 @@ const (
 	// propagationDelay is one way, between any two hosts.
 	propagationDelay = 200 * time.Microsecond
 	// eventResolution lets one wake-up of the event loop serve many packets.
-	eventResolution = 100 * time.Microsecond
+	eventResolution = 250 * time.Microsecond
 	// The sizes of the Ethernet, IP and transport headers.
 	tcpHeaderSize, udpHeaderSize = 66, 42
 	// minQueueSize keeps the queue of a very slow link above one initial congestion window.
@@ -180,6 +181,7 @@ type Host struct {
 	egress, ingress link
 	listeners       map[uint16]*listener
 	datagramSockets map[uint16]*DatagramSocket
+	sentBytes       map[Service]int64
 	lastPort        uint16
 }
 
@@ -190,7 +192,7 @@ func (n *Network) AddHost() *Host {
 	number := len(n.hosts) + 1
 	h := &Host{
 		Address: netip.AddrFrom4([4]byte{198, 18, byte(number >> 8), byte(number)}),
-		network: n, listeners: map[uint16]*listener{}, datagramSockets: map[uint16]*DatagramSocket{},
+		network: n, listeners: map[uint16]*listener{}, datagramSockets: map[uint16]*DatagramSocket{}, sentBytes: map[Service]int64{},
 	}
 	n.hosts[h.Address] = h
 	return h
@@ -219,6 +221,19 @@ func (h *Host) GetCounts() (egress, ingress LinkCounts) {
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
 	return h.egress.counts, h.ingress.counts
+}
+
+// Service is the protocol and the lower port of a packet.
+type Service struct {
+	IsUDP bool
+	Port  uint16
+}
+
+// GetSentBytes returns the bytes that the host has offered to its link, dropped ones included.
+func (h *Host) GetSentBytes() map[Service]int64 {
+	h.network.mutex.Lock()
+	defer h.network.mutex.Unlock()
+	return maps.Clone(h.sentBytes)
 }
 
 // allocatePort returns an ephemeral port that no datagram socket has.

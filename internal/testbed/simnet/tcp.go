@@ -33,7 +33,8 @@ type segment struct {
 }
 
 type tcpSender struct {
-	unsent bytes.Buffer
+	unsent         bytes.Buffer
+	sendBufferSize int
 	// outstanding starts at the first unacknowledged segment. lastSegment is the last that was ever sent.
 	outstanding                []*segment
 	lastSegment                *segment
@@ -70,6 +71,7 @@ func (c *conn) establish(peer *conn, roundTrip time.Duration) {
 }
 
 func (c *conn) sendPacket(payloadSize int, deliver func()) {
+	c.process.host.sentBytes[Service{Port: min(c.local.Port(), c.remote.Port())}] += int64(tcpHeaderSize + payloadSize)
 	c.process.host.sendPacket(c.remoteHost, tcpHeaderSize+payloadSize, deliver)
 }
 
@@ -118,7 +120,6 @@ func (c *conn) transmit() {
 		if c.timeoutCount == 0 {
 			c.armRetransmission()
 		}
-		c.writers.Broadcast()
 	}
 }
 
@@ -177,6 +178,7 @@ func (c *conn) receiveAcknowledgement(arrivalCount, sentAs int, sentAt time.Dura
 	for len(c.outstanding) > 0 && c.outstanding[0].isAcknowledged {
 		c.acknowledgedBytes += len(c.outstanding[0].data)
 		c.outstanding, c.lastProgressAt, c.timeoutCount, c.hasProbed = c.outstanding[1:], now, 0, false
+		c.writers.Broadcast()
 	}
 	c.transmit()
 	c.armRetransmission()

@@ -57,6 +57,7 @@ func (s *DatagramSocket) WriteToUDPAddrPort(data []byte, remote netip.AddrPort) 
 	}
 	host, sent := s.process.host, receivedDatagram{bytes.Clone(data), s.local}
 	destination := host.network.hosts[remote.Addr()]
+	host.sentBytes[Service{IsUDP: true, Port: min(s.local.Port(), remote.Port())}] += int64(udpHeaderSize + len(data))
 	host.sendPacket(destination, udpHeaderSize+len(data), func() {
 		if receiver := destination.datagramSockets[remote.Port()]; receiver != nil && len(receiver.received) < datagramBufferLength {
 			receiver.received = append(receiver.received, sent)

@@ -1,0 +1,190 @@
+package convergence
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller"
+	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/dial"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/simnet"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
+)
+
+const apiPort, peerPort, agentPort = 7400, 7401, 7402
+
+// world is a cluster, its hypervisors and their network.
+type world struct {
+	shape
+	t         *testing.T
+	network   *simnet.Network
+	authority *pki.Authority
+	logger    *slog.Logger
+	directory string
+
+	controllers []*controllerNode
+	hypervisors []*hypervisor
+	load        *load
+	// linkRate is that of each controller's link without a fault, in bytes per second.
+	linkRate  float64
+	elections *electionTracker
+}
+
+// node is a host that runs one process at a time.
+type node struct {
+	*world
+	name        string
+	host        *simnet.Host
+	credentials *pki.Credentials
+
+	process      *simnet.Process
+	cancel       context.CancelFunc
+	running      sync.WaitGroup
+	isRestarting atomic.Bool
+}
+
+func (w *world) newNode(role pki.Role, name string) *node {
+	credentials, err := w.authority.Issue(pki.Identity{Role: role, Name: name})
+	require.NoError(w.t, err)
+	return &node{world: w, name: name, host: w.network.AddHost(), credentials: credentials}
+}
+
+func (n *node) getAddress(port uint16) string {
+	return netip.AddrPortFrom(n.host.Address, port).String()
+}
+
+func (n *node) getPath(name string) string { return filepath.Join(n.directory, n.name, name) }
+
+func (n *node) startProcess(run func(context.Context, *simnet.Process) error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	process := n.host.StartProcess()
+	n.process, n.cancel = process, cancel
+	n.running.Go(func() { assert.NoError(n.t, run(ctx, process), n.name) })
+}
+
+// stop is SIGTERM, and returns when the process has exited.
+func (n *node) stop() {
+	n.cancel()
+	n.running.Wait()
+	n.process.Kill()
+}
+
+// kill closes the process's sockets at once, so that nobody sees its shutdown.
+func (n *node) kill() {
+	n.process.Kill()
+	n.stop()
+}
+
+func (n *node) removeDirectories(names ...string) {
+	for _, name := range names {
+		assert.NoError(n.t, os.RemoveAll(n.getPath(name)))
+	}
+}
+
+type controllerNode struct {
+	*node
+	isVoter bool
+}
+
+func (w *world) createControllers(voterCount, nonVoterCount int) {
+	var members []consensus.Member
+	for index := range voterCount + nonVoterCount {
+		c := &controllerNode{w.newNode(pki.RoleController, fmt.Sprint("controller-", index)), index < voterCount}
+		w.controllers = append(w.controllers, c)
+		members = append(members, consensus.Member{
+			Name: c.name, Voter: c.isVoter, PeerAddress: c.getAddress(peerPort), APIAddress: c.getAddress(apiPort), AgentAddress: c.getAddress(agentPort),
+		})
+	}
+	for _, c := range w.controllers {
+		options := consensus.CreateOptions{ClusterID: "simulated", Members: members, Name: c.name, RuntimeDirectory: c.getPath("runtime")}
+		require.NoError(w.t, controller.Initialize(c.getPath("data"), options, intent.SupportedFeatureVersion))
+	}
+}
+
+func (c *controllerNode) start() {
+	logger := c.logger.With("node", c.name)
+	config := controller.Config{
+		Name: c.name, DataDirectory: c.getPath("data"), RuntimeDirectory: c.getPath("runtime"), Credentials: c.credentials,
+		APIAddress: c.getAddress(apiPort), PeerAddress: c.getAddress(peerPort), AgentAddress: c.getAddress(agentPort),
+		MaxConcurrentWrites: controller.DefaultMaxConcurrentWrites, Logger: logger, AuditLogger: slog.New(slog.DiscardHandler),
+		FlushAuditLog: func() {}, GetDroppedLogCount: func() uint64 { return 0 }, OnStarted: func() {},
+	}
+	for _, peer := range c.controllers {
+		config.Seeds = append(config.Seeds, peer.getAddress(peerPort))
+	}
+	c.startProcess(func(ctx context.Context, process *simnet.Process) error {
+		config.Network = controller.Network{
+			Listen:        process.Listen,
+			DialerAdapter: func(settings *net.Dialer) dial.Dialer { return process.NewDialer(settings) },
+			ListenDatagrams: func(net.Addr) (datagram.Socket, error) {
+				socket, err := process.ListenDatagrams(agentPort)
+				return packetSocket{socket}, err
+			},
+		}
+		return controller.Run(ctx, config)
+	})
+}
+
+// packetSocket is a datagram.Socket.
+type packetSocket struct{ *simnet.DatagramSocket }
+
+func (s packetSocket) WritePackets(packets []datagram.Packet) {
+	for _, packet := range packets {
+		_, _ = s.WriteToUDPAddrPort(packet.Data, packet.Route.Remote) // A closed socket loses the packet.
+	}
+}
+
+type hypervisor struct {
+	*node
+	table *memory.Switch
+}
+
+func (h *hypervisor) start() {
+	h.startProcess(func(ctx context.Context, process *simnet.Process) error {
+		config := agent.Config{
+			Hypervisor: h.name, Credentials: h.credentials, Switch: h.table, RuntimeDirectory: h.getPath("runtime"), Logger: h.logger,
+			Dial: func(ctx context.Context, target agent.Controller) (net.Conn, error) {
+				return dial.Connect(ctx, process.NewDialer(&net.Dialer{}), target.Address)
+			},
+			DialDatagram: func(_ agent.Controller, connection net.Conn) (net.Conn, error) {
+				socket, err := process.DialDatagrams(datagram.GetAddrPort(connection.RemoteAddr()))
+				if err != nil {
+					return nil, err
+				}
+				return socket, nil
+			},
+		}
+		for _, c := range h.controllers {
+			config.Controllers = append(config.Controllers, agent.Controller{Name: c.name, Address: c.getAddress(agentPort)})
+		}
+		started, err := agent.New(config)
+		if err != nil {
+			return err
+		}
+		return started.Run(ctx)
+	})
+}
+
+// forEach calls action on all elements concurrently, and waits for the calls.
+func forEach[Element any](elements []Element, action func(Element)) {
+	var group sync.WaitGroup
+	for _, element := range elements {
+		group.Go(func() { action(element) })
+	}
+	group.Wait()
+}
