@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora-cloud/holdfast/internal/dial"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -45,6 +46,8 @@ type Config struct {
 	FileSystem vfs.FS
 	// DialerAdapter is nil on the operating system's network.
 	DialerAdapter dial.DialerAdapter
+	// Egress paces catch-up and checkpoints. Nil means a budget of the node's own.
+	Egress *egress.Scheduler
 	// ObserveSync, if set, receives the duration of each write and sync of the log.
 	ObserveSync func(time.Duration)
 	// GetWallTime stamps entries; nil means time.Now. No timer depends on it.
@@ -72,6 +75,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.FileSystem == nil {
 		c.FileSystem = vfs.Default
+	}
+	if c.Egress == nil {
+		c.Egress = egress.NewScheduler()
 	}
 	if c.ObserveSync == nil {
 		c.ObserveSync = func(time.Duration) {}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"io"
 	"time"
 
@@ -10,13 +9,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
-	"github.com/nalora-cloud/holdfast/internal/wait"
-)
-
-const (
-	maxCheckpointTransfers = 4
-	// checkpointRetryDelay separates the transfers to a member that cannot store one.
-	checkpointRetryDelay = 250 * time.Millisecond
 )
 
 // host implements replica.Host. Its methods run in the Raft loop.
@@ -32,8 +24,6 @@ func (h host) Write(write *replica.Write) { h.writes.push(write) }
 
 func (h host) Apply(task replica.Task) { h.tasks.push(task) }
 
-func (h host) Load(load *replica.Load) { h.loads.push(load) }
-
 func (h host) GetWallTime() time.Time { return h.config.GetWallTime() }
 
 func (h host) ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
@@ -44,47 +34,6 @@ func (h host) SetMembership(clusterID string, membership *schema.Membership) {
 	h.clusterID.Store(&clusterID)
 	h.transport.SetMembership(clusterID, membership)
 	close(*h.membersChanged.Swap(new(make(chan struct{}))))
-}
-
-func (h host) SendCheckpoint(name string, message *raftpb.Message) {
-	h.startWorker(func() error {
-		err := h.transferCheckpoint(name, message)
-		if err != nil && h.ctx.Err() == nil {
-			h.config.Logger.Warn("cannot send a checkpoint", "peer", name, "error", err)
-			if err := h.verifyCheckpoint(); err != nil {
-				return err
-			}
-			_ = wait.Sleep(h.ctx, checkpointRetryDelay)
-		}
-		h.submit(func() { h.replica.ReportCheckpointSent(message.GetTo(), err == nil) })
-		return nil
-	})
-}
-
-func (n *Node) transferCheckpoint(name string, message *raftpb.Message) error {
-	select {
-	case n.checkpointSlots <- struct{}{}:
-		defer func() { <-n.checkpointSlots }()
-	case <-n.ctx.Done():
-		return ErrClosed
-	}
-	file, size, err := n.directory.checkpoints.OpenFile(message.Snapshot.Metadata.GetIndex())
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return n.transport.SendCheckpoint(name, message, file, size)
-}
-
-// verifyCheckpoint returns an error if the current checkpoint was damaged since
-// the start. A leader must then stop, because no member can catch up from it.
-func (n *Node) verifyCheckpoint() error {
-	index := n.GetStatus().CheckpointIndex
-	_, err := n.directory.checkpoints.Read(index, nil)
-	if errors.Is(err, schema.ErrCorrupt) && n.GetStatus().CheckpointIndex == index {
-		return err
-	}
-	return nil
 }
 
 // peerHandler implements transport.Handler.

@@ -95,6 +95,7 @@ func Start(config Config) (*Node, error) {
 		Routes:        config.PeerRoutes,
 		Handler:       peerHandler{n},
 		Logger:        config.Logger,
+		Egress:        config.Egress,
 		GetReport:     n.buildReport,
 		DialerAdapter: config.DialerAdapter,
 	})
@@ -252,18 +253,6 @@ func (n *Node) runWriter() (err error) {
 				n.replica.CompleteWrite()
 			}
 		})
-	}
-	return nil
-}
-
-// runLoader reads for all lagging members in turn, which limits those reads to one core.
-func (n *Node) runLoader() (err error) {
-	defer convertPanic(&err)
-	for loads := n.loads.takeAll(n.ctx); loads != nil; loads = n.loads.takeAll(n.ctx) {
-		for _, load := range loads {
-			load.Entries, load.Err = n.directory.log.ReadEntries(load.Low, load.High, load.MaxBytes)
-			n.submit(func() { n.replica.CompleteLoad(load) })
-		}
 	}
 	return nil
 }

@@ -85,7 +85,8 @@ func runOnce(ctx context.Context, config Config) error {
 	egressScheduler := egress.NewScheduler()
 	c.node, err = startNode(ctx, consensus.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
-		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, ObserveSync: c.metrics.ObserveSync, PeerRoutes: config.PeerRoutes,
+		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
+		Egress: egressScheduler, ObserveSync: c.metrics.ObserveSync,
 		StateMachine: c.machine, Logger: config.Logger, DialerAdapter: config.Network.DialerAdapter,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown,

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -44,6 +45,8 @@ type downstreamState struct {
 	streamStartedAt              time.Duration
 	hasStreamGap                 bool
 	fallbackEndsAt, catchUpUntil time.Duration
+	// deliveredAt is the last time that the upstream delivered entries that were less than catchUpTimeout late.
+	deliveredAt time.Duration
 	// minBacklog is the least number of missing entries since expectedIndex was sampled.
 	minBacklog uint64
 
@@ -79,6 +82,11 @@ func (r *Replica) maintainSubscription(isTick bool) time.Duration {
 		r.Logger.Warn("upstream is late; replicating from the leader", "upstream", r.upstream.name, "commit_index", r.state.CommitIndex, "expected_index", r.expectedIndex)
 		r.upstream.avoidedUntil, r.fallbackEndsAt = r.now+timeoutHoldDown, r.now+fallbackDuration
 	}
+	if isTick && r.upstream == nil && r.now >= r.fallbackEndsAt && r.getReplicationLag() > refusalHoldDown {
+		for _, p := range r.peers {
+			p.avoidedUntil = 0 // The leader is no better.
+		}
+	}
 	if r.leader == nil && (r.previousLeader == nil || r.now-r.leaderLostAt > reconnectTimeout) {
 		r.reconnectEndsAt = r.now + reconnectTimeout
 	}
@@ -96,7 +104,7 @@ func (r *Replica) getUpstreamDeadline() time.Duration {
 	if r.state.CommitIndex >= r.expectedIndex {
 		return never
 	}
-	return max(r.expectedAt+r.detector.GetTimeout(), r.catchUpUntil, r.stallEndedAt+stallGracePeriod)
+	return max(max(r.expectedAt, r.deliveredAt)+r.detector.GetTimeout(), r.catchUpUntil, r.stallEndedAt+stallGracePeriod)
 }
 
 // getLeaderTerm returns 0 if no leader is known.
@@ -108,7 +116,9 @@ func (r *Replica) getLeaderTerm() uint64 {
 }
 
 func (r *Replica) isHealthyFollower(p *peer) bool {
-	return p.isVoter && p != r.leader && r.now >= p.avoidedUntil && !r.isSuspected(p)
+	// A suspect has no agents, so it can use a follower in its hold-down. A returning site then serves itself.
+	suspect, isSuspected := health.FindSuspect(r.suspects, p.name)
+	return p.isVoter && p != r.leader && r.now >= p.avoidedUntil && (!isSuspected || (suspect.IsRecovering && r.isSuspected(r.self)))
 }
 
 func (r *Replica) isUsableUpstream(p *peer) bool {
@@ -216,9 +226,15 @@ func (r *Replica) receiveCascaded(from *peer, message *raftpb.Message) {
 		Index: new(commitIndex), LogTerm: new(previousTerm), Entries: slices.Clip(message.Entries[skippedCount:]), Commit: new(lastIndex),
 	})
 	r.processReady()
-	// An upstream whose link is slower than the log grows never reduces the backlog, and times out.
+	if from != r.upstream || r.state.CommitIndex == commitIndex {
+		return
+	}
+	// A queue on the upstream's link is no reason to add to another's. But one whose link
+	// is slower than the log grows falls behind without reducing the backlog, and times out.
 	backlog := r.confirmedIndex - min(r.confirmedIndex, r.state.CommitIndex)
-	if from == r.upstream && message.GetCommit() > lastIndex && r.state.CommitIndex > commitIndex && backlog < r.minBacklog {
+	if message.GetCommit() > lastIndex && backlog < r.minBacklog {
 		r.catchUpUntil, r.minBacklog = r.now+catchUpTimeout, backlog
+	} else if r.getReplicationLag() < catchUpTimeout {
+		r.deliveredAt = r.now
 	}
 }

@@ -24,6 +24,12 @@ func (r *Replica) isCascaded(p *peer) bool {
 	return p.cascade.hasUpstream && !p.isVoter && r.role == raft.StateLeader
 }
 
+// shouldHaveUpstream reports whether this leader replicates to p only as a fallback. That is bulk traffic:
+// what makes the followers late would otherwise put every non-voter's entries in front of the voters'.
+func (r *Replica) shouldHaveUpstream(p *peer) bool {
+	return !p.isVoter && r.isCascadeEnabled() && r.canSubscribe(p) && len(r.voterSets[0]) > 1
+}
+
 // recordUpstream stops or resumes direct replication to from, as its read request asks.
 func (r *Replica) recordUpstream(from *peer, hasUpstream bool) {
 	previous := from.cascade

@@ -197,10 +197,12 @@ func TestReturningSiteCatchesUpFromFollowers(t *testing.T) {
 	}
 }
 
-func TestCatchUpIsPaced(t *testing.T) {
-	s := startCascade(t, 6, nil)
+// startPacedCatchUp returns six subscribers that each lack 12 MB of cached entries, and their only upstream.
+func startPacedCatchUp(t *testing.T, loadTimePerByte time.Duration) (s *cascadeSimulation, leader, upstream *simulatedNode) {
+	s = startCascade(t, 6, nil)
+	s.checkpointInterval, s.loadTimePerByte = 2000, loadTimePerByte
 	s.commandPadding = strings.Repeat("x", 16<<10)
-	leader, upstream := s.findLeader(), s.findUpstream(s.nonVoters[0])
+	leader, upstream = s.findLeader(), s.findUpstream(s.nonVoters[0])
 	for _, n := range slices.Concat(s.nonVoters, s.nodes[:cascadeVoterCount]) {
 		if slices.Contains(s.nonVoters, n) {
 			n.crash(true)
@@ -211,7 +213,8 @@ func TestCatchUpIsPaced(t *testing.T) {
 		}
 	}
 	s.runFor(1500 * time.Millisecond)
-	upstream.replica.log.cache, upstream.replica.log.cacheBytes, s.commandPadding = nil, 0, ""
+	s.commandPadding = ""
+	s.runFor(2 * catchUpTimeout)
 	for _, n := range s.nonVoters {
 		n.start()
 		for _, voter := range s.nodes[:cascadeVoterCount] {
@@ -220,11 +223,63 @@ func TestCatchUpIsPaced(t *testing.T) {
 	}
 	s.runFor(100 * time.Millisecond)
 	s.resetCounts()
+	return s, leader, upstream
+}
+
+func TestCatchUpIsPaced(t *testing.T) {
+	s, leader, upstream := startPacedCatchUp(t, 10*time.Nanosecond)
 	s.runFor(400 * time.Millisecond)
 	require.InDelta(t, 36e6, s.sent[upstream].byteCount, 5e6, "six subscribers share 100 MB/s")
 	require.Zero(t, s.sent[leader].byteCount)
 	s.runFor(time.Second)
 	require.LessOrEqual(t, s.measureLag(100*time.Millisecond, s.nonVoters), 5*time.Millisecond)
+}
+
+// Each subscriber waits 300 ms for its turn, and the log passes several checkpoints meanwhile.
+func TestSlowCatchUpNeedsNeitherTheLeaderNorACheckpoint(t *testing.T) {
+	s, leader, upstream := startPacedCatchUp(t, 400*time.Nanosecond)
+	s.runFor(31 * time.Second)
+	require.Zero(t, *s.sent[leader])
+	require.Zero(t, s.sent[upstream].checkpointCount)
+	require.LessOrEqual(t, s.measureLag(100*time.Millisecond, s.nonVoters), 5*time.Millisecond)
+}
+
+func TestSubscribersStayBehindAGrowingQueue(t *testing.T) {
+	s := startCascade(t, 8, nil)
+	for range 150 {
+		for _, voter := range s.nodes[:cascadeVoterCount] {
+			for _, n := range s.nonVoters {
+				if voter != s.findLeader() {
+					s.getLink(voter, n).extraDelay += time.Millisecond
+				}
+			}
+		}
+		s.runFor(5 * time.Millisecond)
+	}
+	s.runFor(time.Second)
+	require.Zero(t, *s.sent[s.findLeader()])
+}
+
+func TestLeaderServesFallbacksOnlyFromItsBudget(t *testing.T) {
+	s := startCascade(t, 12, nil)
+	leader := s.findLeader()
+	s.commandPadding, s.loadTimePerByte = strings.Repeat("x", 1000), time.Microsecond
+	setBlackHole := func(isSet bool) {
+		for _, voter := range s.nodes[:cascadeVoterCount] {
+			for _, n := range s.nonVoters {
+				s.getLink(voter, n).dropsLargePackets = isSet && voter != leader
+			}
+		}
+	}
+	setBlackHole(true)
+	s.runFor(time.Second)
+	require.InDelta(t, 0.75e6, s.sent[leader].byteCount, 0.4e6, "the non-voters need 6 MB/s, and the budget is 1 MB/s")
+	setBlackHole(false)
+	s.commandPadding = ""
+	s.runFor(12 * time.Second)
+	s.resetCounts()
+	require.LessOrEqual(t, s.measureLag(100*time.Millisecond, s.nonVoters), 5*time.Millisecond)
+	require.Zero(t, *s.sent[leader])
 }
 
 func TestSubscribersWorkBesideFirstRelease(t *testing.T) {

@@ -15,12 +15,6 @@ const (
 	subscriptionLifetime = leaderSilenceTimeout
 	// maxUpstreamLag is how long a follower may lack a confirmed entry before it refuses subscriptions.
 	maxUpstreamLag = 2 * tickInterval
-	// Entries that have left the cache are paced, so that the link has room for the current ones and for this
-	// voter's acknowledgements: 33 MB/s per subscriber, twice what a state machine applies, and 100 MB/s in all.
-	loadTimePerByte       = 30 * time.Nanosecond
-	sharedLoadTimePerByte = 10 * time.Nanosecond
-	// transferTimePerByte, which is 10 MB/s, is the time that a subscriber allows for a large entry.
-	transferTimePerByte = 100 * time.Nanosecond
 )
 
 // subscriber is a follower's state for one non-voter that it replicates to.
@@ -33,7 +27,8 @@ type subscriber struct {
 	// inflights bounds what is sent and not yet durable at the subscriber.
 	inflights  *tracker.Inflights
 	nextSendAt time.Duration
-	// Until busyUntil the subscriber is told to wait beyond its failure timeout.
+	// Until it has the large entry at busyIndex, or until busyUntil, the subscriber is told to wait beyond its failure timeout.
+	busyIndex uint64
 	busyUntil time.Duration
 }
 
@@ -62,9 +57,6 @@ func (r *Replica) receiveSubscription(from *peer, request *schema.Subscription) 
 	s := from.subscriber
 	if s == nil || s.request.Stream != request.Stream {
 		s = &subscriber{peer: from, inflights: tracker.NewInflights(maxInflightMessages, maxInflightBytes)}
-		if request.CommitIndex+1 < r.log.getFirstCachedIndex() {
-			s.busyUntil = r.now + tickInterval // The first Load may wait for others.
-		}
 	}
 	from.subscriber, s.request, s.renewedAt = s, request, r.now
 	s.nextIndex = max(s.nextIndex, request.CommitIndex+1)
@@ -76,7 +68,9 @@ func (r *Replica) receiveSubscription(from *peer, request *schema.Subscription) 
 	if isRefused {
 		from.subscriber = nil
 	}
-	if isRefused || r.now < s.busyUntil || (needsCheckpoint && (r.checkpointReceiver != nil || r.canServeSubscribers())) {
+	// A subscriber that waits for the link stays. Another upstream is no less busy, and the leader must not become one.
+	isQueued := r.isCatchUp(s.nextIndex) && !s.inflights.Full() && r.canServeSubscribers() && r.getWriteAge() < diskStallTimeout
+	if isRefused || isQueued || (r.now < s.busyUntil && request.CommitIndex < s.busyIndex) || (needsCheckpoint && (r.checkpointReceiver != nil || r.canServeSubscribers())) {
 		r.sendControl(from, &schema.Control{Body: &schema.Control_SubscriptionStatus{SubscriptionStatus: &schema.SubscriptionStatus{IsRefused: isRefused}}})
 	}
 }
@@ -108,45 +102,34 @@ func (r *Replica) serveSubscriber(s *subscriber) {
 		r.sendCascadedCheckpoint(s)
 	case s.nextIndex > r.committedIndex:
 		r.sendCascadedEntries(s, r.findUnsyncedEntries(s.nextIndex))
-	case s.nextIndex >= r.log.getFirstCachedIndex():
+	case !r.isCatchUp(s.nextIndex):
 		entries, _ := r.readEntries(s.nextIndex, r.committedIndex+1, maxAppendBytes) // The cache has them.
 		if s.nextIndex+uint64(len(entries)) > r.committedIndex {
 			entries = append(entries, r.findUnsyncedEntries(r.committedIndex+1)...)
 		}
 		r.sendCascadedEntries(s, entries)
 	case !s.peer.isLoading:
-		s.peer.isLoading = true
-		r.Host.Load(&Load{Low: s.nextIndex, High: r.committedIndex + 1, MaxBytes: maxAppendBytes, peer: s.peer})
+		r.startLoad(s.peer, &Load{Low: s.nextIndex})
 	}
 }
 
 // sendLoadedEntries passes the result of load to its subscriber, if that still needs it.
 func (r *Replica) sendLoadedEntries(load *Load) {
-	if s := load.peer.subscriber; s != nil && s.nextIndex == load.Low && s.request.Term == r.term && !s.inflights.Full() && r.canServeSubscribers() {
-		timePerByte := max(loadTimePerByte, time.Duration(r.countLoadingSubscribers())*sharedLoadTimePerByte)
-		size := r.sendCascadedEntries(s, load.Entries)
-		s.nextSendAt = r.now + time.Duration(min(size, maxAppendBytes))*timePerByte
+	if s := r.getPeer(load.Name).subscriber; s != nil && s.nextIndex == load.Low && s.request.Term == r.term && !s.inflights.Full() && r.canServeSubscribers() {
+		r.sendCascadedEntries(s, load.Entries)
+		s.nextSendAt = r.now // The host paces the loads.
 	}
 }
 
-func (r *Replica) countLoadingSubscribers() (count int) {
-	for _, p := range r.peers {
-		if s := p.subscriber; s != nil && s.nextIndex > r.log.compactedIndex && s.nextIndex < r.log.getFirstCachedIndex() {
-			count++
-		}
-	}
-	return count
-}
-
-// sendCascadedEntries sends a prefix of entries, which are committed and start at s.nextIndex, and returns its size.
-func (r *Replica) sendCascadedEntries(s *subscriber, entries []*raftpb.Entry) (size int) {
-	count := 0
+// sendCascadedEntries sends a prefix of entries, which are committed and start at s.nextIndex.
+func (r *Replica) sendCascadedEntries(s *subscriber, entries []*raftpb.Entry) {
+	count, size := 0, 0
 	for count < len(entries) && (count == 0 || size+len(entries[count].Data) <= maxAppendBytes) {
 		size += len(entries[count].Data)
 		count++
 	}
 	if count == 0 {
-		return 0
+		return
 	}
 	// Every committed entry after committedIndex has the current term, as that one does.
 	previousTerm := r.term
@@ -162,9 +145,8 @@ func (r *Replica) sendCascadedEntries(s *subscriber, entries []*raftpb.Entry) (s
 	// Aligned deadlines let one wake-up serve all subscribers.
 	s.nextSendAt = (r.now + minLearnerAppendInterval).Truncate(minLearnerAppendInterval)
 	if size >= largeMessageBytes {
-		s.busyUntil = max(s.busyUntil, r.now+time.Duration(max(0, size-maxAppendBytes))*transferTimePerByte)
+		s.busyIndex, s.busyUntil = s.nextIndex-1, max(s.busyUntil, r.now)+r.getTransferTimeout(size)
 	}
-	return size
 }
 
 func (r *Replica) sendCascadedCheckpoint(s *subscriber) {

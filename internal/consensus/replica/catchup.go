@@ -2,39 +2,75 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// Load is an asynchronous read of committed entries for a member that lags behind the cache.
-// The host sets Entries and Err to the result of ReadEntries(Low, High, MaxBytes).
+// maxDeferredCompactions bounds the log that is kept for members that catch up, at about two checkpoints' size.
+const maxDeferredCompactions = 8
+
+// Load is an asynchronous read of committed entries for a member that catches up. The host sets Entries and Err to the
+// result of ReadEntries(Low, High, MaxBytes), or to a prefix. Unless IsUrgent, it waits until its link has room for them.
 type Load struct {
 	Low, High, MaxBytes uint64
-	Entries             []*raftpb.Entry
-	Err                 error
+	// Name is the member's.
+	Name string
+	// IsUrgent is set if nothing can commit until the member has caught up.
+	IsUrgent bool
+	Entries  []*raftpb.Entry
+	Err      error
 
 	// memberID is 0 for a subscriber.
 	memberID uint64
-	peer     *peer
 }
 
-// catchUpState keeps the leader's disk reads out of its steps. On one
-// acknowledgement Raft would read a whole window of maxInflightBytes, and a few
-// lagging members would delay the heartbeats beyond leaderSilenceTimeout.
-// Raft is given no entries instead, and is asked again when a Load has completed.
+// catchUpState keeps old entries from delaying current ones. On one acknowledgement Raft would
+// read and send a whole window of maxInflightBytes, and a few lagging members would stall this
+// loop and fill the link. Raft is given no entries instead, and is asked again when a Load has completed.
 type catchUpState struct {
-	// needsLoads is set when a member may be waiting for entries that are not cached.
+	// oldIndex was committed at least catchUpTimeout ago. nextOldIndex replaces it at nextOldIndexAt.
+	oldIndex, nextOldIndex uint64
+	nextOldIndexAt         time.Duration
+	// lastLoadAt is the end of the last Load or checkpoint transfer, or 0.
+	lastLoadAt              time.Duration
+	deferredCompactionCount int
+	// needsLoads is set when a member may be waiting for a Load.
 	needsLoads bool
 	// loadedEntries is set only while CompleteLoad steps Raft.
 	loadedEntries []*raftpb.Entry
 }
 
-// requiresLoad reports whether Raft gets the entry at index only through a Load. Raft
-// has applied such an entry, so it reads it only to send it, and it can no longer change.
+func (r *Replica) ageEntries() {
+	if r.now >= r.nextOldIndexAt {
+		r.oldIndex, r.nextOldIndex, r.nextOldIndexAt = r.nextOldIndex, r.committedIndex, r.now+catchUpTimeout
+	}
+}
+
+// isCatchUp reports whether the entry at index is sent only through a Load. Raft has
+// applied such an entry, so it reads it only to send it, and it can no longer change.
+func (r *Replica) isCatchUp(index uint64) bool {
+	return index > r.log.compactedIndex && index <= r.committedIndex && (index <= r.oldIndex || index < r.log.getFirstCachedIndex())
+}
+
 func (r *Replica) requiresLoad(index uint64) bool {
-	return r.role == raft.StateLeader && index > r.log.compactedIndex && index <= r.committedIndex && index < r.log.getFirstCachedIndex()
+	return r.role == raft.StateLeader && r.isCatchUp(index)
+}
+
+// shouldDeferCompaction keeps the log for a member that is catching up. On a slow link, it
+// would otherwise need a checkpoint, and after that one the next, and never finish.
+func (r *Replica) shouldDeferCompaction() bool {
+	isActive := r.checkpointSendCount > 0 || (r.lastLoadAt > 0 && r.now-r.lastLoadAt < requestTimeout) ||
+		slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isLoading })
+	return isActive && r.deferredCompactionCount < maxDeferredCompactions
+}
+
+func (r *Replica) startLoad(p *peer, load *Load) {
+	p.isLoading, load.Name, load.High, load.MaxBytes = true, p.name, r.committedIndex+1, maxAppendBytes
+	r.Host.Load(load)
 }
 
 // getLoadedEntries returns the loaded entries in [low, high), or none if they start elsewhere.
@@ -53,20 +89,25 @@ func (r *Replica) startLoads() {
 		return
 	}
 	r.needsLoads = false
+	var loads []*Load
+	isBehind := map[uint64]bool{}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.State != tracker.StateReplicate || progress.IsPaused() || !r.requiresLoad(progress.Next) || !r.isResponsive(id) {
-			return
-		}
-		if p := r.peersByID[id]; !p.isLoading {
-			p.isLoading = true
-			r.Host.Load(&Load{Low: progress.Next, High: r.committedIndex + 1, MaxBytes: maxAppendBytes, memberID: id, peer: p})
+		isBehind[id] = progress.State == tracker.StateSnapshot || r.requiresLoad(progress.Next)
+		if progress.State == tracker.StateReplicate && !progress.IsPaused() && isBehind[id] && r.isResponsive(id) && !r.peersByID[id].isLoading {
+			loads = append(loads, &Load{Low: progress.Next, memberID: id})
 		}
 	})
+	canCommit := hasMajority(r.voterSets, func(id uint64) bool { return r.isResponsive(id) && !isBehind[id] })
+	for _, load := range loads {
+		p := r.peersByID[load.memberID]
+		load.IsUrgent = p.isVoter && !canCommit
+		r.startLoad(p, load)
+	}
 }
 
 // CompleteLoad reports that the host has read the entries of load.
 func (r *Replica) CompleteLoad(load *Load) {
-	load.peer.isLoading, r.needsLoads = false, true
+	r.getPeer(load.Name).isLoading, r.needsLoads, r.lastLoadAt = false, true, r.now
 	if load.Low <= r.state.CompactedIndex {
 		return // The read may have overlapped the deletion of its entries.
 	}
@@ -81,7 +122,7 @@ func (r *Replica) CompleteLoad(load *Load) {
 		return
 	}
 	// A heartbeat response makes Raft send one append. Without a context, it confirms no read.
-	r.loadedEntries = load.Entries
+	r.loadedEntries, r.getPeer(load.Name).hasLoadedEntries = load.Entries, true
 	r.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(load.memberID), Term: new(r.term)})
 	r.loadedEntries = nil
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,4 +41,18 @@ func TestLoadThatOverlapsACompactionIsFollowedByACheckpoint(t *testing.T) {
 	s.runFor(time.Second)
 	require.False(t, leader.replica.getPeer(lagging.name).isLoading)
 	require.Equal(t, leader.appliedIndex, lagging.appliedIndex)
+}
+
+func TestCatchUpThatCommitsDependOnIsNotPaced(t *testing.T) {
+	s, leader, lagging := startCatchUp(t)
+	s.loadTimePerByte = time.Second
+	s.runFor(200 * time.Millisecond)
+	require.Less(t, lagging.appliedIndex, leader.appliedIndex)
+
+	s, leader, lagging = startCatchUp(t)
+	s.loadTimePerByte = time.Second
+	for _, n := range slices.DeleteFunc(slices.Clone(s.nodes), func(n *simulatedNode) bool { return n == leader || n == lagging })[:2] {
+		n.crash(true)
+	}
+	require.Less(t, s.measureOutage(leader), 2*tickInterval)
 }

@@ -18,9 +18,10 @@ const (
 	// writeTimePerByte, which is 33 MB/s, keeps a large entry from looking like a stall.
 	writeTimePerByte     = 30 * time.Nanosecond
 	leaderBacklogTimeout = time.Second
-	// A leader steps down once its oldest uncommitted append has waited for commitStallTimeout, plus its transfer at 1 MB/s.
+	// A leader steps down once its oldest uncommitted append has waited for commitStallTimeout, plus its transfer.
 	commitStallTimeout = 2 * time.Second
-	commitTimePerByte  = time.Microsecond
+	// transferTimePerByte is that of the slowest link that is not taken for a stall, 16 Mbit/s.
+	transferTimePerByte = 500 * time.Nanosecond
 )
 
 func (r *Replica) tickLeader() {
@@ -93,10 +94,21 @@ func (r *Replica) checkCommitStall() {
 	}
 	entries, _ := r.readEntries(r.state.CommitIndex+1, r.log.lastIndex+1, maxAppendBytes)
 	size := schema.Message{Raft: &raftpb.Message{Entries: entries}}.GetPayloadSize()
-	if age > commitStallTimeout+time.Duration(size)*commitTimePerByte {
+	if age > commitStallTimeout+r.getTransferTimeout(size) {
 		r.Logger.Error("entries do not reach a majority", "commit_age", age)
 		r.stepDown()
 	}
+}
+
+// getTransferTimeout returns the time allowed for size bytes, which share the link with their copies for the other members.
+func (r *Replica) getTransferTimeout(size int) time.Duration {
+	copyCount := 0
+	for _, p := range r.peers {
+		if p.subscriber != nil || (r.role == raft.StateLeader && p.isVoter && p != r.self) {
+			copyCount++
+		}
+	}
+	return time.Duration(size*copyCount) * transferTimePerByte
 }
 
 func (r *Replica) stepDown() {

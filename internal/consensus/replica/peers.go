@@ -57,11 +57,12 @@ type peer struct {
 	// nor before unreachableUntil, after a subscription could not be sent.
 	avoidedUntil, unreachableUntil time.Duration
 
-	isLoading   bool
-	readRequest *schema.ReadRequest
-	joinRequest *schema.JoinRequest
-	report      *schema.Report
-	reportAt    time.Duration
+	// hasLoadedEntries is set while the next entries for the peer are those of a Load, which has had its turn.
+	isLoading, hasLoadedEntries bool
+	readRequest                 *schema.ReadRequest
+	joinRequest                 *schema.JoinRequest
+	report                      *schema.Report
+	reportAt                    time.Duration
 	// confirmedNonce names the peer's process whose disk an operator has confirmed.
 	confirmedNonce uint64
 	// hasOtherMembership is set by a message that suggests another membership, until the next probe.
@@ -132,6 +133,9 @@ func (r *Replica) ReportDisconnected(name string) {
 // ReportSendFailure reports that messages queued for the member called name may have been lost.
 func (r *Replica) ReportSendFailure(name string) {
 	p := r.getPeer(name)
+	if p.subscriber != nil {
+		p.subscriber.busyUntil = 0
+	}
 	if r.role == raft.StateLeader {
 		r.raft.ReportUnreachable(p.id)
 	} else if p == r.leader {
@@ -193,11 +197,21 @@ func (r *Replica) holdAppend(to *peer, message *raftpb.Message) {
 		to.heldAppendBytes += size
 		return
 	}
-	if held != nil {
-		r.transmit(to, held)
+	if held != nil && !r.transmitHeldAppend(to) && r.role == raft.StateLeader {
+		r.raft.ReportUnreachable(held.GetTo()) // It is dropped, and the member catches up through loads.
 	}
 	message.Entries = slices.Clip(message.Entries)
 	to.heldAppend, to.heldAppendBytes = message, size
+}
+
+// transmitHeldAppend returns false if the append is bulk traffic for which the link has no room.
+func (r *Replica) transmitHeldAppend(to *peer) bool {
+	if to.heldAppendBytes > 0 && !to.hasLoadedEntries && r.shouldHaveUpstream(to) && !r.Host.TryChargeBulk(to.name, to.heldAppendBytes) {
+		return false
+	}
+	r.transmit(to, to.heldAppend)
+	to.heldAppend, to.hasLoadedEntries = nil, to.hasLoadedEntries && to.heldAppendBytes == 0
+	return true
 }
 
 // holdAcknowledgement drops an acknowledgement that another one implies.
@@ -232,13 +246,17 @@ func (r *Replica) flushPeers() time.Duration {
 		if p.heldAppend == nil {
 			continue
 		}
-		if !p.isVoter && r.now < p.nextAppendAt {
+		if !p.isVoter && !p.hasLoadedEntries && r.now < p.nextAppendAt {
 			wakeAt = min(wakeAt, p.nextAppendAt)
 			continue
 		}
-		r.transmit(p, p.heldAppend)
 		// Aligned deadlines let one wake-up serve all non-voting members.
-		p.heldAppend, p.nextAppendAt = nil, (r.now + learnerAppendInterval).Truncate(learnerAppendInterval)
+		p.nextAppendAt = (r.now + learnerAppendInterval).Truncate(learnerAppendInterval)
+		if r.transmitHeldAppend(p) || r.isCascaded(p) {
+			p.heldAppend = nil
+		} else {
+			wakeAt = min(wakeAt, p.nextAppendAt)
+		}
 	}
 	return wakeAt
 }

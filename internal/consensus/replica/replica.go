@@ -53,6 +53,8 @@ type Host interface {
 	ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	// Load fills in load from another goroutine, then calls CompleteLoad.
 	Load(load *Load)
+	// TryChargeBulk reports whether the link has room for byteCount bytes to the member called name, and if so takes it.
+	TryChargeBulk(name string, byteCount int) bool
 	// SetMembership announces the newest membership that the replica has seen.
 	SetMembership(clusterID string, membership *schema.Membership)
 	// GetWallTime returns the time to stamp on entries.
@@ -162,6 +164,7 @@ func (r *Replica) Flush() (deadline time.Duration) {
 	r.processReady()
 	if isTick {
 		r.sampleBacklog()
+		r.ageEntries()
 		r.tickLeader()
 		r.expireProposals()
 		r.expireReads()

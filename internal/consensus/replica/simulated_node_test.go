@@ -78,6 +78,7 @@ type process struct {
 	lastCheckpointAtIndex uint64
 	unfinishedCount       int
 	blockingReadCount     int
+	linkFreeAt            time.Duration
 }
 
 func (n *simulatedNode) start() {
@@ -300,8 +301,22 @@ func (n *simulatedNode) ReadEntries(low, high, _ uint64) ([]*raftpb.Entry, error
 func (n *simulatedNode) Load(load *Load) {
 	n.scheduleStep(max(0, n.diskStalledUntil-n.now)+n.syncDuration, func() {
 		load.Entries, load.Err = n.disk.readEntries(load.Low, min(load.High, load.Low+simulatedEntriesPerLoad))
-		n.replica.CompleteLoad(load)
+		size := schema.Message{Raft: &raftpb.Message{Entries: load.Entries}}.GetPayloadSize()
+		if n.loadTimePerByte == 0 || load.IsUrgent {
+			n.replica.CompleteLoad(load)
+			return
+		}
+		n.linkFreeAt = max(n.linkFreeAt, n.now) + time.Duration(size)*n.loadTimePerByte
+		n.scheduleStep(n.linkFreeAt-n.now, func() { n.replica.CompleteLoad(load) })
 	})
+}
+
+func (n *simulatedNode) TryChargeBulk(_ string, byteCount int) bool {
+	if n.linkFreeAt > n.now+tickInterval {
+		return false
+	}
+	n.linkFreeAt = max(n.linkFreeAt, n.now) + time.Duration(byteCount)*n.loadTimePerByte
+	return true
 }
 
 func (n *simulatedNode) TakeSegmentCounts(string) health.SegmentCounts { return health.SegmentCounts{} }

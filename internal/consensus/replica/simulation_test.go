@@ -39,6 +39,8 @@ type simulation struct {
 	onSend func(from, to *simulatedNode, message schema.Message)
 	// isFirstRelease, if set, selects the nodes that lack cascading replication.
 	isFirstRelease func(*simulatedNode) bool
+	// loadTimePerByte stands for the egress budget of each node.
+	loadTimePerByte time.Duration
 	// commandPadding lengthens every command.
 	commandPadding string
 

@@ -190,15 +190,20 @@ func (r *Replica) RecordCheckpoint(index, term uint64) {
 		r.earlyCheckpoint = position{term, index}
 		return
 	}
-	r.state.CompactedIndex, r.state.CompactedTerm = r.durableState.CheckpointIndex, r.durableState.CheckpointTerm
-	r.log.compact(r.state.CompactedIndex)
+	if r.shouldDeferCompaction() {
+		r.deferredCompactionCount++
+	} else {
+		r.state.CompactedIndex, r.state.CompactedTerm = r.durableState.CheckpointIndex, r.durableState.CheckpointTerm
+		r.log.compact(r.state.CompactedIndex)
+		r.deferredCompactionCount = 0
+	}
 	r.state.CheckpointIndex, r.state.CheckpointTerm = index, term
 	r.issueWrite(&Write{})
 }
 
 // ReportCheckpointSent reports the end of the SendCheckpoint call for member id.
 func (r *Replica) ReportCheckpointSent(id uint64, succeeded bool) {
-	r.checkpointSendCount--
+	r.checkpointSendCount, r.lastLoadAt = r.checkpointSendCount-1, r.now
 	if r.checkpointReceiver != nil && id == r.checkpointReceiverID {
 		r.finishCascadedCheckpoint(succeeded)
 		return

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/egress"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -57,8 +60,9 @@ func (t *Transport) SendCheckpoint(name string, message *raftpb.Message, content
 	if err := binary.Write(stream, binary.LittleEndian, size); err != nil {
 		return err
 	}
-	if _, err := io.CopyN(stream, content, size); err != nil {
-		return err
+	paced := t.Egress.NewWriter(t.ctx, stream, lossrepair.Find(conn).GetSocket())
+	if count, err := io.CopyBuffer(paced, io.LimitReader(content, size), make([]byte, egress.SliceSize)); count < size {
+		return cmp.Or(err, io.ErrUnexpectedEOF)
 	}
 	_, err = io.ReadFull(stream, make([]byte, 1))
 	return err

@@ -21,6 +21,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/dial"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
@@ -55,6 +56,8 @@ type Config struct {
 	Routes  map[string]string
 	Handler Handler
 	Logger  *slog.Logger
+	// Egress paces checkpoints. A transport that sends none needs none.
+	Egress *egress.Scheduler
 	// DialerAdapter is optional.
 	DialerAdapter dial.DialerAdapter
 	// GetReport, if set, describes the replica in the answer to a discovery. It may block.

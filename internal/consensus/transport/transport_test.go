@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -54,7 +55,7 @@ func startEndpoint(t *testing.T, authority *pki.Authority, role pki.Role, name s
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	e := &endpoint{messages: make(chan receivedMessage, 100), disconnections: make(chan string, 100), bulkGate: make(chan struct{})}
-	e.Transport = New(Config{Listener: listener, Credentials: credentials, Handler: e, Logger: slog.New(slog.DiscardHandler)})
+	e.Transport = New(Config{Listener: listener, Credentials: credentials, Handler: e, Egress: egress.NewScheduler(), Logger: slog.New(slog.DiscardHandler)})
 	e.SetMembership("test", nil)
 	e.Serve()
 	t.Cleanup(e.Close)
