@@ -104,6 +104,9 @@ func (s *selector) getSilenceDeadlines() (request, leave instant) {
 	switch {
 	case !s.isMonitored():
 		return m.lastRead + s.getMasterTimeout() - answerTimeout, m.lastRead + s.getMasterTimeout()
+	case m.transferProgress != 0 && !m.wasTransferring:
+		// Waiting in the master's queue costs the master's link next to nothing.
+		return m.lastRead + maxGapTimeout, m.lastRead + maxGapTimeout + pathTimeout
 	case !m.isSwept():
 		// Heartbeats are frequent until the sweep, and several controllers in a row may be behind an MTU black hole.
 		return m.lastRead + s.getBackoff(maxCheapBackoff), m.lastRead + s.scaleTimeout(pathTimeout/2)

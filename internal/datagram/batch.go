@@ -2,8 +2,9 @@ package datagram
 
 // Packet is one datagram to send.
 type Packet struct {
-	Data  []byte
-	Route *Route
+	Data   []byte
+	Route  *Route
+	Stream *Sender
 }
 
 // Cause is the reason for bytes that are not a message's first copy.

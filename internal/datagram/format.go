@@ -2,8 +2,9 @@
 // byte stream, over UDP while that works and otherwise over the TLS connection.
 //
 // TCP costs an acknowledgement for every second delta, and repairs the loss of
-// a lone segment only after 200 ms. Here each datagram repeats the previous
-// messages, a follow-up covers the last one, and acknowledgements are rare.
+// a lone segment only after 200 ms. Here a gap is reported at once, a tail loss probe
+// covers the last message, and acknowledgements are rare. While the network loses
+// packets, each datagram also repeats the previous messages.
 // See journal/datagrams.md.
 //
 // All integers are big-endian. A datagram is
@@ -53,10 +54,12 @@ type acknowledgement struct {
 	offset, gapEnd uint64
 	highestNumber  uint64
 	lostCount      uint64
+	// readDelay is the time in nanoseconds for which the last datagram waited in the agent's socket. An agent of protocol version 2 omits it.
+	readDelay uint64
 }
 
 func (a acknowledgement) appendTo(buffer []byte) []byte {
-	for _, field := range [...]uint64{a.offset, a.gapEnd, a.highestNumber, a.lostCount} {
+	for _, field := range [...]uint64{a.offset, a.gapEnd, a.highestNumber, a.lostCount, a.readDelay} {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
 	return buffer
@@ -67,5 +70,9 @@ func parseAcknowledgement(body []byte) (parsed acknowledgement, isValid bool) {
 		return parsed, false
 	}
 	getField := func(index int) uint64 { return binary.BigEndian.Uint64(body[8*index:]) }
-	return acknowledgement{getField(0), getField(1), getField(2), getField(3)}, true
+	parsed = acknowledgement{offset: getField(0), gapEnd: getField(1), highestNumber: getField(2), lostCount: getField(3)}
+	if len(body) >= 40 {
+		parsed.readDelay = getField(4)
+	}
+	return parsed, true
 }

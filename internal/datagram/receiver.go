@@ -182,7 +182,7 @@ func (r *Receiver) handleDatagram(packet []byte) {
 
 // sendAcknowledgement requires mutex.
 func (r *Receiver) sendAcknowledgement() {
-	state := acknowledgement{r.stream.offset, r.stream.getGapEnd(), r.opener.highestNumber, r.opener.getLostCount()}
+	state := acknowledgement{r.stream.offset, r.stream.getGapEnd(), r.opener.highestNumber, r.opener.getLostCount(), uint64(GetReadDelay(r.socket, time.Now()))}
 	r.output = r.sealer.sealPacket(state.appendTo(r.sealer.appendHeader(r.output[:0])), 0)
 	_, _ = r.socket.Write(r.output) // An error is a lost datagram.
 }

@@ -106,7 +106,7 @@ type Feedback struct {
 // It sends datagrams only between those, so an agent cannot direct them at another host.
 func NewSender(secrets Secrets, localAddress, peerAddress netip.Addr, writeFrames func([]byte) bool) *Sender {
 	return &Sender{
-		writeFrames: writeFrames, localAddress: localAddress.Unmap(), peerAddress: peerAddress.Unmap(),
+		writeFrames: writeFrames, localAddress: localAddress.Unmap(), peerAddress: peerAddress.Unmap().WithZone(""),
 		sealer: sealer{sessionID: secrets.sessionID, secret: secrets.fromController}, opener: opener{secret: secrets.fromAgent},
 	}
 }
@@ -131,6 +131,15 @@ func (s *Sender) WriteReliably(frames []byte) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.writeSegments(frames)
+}
+
+// FlushToConnection sends on the connection what only datagrams have carried and is not acknowledged.
+func (s *Sender) FlushToConnection() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if max(s.base, s.connectionOffset) < s.getEnd() {
+		s.writeSegments(nil)
+	}
 }
 
 var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -252,7 +261,7 @@ func (s *Sender) appendDatagram(flags byte, offset uint64, payload []byte, batch
 	buffer := binary.BigEndian.AppendUint64(append(s.sealer.appendHeader(batch.buffer), flags), offset)
 	batch.buffer = s.sealer.sealPacket(append(buffer, payload...), start)
 	batch.ByCause[CauseHeader].Bytes += len(batch.buffer) - start - len(payload)
-	batch.Packets = append(batch.Packets, Packet{slices.Clip(batch.buffer[start:]), s.route})
+	batch.Packets = append(batch.Packets, Packet{slices.Clip(batch.buffer[start:]), s.route, s})
 }
 
 func (s *Sender) deactivatePath(now time.Time, batch *Batch) {
@@ -269,7 +278,7 @@ func (s *Sender) deactivatePath(now time.Time, batch *Batch) {
 func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrPort, batch *Batch) (feedback Feedback) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isStarted || source.Addr().Unmap() != s.peerAddress {
+	if !s.isStarted || source.Addr().Unmap().WithZone("") != s.peerAddress {
 		return feedback
 	}
 	previousNumber := s.opener.highestNumber
@@ -287,7 +296,9 @@ func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrP
 	s.lostCount = max(received.lostCount, s.lostCount)
 	if s.request.number != 0 && received.highestNumber == s.request.number {
 		s.roundTrip, s.request.number = now.Sub(s.request.lastSent), 0
-		feedback.RoundTrip, feedback.MinRoundTrip = s.roundTrip, s.minRoundTrip
+		// Without the agent's own delay, a busy hypervisor does not look like a queue in the network.
+		networkRoundTrip := s.roundTrip - time.Duration(min(received.readDelay, uint64(max(0, s.roundTrip))))
+		feedback.RoundTrip, feedback.MinRoundTrip = max(networkRoundTrip, time.Microsecond), s.minRoundTrip
 	}
 	// An answer without progress leaves the request open, so a path that drops only large datagrams fails too.
 	// An offset below base waits for the connection.

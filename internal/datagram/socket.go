@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,8 +20,9 @@ import (
 type Socket interface {
 	// ReadFromUDPAddrPort returns net.ErrClosed after Close.
 	ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, error)
-	// WritePackets may be called concurrently, and does not retain packets. One that cannot be sent is lost.
-	WritePackets(packets []Packet)
+	// WritePackets may be called concurrently, and neither blocks nor retains packets.
+	// It returns those for which the send buffer has no room. Any other that cannot be sent is lost.
+	WritePackets(packets []Packet) (unsent []Packet)
 	Close() error
 }
 
@@ -39,7 +41,8 @@ func newRoute(local netip.Addr, remote netip.AddrPort) *Route {
 	if address.Is4() {
 		route.name, _ = binary.Append(nil, binary.NativeEndian, unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: address.As4()})
 	} else {
-		route.name, _ = binary.Append(nil, binary.NativeEndian, unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: address.As16()})
+		scope, _ := strconv.ParseUint(address.Zone(), 10, 32) // Only a link-local address has a zone.
+		route.name, _ = binary.Append(nil, binary.NativeEndian, unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: address.As16(), Scope_id: uint32(scope)})
 	}
 	binary.BigEndian.PutUint16(route.name[unsafe.Offsetof(unix.RawSockaddrInet4{}.Port):], remote.Port())
 	if local.Is4() {
@@ -51,10 +54,8 @@ func newRoute(local netip.Addr, remote netip.AddrPort) *Route {
 }
 
 const (
-	// writeTimeout limits the wait for the send buffer, which is full while the host's own interface queues.
-	writeTimeout = 20 * time.Millisecond
-	// receiveBufferSize is a request, which net.core.rmem_max limits.
-	receiveBufferSize = 4 << 20
+	// bufferSize is a request, which net.core.rmem_max and wmem_max limit.
+	bufferSize = 4 << 20
 	// maxMessageCount is the number of datagrams in one system call.
 	maxMessageCount = 64
 )
@@ -80,9 +81,7 @@ func Listen(listener net.Addr) (Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	timeout := unix.NsecToTimeval(writeTimeout.Nanoseconds())
-	err = errors.Join(conn.SetReadBuffer(receiveBufferSize), unix.SetNonblock(descriptor, false),
-		unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout))
+	err = errors.Join(conn.SetReadBuffer(bufferSize), conn.SetWriteBuffer(bufferSize), unix.SetNonblock(descriptor, false))
 	socket := &blockingSocket{file: os.NewFile(uintptr(descriptor), "udp")}
 	if err != nil {
 		return nil, errors.Join(err, socket.file.Close())
@@ -107,9 +106,36 @@ func (s *blockingSocket) ReadFromUDPAddrPort(buffer []byte) (size int, source ne
 	case *unix.SockaddrInet4:
 		source = netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
 	case *unix.SockaddrInet6:
-		source = netip.AddrPortFrom(netip.AddrFrom16(address.Addr), uint16(address.Port))
+		ip := netip.AddrFrom16(address.Addr)
+		if address.ZoneId != 0 {
+			ip = ip.WithZone(strconv.FormatUint(uint64(address.ZoneId), 10))
+		}
+		source = netip.AddrPortFrom(ip, uint16(address.Port))
 	}
 	return max(size, 0), source, err
+}
+
+func (s *blockingSocket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
+
+// GetReadDelay returns the time from the arrival of the datagram that was last read from socket
+// until now, or 0 unless socket is a syscall.Conn. The first call makes the kernel record arrivals.
+func GetReadDelay(socket any, now time.Time) (delay time.Duration) {
+	source, isSocket := socket.(syscall.Conn)
+	if !isSocket {
+		return 0
+	}
+	raw, err := source.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	_ = raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+		var arrival unix.Timespec
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, descriptor, unix.SIOCGSTAMPNS, uintptr(unsafe.Pointer(&arrival)))
+		if errno == 0 {
+			delay = max(0, time.Duration(now.UnixNano()-arrival.Nano()))
+		}
+	})
+	return delay
 }
 
 func (s *blockingSocket) Close() error {
@@ -130,7 +156,7 @@ type messageVector struct {
 
 var messageVectors = sync.Pool{New: func() any { return new(messageVector) }}
 
-func (s *blockingSocket) WritePackets(packets []Packet) {
+func (s *blockingSocket) WritePackets(packets []Packet) (unsent []Packet) {
 	vector := messageVectors.Get().(*messageVector)
 	defer messageVectors.Put(vector)
 	_ = s.raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
@@ -143,7 +169,7 @@ func (s *blockingSocket) WritePackets(packets []Packet) {
 				header.Msghdr = unix.Msghdr{Name: &route.name[0], Namelen: uint32(len(route.name)), Iov: buffer, Iovlen: 1, Control: &route.control[0]}
 				header.SetControllen(len(route.control))
 			}
-			sentCount, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&vector.headers)), uintptr(count), unix.MSG_NOSIGNAL, 0, 0)
+			sentCount, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&vector.headers)), uintptr(count), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
 			switch errno {
 			case 0:
 				packets = packets[sentCount:]
@@ -155,4 +181,5 @@ func (s *blockingSocket) WritePackets(packets []Packet) {
 			}
 		}
 	})
+	return packets
 }

@@ -29,7 +29,7 @@ func TestSocketSendsFromTheDialedAddress(t *testing.T) {
 
 	// The first packet has an invalid port, and must not hold back the others.
 	route, invalid := newRoute(dialed.Addr(), source), newRoute(dialed.Addr(), netip.AddrPortFrom(source.Addr(), 0))
-	socket.WritePackets([]Packet{{[]byte("lost"), invalid}, {[]byte("first"), route}, {[]byte("second"), route}})
+	socket.WritePackets([]Packet{{[]byte("lost"), invalid, nil}, {[]byte("first"), route, nil}, {[]byte("second"), route, nil}})
 	require.NoError(t, client.SetReadDeadline(time.Now().Add(10*time.Second)))
 	for _, expected := range []string{"first", "second"} {
 		size, err := client.Read(buffer)

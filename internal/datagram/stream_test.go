@@ -296,8 +296,8 @@ func TestSenderAnswersOnlyTheConnectionsPeer(t *testing.T) {
 // FuzzDatagrams passes body to both ends: as it is, and sealed as by a peer that has the keys.
 func FuzzDatagrams(f *testing.F) {
 	f.Add([]byte{})
-	f.Add(acknowledgement{100, 2000, 3, 1}.appendTo(nil))
-	f.Add(acknowledgement{0, 1 << 63, 3, 1 << 63}.appendTo(nil))
+	f.Add(acknowledgement{100, 2000, 3, 1, 0}.appendTo(nil))
+	f.Add(acknowledgement{0, 1 << 63, 3, 1 << 63, 1 << 63}.appendTo(nil))
 	f.Add(append(bytes.Repeat([]byte{0xfc}, 1+offsetSize), "data"...))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		p := newActivePair(t)

@@ -66,9 +66,9 @@ func NewBudget() *Budget {
 	// A queue on this controller's link delays every sample, and a slow agent or a burst only some.
 	getCommonDelay := func(sorted []time.Duration) time.Duration { return sorted[len(sorted)/16] }
 	b.limiters[ClassDelta].policy = policy{targetDelay: 2 * targetDelay, minSampleCount: 24, maxIncrease: 0.03, getDelay: getCommonDelay}
-	// Bulk also yields to a longer queue on a quarter of the paths, such as those to another site.
+	// Bulk also yields to a long queue on half of the paths, such as those to another site. The threshold is above the 40 ms of a delayed acknowledgement.
 	b.limiters[ClassBulk].policy = policy{targetDelay: targetDelay, minSampleCount: 4, maxIncrease: 0.25, getDelay: func(sorted []time.Duration) time.Duration {
-		return max(getCommonDelay(sorted), sorted[len(sorted)*3/4]/8)
+		return max(getCommonDelay(sorted), sorted[len(sorted)/2]/16)
 	}}
 	b.limiters[ClassBulk].uncongestedCount = 1 / increaseStep
 	b.SetSessionCount(0)
@@ -113,7 +113,8 @@ func (b *Budget) AddSample(now time.Time, sample Sample) {
 	defer b.mutex.Unlock()
 	b.limiters[ClassDelta].addSample(now, sample, !b.limiters[ClassBulk].canSlowDown())
 	// Bulk has the lower threshold, so it tells best whether a queue explains a loss.
-	if lostCount := b.limiters[ClassBulk].addSample(now, sample, true); lostCount > 0 {
+	lostCount := b.limiters[ClassBulk].addSample(now, sample, true)
+	if lostCount > 0 {
 		if now.Sub(b.lastRandomLoss) > lossyDuration {
 			b.randomLossCount = 0
 		}

@@ -14,7 +14,7 @@ const (
 	// SliceSize is about the number of bytes that a transfer sends in one turn.
 	SliceSize = 48 << 10
 	// overtakingFactor bounds the wait of a transfer: later, smaller ones overtake it by at most this multiple of its size.
-	overtakingFactor = 64
+	overtakingFactor = 8
 	// A transfer of one slice may exceed the rate by smallTransferCredit. The short snapshots
 	// of one failover then leave at once, and a longer series of them follows the rate.
 	smallTransferCredit = 64 * time.Millisecond

@@ -68,10 +68,12 @@ func (w *writer) Write(data []byte) (writtenCount int, err error) {
 		}
 		w.transfer.EndTurn(len(slice))
 		count, err := w.destination.Write(slice)
-		if writtenCount += count; err != nil {
+		writtenCount += count
+		if err != nil {
 			return writtenCount, err
 		}
-		if sample, lostCount := w.path.Measure(); sample.RoundTrip > 0 {
+		sample, lostCount := w.path.Measure()
+		if sample.RoundTrip > 0 {
 			w.transfer.scheduler.AddLoss(lostCount)
 			w.transfer.scheduler.AddSample(time.Now(), sample)
 		}

@@ -71,6 +71,8 @@ type connection struct {
 	acceptsDatagrams    bool
 	transferring        bool // A goroutine is sending a snapshot or a large delta.
 	leaving             bool
+	// The last Status has reported a transfer, and has told an agent that understands it that the transfer is queued.
+	hasReportedTransfer, isKnownAsQueued bool
 	// hasPendingStatus makes a heartbeat due.
 	hasPendingStatus bool
 	// frames holds the encoded control frames that the sender has yet to send.

@@ -78,7 +78,7 @@ func (h *Hub) receiveDatagrams(ctx context.Context) {
 			continue
 		}
 		now := time.Now()
-		feedback := stream.HandleDatagram(now, buffer[:size], source, &batch)
+		feedback := stream.HandleDatagram(now.Add(-datagram.GetReadDelay(d.socket, now)), buffer[:size], source, &batch)
 		h.config.Egress.AddLoss(feedback.LostCount)
 		if feedback.RoundTrip > 0 {
 			h.config.Egress.AddSample(now, egress.Sample{RoundTrip: feedback.RoundTrip, MinRoundTrip: feedback.MinRoundTrip})
@@ -91,7 +91,10 @@ func (h *Hub) receiveDatagrams(ctx context.Context) {
 // flushBatch sends and empties batch. It charges the bytes that the datagrams add to their messages.
 func (h *Hub) flushBatch(now time.Time, batch *datagram.Batch) {
 	if len(batch.Packets) > 0 {
-		h.datagrams.socket.WritePackets(batch.Packets)
+		// The socket's buffer is full while any interface of this host queues. A connection has its own.
+		for _, unsent := range h.datagrams.socket.WritePackets(batch.Packets) {
+			unsent.Stream.FlushToConnection()
+		}
 		h.config.Egress.Charge(now, egress.ClassDelta, batch.GetOverheadSize(), 0)
 	}
 	h.traffic.addBatch(batch)

@@ -25,7 +25,7 @@ func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status) bool
 	case c.hasPendingStatus:
 	case age < protocol.HeartbeatInterval-tickInterval:
 		return false
-	case c.needsFrequentHeartbeats(status), age >= protocol.RareHeartbeatInterval-tickInterval:
+	case age >= c.getHeartbeatInterval(status)-tickInterval:
 	default:
 		c.hasPendingStatus = !c.transferring && c.receiptVersion < h.store.GetVersion() && h.receiptLimiter.AllowN(now, 1)
 		return c.hasPendingStatus
@@ -39,10 +39,18 @@ func isSilentTooLong(queueTime, heartbeatAge time.Duration, needsFrequentHeartbe
 	return heartbeatAge >= maxSilence && (needsFrequentHeartbeats || queueTime >= maxSilence)
 }
 
-// needsFrequentHeartbeats reports whether c's agent either relies on its own timer or may be about to move.
+// needsFrequentHeartbeats reports whether c's agent relies on its own timer, may be about to move, or expects a transfer
+// to begin. One that knows that its transfer is queued does not, so a long queue adds little to a full link.
 func (c *connection) needsFrequentHeartbeats(status *protocol.Status) bool {
-	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || c.state != stateStreaming || c.transferring || c.leaving ||
+	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || c.state == stateAcquiring || c.transferring && !c.isKnownAsQueued || c.leaving ||
 		status.GetStaleness() > reportedStaleness || status.IsFailing(c.hub.config.Name)
+}
+
+func (c *connection) getHeartbeatInterval(status *protocol.Status) time.Duration {
+	if c.needsFrequentHeartbeats(status) {
+		return protocol.HeartbeatInterval
+	}
+	return protocol.RareHeartbeatInterval
 }
 
 // appendStatus completes status for c and appends it. The caller holds Hub.mutex.
@@ -52,5 +60,7 @@ func (c *connection) appendStatus(buffer []byte, status *protocol.Status, now ti
 	if c.transferring {
 		status.TransferProgress, status.IsTransferring = c.hub.config.Egress.GetProgress(), c.hasTurn.Load()
 	}
+	c.hasReportedTransfer = c.transferring
+	c.isKnownAsQueued = c.transferring && !status.IsTransferring && c.release.ProtocolVersion >= protocol.Version3
 	return protocol.AppendMessage(buffer, status)
 }

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -79,24 +78,25 @@ type Tuning struct {
 
 // Hub serves all agent connections of one controller.
 type Hub struct {
-	config         Config
-	tlsConfig      *tls.Config
-	sender         *sender
-	datagrams      datagramServer
-	traffic        trafficCounters
-	holdDown       holdDown
-	witnesses      witnessTable
-	returnLimiter  *rate.Limiter
-	leaveLimiter   *rate.Limiter
-	receiptLimiter *rate.Limiter
-	acquireSignal  chan struct{}
-	unpagedFlows   *semaphore.Weighted
+	config           Config
+	tlsConfig        *tls.Config
+	sender           *sender
+	datagrams        datagramServer
+	traffic          trafficCounters
+	holdDown         holdDown
+	witnesses        witnessTable
+	returnLimiter    *rate.Limiter
+	leaveLimiter     *rate.Limiter
+	receiptLimiter   *rate.Limiter
+	handshakeLimiter *rate.Limiter
+	acquireSignal    chan struct{}
+	unpagedFlows     *semaphore.Weighted
 	// processID is Welcome.process_id.
 	processID    uint64
 	switchWrites writeCounter
 	// Standby connections read these without mutex. drained means that the
 	// placement gives this controller no weight.
-	hasState, drained, stopping atomic.Bool
+	hasState, drained, stopping, isFull atomic.Bool
 	// verdicts holds the arguments of SetSuspects. It is nil before the first call.
 	verdicts atomic.Pointer[protocol.Status]
 	// subscriptionMutex admits one goroutine at a time to mutex for the longer
@@ -135,19 +135,20 @@ func NewHub(config Config) *Hub {
 		config.GetHistory = func() *loghistory.Table { return nil }
 	}
 	hub := &Hub{
-		witnesses:      witnessTable{byHypervisor: map[string]Witness{}},
-		config:         config,
-		tlsConfig:      config.Credentials.NewServerConfig(pki.RoleAgent),
-		returnLimiter:  rate.NewLimiter(handoverRate, handoverRate/50),
-		leaveLimiter:   rate.NewLimiter(handoverRate, handoverRate/50),
-		receiptLimiter: rate.NewLimiter(receiptRate, receiptBurst),
-		unpagedFlows:   semaphore.NewWeighted(maxUnpagedFlowCount),
-		processID:      rand.Uint64() | 1,
-		switchWrites:   writeCounter{reports: map[string][]*protocol.WriteReport{}},
-		acquireSignal:  make(chan struct{}, 1),
-		outdated:       map[string]OutdatedAgent{},
-		sessions:       map[string]*connection{},
-		acquiring:      map[uint64]*connection{},
+		witnesses:        witnessTable{byHypervisor: map[string]Witness{}},
+		config:           config,
+		tlsConfig:        config.Credentials.NewServerConfig(pki.RoleAgent),
+		returnLimiter:    rate.NewLimiter(handoverRate, handoverRate/50),
+		leaveLimiter:     rate.NewLimiter(handoverRate, handoverRate/50),
+		receiptLimiter:   rate.NewLimiter(receiptRate, receiptBurst),
+		handshakeLimiter: rate.NewLimiter(minHandshakeRate, handshakeBurst),
+		unpagedFlows:     semaphore.NewWeighted(maxUnpagedFlowCount),
+		processID:        rand.Uint64() | 1,
+		switchWrites:     writeCounter{reports: map[string][]*protocol.WriteReport{}},
+		acquireSignal:    make(chan struct{}, 1),
+		outdated:         map[string]OutdatedAgent{},
+		sessions:         map[string]*connection{},
+		acquiring:        map[uint64]*connection{},
 	}
 	hub.sender = newSender(hub)
 	hub.datagrams.socket, hub.datagrams.streams = config.DatagramSocket, map[uint64]*datagram.Sender{}
@@ -167,10 +168,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	if h.datagrams.socket != nil {
 		group.Go(func() { h.receiveDatagrams(ctx) })
 	}
-	// A handshake costs about a millisecond. The limit keeps a burst of them from
-	// taking more than a third of the CPU, or four cores, from Raft and sessions.
-	handshakeLimiter := rate.NewLimiter(rate.Limit(min(4000, 333*runtime.GOMAXPROCS(0))), 16)
-	for handshakeLimiter.Wait(ctx) == nil {
+	for h.handshakeLimiter.Wait(ctx) == nil {
 		raw, err := listener.Accept()
 		switch {
 		case err == nil:

@@ -90,7 +90,7 @@ func (h *Hub) checkHello(c *connection, hello *protocol.Hello) *protocol.Refusal
 	if h.store == nil || h.isLagging() && !hello.LastResort {
 		return &protocol.Refusal{Reason: protocol.Refusal_REASON_UNAVAILABLE, Detail: "the controller's replica is not current"}
 	}
-	return nil
+	return h.admitSession(hello)
 }
 
 func (h *Hub) isLagging() bool {

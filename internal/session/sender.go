@@ -92,14 +92,15 @@ func (s *sender) run(ctx context.Context) {
 		}
 		now := time.Now()
 		queueTime, hasBacklog := s.prepareRound(now)
-		s.writeRound(now, datagram.NewRepairPolicy(s.hub.config.Egress.ShouldSendRedundancy(now), queueTime))
+		s.writeRound(datagram.NewRepairPolicy(s.hub.config.Egress.ShouldSendRedundancy(now), queueTime))
 
 		nextRound := s.nextScan
 		if len(s.lossProbes) > 0 && s.lossProbes[0].time.Before(nextRound) {
 			nextRound = s.lossProbes[0].time
 		}
 		// With a backlog, new changes join it without waking the sender.
-		if signal = s.signal; hasBacklog {
+		signal = s.signal
+		if hasBacklog {
 			signal, nextRound = nil, now
 		}
 		timer.Reset(max(nextRound.Sub(now), roundInterval) - time.Since(now))
@@ -153,10 +154,12 @@ func (s *sender) appendLossProbe(now time.Time, status *protocol.Status) {
 		return
 	}
 	heap.Pop(&s.lossProbes)
-	if c.isInLossProbes = false; c.lossProbeTime.IsZero() || c.state == stateEnded {
+	c.isInLossProbes = false
+	if c.lossProbeTime.IsZero() || c.state == stateEnded {
 		return
 	}
-	if s.appendOutput(c, now, status, true); c.roundNumber != s.roundNumber {
+	s.appendOutput(c, now, status, true)
+	if c.roundNumber != s.roundNumber {
 		s.addOutput(c, now, len(s.frames), datagram.DeliveryDeferred)
 	}
 }
@@ -169,6 +172,7 @@ func (s *sender) scanConnections(now time.Time, status *protocol.Status) {
 	if !now.Before(s.nextBacklog) {
 		s.nextBacklog = now.Add(protocol.HeartbeatInterval)
 		s.measureBacklog(now)
+		h.updateAdmission(status)
 	}
 	for _, c := range s.connections {
 		switch {
@@ -214,10 +218,11 @@ func (s *sender) addOutput(c *connection, now time.Time, start int, delivery dat
 	s.hub.config.Egress.Charge(now, egress.ClassDelta, size, max(1, egress.CountPackets(size)))
 }
 
-func (s *sender) writeRound(now time.Time, policy datagram.RepairPolicy) {
+func (s *sender) writeRound(policy datagram.RepairPolicy) {
 	writerCount := min(len(s.batches), (len(s.outputs)+outputsPerWriter-1)/outputsPerWriter)
 	write := func(writer int) {
-		batch := &s.batches[writer]
+		// A round trip starts here, after the waits for the lock and for a core.
+		batch, now := &s.batches[writer], time.Now()
 		for _, output := range s.outputs[len(s.outputs)*writer/writerCount : len(s.outputs)*(writer+1)/writerCount] {
 			c := output.connection
 			c.lossProbeTime = c.stream.Send(now, s.frames[output.start:output.end], output.delivery, policy, batch)
@@ -262,7 +267,7 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 		hasChanges = c.subscriber.HasChanges()
 		probeDue := c.needsProbe(h.store.GetVersion())
 		// A heartbeat that joins a delta costs no packet, and keeps the agent's receipt current.
-		statusDue = statusDue || probeDue || hasChanges && now.Sub(c.lastStatus) >= protocol.HeartbeatInterval/2
+		statusDue = statusDue || probeDue || hasChanges && now.Sub(c.lastStatus) >= c.getHeartbeatInterval(status)/2
 		if hasChanges || probeDue || statusDue && c.sentVersion < h.store.GetVersion() {
 			s.appendDelta(c)
 		}

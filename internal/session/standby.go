@@ -52,7 +52,7 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	status := h.getStandbyStatus()
 	status.Nonce = probe.Nonce
 	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(h.getHistoryID(probe.SwitchVersion))
-	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(h.config.Name) &&
+	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.IsFull && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(h.config.Name) &&
 		h.holdDown.getStableDuration(time.Now()) >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
 	_, err := c.tls.Write(h.encodeStandbyStatus(status))
 	c.standby.mutex.Unlock()
@@ -75,6 +75,6 @@ func (h *Hub) encodeStandbyStatus(status *protocol.Status) []byte {
 
 func (h *Hub) getStandbyStatus() *protocol.Status {
 	status := h.getStatus()
-	status.Leaving = h.isLeaving()
+	status.Leaving, status.IsFull = h.isLeaving(), h.isFull.Load()
 	return status
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// snapshotWeight orders a snapshot like a delta of that many times its size, so that present agents come before new ones.
+	// snapshotWeight orders a long snapshot like a delta of that many times its size, so that present agents come before new ones.
 	snapshotWeight = 16
 	// sampleInterval is the mean time between two round-trip samples of a session on TCP.
 	sampleInterval = time.Second
@@ -20,7 +20,12 @@ var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // sendSnapshot sends c's snapshot. Changes queue up behind it.
 func (h *Hub) sendSnapshot(c *connection, subscribed <-chan struct{}) {
-	if h.transfer(c, causeSnapshot, h.estimateSnapshotSize(c, subscribed), snapshotWeight, h.takeSnapshot) {
+	size, weight := h.estimateSnapshotSize(c, subscribed), 1
+	// A short one belongs to a present agent that has changed its master.
+	if size >= egress.SliceSize {
+		weight = snapshotWeight
+	}
+	if h.transfer(c, causeSnapshot, size, weight, h.takeSnapshot) {
 		h.startDatagrams(c)
 	}
 }
@@ -63,13 +68,15 @@ func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(
 		isWritten := c.write(*buffer)
 		h.traffic.addMessage(reason, len(*buffer))
 		turns.EndTurn(len(*buffer))
-		if transferBuffers.Put(buffer); !isWritten {
+		transferBuffers.Put(buffer)
+		if !isWritten {
 			return false
 		}
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	c.transferring = false
+	// A Status ends the agent's wait for progress.
+	c.transferring, c.hasPendingStatus = false, c.hasPendingStatus || c.hasReportedTransfer
 	c.hasTurn.Store(false)
 	c.scheduleUrgently()
 	return true

@@ -160,3 +160,6 @@ func (s *Store) AdvanceSearch(search *HolderSearch, stepCount int) {
 		}
 	}
 }
+
+// GetHypervisorCount returns the number of hypervisors that have a view.
+func (s *Store) GetHypervisorCount() int { return len(s.roots) }

@@ -2,6 +2,7 @@ package benchfleet
 
 import (
 	"net"
+	"syscall"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
 )
@@ -29,6 +30,11 @@ type filteredSocket struct {
 	net.Conn
 	host       *host
 	controller string
+}
+
+// SyscallConn gives the agent the arrival times of its datagrams.
+func (s filteredSocket) SyscallConn() (syscall.RawConn, error) {
+	return s.Conn.(syscall.Conn).SyscallConn()
 }
 
 func (s filteredSocket) isBlocked() bool {

@@ -143,10 +143,11 @@ func (c *controllerNode) start() {
 // packetSocket is a datagram.Socket.
 type packetSocket struct{ *simnet.DatagramSocket }
 
-func (s packetSocket) WritePackets(packets []datagram.Packet) {
+func (s packetSocket) WritePackets(packets []datagram.Packet) (unsent []datagram.Packet) {
 	for _, packet := range packets {
 		_, _ = s.WriteToUDPAddrPort(packet.Data, packet.Route.Remote) // A closed socket loses the packet.
 	}
+	return nil
 }
 
 type hypervisor struct {

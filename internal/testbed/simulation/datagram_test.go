@@ -61,13 +61,14 @@ func (p *datagramPort) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, 
 	}
 }
 
-func (p *datagramPort) WritePackets(packets []datagram.Packet) {
+func (p *datagramPort) WritePackets(packets []datagram.Packet) (unsent []datagram.Packet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, packet := range packets {
 		socket := p.sockets[packet.Route.Remote.Port()]
 		socket.transmit(packet.Data, &socket.route.down, func(data []byte) { offerTo(socket.received, data) })
 	}
+	return nil
 }
 
 func (p *datagramPort) Close() error {
