@@ -165,7 +165,7 @@ func TestDeltaPathAllocatesNothing(t *testing.T) {
 	const runCount = 500
 	var reads [][]byte
 	for range 2 * (runCount + 1) {
-		reads = append(reads, protocol.AppendMessage(source.encodeDelta(), &protocol.Status{Nonce: 1, DetectsFailures: true}))
+		reads = append(reads, protocol.AppendMessage(source.encodeDelta(), &protocol.Status{Nonce: 1, DetectsFailures: true, Receipt: make([]byte, 40)}))
 	}
 	require.Zero(t, testing.AllocsPerRun(runCount, func() {
 		// Two deltas make the writer sum them.

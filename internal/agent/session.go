@@ -118,9 +118,12 @@ func (s *session) finish(reason error) {
 
 // recordRead ends the handling of one read. A change of the switch's health is reported at once.
 func (s *session) recordRead() {
-	s.update(func(selector *selector) {
+	s.agent.update(s.link, func(selector *selector) {
+		s.isHandlingRead.Store(false) // The selector decides now, even if a refusal has ended the session.
+		if !selector.hasContact(s.contact) {
+			return
+		}
 		selector.recordRead(s.viewSize)
-		s.isHandlingRead.Store(false)
 		if health := s.agent.table.getHealth(); s.reportedHealth.Swap(health) != health {
 			s.contact.nextProbe = 0
 		}
