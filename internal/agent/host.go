@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"math/big"
 	"slices"
 	"strings"
@@ -53,45 +52,11 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 	return requirements
 }
 
-func affectsRequirements(record entry.Record) bool {
-	kind := record.Kind()
-	return kind == entry.KindHost || kind == entry.KindTunnelPeers || kind == entry.KindPortNetwork || kind == entry.KindPortName
+func hasRequirements(partition entry.PartitionID) bool {
+	return partition.Kind() == entry.PartitionLocalPorts || partition.Kind() == entry.PartitionTunnelPeers
 }
 
-// trackRequirements follows a change of the input. The caller holds mutex.
-func (t *table) trackRequirements(removed, added []entry.Record) {
-	for _, record := range removed {
-		if t.host != nil && affectsRequirements(record) {
-			delete(t.hostRecords, record)
-			t.hasNewRequirements = true
-		}
-	}
-	for _, record := range added {
-		if t.host != nil && affectsRequirements(record) {
-			t.hostRecords[record], t.hasNewRequirements = struct{}{}, true
-		}
-	}
-}
-
-// resetRequirements scans the whole input. The caller holds mutex.
-func (t *table) resetRequirements() {
-	if t.host == nil {
-		return
-	}
-	t.hostRecords, t.hasNewRequirements = map[entry.Record]struct{}{}, true
-	for record := range t.input.All() {
-		t.trackRequirements(nil, []entry.Record{record})
-	}
-}
-
-// takeRequirements returns nil unless they have changed. The caller holds mutex.
-func (t *table) takeRequirements() *vswitch.Requirements {
-	if !t.hasNewRequirements {
-		return nil
-	}
-	t.hasNewRequirements = false
-	return new(collectRequirements(maps.Keys(t.hostRecords)))
-}
+func affectsRequirements(record entry.Record) bool { return hasRequirements(record.Partition) }
 
 // getHealth returns nil for a simulated switch.
 func (t *table) getHealth() *vswitch.Health {

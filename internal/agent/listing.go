@@ -54,13 +54,9 @@ func (c *listingCache) listFlows(target vswitch.Switch, query *protocol.Query) *
 		return reply
 	}
 	reply.Version, reply.Flows = current.version, current.flows[min(query.Offset, uint64(len(current.flows))):]
-	if count := protocol.CountPageFlows(reply.Flows); query.IsPaged && count < len(reply.Flows) {
+	if count := protocol.CountPageFlows(reply.Flows); count < len(reply.Flows) {
 		reply.Flows, reply.NextOffset = reply.Flows[:count], query.Offset+uint64(count)
 		c.storeListing(query.Nonce, current)
-	}
-	// The margin is for the fields that the caller adds. A frame above the limit would end the session.
-	if size := reply.SizeVT(); size > protocol.MaxAgentFrameSize-protocol.FlowPageBytes {
-		return &protocol.Reply{Id: query.Id, Error: fmt.Sprintf("the table has %d bytes, which is too large for this controller: upgrade it", size)}
 	}
 	return reply
 }

@@ -71,7 +71,7 @@ func (s *selector) recordRead(viewSize int) {
 func (s *selector) recordBusy() { s.master.lastRead, s.master.lastProgress = s.now, s.now }
 
 func (s *selector) recordSweep() {
-	s.master.sweepTime, s.master.lastProgress, s.master.stallCount = s.now, s.now, 0
+	s.master.sweepTime, s.master.lastProgress, s.helloCount = s.now, s.now, 0
 	s.slowTransferCount = s.slowTransferCount * 3 / 4
 }
 
@@ -93,9 +93,9 @@ func (s *selector) getMasterTimeout() time.Duration {
 	return cmp.Or(s.config.Tuning.MasterTimeout, DefaultMasterTimeout)
 }
 
-// scaleTimeout gives a controller whose last snapshots stalled more time, in case all are that slow.
+// scaleTimeout doubles timeout with each round of sessions that brought no snapshot, in case all controllers are that slow.
 func (s *selector) scaleTimeout(timeout time.Duration) time.Duration {
-	return timeout << min(s.master.stallCount, 2)
+	return timeout << min(s.helloCount/(len(s.candidates)+1), 2)
 }
 
 // getSilenceDeadlines returns when the agent asks a silent master for a Status, and when it may leave it.
@@ -264,7 +264,7 @@ func (s *selector) findFirstMaster() *contact {
 
 func (s *selector) leaveMaster(reason *leaveReason) {
 	left := s.master.contact
-	if !s.master.isSwept() && (reason == errSilent || reason == errStalled) {
+	if reason == errSilent || reason == errStalled || reason == errLate {
 		left.stallCount++
 	}
 	s.close(left, reason, 0)
@@ -282,6 +282,7 @@ func (s *selector) startSession(c *contact) {
 	s.contacts = slices.DeleteFunc(s.contacts, func(other *contact) bool { return other == c })
 	c.status.StalenessMs, c.status.Leaving = 0, false // Only the session's own reports are faults.
 	s.master = master{contact: c, lastStatus: &c.status, helloTime: s.now, lastRead: s.now, lastProgress: s.now, gapTimeout: maxGapTimeout}
+	s.helloCount++
 	s.faultStart, s.nextReview = 0, s.now+s.addJitter(reviewInterval)
 	s.nextHello = s.now + s.addJitter(min(s.getOutageAge()/backoffDivisor, maxCheapBackoff))
 	s.transport.startSession(c, s.askMaster(), s.getOutageAge() >= maxBackoff)

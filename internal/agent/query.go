@@ -82,9 +82,8 @@ func (t *table) adopt(nonce uint64) (vswitch.Difference, error) {
 	difference, err := t.performWrite(t.takeWrite(), vswitch.Adopt)
 	if err != nil {
 		t.input = held
-		t.resetRequirements()
 		if t.host != nil {
-			t.host.SetRequirements(*t.takeRequirements())
+			t.host.SetRequirements(collectRequirements(held.Select(hasRequirements)))
 		}
 		return difference, err
 	}

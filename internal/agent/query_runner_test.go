@@ -92,11 +92,3 @@ func TestPagesContinueOneCopyUntilItIsEvicted(t *testing.T) {
 		require.Equal(t, errListingExpired.Error(), readPage(maxListingCount, 1).Error)
 	})
 }
-
-func TestUnpagedListingAboveTheFrameLimitIsAnError(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		reply := newTestRunner(t, protocol.MaxAgentFrameSize/protocol.FlowPageBytes).runQuery(t.Context(), &protocol.Query{Kind: protocol.Query_KIND_LIST_FLOWS})
-		require.Contains(t, reply.Error, "too large")
-		require.Empty(t, reply.Flows)
-	})
-}

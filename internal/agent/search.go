@@ -22,22 +22,28 @@ func (s *selector) search(fault *leaveReason) {
 	if (isPending || len(s.contacts) == maxContactCount) && !s.isDue(s.getNextDialTime()) {
 		return
 	}
-	// The least recent attempt is next, so every controller is tried before any is repeated.
 	var next *candidate
-	var nextOrder instant
 	for _, c := range s.candidates {
-		order, isSuspected := c.lastAttempt, s.isSuspected(c.Name)
-		if isSuspected {
-			order++
-		}
-		if s.canDial(c) && (!isSuspected || fault != errSuspected) && (next == nil || order < nextOrder) {
-			next, nextOrder = c, order
+		if s.canDial(c) && (fault != errSuspected || !s.isSuspected(c.Name)) && (next == nil || s.getDialOrder(c) < s.getDialOrder(next)) {
+			next = c
 		}
 	}
 	if next != nil {
 		s.dial(next)
 		s.scheduleWakeUp(s.getNextDialTime())
 	}
+}
+
+// getDialOrder is lowest for the next dial. Every controller is tried in an outage
+// before any is repeated: first those with a clean record, then the least recent attempt.
+func (s *selector) getDialOrder(c *candidate) int64 {
+	switch {
+	case c.lastAttempt >= s.outageStart:
+		return int64(c.lastAttempt)
+	case c.lastAttempt != 0 || s.isSuspected(c.Name):
+		return int64(c.stallCount) + 1
+	}
+	return int64(c.stallCount)
 }
 
 // getNextDialTime slows the search while dials cost the controllers handshakes. When a
@@ -132,9 +138,11 @@ func (s *selector) maintainStandby(fault *leaveReason) {
 }
 
 func (s *selector) dialBetterStandby(isHealthy bool) {
+	if s.now-s.master.sweepTime > s.master.getHoldDown() {
+		s.master.stallCount = 0
+	}
 	for _, c := range s.candidates {
-		// A path that passes probes but no snapshot looks healthy until the next return, so those become rare.
-		if isHealthy && s.now-c.lastAttempt > attemptHoldDown<<min(c.stallCount, 6) {
+		if isHealthy && s.now-c.lastAttempt > c.getHoldDown() {
 			c.lastAttempt = 0
 		}
 	}

@@ -40,9 +40,12 @@ type candidate struct {
 	// lastAttempt is the start of the last dial, or the last failure. It expires only under a healthy master.
 	lastAttempt instant
 	retryTime   instant
-	// stallCount counts the consecutive sessions whose snapshot did not arrive.
+	// stallCount counts the sessions whose frames stopped arriving, since one that outlasted the hold-down.
 	stallCount int
 }
+
+// getHoldDown grows, because a path that drops only large packets looks healthy until the next large delta.
+func (c *candidate) getHoldDown() time.Duration { return attemptHoldDown << min(c.stallCount, 3) }
 
 // contact is one connection to a candidate, from its dial on.
 type contact struct {
@@ -89,8 +92,9 @@ type selector struct {
 	// outageStart is set from a fault until a session has been healthy for maxBackoff.
 	outageStart, faultStart                      instant
 	nextDial, nextHello, nextReview, nextVerdict instant
-	// slowTransferCount grows with each transfer that was too slow, and falls with each sweep.
-	slowTransferCount int
+	// slowTransferCount grows with each transfer that was too slow, and falls with each
+	// sweep. helloCount counts the sessions since the last sweep.
+	slowTransferCount, helloCount int
 }
 
 func newSelector(config *Config, transport transport) *selector {

@@ -3,10 +3,10 @@ package agent
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -25,9 +25,6 @@ type table struct {
 	pending *write
 	// needsSynchronize means that the switch's content is unknown. It is cleared only under mutex.
 	needsSynchronize atomic.Bool
-	// hostRecords has the records of input that affect the requirements.
-	hostRecords        map[entry.Record]struct{}
-	hasNewRequirements bool
 	// preview follows the master instead of input while the table is held.
 	preview  *reconcile.Input
 	target   vswitch.Switch
@@ -220,7 +217,8 @@ func (t *table) commit(change *reconcile.Change) {
 			t.pending = writePool.Get().(*write)
 		}
 		t.pending.backlog.Add(change)
-		t.trackRequirements(change.Removed, change.Added)
+		t.pending.affectsRequirements = t.pending.affectsRequirements ||
+			slices.ContainsFunc(change.Removed, affectsRequirements) || slices.ContainsFunc(change.Added, affectsRequirements)
 	}
 	wait.Signal(t.changeSignal)
 }

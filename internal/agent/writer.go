@@ -22,8 +22,8 @@ type write struct {
 	backlog reconcile.Backlog
 	batch   vswitch.Batch
 	// desired is the whole table if that must be read back, and otherwise nil.
-	desired      []flow.Flow
-	requirements *vswitch.Requirements
+	desired             []flow.Flow
+	affectsRequirements bool
 }
 
 var writePool = sync.Pool{New: func() any { return new(write) }}
@@ -34,12 +34,15 @@ func (t *table) takeWrite() *write {
 	t.pending = nil
 	if fence.IsPinned() && t.needsSynchronize.Swap(false) {
 		t.pipeline.SetBindings(t.target.GetBindings())
-		next = &write{desired: t.pipeline.Compile(t.input.All())}
-		t.resetRequirements()
+		next = &write{desired: t.pipeline.Compile(t.input.All()), affectsRequirements: true}
 	}
 	if next != nil {
 		next.batch = vswitch.Batch{Fence: fence, Puts: next.batch.Puts[:0], Deletes: next.batch.Deletes[:0]}
-		next.requirements = t.takeRequirements()
+		// The Probe that reports this version must also report the problems that it causes.
+		if next.affectsRequirements && t.host != nil {
+			t.host.SetRequirements(collectRequirements(t.input.Select(hasRequirements)))
+		}
+		next.affectsRequirements = false
 	}
 	return next
 }
@@ -48,10 +51,6 @@ func (t *table) takeWrite() *write {
 func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (difference vswitch.Difference, err error) {
 	if next == nil {
 		return difference, nil
-	}
-	// The Probe that reports this version must also report the problems that it causes.
-	if next.requirements != nil {
-		t.host.SetRequirements(*next.requirements)
 	}
 	if next.desired != nil {
 		difference, err = t.target.Synchronize(next.batch.Fence, next.desired, mode)

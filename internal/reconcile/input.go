@@ -81,8 +81,16 @@ func (in *Input) IsStreaming() bool { return in.phase == phaseStreaming }
 
 // All iterates over the entries, partition by partition.
 func (in *Input) All() iter.Seq[entry.Record] {
+	return in.Select(func(entry.PartitionID) bool { return true })
+}
+
+// Select is All for the partitions that satisfy isSelected. It reads no entry of the others.
+func (in *Input) Select(isSelected func(entry.PartitionID) bool) iter.Seq[entry.Record] {
 	return func(yield func(entry.Record) bool) {
 		for id, p := range in.partitions.All() {
+			if !isSelected(entry.PartitionID(id[0])) {
+				continue
+			}
 			for entryKey, value := range p.entries.All() {
 				if !yield(entry.Record{Partition: entry.PartitionID(id[0]), Entry: entry.Entry{Key: entryKey[0], Value: value}}) {
 					return

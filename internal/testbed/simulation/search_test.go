@@ -13,21 +13,27 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/agent"
 )
 
-// blackHoleConn receives nothing more once a segment above 1,400 bytes is due while isActive is set.
+// blackHoleConn receives nothing more after a burst that needs full-size segments, while isActive is set.
 type blackHoleConn struct {
 	net.Conn
-	isActive *atomic.Bool
+	isActive   *atomic.Bool
+	burstStart time.Time
+	burstSize  int
 }
 
-func (c blackHoleConn) Read(buffer []byte) (int, error) {
+func (c *blackHoleConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if count > 1400 && c.isActive.Load() {
-		for err == nil {
-			_, err = c.Conn.Read(buffer)
-		}
-		return 0, err
+	if time.Since(c.burstStart) > 5*time.Millisecond {
+		c.burstStart, c.burstSize = time.Now(), 0
 	}
-	return count, err
+	c.burstSize += count
+	if c.burstSize < 3000 || !c.isActive.Load() {
+		return count, err
+	}
+	for err == nil {
+		_, err = c.Conn.Read(buffer)
+	}
+	return 0, err
 }
 
 func TestAgentFindsTheOnlyControllersWithoutABlackHole(t *testing.T) {
@@ -43,7 +49,7 @@ func TestAgentFindsTheOnlyControllersWithoutABlackHole(t *testing.T) {
 		h.config.Dial = func(ctx context.Context, target agent.Controller) (net.Conn, error) {
 			conn, err := h.dial(ctx, target)
 			addressed, _ := conn.(addressedConn)
-			addressed.Conn = blackHoleConn{addressed.Conn, blackHoles[target.Address]}
+			addressed.Conn = &blackHoleConn{Conn: addressed.Conn, isActive: blackHoles[target.Address]}
 			return addressed, err
 		}
 		h.startAgent()
@@ -53,9 +59,10 @@ func TestAgentFindsTheOnlyControllersWithoutABlackHole(t *testing.T) {
 			blackHoles[c.name].Store(true)
 		}
 		// The agent returns to its preferred controllers, which pass small packets.
-		for round := range 4 {
-			w.apply(putPorts(portCount+1500*round, 1500, "hv-2")...)
+		for round := range 6 {
+			w.apply(putPorts(portCount+4000*round, 4000, "hv-2")...)
 			w.waitForDelivery(deliveryBound)
+			require.False(w.t, blackHoles[h.getMaster().name].Load())
 			time.Sleep(7 * time.Second)
 		}
 	})
