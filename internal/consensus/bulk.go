@@ -58,20 +58,22 @@ func (n *Node) completeLoad(load *replica.Load, c *catchUp) {
 			return
 		}
 		c.transfer.EndTurn(min(size, egress.SliceSize))
-		n.transport.MeasureCongestion(load.Name)
 	}
 	c.turnAt = time.Now()
 	n.submit(func() { n.replica.CompleteLoad(load) })
 }
 
-func (h host) TryChargeBulk(name string, byteCount int) bool {
+func (h host) TryChargeBulk(byteCount int) bool {
 	now := time.Now()
 	if h.config.Egress.GetWaitTime(now, egress.ClassBulk) > maxBulkDebt {
 		return false
 	}
 	h.config.Egress.Charge(now, egress.ClassBulk, byteCount, egress.CountPackets(byteCount))
-	h.transport.MeasureCongestion(name)
 	return true
+}
+
+func (h host) ReportRoundTrip(roundTrip, baseline time.Duration) {
+	h.config.Egress.AddSample(time.Now(), egress.Sample{RoundTrip: roundTrip, MinRoundTrip: baseline})
 }
 
 func (h host) SendCheckpoint(name string, message *raftpb.Message) {

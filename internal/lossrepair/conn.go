@@ -116,11 +116,9 @@ func (c *Conn) EnableRepair() {
 	}
 }
 
-// LowerRetransmissionTimeout suits a connection whose peer acknowledges at once. It has no effect before Linux 6.15.
-func (c *Conn) LowerRetransmissionTimeout() {
-	if c.socket != nil {
-		setMinRetransmissionTimeout(c.socket, minRetransmissionTimeout)
-	}
+// LowerRetransmissionTimeout suits a connection whose peer acknowledges at once. It returns false before Linux 6.15.
+func (c *Conn) LowerRetransmissionTimeout() (isLowered bool) {
+	return c.socket != nil && setMinRetransmissionTimeout(c.socket, minRetransmissionTimeout)
 }
 
 // SendAcknowledgement ends the kernel's delay of an acknowledgement. Losses leave the

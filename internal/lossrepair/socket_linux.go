@@ -45,11 +45,13 @@ func holdSegment(socket syscall.RawConn, data []byte) (count int) {
 // sendAcknowledgement sends an acknowledgement that the kernel has delayed, if there is one.
 func sendAcknowledgement(socket syscall.RawConn) { setOption(socket, unix.TCP_QUICKACK, 1) }
 
-// setMinRetransmissionTimeout has no effect before Linux 6.15.
-func setMinRetransmissionTimeout(socket syscall.RawConn, timeout time.Duration) {
-	setOption(socket, optionMinRetransmissionTimeout, int(timeout.Microseconds()))
+// setMinRetransmissionTimeout returns false before Linux 6.15.
+func setMinRetransmissionTimeout(socket syscall.RawConn, timeout time.Duration) bool {
+	return setOption(socket, optionMinRetransmissionTimeout, int(timeout.Microseconds()))
 }
 
-func setOption(socket syscall.RawConn, option, value int) {
-	_ = socket.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
+func setOption(socket syscall.RawConn, option, value int) (isSet bool) {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) { optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
+	return err == nil && optionErr == nil
 }

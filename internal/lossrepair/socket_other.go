@@ -15,4 +15,4 @@ func holdSegment(syscall.RawConn, []byte) int { return 0 }
 
 func sendAcknowledgement(syscall.RawConn) {}
 
-func setMinRetransmissionTimeout(syscall.RawConn, time.Duration) {}
+func setMinRetransmissionTimeout(syscall.RawConn, time.Duration) bool { return false }

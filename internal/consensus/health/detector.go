@@ -126,20 +126,22 @@ func (d *Detector) SetMembers(members []*schema.Member) {
 }
 
 // Receive handles a HealthProbe or a PaddedProbe from the member called name.
-func (d *Detector) Receive(now time.Duration, name string, control *schema.Control) {
+// It returns the round trip that the probe shows, or 0, and the usual one of that link.
+func (d *Detector) Receive(now time.Duration, name string, control *schema.Control) (roundTrip, baseline time.Duration) {
 	m := d.membersByName[name]
 	if m == nil || m == d.self {
-		return
+		return 0, 0
 	}
 	d.now = now
 	probe := control.GetHealthProbe()
 	if probe == nil {
 		m.paddedTimestamp, m.paddedReceivedAt = control.GetPaddedProbe().GetTimestamp(), now
-		return
+		return 0, 0
 	}
 	d.needsCount = d.needsCount || (m.isVoter && (!d.isReportCurrent(m) || !areVotesEqual(m.report.Votes, probe.Votes)))
 	d.measureLink(m, probe)
 	m.report = probe
+	return m.roundTrip, m.baseline
 }
 
 func areVotesEqual(a, b []*schema.SuspicionVote) bool {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -35,8 +34,9 @@ type catchUpState struct {
 	// oldIndex was committed at least catchUpTimeout ago. nextOldIndex replaces it at nextOldIndexAt.
 	oldIndex, nextOldIndex uint64
 	nextOldIndexAt         time.Duration
-	// lastLoadAt is the end of the last Load or checkpoint transfer, or 0.
-	lastLoadAt              time.Duration
+	// lastBulkAt is the end of the last Load, checkpoint transfer or other bulk traffic, or 0.
+	lastBulkAt              time.Duration
+	loadCount               int
 	deferredCompactionCount int
 	// needsLoads is set when a member may be waiting for a Load.
 	needsLoads bool
@@ -63,13 +63,17 @@ func (r *Replica) requiresLoad(index uint64) bool {
 // shouldDeferCompaction keeps the log for a member that is catching up. On a slow link, it
 // would otherwise need a checkpoint, and after that one the next, and never finish.
 func (r *Replica) shouldDeferCompaction() bool {
-	isActive := r.checkpointSendCount > 0 || (r.lastLoadAt > 0 && r.now-r.lastLoadAt < requestTimeout) ||
-		slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isLoading })
-	return isActive && r.deferredCompactionCount < maxDeferredCompactions
+	return r.hasBulkTraffic(requestTimeout) && r.deferredCompactionCount < maxDeferredCompactions
+}
+
+// hasBulkTraffic reports whether there is some, or has been within maxAge.
+func (r *Replica) hasBulkTraffic(maxAge time.Duration) bool {
+	return r.loadCount+r.checkpointSendCount > 0 || (r.lastBulkAt > 0 && r.now-r.lastBulkAt < maxAge)
 }
 
 func (r *Replica) startLoad(p *peer, load *Load) {
 	p.isLoading, load.Name, load.High, load.MaxBytes = true, p.name, r.committedIndex+1, maxAppendBytes
+	r.loadCount++
 	r.Host.Load(load)
 }
 
@@ -107,7 +111,8 @@ func (r *Replica) startLoads() {
 
 // CompleteLoad reports that the host has read the entries of load.
 func (r *Replica) CompleteLoad(load *Load) {
-	r.getPeer(load.Name).isLoading, r.needsLoads, r.lastLoadAt = false, true, r.now
+	r.getPeer(load.Name).isLoading, r.needsLoads = false, true
+	r.loadCount, r.lastBulkAt = r.loadCount-1, r.now
 	if load.Low <= r.state.CompactedIndex {
 		return // The read may have overlapped the deletion of its entries.
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
 // startCatchUp returns a leader with an empty cache, and a follower that lacks most of its log.
@@ -55,4 +57,22 @@ func TestCatchUpThatCommitsDependOnIsNotPaced(t *testing.T) {
 		n.crash(true)
 	}
 	require.Less(t, s.measureOutage(leader), 2*tickInterval)
+}
+
+// The member answers heartbeats, and its appends wait in a queue.
+func TestUnansweredProbeIsNotRepeatedWithItsEntries(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	s.getLink(leader, followers[0]).dropsLargePackets = true
+	leader.runStep(func() { leader.replica.ReportSendFailure(followers[0].name) })
+	entryCount := 0
+	s.onSend = func(_, to *simulatedNode, message schema.Message) {
+		if to == followers[0] {
+			entryCount += len(message.Raft.GetEntries())
+		}
+	}
+	s.propose(leader, nil)
+	s.runFor(200 * time.Millisecond)
+	require.Equal(t, 1, entryCount)
+	s.getLink(leader, followers[0]).dropsLargePackets = false
+	require.True(t, s.runUntil(2*tickInterval, func() bool { return followers[0].appliedIndex == leader.appliedIndex }))
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
@@ -32,6 +33,8 @@ type peer struct {
 	// Until burstEndsAt, a heartbeat response before nextHeartbeatResponseAt is dropped.
 	burstEndsAt, nextHeartbeatResponseAt time.Duration
 
+	// lastAppendStart is the term and the preceding index of the last append with entries.
+	lastAppendStart position
 	// heldAppend and heldAcknowledgement absorb the messages that follow them.
 	heldAppend          *raftpb.Message
 	heldAppendBytes     int
@@ -166,6 +169,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 		// A retired ID shares its name with the learner that replaces it. Its
 		// entries are withheld, and a heartbeat response would request them again.
 		if to.id == message.GetTo() || to.respondedTerm != message.GetTerm() {
+			r.stripRepeatedProbe(to, message)
 			r.holdAppend(to, message)
 		}
 	case raftpb.MsgAppResp:
@@ -187,6 +191,24 @@ func (r *Replica) transmit(to *peer, message *raftpb.Message) {
 	}
 }
 
+// stripRepeatedProbe removes the entries of an append that has been sent before. Until a member
+// answers a probe, Raft repeats it on every heartbeat response, which would fill a slow link with
+// copies. The answer to an empty one serves as well.
+func (r *Replica) stripRepeatedProbe(to *peer, message *raftpb.Message) {
+	if len(message.Entries) == 0 {
+		return
+	}
+	if start := (position{message.GetTerm(), message.GetIndex()}); start != to.lastAppendStart {
+		to.lastAppendStart = start
+		return
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == message.GetTo() && progress.State == tracker.StateProbe {
+			message.Entries = nil
+		}
+	})
+}
+
 // holdAppend merges message into the held append if it continues it.
 func (r *Replica) holdAppend(to *peer, message *raftpb.Message) {
 	size := schema.Message{Raft: message}.GetPayloadSize()
@@ -206,8 +228,11 @@ func (r *Replica) holdAppend(to *peer, message *raftpb.Message) {
 
 // transmitHeldAppend returns false if the append is bulk traffic for which the link has no room.
 func (r *Replica) transmitHeldAppend(to *peer) bool {
-	if to.heldAppendBytes > 0 && !to.hasLoadedEntries && r.shouldHaveUpstream(to) && !r.Host.TryChargeBulk(to.name, to.heldAppendBytes) {
-		return false
+	if to.heldAppendBytes > 0 && !to.hasLoadedEntries && r.shouldHaveUpstream(to) {
+		r.lastBulkAt = r.now
+		if !r.Host.TryChargeBulk(to.heldAppendBytes) {
+			return false
+		}
 	}
 	r.transmit(to, to.heldAppend)
 	to.heldAppend, to.hasLoadedEntries = nil, to.hasLoadedEntries && to.heldAppendBytes == 0

@@ -53,8 +53,10 @@ type Host interface {
 	ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	// Load fills in load from another goroutine, then calls CompleteLoad.
 	Load(load *Load)
-	// TryChargeBulk reports whether the link has room for byteCount bytes to the member called name, and if so takes it.
-	TryChargeBulk(name string, byteCount int) bool
+	// TryChargeBulk reports whether the link has room for byteCount bytes, and if so takes it.
+	TryChargeBulk(byteCount int) bool
+	// ReportRoundTrip passes the result of a health probe while there is bulk traffic, whose queue it shows.
+	ReportRoundTrip(roundTrip, baseline time.Duration)
 	// SetMembership announces the newest membership that the replica has seen.
 	SetMembership(clusterID string, membership *schema.Membership)
 	// GetWallTime returns the time to stamp on entries.
@@ -267,7 +269,9 @@ func (r *Replica) processReady() {
 // snapshot message, the checkpoint must already be durable.
 func (r *Replica) Receive(name string, message schema.Message) {
 	if message.IsHealthProbe() {
-		r.detector.Receive(r.realNow, name, message.Control)
+		if roundTrip, baseline := r.detector.Receive(r.realNow, name, message.Control); roundTrip > 0 && r.hasBulkTraffic(catchUpTimeout) {
+			r.Host.ReportRoundTrip(roundTrip, baseline)
+		}
 		return
 	}
 	r.recordTransfer(message)

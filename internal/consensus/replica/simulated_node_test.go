@@ -311,13 +311,15 @@ func (n *simulatedNode) Load(load *Load) {
 	})
 }
 
-func (n *simulatedNode) TryChargeBulk(_ string, byteCount int) bool {
+func (n *simulatedNode) TryChargeBulk(byteCount int) bool {
 	if n.linkFreeAt > n.now+tickInterval {
 		return false
 	}
 	n.linkFreeAt = max(n.linkFreeAt, n.now) + time.Duration(byteCount)*n.loadTimePerByte
 	return true
 }
+
+func (n *simulatedNode) ReportRoundTrip(_, _ time.Duration) {}
 
 func (n *simulatedNode) TakeSegmentCounts(string) health.SegmentCounts { return health.SegmentCounts{} }
 

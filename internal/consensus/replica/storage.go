@@ -203,7 +203,7 @@ func (r *Replica) RecordCheckpoint(index, term uint64) {
 
 // ReportCheckpointSent reports the end of the SendCheckpoint call for member id.
 func (r *Replica) ReportCheckpointSent(id uint64, succeeded bool) {
-	r.checkpointSendCount, r.lastLoadAt = r.checkpointSendCount-1, r.now
+	r.checkpointSendCount, r.lastBulkAt = r.checkpointSendCount-1, r.now
 	if r.checkpointReceiver != nil && id == r.checkpointReceiverID {
 		r.finishCascadedCheckpoint(succeeded)
 		return

@@ -2,11 +2,9 @@ package transport
 
 import (
 	"syscall"
-	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 )
 
@@ -32,8 +30,6 @@ type socketInfo struct {
 type segmentCounter struct {
 	socket     syscall.RawConn
 	lastCounts health.SegmentCounts
-	// path is nil until the connection carries bulk traffic.
-	path *egress.Path
 }
 
 func chooseLane(message schema.Message) uint32 {
@@ -60,7 +56,7 @@ func (s *sender) watchSocket(conn connection) (segmentPadding []byte) {
 	info, _ := getSocketInfo(socket)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.counter = segmentCounter{socket: socket, lastCounts: info.counts}
+	s.counter = segmentCounter{socket, info.counts}
 	return getPadding(info.segmentSize)
 }
 
@@ -95,25 +91,4 @@ func (s *sender) takeSegmentCounts() health.SegmentCounts {
 	s.counter.lastCounts = info.counts
 	// The kernel's counters have 32 bits, and wrap.
 	return health.SegmentCounts{Sent: int(int32(info.counts.Sent - previous.Sent)), Lost: int(int32(info.counts.Lost - previous.Lost))}
-}
-
-// MeasureCongestion tells Egress the round trip and the losses of the connection for appends to the member called name.
-func (t *Transport) MeasureCongestion(name string) {
-	t.mutex.Lock()
-	s := t.senders[streamKey{name, bulkLane}]
-	t.mutex.Unlock()
-	if s == nil {
-		return
-	}
-	s.mutex.Lock()
-	if s.counter.path == nil {
-		s.counter.path = egress.NewPath(s.counter.socket)
-		s.counter.path.Measure() // Earlier losses are not those of bulk traffic.
-	}
-	sample, lostCount := s.counter.path.Measure()
-	s.mutex.Unlock()
-	if sample.RoundTrip > 0 {
-		t.Egress.AddLoss(lostCount)
-		t.Egress.AddSample(time.Now(), sample)
-	}
 }

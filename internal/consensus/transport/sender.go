@@ -147,9 +147,8 @@ func (s *sender) stream(conn connection) error {
 		cancel(errors.Join(errors.New("peer closed the connection"), err))
 	})
 	repair := lossrepair.Find(conn)
-	if s.key.lane != paddedLane { // The acknowledgement of a padded probe is delayed.
-		repair.LowerRetransmissionTimeout()
-	}
+	// The acknowledgement of a padded probe is delayed, so its timeout stays. With a low timeout the mirror gains nothing.
+	needsMirror := s.key.lane != paddedLane && !repair.LowerRetransmissionTimeout()
 	// The end of this stream reports a crash, and must not wait for thousands of agents' sockets.
 	if socket := repair.GetSocket(); socket != nil {
 		defer fastexit.CloseFirst(socket)()
@@ -158,7 +157,7 @@ func (s *sender) stream(conn connection) error {
 	messages := s.swapQueue(nil, true)
 	defer s.swapQueue(nil, false)
 
-	writer := &streamWriter{conn: conn, repair: repair, lane: s.key.lane}
+	writer := &streamWriter{conn: conn, repair: repair, lane: s.key.lane, detectsStalls: needsMirror}
 	var hello *schema.Hello
 	var copies mirror
 	for {
@@ -177,7 +176,7 @@ func (s *sender) stream(conn connection) error {
 		if err := writer.writeMessages(messages...); err != nil {
 			return err
 		}
-		if s.key.lane != paddedLane {
+		if needsMirror {
 			copies.recordWrite(time.Now(), messages, writer.isStalled, s.sendCopy)
 		}
 		var retry <-chan time.Time

@@ -20,9 +20,10 @@ type lossRepairer interface {
 // streamWriter encodes the messages of one stream. During a stall it holds up to maxMirroredBytes:
 // the socket's buffer is small after losses, and a blocked write would stop the mirror's copies too.
 type streamWriter struct {
-	conn   io.Writer
-	repair lossRepairer
-	lane   uint32
+	conn          io.Writer
+	repair        lossRepairer
+	lane          uint32
+	detectsStalls bool
 	// buffer has the held frames between calls. The caller must then call writeMessages again.
 	buffer    []byte
 	isStalled bool
@@ -51,7 +52,7 @@ func (w *streamWriter) writeMessages(messages ...schema.Message) (err error) {
 	if w.lane == bulkLane { // On the other lanes, the next probe reveals a loss.
 		w.repair.ScheduleFollowUp(lossrepair.PromptDelay)
 	}
-	w.isStalled = w.lane != paddedLane && w.repair.IsStalled()
+	w.isStalled = w.detectsStalls && w.repair.IsStalled()
 	if cap(w.buffer) > 16*bufferSize {
 		w.buffer = nil
 	}

@@ -17,7 +17,7 @@ func (r *fakeRepairer) IsStalled() bool              { return r.isStalled }
 func TestStalledStreamHoldsBoundedFramesInOrder(t *testing.T) {
 	var output bytes.Buffer
 	repair := &fakeRepairer{isStalled: true}
-	writer := &streamWriter{conn: &output, repair: repair, lane: bulkLane}
+	writer := &streamWriter{conn: &output, repair: repair, lane: bulkLane, detectsStalls: true}
 	first, second := newRaftMessage(raftpb.MsgApp), newRaftMessage(raftpb.MsgAppResp)
 	large := newRaftMessage(raftpb.MsgApp, &raftpb.Entry{Data: make([]byte, maxMirroredBytes)})
 	require.NoError(t, writer.writeMessages(first))
