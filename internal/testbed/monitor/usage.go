@@ -20,7 +20,7 @@ type Usage struct {
 	NetworkBytes float64
 	// SnapshotBytes is holdfast_snapshot_sent_bytes_total.
 	SnapshotBytes float64
-	// SentBytes is holdfast_sent_bytes_total, by cause.
+	// SentBytes is holdfast_agent_sent_bytes_by_cause_total, by cause.
 	SentBytes map[string]float64
 	// HasSnapshotFallback says that holdfast_snapshot_fallbacks_total has been above 0.
 	HasSnapshotFallback bool
@@ -97,7 +97,7 @@ func scrapeUsage(ctx context.Context, metricsAddress string) (usage Usage, err e
 		usage.MaxRSSBytes = uint64(metric.GetGauge().GetValue())
 	}
 	usage.SentBytes = map[string]float64{}
-	for _, metric := range families["holdfast_sent_bytes_total"].GetMetric() {
+	for _, metric := range families["holdfast_agent_sent_bytes_by_cause_total"].GetMetric() {
 		for _, label := range metric.GetLabel() {
 			if label.GetName() == "cause" {
 				usage.SentBytes[label.GetValue()] += metric.GetCounter().GetValue()

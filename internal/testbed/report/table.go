@@ -48,7 +48,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 		printLine("Sent per controller\t%.1f Mbit/s on average, %.1f at most", r.ControllerMbitMean, r.ControllerMbitMax)
 	}
 	printCounts("Bytes/s on the wire", r.WireBytesPerSecondByCause)
-	printCounts("Bytes/s of the controllers", r.BytesPerSecondByCause)
+	printCounts("Bytes/s to agents", r.BytesPerSecondByCause)
 	printLine("Snapshots\t%d entries, %d bytes", r.SnapshotEntries, r.SnapshotBytes)
 	if r.WastedSnapshotBytes != nil {
 		printLine("  never swept\t%d of the %d bytes that were sent", *r.WastedSnapshotBytes, r.SentSnapshotBytes)

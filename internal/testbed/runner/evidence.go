@@ -117,6 +117,9 @@ func (r *run) addFaultsToEvidence() {
 func (r *run) checkEvidence() {
 	r.Logger.Info("checking the promises")
 	r.addFaultsToEvidence()
+	if slices.ContainsFunc(r.evidence.Calls, func(call history.Call) bool { return call.Outcome == history.Unknown }) {
+		r.addWarning("some changes have no outcome; the expected tables lack them, so wrong tables and redundant writes may follow from that")
+	}
 	var clockUncertainty time.Duration
 	for _, offset := range r.clockOffsets {
 		clockUncertainty = max(clockUncertainty, offset.Uncertainty)

@@ -109,6 +109,9 @@ func TestScenarios(t *testing.T) {
 			}
 			switch tested.Name {
 			case "steady":
+				if result.BytesPerSecondByCause["delta"] == 0 {
+					t.Errorf("the bytes per second by cause are %v, expected some deltas", result.BytesPerSecondByCause)
+				}
 			case "soak":
 				if result.StallMs.Count == 0 {
 					t.Error("no process was stalled")
