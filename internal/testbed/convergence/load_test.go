@@ -27,7 +27,9 @@ const (
 	networkCount    = 20
 	portsPerNetwork = 1000
 	changeInterval  = 10 * time.Millisecond
-	retryInterval   = 100 * time.Millisecond
+	// callerCount bounds the calls in progress at one second of changes. Further ones wait in the client.
+	callerCount   = 100
+	retryInterval = 100 * time.Millisecond
 )
 
 // load is an open-loop client: it starts changes at a fixed rate, and repeats each until it is acknowledged.
@@ -41,6 +43,7 @@ type load struct {
 }
 
 type change struct {
+	operation *holdfastv1.Operation
 	startedAt time.Time
 	// version is 0 until the change is acknowledged.
 	version uint64
@@ -112,19 +115,25 @@ func (l *load) commit(ctx context.Context, operations ...*holdfastv1.Operation) 
 
 // run migrates one port after another until ctx ends.
 func (l *load) run(ctx context.Context) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
+	backlog := make(chan *change, time.Hour/changeInterval)
+	for range callerCount {
+		go func() {
+			for next := range backlog {
+				version := l.commit(ctx, next.operation)
+				l.mutex.Lock()
+				next.version, next.latency = version, time.Since(next.startedAt)
+				l.mutex.Unlock()
+			}
+		}()
+	}
+	defer close(backlog)
 	for count := 0; wait.Sleep(ctx, changeInterval) == nil; count++ {
-		started := &change{startedAt: time.Now()}
+		round := count / networkCount
+		started := &change{startedAt: time.Now(), operation: putPort(count%networkCount, round%portsPerNetwork, 1+round/portsPerNetwork)}
 		l.mutex.Lock()
 		l.changes = append(l.changes, started)
 		l.mutex.Unlock()
-		calls.Go(func() {
-			version := l.commit(ctx, putPort(count%networkCount, count/networkCount%portsPerNetwork, 1+count/networkCount/portsPerNetwork))
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			started.version, started.latency = version, time.Since(started.startedAt)
-		})
+		backlog <- started
 	}
 }
 

@@ -46,7 +46,7 @@ func simulate(t *testing.T, s shape, injectFaults func(*world)) {
 		defer w.network.Close() // The goroutines end with the child process.
 		w.start()
 		coldStartBytes := w.startAgents()
-		w.load.startProcess(func(ctx context.Context, _ *simnet.Process) error { w.load.run(ctx); return nil })
+		go w.load.run(t.Context())
 
 		time.Sleep(time.Second)
 		before, meter := w.getSentBytes(), w.newTrafficMeter()
