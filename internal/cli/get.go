@@ -30,11 +30,16 @@ a single ID and an array otherwise.`,
 	flags.StringVar(&filter.Network, "network", "", "list only resources in this network")
 	flags.StringVar(&filter.Hypervisor, "hypervisor", "", "list only ports bound to this hypervisor")
 	flags.StringVar(&filter.SecurityGroup, "security-group", "", "list only ports or rules of this security group")
+	labels := flags.StringArray("label", nil, "list only resources with this `KEY=VALUE`; may be repeated")
 	flags.StringVar(&filter.PageToken, "page-token", "", "continue a listing that --limit ended")
 	limit := flags.Uint32("limit", 0, "list at most this many resources, and print the next --page-token to standard error (default: all)")
 	return defineOperatorCommand(command, operatorOptions{extraFormats: []string{formatYAML}}, func(o *operator, arguments []string) error {
 		if flags.Changed("limit") && *limit == 0 {
 			return newExitError(exitInvalid, "--limit is 0: give it a positive value, or omit it to list all")
+		}
+		var err error
+		if filter.Labels, err = parseLabelFlags(*labels); err != nil {
+			return err
 		}
 		kinds, ids := intentfile.Kinds, arguments[1:]
 		if arguments[0] != "all" {
@@ -54,6 +59,18 @@ a single ID and an array otherwise.`,
 		}
 		return o.getResources(kinds[0], ids)
 	})
+}
+
+func parseLabelFlags(texts []string) (map[string]string, error) {
+	labels := map[string]string{}
+	for _, text := range texts {
+		key, value, hasValue := strings.Cut(text, "=")
+		if _, isRepeated := labels[key]; key == "" || !hasValue || isRepeated {
+			return nil, newExitError(exitInvalid, "--label is %q, expected KEY=VALUE with a KEY that no other --label has", text)
+		}
+		labels[key] = value
+	}
+	return labels, nil
 }
 
 // parseKind also accepts plurals, hyphens and any letter case.

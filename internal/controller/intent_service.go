@@ -73,7 +73,7 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	}
 	charge.cost.OperationCount, charge.cost.ByteCount = proposal.OperationCount, len(command)
 	requestID, operations := request.RequestId, describeOperations(request.Operations)
-	needsPreflight := proposal.ExceedsBudget || s.failsInlinePreflight(request)
+	needsPreflight := proposal.ExceedsBudget || proposal.NeedsRaise || s.failsInlinePreflight(request)
 	return &commit{ctx: ctx, command: command, requestID: requestID, charge: charge, needsPreflight: needsPreflight, blocker: s.machine.findBlocker(request), finish: func(version uint64, err error) {
 		if _, isThrottled := errors.AsType[*throttleError](err); !isThrottled {
 			s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
@@ -178,7 +178,7 @@ func (s intentService) Get(ctx context.Context, call *connect.Request[holdfastv1
 
 func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
 	request := call.Msg
-	filter := intent.Filter{Tenant: request.Tenant, Network: request.Network, Hypervisor: request.Hypervisor, SecurityGroup: request.SecurityGroup}
+	filter := intent.Filter{Tenant: request.Tenant, Network: request.Network, Hypervisor: request.Hypervisor, SecurityGroup: request.SecurityGroup, Labels: request.Labels}
 	if request.Kind != "" {
 		var err error
 		if filter.Kind, err = intent.ParseKind(request.Kind); err != nil {

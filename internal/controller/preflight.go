@@ -13,7 +13,8 @@ import (
 // At feature version 1 the state machine must accept whatever the first release
 // accepts. A controller therefore executes each transaction in advance under the
 // budgets, quotas and address rules of version 2. At later versions it does so
-// only to keep a transaction that seems to exceed the work budget out of the log.
+// only to keep a transaction that seems to exceed the work budget, or that has a
+// field of a later feature version, out of the log.
 // For one that breaks a rule, it commits the rejection instead.
 
 // maxInlinePreflightWork bounds a preflight check that blocks Apply, to about 0.1 ms. It

@@ -22,6 +22,7 @@ const (
 	resourceWork      = 4
 	smallResourceWork = 48
 	typicalPortWork   = 17
+	labelBytesPerWork = 128
 	budgetAdvice      = "; split the transaction or raise the budget"
 )
 
@@ -30,7 +31,7 @@ func countWork(form Resource) int {
 	if form == nil {
 		return 0
 	}
-	work := resourceWork + countEntries(form)
+	work := resourceWork + countEntries(form) + len(form.GetMetadata().Labels)/labelBytesPerWork
 	if port, isPort := form.(*Port); isPort {
 		work += 4 + 3*len(port.IPs) + len(port.Groups) // The flows of its hypervisor.
 	}
@@ -60,6 +61,9 @@ type Proposal struct {
 	// ExceedsBudget predicts a rejection, from the part of BudgetWork that needs no state.
 	// It is not an outcome: the settings may be outdated, and the request may have been applied under others.
 	ExceedsBudget bool
+	// NeedsRaise predicts a rejection for a field of a later feature version, which must not enter the log:
+	// a replica of an earlier release would stop at it.
+	NeedsRaise bool
 }
 
 // CheckProposal is CheckRequest, and describes request under settings.
@@ -68,6 +72,9 @@ func CheckProposal(request *holdfastv1.ApplyRequest, settings *Settings) (Propos
 	p.parseRequest(request, nil)
 	if p.err != nil {
 		return Proposal{}, p.err
+	}
+	if p.requiredFeature.version > settings.GetFeatureVersion() {
+		return Proposal{OperationCount: len(request.Operations), NeedsRaise: true}, nil
 	}
 	if p.work > settings.getLimit("", budgetWork) {
 		return Proposal{OperationCount: len(request.Operations), ExceedsBudget: true}, nil // Its work will not be done.

@@ -13,6 +13,8 @@ import (
 const (
 	ipLength  = 4
 	macLength = 6
+	// labelsPrefix starts the stored form of a resource with labels. Any other starts with its version, which is never 0.
+	labelsPrefix = 0
 )
 
 // encoder appends values to a buffer. Fixed-width values are big-endian, so
@@ -152,6 +154,10 @@ func (d *decoder) readLastTag() entry.NetworkTag {
 
 func (e *encoder) writeResource(resource Resource) {
 	metadata := resource.GetMetadata()
+	if metadata.Labels != "" {
+		e.writeVarint(labelsPrefix)
+		e.writeString(string(metadata.Labels))
+	}
 	e.writeVarint(metadata.Version)
 	e.writeNumber(metadata.Number)
 	e.writeNumber(metadata.Tenant)
@@ -172,7 +178,12 @@ func decodeInto(resource Resource, id string, stored []byte) {
 }
 
 func (d *decoder) readMetadata(id string) Metadata {
-	return Metadata{id, d.readVarint(), d.readNumber(), d.readNumber()}
+	var labels Labels
+	version := d.readVarint()
+	if version == labelsPrefix {
+		labels, version = Labels(d.readBytes()), d.readVarint()
+	}
+	return Metadata{id, version, d.readNumber(), d.readNumber(), labels}
 }
 
 func (h *Hypervisor) encode(e *encoder) { e.writeIP(h.TunnelIP) }

@@ -10,12 +10,12 @@ func (s *Snapshot) Export(resource Resource) *holdfastv1.Resource {
 }
 
 func (h *Hypervisor) export(*Snapshot) *holdfastv1.Resource {
-	hypervisor := &holdfastv1.Hypervisor{Id: h.ID, TunnelIp: h.TunnelIP.String()}
+	hypervisor := &holdfastv1.Hypervisor{Id: h.ID, TunnelIp: h.TunnelIP.String(), Labels: h.Labels.toMap()}
 	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_Hypervisor{Hypervisor: hypervisor}}
 }
 
 func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
-	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant)}
+	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Labels: n.Labels.toMap()}
 	for _, cidr := range n.CIDRs {
 		network.Cidrs = append(network.Cidrs, cidr.String())
 	}
@@ -23,12 +23,12 @@ func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
 }
 
 func (g *SecurityGroup) export(s *Snapshot) *holdfastv1.Resource {
-	group := &holdfastv1.SecurityGroup{Id: g.ID, Tenant: s.GetTenantName(g.Tenant)}
+	group := &holdfastv1.SecurityGroup{Id: g.ID, Tenant: s.GetTenantName(g.Tenant), Labels: g.Labels.toMap()}
 	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_SecurityGroup{SecurityGroup: group}}
 }
 
 func (r *Router) export(s *Snapshot) *holdfastv1.Resource {
-	router := &holdfastv1.Router{Id: r.ID, Tenant: s.GetTenantName(r.Tenant)}
+	router := &holdfastv1.Router{Id: r.ID, Tenant: s.GetTenantName(r.Tenant), Labels: r.Labels.toMap()}
 	for _, attachment := range r.Interfaces {
 		router.Interfaces = append(router.Interfaces, &holdfastv1.RouterInterface{
 			Network: s.GetID(KindNetwork, attachment.Network),
@@ -52,6 +52,7 @@ func (r *SecurityRule) export(s *Snapshot) *holdfastv1.Resource {
 		PortMin:       uint32(r.PortMin),
 		PortMax:       uint32(r.PortMax),
 		RemoteGroup:   s.GetID(KindSecurityGroup, r.RemoteGroup.Number),
+		Labels:        r.Labels.toMap(),
 	}
 	if r.Egress {
 		rule.Direction = directionEgress
@@ -68,6 +69,7 @@ func (p *Port) export(s *Snapshot) *holdfastv1.Resource {
 		Network:    s.GetID(KindNetwork, p.Network),
 		Mac:        p.MAC.String(),
 		Hypervisor: s.GetID(KindHypervisor, p.Hypervisor),
+		Labels:     p.Labels.toMap(),
 	}
 	for _, ip := range p.IPs {
 		port.Ips = append(port.Ips, ip.String())

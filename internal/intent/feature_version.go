@@ -38,3 +38,32 @@ func checkFeatureVersion(version uint32) error {
 	}
 	return nil
 }
+
+// featureRequirement is the first field of a request that needs the highest feature version.
+type featureRequirement struct {
+	version   uint32
+	rejection *Error
+}
+
+// requireFeature makes the request fail, with a recorded outcome, in a state below version.
+func (p *parser) requireFeature(version uint32, path field, value any) {
+	if version > p.requiredFeature.version {
+		p.requiredFeature = featureRequirement{version, newConflict(path.String(), value,
+			"needs feature version %d; see \"holdfast feature-version raise\"", version)}
+	}
+}
+
+// attributeTo follows the parsing of each operation.
+func (r *featureRequirement) attributeTo(source *operation) {
+	if r.rejection != nil && r.rejection.OperationIndex == nil {
+		r.rejection = r.rejection.attributeTo(source)
+	}
+}
+
+// checkRequiredFeature must be the first check, so that a preflight check reports no other error instead.
+func (t *transaction) checkRequiredFeature() *Error {
+	if required := t.prepared.parser.requiredFeature; required.version > t.GetFeatureVersion() {
+		return t.markViolation(required.rejection)
+	}
+	return nil
+}

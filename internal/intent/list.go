@@ -28,6 +28,8 @@ type Filter struct {
 	Hypervisor string
 	// SecurityGroup matches that group, its ports and its rules.
 	SecurityGroup string
+	// Labels matches a resource that has each of these keys with that value.
+	Labels map[string]string
 }
 
 // List returns one page of the resources that match filter, ordered by kind
@@ -58,7 +60,7 @@ func (s *Snapshot) List(filter Filter, pageToken string, pageSize int) (page []*
 			if !strings.HasPrefix(id, filter.IDPrefix) {
 				break
 			}
-			if !selection.matches(resource) {
+			if !selection.matches(resource) || !resource.GetMetadata().Labels.containsAll(filter.Labels) {
 				continue
 			}
 			exported := s.Export(resource)

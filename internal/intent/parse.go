@@ -58,6 +58,7 @@ func (p *parser) parseRequest(request *holdfastv1.ApplyRequest, operations []ope
 		parsed.index = index
 		p.work += countWork(parsed.New)
 		p.err = p.err.attributeTo(&parsed)
+		p.requiredFeature.attributeTo(&parsed)
 		operations = append(operations, parsed)
 	}
 	return operations
@@ -77,8 +78,10 @@ func (p *parser) parseOperation(source *holdfastv1.Operation) (parsed operation)
 	switch {
 	case source.GetPut() != nil:
 		parsed.source = source.GetPut()
+		labels := p.parseLabels(parsed.source.GetLabels())
 		if parsed.New, parsed.id = p.parseResource(parsed.source); parsed.New != nil {
 			parsed.kind = parsed.New.GetKind()
+			parsed.New.GetMetadata().Labels = labels
 		}
 	case source.GetDelete() != nil:
 		var err error

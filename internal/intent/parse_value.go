@@ -17,7 +17,8 @@ type parser struct {
 	// hash, which thus depends neither on letter case nor on a protobuf encoder.
 	canonical encoder
 	// work is the sum of countWork for the puts, as far as it needs no state.
-	work int
+	work            int
+	requiredFeature featureRequirement
 }
 
 func (p *parser) rejectValue(path field, value any, format string, arguments ...any) {

@@ -63,6 +63,7 @@ type Metadata struct {
 	Number uint32
 	// Tenant is the number of the tenant. Hypervisors have none.
 	Tenant uint32
+	Labels Labels
 }
 
 // GetMetadata returns m.

@@ -75,6 +75,9 @@ func (t *transaction) begin(state *Snapshot, prepared *Prepared) *Error {
 
 // execute applies the parsed operations. After an error the tables are inconsistent until rollBack.
 func (t *transaction) execute() *Error {
+	if err := t.checkRequiredFeature(); err != nil {
+		return err
+	}
 	if err := t.chargeWork(t.prepared.parser.work); err != nil {
 		return err
 	}
@@ -231,7 +234,8 @@ func (t *transaction) putNewForm(current *operation) *Error {
 		return nil
 	}
 	if current.Old != nil {
-		*current.New.GetMetadata() = *current.Old.GetMetadata()
+		metadata, old := current.New.GetMetadata(), current.Old.GetMetadata()
+		metadata.Number, metadata.Tenant = old.Number, old.Tenant
 	}
 	t.setVersion(current.Change)
 	return t.storeChange(current)

@@ -28,6 +28,8 @@ func appendFields(buffer []byte, message protoreflect.Message, firstIndent, inde
 		buffer = append(append(append(buffer, firstIndent...), field.Name()...), ':')
 		firstIndent = indent
 		switch value := message.Get(field); {
+		case field.IsMap():
+			buffer = appendMap(buffer, value.Map())
 		case field.IsList() && field.Message() != nil:
 			buffer = append(buffer, '\n')
 			for element := range value.List().Len() {
@@ -52,6 +54,21 @@ func appendFields(buffer []byte, message protoreflect.Message, firstIndent, inde
 		buffer = append(append(buffer, firstIndent...), "{}\n"...)
 	}
 	return buffer
+}
+
+// appendMap appends a nonempty map from strings to strings, sorted by key.
+func appendMap(buffer []byte, entries protoreflect.Map) []byte {
+	var keys []string
+	for key := range entries.Range {
+		keys = append(keys, key.String())
+	}
+	slices.Sort(keys)
+	separator := " {"
+	for _, key := range keys {
+		buffer = append(appendString(append(buffer, separator...), key), ": "...)
+		buffer, separator = appendString(buffer, entries.Get(protoreflect.ValueOfString(key).MapKey()).String()), ", "
+	}
+	return append(buffer, "}\n"...)
 }
 
 // isRequiredZero reports whether field is the start of a port range, which Decode requires even if it is 0.

@@ -193,3 +193,15 @@ func BenchmarkDecode(b *testing.B) {
 		})
 	}
 }
+
+func TestLabelsKeepTheirSpellingThroughAnExport(t *testing.T) {
+	content, err := Decode("f", []byte(`network: {id: n, labels: {<<: {a: merged, b: merged}, a: 007, "x: y": no, e: ""}}`))
+	require.NoError(t, err)
+	content, err = Decode("f", AppendYAML(nil, content.Items[0].Operation.GetPut()))
+	require.NoError(t, err)
+	assert.Equal(t, map[string]string{"a": "007", "b": "merged", "x: y": "no", "e": ""}, content.Items[0].Operation.GetPut().GetLabels())
+	for labels, message := range map[string]string{"{a: }": `labels["a"]: expected a string, found null`, "{a: x, a: y}": `key "a" appears twice`, "[a]": "expected a mapping"} {
+		_, err := Decode("f", []byte("network: {id: n, labels: "+labels+"}"))
+		assert.ErrorContains(t, err, message)
+	}
+}

@@ -186,9 +186,9 @@ func (d *nodeDecoder) decodeMessage(node *yaml.Node, message protoreflect.Messag
 	return nil
 }
 
-// decodeMapping records in written how each field is written. Merged mappings ("<<") are
+// beginMapping checks node and decodes the mappings that it merges ("<<"). They are
 // decoded first and in reverse, because earlier ones and explicit keys take precedence.
-func (d *nodeDecoder) decodeMapping(node *yaml.Node, message protoreflect.Message, written *presence.Fields, mergeDepth int) *schemaError {
+func (d *nodeDecoder) beginMapping(node *yaml.Node, mergeDepth int, decodeMerged func(*yaml.Node) *schemaError) *schemaError {
 	if node.Kind != yaml.MappingNode {
 		return d.newTypeError(node, "a mapping")
 	}
@@ -207,10 +207,19 @@ func (d *nodeDecoder) decodeMapping(node *yaml.Node, message protoreflect.Messag
 			sources = sources[0].Content
 		}
 		for _, source := range slices.Backward(sources) {
-			if err := d.decodeMapping(resolveAlias(source), message, written, mergeDepth+1); err != nil {
+			if err := decodeMerged(resolveAlias(source)); err != nil {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// decodeMapping records in written how each field is written.
+func (d *nodeDecoder) decodeMapping(node *yaml.Node, message protoreflect.Message, written *presence.Fields, mergeDepth int) *schemaError {
+	decodeMerged := func(source *yaml.Node) *schemaError { return d.decodeMapping(source, message, written, mergeDepth+1) }
+	if err := d.beginMapping(node, mergeDepth, decodeMerged); err != nil {
+		return err
 	}
 	var seenFields uint64 // by field index
 	for index := 0; index < len(node.Content); index += 2 {
@@ -278,9 +287,12 @@ func (d *nodeDecoder) decodeField(node *yaml.Node, message protoreflect.Message,
 	}
 	value := message.NewField(field)
 	var err *schemaError
-	if field.IsList() {
+	switch {
+	case field.IsList():
 		err = d.decodeList(node, field, value.List())
-	} else {
+	case field.IsMap():
+		err = d.decodeMap(node, field, value.Map(), 0)
+	default:
 		value, err = d.decodeValue(node, field, value)
 	}
 	if err == nil {
@@ -302,6 +314,35 @@ func (d *nodeDecoder) decodeList(node *yaml.Node, field protoreflect.FieldDescri
 			return err.prependField(fmt.Sprintf("[%d]", index))
 		}
 		list.Append(value)
+	}
+	return nil
+}
+
+// decodeMap decodes a map from strings to strings.
+func (d *nodeDecoder) decodeMap(node *yaml.Node, field protoreflect.FieldDescriptor, entries protoreflect.Map, mergeDepth int) *schemaError {
+	decodeMerged := func(source *yaml.Node) *schemaError { return d.decodeMap(source, field, entries, mergeDepth+1) }
+	if err := d.beginMapping(node, mergeDepth, decodeMerged); err != nil {
+		return err
+	}
+	seenKeys := map[string]bool{}
+	for index := 0; index < len(node.Content); index += 2 {
+		keyNode := resolveAlias(node.Content[index])
+		if keyNode.Tag == mergeTag {
+			continue
+		}
+		key, err := d.decodeValue(keyNode, field.MapKey(), protoreflect.Value{})
+		if err != nil {
+			return err
+		}
+		if seenKeys[key.String()] {
+			return d.newError(keyNode, "key %.80q appears twice", key.String())
+		}
+		seenKeys[key.String()] = true
+		value, err := d.decodeValue(resolveAlias(node.Content[index+1]), field.MapValue(), protoreflect.Value{})
+		if err != nil {
+			return err.prependField(fmt.Sprintf("[%.80q]", key.String()))
+		}
+		entries.Set(key.MapKey(), value)
 	}
 	return nil
 }

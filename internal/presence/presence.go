@@ -87,6 +87,12 @@ func CheckMessage(message protoreflect.Message, fields *Fields, allowsZeroValues
 		}
 		return written.rejectBlank("select every held agent", "hypervisors")
 	case *holdfastv1.ListRequest:
+		if len(typed.Labels) > 0 {
+			return nil
+		}
+		if err := written.rejectBlank("list without this filter", "labels"); err != nil {
+			return err
+		}
 		return written.rejectBlankSelection(allowsZeroValues, "list without this filter", "tenant", "network", "hypervisor", "security_group")
 	}
 	return nil

@@ -586,6 +586,8 @@ type ListRequest struct {
 	Network       string `protobuf:"bytes,5,opt,name=network,proto3" json:"network,omitempty"`
 	Hypervisor    string `protobuf:"bytes,6,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
 	SecurityGroup string `protobuf:"bytes,7,opt,name=security_group,json=securityGroup,proto3" json:"security_group,omitempty"`
+	// Matches a resource that has each of these keys with that value.
+	Labels        map[string]string `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +669,13 @@ func (x *ListRequest) GetSecurityGroup() string {
 		return x.SecurityGroup
 	}
 	return ""
+}
+
+func (x *ListRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type ListResponse struct {
@@ -932,7 +941,7 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"Z\n" +
 	"\vGetResponse\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.holdfast.v1.ResourceR\bresource\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd6\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcf\x02\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -943,7 +952,11 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\n" +
 	"hypervisor\x18\x06 \x01(\tR\n" +
 	"hypervisor\x12%\n" +
-	"\x0esecurity_group\x18\a \x01(\tR\rsecurityGroup\"\x85\x01\n" +
+	"\x0esecurity_group\x18\a \x01(\tR\rsecurityGroup\x12<\n" +
+	"\x06labels\x18\b \x03(\v2$.holdfast.v1.ListRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
 	"\fListResponse\x123\n" +
 	"\tresources\x18\x01 \x03(\v2\x15.holdfast.v1.ResourceR\tresources\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
@@ -980,7 +993,7 @@ func file_api_holdfast_v1_intent_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_intent_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
 	(*ApplyResponse)(nil),          // 0: holdfast.v1.ApplyResponse
 	(*ApplyStreamRequest)(nil),     // 1: holdfast.v1.ApplyStreamRequest
@@ -996,37 +1009,39 @@ var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
 	(*ListResponse)(nil),           // 11: holdfast.v1.ListResponse
 	(*WaitForVersionRequest)(nil),  // 12: holdfast.v1.WaitForVersionRequest
 	(*WaitForVersionResponse)(nil), // 13: holdfast.v1.WaitForVersionResponse
-	(*ApplyRequest)(nil),           // 14: holdfast.v1.ApplyRequest
-	(*Resource)(nil),               // 15: holdfast.v1.Resource
-	(*ResourceReference)(nil),      // 16: holdfast.v1.ResourceReference
-	(*SwitchProblem)(nil),          // 17: holdfast.v1.SwitchProblem
+	nil,                            // 14: holdfast.v1.ListRequest.LabelsEntry
+	(*ApplyRequest)(nil),           // 15: holdfast.v1.ApplyRequest
+	(*Resource)(nil),               // 16: holdfast.v1.Resource
+	(*ResourceReference)(nil),      // 17: holdfast.v1.ResourceReference
+	(*SwitchProblem)(nil),          // 18: holdfast.v1.SwitchProblem
 }
 var file_api_holdfast_v1_intent_service_proto_depIdxs = []int32{
 	7,  // 0: holdfast.v1.ApplyResponse.changes:type_name -> holdfast.v1.ResourceChange
 	2,  // 1: holdfast.v1.ApplyStreamRequest.calls:type_name -> holdfast.v1.ApplyCall
-	14, // 2: holdfast.v1.ApplyCall.request:type_name -> holdfast.v1.ApplyRequest
+	15, // 2: holdfast.v1.ApplyCall.request:type_name -> holdfast.v1.ApplyRequest
 	4,  // 3: holdfast.v1.ApplyStreamResponse.results:type_name -> holdfast.v1.ApplyResult
 	5,  // 4: holdfast.v1.ApplyResult.error:type_name -> holdfast.v1.ApplyError
 	6,  // 5: holdfast.v1.ApplyError.refused:type_name -> holdfast.v1.Refused
-	15, // 6: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
-	15, // 7: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
-	16, // 8: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
-	17, // 9: holdfast.v1.WaitForVersionResponse.problems:type_name -> holdfast.v1.SwitchProblem
-	14, // 10: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
-	1,  // 11: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
-	8,  // 12: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
-	10, // 13: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
-	12, // 14: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
-	0,  // 15: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 16: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
-	9,  // 17: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
-	11, // 18: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
-	13, // 19: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	16, // 6: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
+	14, // 7: holdfast.v1.ListRequest.labels:type_name -> holdfast.v1.ListRequest.LabelsEntry
+	16, // 8: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
+	17, // 9: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
+	18, // 10: holdfast.v1.WaitForVersionResponse.problems:type_name -> holdfast.v1.SwitchProblem
+	15, // 11: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
+	1,  // 12: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
+	8,  // 13: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
+	10, // 14: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
+	12, // 15: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
+	0,  // 16: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 17: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
+	9,  // 18: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
+	11, // 19: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
+	13, // 20: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_intent_service_proto_init() }
@@ -1042,7 +1057,7 @@ func file_api_holdfast_v1_intent_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_intent_service_proto_rawDesc), len(file_api_holdfast_v1_intent_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

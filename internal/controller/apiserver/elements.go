@@ -88,6 +88,8 @@ func (c *elementCounter) scanJSON(encoded []byte) (err error) {
 			err = newLimitError("the request is nested more than %d levels deep", maxJSONDepth-1)
 		case character == '{':
 			listLengths, err = append(listLengths, 0), c.addElement(decodedMessageBytes)
+		case character == ':': // The member may be an entry of a map.
+			err = c.addElement(decodedScalarBytes)
 		case character == '[':
 			listLengths = append(listLengths, 1)
 		case character == '}' || character == ']':

@@ -1,0 +1,20 @@
+package holdfastv1
+
+// GetLabels returns the labels of the resource, whatever its kind.
+func (x *Resource) GetLabels() map[string]string {
+	switch kind := x.GetKind().(type) {
+	case *Resource_Hypervisor:
+		return kind.Hypervisor.GetLabels()
+	case *Resource_Network:
+		return kind.Network.GetLabels()
+	case *Resource_Port:
+		return kind.Port.GetLabels()
+	case *Resource_SecurityGroup:
+		return kind.SecurityGroup.GetLabels()
+	case *Resource_SecurityRule:
+		return kind.SecurityRule.GetLabels()
+	case *Resource_Router:
+		return kind.Router.GetLabels()
+	}
+	return nil
+}
