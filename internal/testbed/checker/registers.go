@@ -54,13 +54,17 @@ func (c *checker) checkRegisters() {
 		}
 	}
 	for register, calls := range callsByRegister {
-		c.checkRegister(register, calls, finalStates[register])
+		var final *registerState
+		if len(c.run.Resources) > 0 { // checkFinalIntent reports a missing List.
+			final = new(finalStates[register])
+		}
+		c.checkRegister(register, calls, final)
 	}
 }
 
-func (c *checker) checkRegister(register string, calls []history.RegisterCall, final registerState) {
-	hasFinalList := len(c.run.Resources) > 0 // checkFinalIntent reports its absence.
-	if hasFinalList {
+// checkRegister takes a nil final for an unknown final state.
+func (c *checker) checkRegister(register string, calls []history.RegisterCall, final *registerState) {
+	if final != nil {
 		calls = append(calls, history.RegisterCall{
 			Value: final.value, Version: final.version, Sent: endOfTime - 1, Returned: endOfTime, Outcome: history.Acknowledged,
 		})
@@ -83,7 +87,7 @@ func (c *checker) checkRegister(register string, calls []history.RegisterCall, f
 		}
 		switch version, observed := readVersions[call.Value]; {
 		case call.Outcome == history.Acknowledged:
-			if hasFinalList && call.Version > final.version {
+			if final != nil && call.Version > final.version {
 				c.violations.addf(KindLostChange, "register %q ends at version %d, but a write was acknowledged at version %d",
 					register, final.version, call.Version)
 			}

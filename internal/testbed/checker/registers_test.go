@@ -42,7 +42,7 @@ func TestRegisterHistories(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &checker{}
-			c.checkRegister("register", test.calls, test.final)
+			c.checkRegister("register", test.calls, &test.final)
 			assertViolations(t, &Result{Violations: c.violations.examples, ViolationCounts: c.violations.counts}, test.expected...)
 		})
 	}
