@@ -163,7 +163,7 @@ func (l *link) handleStatus(payload []byte, session *session) (err error) {
 		if err = status.UnmarshalVT(payload); err != nil {
 			return
 		}
-		if l.pendingWelcome != nil && !status.IsLagging() {
+		if l.pendingWelcome != nil && !protocol.IsLagging(status.GetStaleness()) {
 			l.agent.setControllers(l.agent.learned.recordPlacement(l.pendingWelcome.Controllers))
 			l.pendingWelcome = nil
 		}

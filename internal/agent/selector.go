@@ -252,7 +252,7 @@ func (s *selector) isResponsive(c *contact) bool {
 
 // canServe reports whether c would accept a Hello, as far as its last Status shows.
 func (s *selector) canServe(c *contact) bool {
-	return s.isResponsive(c) && !c.status.IsLagging() && !c.status.Leaving && !c.status.IsFull
+	return s.isResponsive(c) && !protocol.IsLagging(c.status.GetStaleness()) && !c.status.Leaving && !c.status.IsFull
 }
 
 func (s *selector) isUsable(c *contact) bool { return s.canServe(c) && !s.isSuspected(c.peerName) }

@@ -27,7 +27,7 @@ func (s peerService) ListWitnesses(context.Context, *connect.Request[peerapi.Lis
 
 // reportAgentVersions tells a recovery how far the log went, according to the agents of all members.
 func (c *controller) reportAgentVersions(ctx context.Context) {
-	if c.node.GetReplicaLag().Staleness <= protocol.LagLimit {
+	if !protocol.IsLagging(c.node.GetReplicaLag().Staleness) {
 		return
 	}
 	status := c.node.GetStatus()

@@ -11,10 +11,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
-
-// maxReadyStaleness spans an election, so that readiness does not flap with every short stall.
-const maxReadyStaleness = 500 * time.Millisecond
 
 func (c *controller) newMonitorHandler() http.Handler {
 	return monitor.NewHandler(monitor.Config{
@@ -37,7 +35,7 @@ func (c *controller) checkReady(status consensus.Status) error {
 		return errors.New("the controller is shutting down")
 	case status.State != consensus.StateProven:
 		return fmt.Errorf("the controller is %s: %s", status.State, status.Detail)
-	case !c.hasCaughtUp() || c.node.GetReplicaLag().Staleness > maxReadyStaleness:
+	case !c.hasCaughtUp() || protocol.IsLagging(c.node.GetReplicaLag().Staleness):
 		return errors.New("the replica is not current with a majority")
 	}
 	return nil

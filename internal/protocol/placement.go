@@ -23,8 +23,8 @@ const LagLimit = 500 * time.Millisecond
 // GetStaleness returns StalenessMs as a duration.
 func (s *Status) GetStaleness() time.Duration { return time.Duration(s.StalenessMs) * time.Millisecond }
 
-// IsLagging reports whether the sender's staleness is above LagLimit.
-func (s *Status) IsLagging() bool { return s.GetStaleness() > LagLimit }
+// IsLagging reports whether a controller with staleness is too far behind to serve.
+func IsLagging(staleness time.Duration) bool { return staleness > LagLimit }
 
 // Controller is a candidate for mastership.
 type Controller struct {

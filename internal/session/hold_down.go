@@ -18,7 +18,7 @@ type holdDown struct {
 func (d *holdDown) observe(now time.Time, staleness time.Duration, isFailing bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if isFailing || max(staleness, now.Sub(d.lastSample)) > protocol.LagLimit {
+	if isFailing || protocol.IsLagging(max(staleness, now.Sub(d.lastSample))) {
 		d.lastLagged = now
 	}
 	d.lastSample = now
@@ -27,7 +27,7 @@ func (d *holdDown) observe(now time.Time, staleness time.Duration, isFailing boo
 func (d *holdDown) getStableDuration(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if now.Sub(d.lastSample) > protocol.LagLimit {
+	if protocol.IsLagging(now.Sub(d.lastSample)) {
 		return 0
 	}
 	return now.Sub(d.lastLagged)

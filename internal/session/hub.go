@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
@@ -90,7 +89,6 @@ type Hub struct {
 	receiptLimiter   *rate.Limiter
 	handshakeLimiter *rate.Limiter
 	acquireSignal    chan struct{}
-	unpagedFlows     *semaphore.Weighted
 	// processID is Welcome.process_id.
 	processID    uint64
 	switchWrites writeCounter
@@ -142,7 +140,6 @@ func NewHub(config Config) *Hub {
 		leaveLimiter:     rate.NewLimiter(handoverRate, handoverRate/50),
 		receiptLimiter:   rate.NewLimiter(receiptRate, receiptBurst),
 		handshakeLimiter: rate.NewLimiter(minHandshakeRate, handshakeBurst),
-		unpagedFlows:     semaphore.NewWeighted(maxUnpagedFlowCount),
 		processID:        rand.Uint64() | 1,
 		switchWrites:     writeCounter{reports: map[string][]*protocol.WriteReport{}},
 		acquireSignal:    make(chan struct{}, 1),

@@ -95,7 +95,7 @@ func (h *Hub) checkHello(c *connection, hello *protocol.Hello) *protocol.Refusal
 
 func (h *Hub) isLagging() bool {
 	staleness, _ := h.config.GetReplicaLag()
-	return staleness > protocol.LagLimit
+	return protocol.IsLagging(staleness)
 }
 
 // proposeAcquires commits the queued requests. Those that arrive during one

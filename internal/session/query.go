@@ -9,10 +9,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
-// maxUnpagedFlowCount bounds the flows in all replies in progress that hold a whole
-// table. A larger table would not fit into protocol.MaxAgentFrameSize, and end the session.
-const maxUnpagedFlowCount = 500_000
-
 // ErrNoSession reports that this controller is not the hypervisor's master, or no longer.
 var ErrNoSession = errors.New("no session with the agent")
 
@@ -27,32 +23,17 @@ func (h *Hub) Query(ctx context.Context, hypervisor string, query *protocol.Quer
 		h.mutex.Unlock()
 		return nil, fmt.Errorf("%w of hypervisor %q", ErrNoSession, hypervisor)
 	}
-	isDuplicate, flowCount := c.probe.DuplicateIdentity, c.probe.FlowCount
-	isUnpaged := query.Kind == protocol.Query_KIND_LIST_FLOWS && !query.IsPaged
+	isDuplicate := c.probe.DuplicateIdentity
 	h.mutex.Unlock()
-	switch {
-	case isDuplicate: // The answer of either switch would pass for that of both.
+	if isDuplicate { // The answer of either switch would pass for that of both.
 		return &protocol.Reply{Error: "two agents use this hypervisor's identity", DuplicateIdentity: true}, nil
-	case isUnpaged && flowCount > maxUnpagedFlowCount:
-		return nil, fmt.Errorf("the table has %d flows: listing more than %d needs an upgrade of the agent and the controllers", flowCount, maxUnpagedFlowCount)
 	}
 	if err := c.querySlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	var weight int64
-	if isUnpaged {
-		weight = int64(flowCount)
-	}
-	if weight > 0 {
-		if err := h.unpagedFlows.Acquire(ctx, weight); err != nil {
-			c.querySlot.Release(1)
-			return nil, err
-		}
-	}
 	replies := make(chan *protocol.Reply, 1)
 	// Only the reply or the session's end releases the slot: the agent keeps working for a caller that has left.
 	c.sendQuery(query, func(reply *protocol.Reply) {
-		h.unpagedFlows.Release(weight)
 		c.querySlot.Release(1)
 		replies <- reply
 	})
