@@ -21,10 +21,9 @@ No acknowledgement can settle whether the old master counted a probe. So the age
 
 - `Welcome.process_id` resets the account when the controller restarts. Without it the new process would count the old total again.
 - Only writes from before the last echoed nonce are assigned. Otherwise the resumed fleet would assign its writes to a master that died during the pause. This delays the metric by one or two probe intervals.
-- The ledger is saved in the runtime directory before it is reported, because Open vSwitch's counters survive the agent.
+- The assignments are saved in the runtime directory before they are reported, because Open vSwitch's counters survive the agent.
 
 ## What is left
 
 - What was assigned to a process as it crashed, at most about a second of writes, is lost with that process's counter.
 - Writes assigned to a controller that the agent never contacts again stay uncounted if the last probe was lost.
-- A first-release agent or master counts in the old way.
