@@ -55,6 +55,8 @@ wait
 
 go build -buildvcs=false -o "$work_directory/holdfast" ./cmd/holdfast
 start_in_background run_socket_stages
-HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" "${cluster_packages[@]}"
+# Most of these wait for a slot, which must not keep the others from starting. On a small machine, a QEMU guest needs all cores.
+parallel_count=$((core_count >= 8 ? 2 * core_count : 1))
+HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" -parallel $parallel_count "${cluster_packages[@]}"
 wait
 [ ! -e "$work_directory/failed" ]
