@@ -52,6 +52,8 @@ func setMinRetransmissionTimeout(socket syscall.RawConn, timeout time.Duration) 
 
 func setOption(socket syscall.RawConn, option, value int) (isSet bool) {
 	var optionErr error
-	err := socket.Control(func(descriptor uintptr) { optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
+	})
 	return err == nil && optionErr == nil
 }
