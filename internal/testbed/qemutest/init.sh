@@ -21,5 +21,7 @@ mount -t overlay -o lowerdir=/host/tmp,upperdir=/host/run/upper,workdir=/host/ru
 
 status=0
 # In the first 10 s of the monotonic clock, ovs-vswitchd 3.1.0 counts 0 CPUs and then loses every upcall.
-chroot /host /usr/bin/unshare --time --monotonic 60 --fork /bin/sh -c "$(cat /job)" >/output/log 2>&1 || status=$?
+# A time namespace is no remedy: its offset makes each datapath flow seem idle, and so expire at once.
+while [ "$(cut -d . -f 1 /host/proc/uptime)" -lt 10 ]; do sleep 0.2; done
+chroot /host /bin/sh -c "$(cat /job)" >/output/log 2>&1 || status=$?
 echo "$status" >/output/status
