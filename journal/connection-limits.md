@@ -44,6 +44,7 @@ The override is a key of the interface rather than a field of the port, because 
 - The userspace datapath first evicted only below 1/4 of the reserve. In a table of 6,144 a late tenant then stopped near 1,400 entries for good, since it had reached its own threshold before that point. The fraction of the reserve is exactly the fraction of its share that a tenant is sure to get, so it is now 1/2.
 - `dpctl/flush-conntrack DATAPATH zone=N` fails in 3.1.0, which takes the datapath's name for a tuple. The flush uses OpenFlow.
 - A report that outlasts its cause by 5 s named the wrong cause after an override was removed. It now belongs to the port's settings.
+- The flood test on the kernel was slow, and ended with a few connections missing. The limits were not the cause. The guest ran in a time namespace, whose offset made each used datapath flow seem idle for 60 s, so 38,823 of 72,041 lookups missed and SYNs waited for over a second. A repeated SYN then restarted the handshake of a socket that the test had already freed. Without the namespace, the first 1,100 connections take 5 s instead of 36.
 
 ## Not solved
 

@@ -121,6 +121,8 @@ type connectionLoad struct {
 	isShort bool
 	// dialCount selects the source port.
 	dialCount atomic.Int64
+	// recent keeps the last sockets open, because only they answer a late copy of a SYN without restarting the handshake.
+	recent chan net.Conn
 }
 
 func newConnectionLoad(t *testing.T, client, server *machine, isShort bool) *connectionLoad {
@@ -134,7 +136,12 @@ func newConnectionLoad(t *testing.T, client, server *machine, isShort bool) *con
 		return err
 	}))
 	t.Cleanup(func() { _ = listener.Close() })
-	load := &connectionLoad{client: client, address: listener.Addr().String(), isShort: isShort}
+	load := &connectionLoad{client: client, address: listener.Addr().String(), isShort: isShort, recent: make(chan net.Conn, 1000)}
+	t.Cleanup(func() {
+		for range len(load.recent) {
+			_ = (<-load.recent).Close()
+		}
+	})
 	go func() {
 		for {
 			connection, err := listener.Accept()
@@ -147,11 +154,27 @@ func newConnectionLoad(t *testing.T, client, server *machine, isShort bool) *con
 	return load
 }
 
-// releaseSocket frees the descriptor. In repair mode that sends no packet, so a held connection stays open for the switch.
+// releaseSocket frees the descriptor, soon or at once. In repair mode that sends no packet, so a held connection stays open for the switch.
 func (l *connectionLoad) releaseSocket(connection net.Conn) error {
+	if l.isShort {
+		return connection.Close()
+	}
+	for {
+		select {
+		case l.recent <- connection:
+			return nil
+		default:
+		}
+		if err := closeSilently(<-l.recent); err != nil {
+			return err
+		}
+	}
+}
+
+func closeSilently(connection net.Conn) error {
 	defer connection.Close()
 	raw, err := connection.(*net.TCPConn).SyscallConn()
-	if err != nil || l.isShort {
+	if err != nil {
 		return err
 	}
 	controlError := raw.Control(func(descriptor uintptr) {

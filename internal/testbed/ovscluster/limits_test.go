@@ -130,9 +130,6 @@ func testConnectionLimits(t *testing.T) {
 	})
 
 	t.Run("Flood", func(t *testing.T) {
-		if qemutest.IsGuest() && !*isFullSize {
-			t.Skip("under emulation this takes minutes; it runs with -full-size")
-		}
 		heldCount, shortRate := 50_000, 1000
 		if !*isFullSize {
 			capacity, heldCount, shortRate = 6144, 1800, 50

@@ -222,6 +222,17 @@ func (l *connectionLimiter) logEviction(ports []limitedPort, slot uint16, count 
 	l.owner.logger.Warn("deleted connections of a port whose tenant is above its share of the conntrack table", "port", ports[index].id, "zone", slot, "count", count)
 }
 
+// flushZone wraps errNoAnswer if the connection to ovs-vswitchd has ended.
+func (s *Switch) flushZone(zone uint16) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	link := s.liveLink.Load()
+	if link == nil {
+		return fmt.Errorf("%w to the flush of conntrack zone %d", errNoAnswer, zone)
+	}
+	return link.FlushZones([]uint16{zone})
+}
+
 // shareUserspaceTable returns an allowance for every shared port: a limit costs
 // nothing in this datapath, which counts a zone's entries only while it has one.
 func (l *connectionLimiter) shareUserspaceTable(ports []limitedPort, current map[uint16]zoneLimit) (map[uint16]conntrack.Allowance, error) {
@@ -233,10 +244,7 @@ func (l *connectionLimiter) shareUserspaceTable(ports []limitedPort, current map
 		return l.usage.ComputeAllowances(), nil
 	}
 	slot := slices.MaxFunc(slices.Collect(maps.Keys(excess)), func(a, b uint16) int { return cmp.Compare(excess[a], excess[b]) })
-	l.owner.mutex.Lock()
-	err := l.owner.link.FlushZones([]uint16{slot})
-	l.owner.mutex.Unlock()
-	if err != nil {
+	if err := l.owner.flushZone(slot); err != nil {
 		return nil, err
 	}
 	zone := current[slot]
