@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -19,6 +20,12 @@ const (
 	checkpointRetryDelay = 250 * time.Millisecond
 	// catchUpIdleTimeout ends a member's catch-up, and with it its position in the queue.
 	catchUpIdleTimeout = time.Second
+	// catchUpGain is the least rate of a catch-up, as a multiple of the log's growth. A budget that
+	// mistakes a busy CPU for a queue would otherwise leave the member behind for ever.
+	catchUpGain = 1.5
+	// A load has what the budget sends in sliceDuration, and at least minSliceSize, so that it builds no queue itself.
+	sliceDuration = 4 * time.Millisecond
+	minSliceSize  = 4 << 10
 	// maxBulkDebt lets current entries overtake the transfers, which wait until there is no debt.
 	maxBulkDebt = 25 * time.Millisecond
 )
@@ -29,6 +36,8 @@ type catchUp struct {
 	transfer *egress.Transfer
 	// turnAt is the time of its last turn. A member has one load at a time, so no two goroutines use it at once.
 	turnAt time.Time
+	// spentLogBytes is the value of Node.logBytes up to which the growth has been used.
+	spentLogBytes int64
 }
 
 func (h host) Load(load *replica.Load) { h.loads.push(load) }
@@ -39,9 +48,12 @@ func (n *Node) runLoader() (err error) {
 	catchUps := map[string]*catchUp{}
 	for loads := n.loads.takeAll(n.ctx); loads != nil; loads = n.loads.takeAll(n.ctx) {
 		for _, load := range loads {
-			load.Entries, load.Err = n.directory.log.ReadEntries(load.Low, load.High, min(load.MaxBytes, egress.SliceSize))
+			if load.Urgency != replica.UrgencyBlocking {
+				load.MaxBytes = uint64(min(max(n.config.Egress.GetRate(egress.ClassBulk)*sliceDuration.Seconds(), minSliceSize), egress.SliceSize))
+			}
+			load.Entries, load.Err = n.directory.log.ReadEntries(load.Low, load.High, load.MaxBytes)
 			if c := catchUps[load.Name]; c == nil || time.Since(c.turnAt) > catchUpIdleTimeout {
-				catchUps[load.Name] = &catchUp{transfer: n.config.Egress.NewReplicationTransfer()}
+				catchUps[load.Name] = &catchUp{transfer: n.config.Egress.NewReplicationTransfer(), spentLogBytes: n.logBytes.Load()}
 			}
 			c := catchUps[load.Name]
 			n.workers.Go(func() { n.completeLoad(load, c) })
@@ -52,15 +64,27 @@ func (n *Node) runLoader() (err error) {
 
 func (n *Node) completeLoad(load *replica.Load, c *catchUp) {
 	// An entry is sent whole, so a large one first saves up its turns.
-	size := schema.Message{Raft: &raftpb.Message{Entries: load.Entries}}.GetPayloadSize()
-	for ; size > 0 && !load.IsUrgent; size -= egress.SliceSize {
-		if c.transfer.WaitForTurn(n.ctx) != nil {
-			return
-		}
-		c.transfer.EndTurn(min(size, egress.SliceSize))
+	size := getPayloadSize(load.Entries)
+	for size > 0 && load.Urgency != replica.UrgencyBlocking && n.ctx.Err() == nil {
+		size -= n.waitForRoom(c, min(size, egress.SliceSize), load.Urgency == replica.UrgencyGaining)
 	}
 	c.turnAt = time.Now()
 	n.submit(func() { n.replica.CompleteLoad(load) })
+}
+
+// waitForRoom returns how many of size bytes may be sent. It waits for at most maxBulkDebt.
+func (n *Node) waitForRoom(c *catchUp, size int, usesGrowth bool) (grantedSize int) {
+	if requiredGrowth := int64(float64(size) / catchUpGain); usesGrowth && n.logBytes.Load()-c.spentLogBytes >= requiredGrowth {
+		c.spentLogBytes += requiredGrowth
+		return size
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, maxBulkDebt)
+	defer cancel()
+	if c.transfer.WaitForTurn(ctx) != nil {
+		return 0
+	}
+	c.transfer.EndTurn(size)
+	return size
 }
 
 func (h host) TryChargeBulk(byteCount int) bool {

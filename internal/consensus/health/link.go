@@ -140,7 +140,7 @@ func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 // kernel acknowledges nothing and its queues overflow, so every connection retransmits on a good link.
 func (d *Detector) countLosses(m *member, counts SegmentCounts) {
 	interval := d.getProbeInterval(m)
-	if d.now-m.receivedAt > interval+probeInterval/2 {
+	if d.now-m.receivedAt > interval+probeInterval {
 		m.stalledAt = d.now
 	}
 	if d.now-m.stalledAt > paddedProbeRatio*interval {

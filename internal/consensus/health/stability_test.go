@@ -74,6 +74,26 @@ func TestOverloadThatFollowsTheLeaderCausesFewVerdicts(t *testing.T) {
 	require.LessOrEqual(t, len(s.verdicts), 6)
 }
 
+// Whoever leads is congested, and silent for 300 ms at a time. A real failure is still detected within a second.
+func TestCongestionThatFollowsTheLeaderIsWaitedOut(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 5, 0, nil)
+	index := 0
+	for range 20 {
+		leader, verdictCount := s.nodes[index%4], len(s.verdicts)
+		leader.setBlocked(true)
+		s.runFor(300 * ms)
+		leader.setBlocked(false)
+		s.runFor(200 * ms)
+		if len(s.verdicts) > verdictCount {
+			index++
+		}
+	}
+	require.LessOrEqual(t, len(s.verdicts), 4, "three until the backoff exceeds the silence, and one as it decays")
+	s.nodes[index%4].pause(time.Hour)
+	require.Less(t, s.runUntil(time.Second, s.nodes[index%4].isSuspected), time.Second)
+}
+
 func TestCPUQuotaIsNamedStarved(t *testing.T) {
 	s := newSimulation(1, 5, 0, nil)
 	for range 20 {

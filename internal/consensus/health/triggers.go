@@ -50,7 +50,7 @@ type group struct {
 	members, peers []*member
 	// A member is suspected for being slow only while at most maxFaultyCount have a fault.
 	maxSuspectCount, maxFaultyCount int
-	verdictTimes                    []time.Duration
+	verdictCount                    decayingCount
 
 	// timeout is FailureTimeout, or more if the peers' jitter requires it.
 	timeout, usualJitter time.Duration
@@ -66,6 +66,8 @@ type fault struct {
 	startedAt, causeStartedAt time.Duration
 	// explainedAt is the last time at which the member's own load could explain the fault.
 	explainedAt, confirmedAt time.Duration
+	// backoff is the group's at startedAt.
+	backoff time.Duration
 }
 
 func (d *Detector) getGroup(m *member) *group {
@@ -154,7 +156,7 @@ func (d *Detector) diagnoseMembers() {
 		}
 		signal := d.findOutlier(m)
 		switch {
-		case d.isSilent(m) && signal.cause == CauseStarved && d.now-m.heardAt < persistenceTime && !m.isDisconnected:
+		case d.isSilent(m) && signal.cause == CauseStarved && d.now-m.heardAt < connectTimeout && !m.isDisconnected:
 			d.recordFault(m, CauseStarved, true, 0) // A CPU quota stops a process for most of each period.
 		case d.isSilent(m):
 			d.recordFault(m, CauseSilent, true, 0)
@@ -184,7 +186,7 @@ func (d *Detector) findOutlier(m *member) delaySignal {
 func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive bool, confirmationTime time.Duration) {
 	f, g := &m.observedFault, d.getGroup(m)
 	if f.cause == "" {
-		f.startedAt, f.explainedAt = d.now, d.now
+		f.startedAt, f.explainedAt, f.backoff = d.now, d.now, d.getBackoff(g)
 	}
 	if f.cause != cause {
 		f.cause, f.causeStartedAt = cause, d.now
@@ -209,7 +211,7 @@ func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive bool, conf
 	}
 	f.confirmedAt = min(f.explainedAt, f.startedAt+maxDelay) + confirmationTime
 	if m.isDisconnected {
-		f.confirmedAt = d.now - persistenceTime // A closed connection leaves no doubt.
+		f.confirmedAt, f.backoff = d.now-persistenceTime, 0 // A closed connection leaves no doubt.
 	}
 }
 

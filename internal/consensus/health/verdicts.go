@@ -12,6 +12,9 @@ func (d *Detector) GetSuspects() []Suspect { return d.suspects }
 // GetTimeout returns the failure timeout for voters, as adapted to the jitter.
 func (d *Detector) GetTimeout() time.Duration { return d.voters.timeout }
 
+// GetBackoff returns the time by which recent verdicts have lengthened the detection of a voter's fault.
+func (d *Detector) GetBackoff() time.Duration { return d.getBackoff(&d.voters) }
+
 // tally holds the votes on one member.
 type tally struct {
 	causes        []Cause

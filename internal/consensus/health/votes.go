@@ -10,19 +10,29 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-// One rule damps the verdicts: each makes the next harder to get, and to leave. A suspect keeps one of its
-// group's slots until it has been healthy for its hold-down. Each verdict doubles the member's next
-// hold-down, at most maxDoublingCount times, and every decayFactor base hold-downs without one halve it.
+// One rule damps the verdicts, exponential backoff. Each verdict doubles the next hold-down of its member, and
+// the time for which the next fault in its group must persist. Both counts fall while there is no verdict.
 const (
-	maxDoublingCount = 6
-	decayFactor      = 4
-	// After maxPromptVerdicts on a group within a minute, as when it has no free slot, a fault must be persistent.
-	maxPromptVerdicts = 6
+	// A member's count falls by one in memberDecayFactor base hold-downs, and a group's in groupDecayFactor.
+	memberDecayFactor, groupDecayFactor = 4, 2
+	maxMemberCount                      = 6
+	// A group's first promptCount verdicts have no backoff. At maxGroupCount, a dead leader is still replaced within a second.
+	promptCount, maxGroupCount = 2, 4
 	// persistenceTime tells a fault from a stall.
 	persistenceTime = 200 * time.Millisecond
 	// flapCount is the number of such silences in one hold-down that is called flapping.
 	flapCount = 3
 )
+
+// decayingCount falls linearly from the time at.
+type decayingCount struct {
+	value float64
+	at    time.Duration
+}
+
+func (c decayingCount) getValue(now, unit time.Duration) float64 {
+	return max(0, c.value-float64(now-c.at)/float64(unit))
+}
 
 // history is a voter's memory of the verdicts on one member.
 type history struct {
@@ -31,7 +41,7 @@ type history struct {
 	heldCause Cause
 	// failedAt is the last time at which a majority observed the fault. The hold-down ends at failedAt+holdDown.
 	failedAt, holdDown time.Duration
-	doublingCount      float64
+	verdictCount       decayingCount
 	// silenceCount counts the silences during this hold-down; the last began at countedSilenceAt.
 	silenceCount     int
 	countedSilenceAt time.Duration
@@ -40,13 +50,15 @@ type history struct {
 // recordVerdict starts or extends the hold-down of m, in which a majority observes a fault.
 func (d *Detector) recordVerdict(m *member, cause Cause) {
 	if m.heldCause == "" {
-		healthyFor := d.now - m.failedAt - m.holdDown
-		doublingCount := max(0, m.doublingCount-float64(healthyFor)/float64(decayFactor*d.HoldDown))
+		count := m.verdictCount.getValue(d.now, memberDecayFactor*d.HoldDown)
 		m.heldCause, m.silenceCount = cause, 0
-		d.getGroup(m).verdictTimes = append(d.getGroup(m).verdictTimes, d.now)
-		m.holdDown, m.doublingCount = d.HoldDown<<int(math.Round(doublingCount)), min(doublingCount+1, maxDoublingCount)
+		m.holdDown, m.verdictCount.value = d.HoldDown<<int(math.Round(count)), min(count+1, maxMemberCount)
+		// Faults that began together, as in the loss of a site, count once. A crash was not the detector's choice.
+		if g := d.getGroup(m); !m.isDisconnected && m.observedFault.startedAt > g.verdictCount.at+persistenceTime {
+			g.verdictCount = decayingCount{min(g.verdictCount.getValue(d.now, groupDecayFactor*d.HoldDown), maxGroupCount-1) + 1, d.now}
+		}
 	}
-	m.failedAt = d.now
+	m.failedAt, m.verdictCount.at = d.now, d.now+m.holdDown
 
 	// A degraded member shows several causes in turn, so only a persistent one is reported.
 	f := m.observedFault
@@ -60,6 +72,16 @@ func (d *Detector) recordVerdict(m *member, cause Cause) {
 	if m.silenceCount >= flapCount && d.now-f.causeStartedAt < d.HoldDown/2 {
 		m.heldCause = CauseFlapping
 	}
+}
+
+// getBackoff returns for how much longer a fault in g must persist. Congestion or overload
+// moves with the leadership and the agents, so a series of verdicts would otherwise never end.
+func (d *Detector) getBackoff(g *group) time.Duration {
+	count := int(math.Ceil(g.verdictCount.getValue(d.now, groupDecayFactor*d.HoldDown)))
+	if count < promptCount {
+		return 0
+	}
+	return persistenceTime << (count - promptCount)
 }
 
 // castVotes replaces this voter's votes, and reports whether they have changed.
@@ -87,12 +109,10 @@ func (d *Detector) chooseSuspects(g *group) (candidates []*member) {
 			m.heldCause = ""
 		}
 	}
-	g.verdictTimes = slices.DeleteFunc(g.verdictTimes, func(at time.Duration) bool { return d.now-at > time.Minute })
 	for _, m := range g.members {
-		isConfirmed := d.isConfirmed(m, persistenceTime) || (d.isConfirmed(m, 0) && len(g.verdictTimes) < maxPromptVerdicts)
 		// Many slow members have a common cause, and the rest could not take their agents.
 		canMove := m.observedFault.isUnresponsive || faultyCount <= g.maxFaultyCount
-		if m != d.self && (m.heldCause != "" || (isConfirmed && canMove)) {
+		if m != d.self && (m.heldCause != "" || (d.isConfirmed(m, m.observedFault.backoff) && canMove)) {
 			candidates = append(candidates, m)
 		}
 	}

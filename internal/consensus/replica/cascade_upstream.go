@@ -109,7 +109,7 @@ func (r *Replica) serveSubscriber(s *subscriber) {
 		}
 		r.sendCascadedEntries(s, entries)
 	case !s.peer.isLoading:
-		r.startLoad(s.peer, &Load{Low: s.nextIndex})
+		r.startLoad(s.peer, &Load{Low: s.nextIndex, Urgency: UrgencyGaining})
 	}
 }
 

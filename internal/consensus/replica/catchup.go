@@ -12,16 +12,27 @@ import (
 // maxDeferredCompactions bounds the log that is kept for members that catch up, at about two checkpoints' size.
 const maxDeferredCompactions = 8
 
-// Load is an asynchronous read of committed entries for a member that catches up. The host sets Entries and Err to the
-// result of ReadEntries(Low, High, MaxBytes), or to a prefix. Unless IsUrgent, it waits until its link has room for them.
+// Urgency says how long a Load may wait for room on the link.
+type Urgency int
+
+const (
+	// UrgencySpare waits for any time.
+	UrgencySpare Urgency = iota
+	// UrgencyGaining gets more than the log grows, which the link would carry anyway if the member were current.
+	UrgencyGaining
+	// UrgencyBlocking does not wait: nothing can commit until the member has caught up.
+	UrgencyBlocking
+)
+
+// Load is an asynchronous read of committed entries for a member that catches up.
+// The host sets Entries and Err to the result of ReadEntries(Low, High, MaxBytes), or to a prefix.
 type Load struct {
 	Low, High, MaxBytes uint64
 	// Name is the member's.
-	Name string
-	// IsUrgent is set if nothing can commit until the member has caught up.
-	IsUrgent bool
-	Entries  []*raftpb.Entry
-	Err      error
+	Name    string
+	Urgency Urgency
+	Entries []*raftpb.Entry
+	Err     error
 
 	// memberID is 0 for a subscriber.
 	memberID uint64
@@ -104,7 +115,12 @@ func (r *Replica) startLoads() {
 	canCommit := hasMajority(r.voterSets, func(id uint64) bool { return r.isResponsive(id) && !isBehind[id] })
 	for _, load := range loads {
 		p := r.peersByID[load.memberID]
-		load.IsUrgent = p.isVoter && !canCommit
+		switch {
+		case p.isVoter && !canCommit:
+			load.Urgency = UrgencyBlocking
+		case !r.shouldHaveUpstream(p):
+			load.Urgency = UrgencyGaining
+		}
 		r.startLoad(p, load)
 	}
 }

@@ -115,7 +115,7 @@ func (r *Replica) runElectionTimers() time.Duration {
 		return never
 	}
 	if r.leader != nil {
-		timeout := max(leaderSilenceTimeout, r.FailureTimeout)
+		timeout := max(leaderSilenceTimeout, r.FailureTimeout, r.detector.GetBackoff())
 		if r.DisableFastElection {
 			timeout = slowElectionTimeout
 		}

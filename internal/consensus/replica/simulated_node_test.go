@@ -302,7 +302,7 @@ func (n *simulatedNode) Load(load *Load) {
 	n.scheduleStep(max(0, n.diskStalledUntil-n.now)+n.syncDuration, func() {
 		load.Entries, load.Err = n.disk.readEntries(load.Low, min(load.High, load.Low+simulatedEntriesPerLoad))
 		size := schema.Message{Raft: &raftpb.Message{Entries: load.Entries}}.GetPayloadSize()
-		if n.loadTimePerByte == 0 || load.IsUrgent {
+		if n.loadTimePerByte == 0 || load.Urgency == UrgencyBlocking {
 			n.replica.CompleteLoad(load)
 			return
 		}

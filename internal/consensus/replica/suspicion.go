@@ -93,7 +93,7 @@ func (r *Replica) measureProgress() health.Progress {
 	r.sampleBacklog()
 	return health.Progress{
 		SyncDelay: r.getWriteAge(), ApplyDelay: max(r.getBacklogAge(), r.getReplicationLag()),
-		IsTransferring: r.now < r.transferringUntil || r.checkpointSendCount > 0,
+		IsTransferring: r.now < r.transferringUntil || r.hasBulkTraffic(tickInterval),
 		CanVote:        r.raft != nil && r.isVotingMember(),
 	}
 }
