@@ -1,10 +1,12 @@
 package runner_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,10 +65,15 @@ func TestLargeTransactionsWithAFaultBetweenUploadAndCommit(t *testing.T) {
 		{Action: workload.ActionKill, Target: workload.TargetFollower},
 		{Action: workload.ActionPause, Target: workload.TargetLeader},
 	}
+	// The large transactions, and with them the faults, come 2 s apart instead of 5.
 	for index := range generated.Changes {
 		if change := &generated.Changes[index]; change.Bulk {
-			// A fault makes all five controllers execute the transaction twice, which at its full size exhausts two cores.
-			change.Operations = change.Operations[:len(change.Operations)/2]
+			change.At = change.At * 2 / 5
+		}
+	}
+	slices.SortStableFunc(generated.Changes, func(a, b workload.Change) int { return cmp.Compare(a.At, b.At) })
+	for _, change := range generated.Changes {
+		if change.Bulk {
 			planned := faults[len(generated.Faults)]
 			planned.At, planned.Duration = change.At, time.Second
 			generated.Faults = append(generated.Faults, planned)
