@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -38,6 +39,8 @@ type entryGroup struct {
 	speculated   [maxGroupSize]*intent.Speculated
 	publications [maxGroupSize]session.Publication
 	updates      [maxGroupSize]view.Update
+	// executions has a zero value for an entry that admission does not charge.
+	executions [maxGroupSize]admission.Execution
 }
 
 // Apply returns an encoded intent.Result for each entry, or nil for an entry
@@ -157,6 +160,7 @@ func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byt
 		// The slices of outcome are valid only until the next command.
 		group.changes[position] = slices.Clone(outcome.Changes)
 		group.speculated[position], isWriting = outcome.Speculated, outcome.Speculated != nil
+		group.executions[position] = describeExecution(&group.prepared[position], outcome.Cost, len(entry.Command))
 		publication := &group.publications[position]
 		publication.Version = entry.Index
 		for _, acquisition := range outcome.Acquisitions {
@@ -200,9 +204,6 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 	m.advanceHistory(entry)
 	if prepared.IsTransaction() && outcome.Result.Error == nil && !outcome.Result.Duplicate {
 		m.transactionCount.Add(1)
-		if len(outcome.Changes) > 0 {
-			m.traffic.CountTransaction(outcome.Changes[0].GetTenant(), len(outcome.Changes))
-		}
 		switch {
 		case outcome.Speculated != nil:
 			m.speculationHitCount.Add(1)
@@ -239,6 +240,7 @@ func (m *stateMachine) publishGroups(groups []*entryGroup) {
 	if len(m.publications) > 0 {
 		groups[len(groups)-1].hub.Publish(m.publications...)
 		m.publications = m.publications[:0]
+		m.chargeGroups(groups)
 	}
 	for _, group := range groups {
 		for position := range group.entries {
@@ -247,5 +249,27 @@ func (m *stateMachine) publishGroups(groups []*entryGroup) {
 			group.prepared[position].Reset()
 			group.updates[position].Reset()
 		}
+	}
+}
+
+// chargeGroups tells admission what groups have cost. It follows their publication.
+func (m *stateMachine) chargeGroups(groups []*entryGroup) {
+	scheduler := m.scheduler.Load()
+	if scheduler == nil {
+		return
+	}
+	// This controller has measured its own sessions, and the others have about as many.
+	controllerCount := max(1, int(m.servingControllerCount.Load()))
+	for _, group := range groups {
+		for position, execution := range group.executions[:len(group.entries)] {
+			if execution.Cost.OperationCount > 0 {
+				execution.Cost.EntryCount += group.updates[position].EnteredEntryCount * controllerCount
+				m.executions = append(m.executions, execution)
+			}
+		}
+	}
+	if len(m.executions) > 0 {
+		scheduler.RecordExecutions(m.executions...)
+		m.executions = m.executions[:0]
 	}
 }

@@ -183,6 +183,15 @@ func (c *committer) finishOutcomes(spare []proposalOutcome) []proposalOutcome {
 	return outcomes[:0]
 }
 
+// runBeforeFinish makes finish call release first.
+func (c *commit) runBeforeFinish(release func()) {
+	finish := c.finish
+	c.finish = func(version uint64, err error) {
+		release()
+		finish(version, err)
+	}
+}
+
 // fail finishes the commit with the error of its last proposal.
 func (c *commit) fail(err error) {
 	// The refusal of a later proposal says nothing about an earlier one.

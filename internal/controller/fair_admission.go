@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -106,12 +108,12 @@ func (c *controller) attributeRequest(ctx context.Context, request *holdfastv1.A
 	for index := 0; index < len(operations); index = max(index+1, min(index+len(operations)/2, len(operations)-1)) {
 		reference := intent.GetOwnerReference(operations[index])
 		owner := c.findOwner(reference)
-		charge.cost.FanOut = max(charge.cost.FanOut, owner.MaxFanOut)
+		charge.cost.SwitchCount = max(charge.cost.SwitchCount, owner.MaxFanOut)
 		switch {
 		case owner.Tenant == 0 && reference.IsTenant:
 			class = "new tenants"
 		case reference.Kind == intent.KindHypervisor:
-			class = "hypervisors"
+			class = hypervisorKey.Class
 		case owner.Tenant == 0: // The transaction may create the resource.
 		case charge.key.Tenant != 0 && charge.key.Tenant != owner.Tenant:
 			charge.key = admission.Key{Class: "several tenants", Caller: apiserver.GetCaller(ctx).Text}
@@ -120,31 +122,92 @@ func (c *controller) attributeRequest(ctx context.Context, request *holdfastv1.A
 			charge.key.Tenant = owner.Tenant
 		}
 	}
-	if charge.key.Tenant == 0 {
+	if charge.key.Tenant == 0 && class == hypervisorKey.Class {
+		charge.key = hypervisorKey
+	} else if charge.key.Tenant == 0 {
 		charge.key = admission.Key{Class: class, Caller: apiserver.GetCaller(ctx).Text}
 	}
 	return charge
 }
 
+// hypervisorKey has no caller, so that the log can charge it too.
+var hypervisorKey = admission.Key{Class: "hypervisors"}
+
+// estimateCost completes charge for a valid request whose command has byteCount bytes.
+func (c *controller) estimateCost(charge *tenantCharge, request *holdfastv1.ApplyRequest, proposal intent.Proposal, byteCount int) {
+	cost := &charge.cost
+	cost.OperationCount = max(proposal.OperationCount, byteCount/admission.BytesPerOperation)
+	cost.EntryCount = cost.SwitchCount * len(request.Operations)
+	for _, operation := range request.Operations {
+		// Above that limit it has a window to itself, and its executed cost is charged before the next one starts.
+		if cost.OperationCount >= admission.MaxInlineOperationCount {
+			break
+		}
+		cost.OperationCount += intent.EstimateIndirectOperations(operation, c.findOwner)
+	}
+}
+
+// describeExecution returns what admission charges for a log entry of byteCount bytes.
+func describeExecution(prepared *intent.Prepared, cost intent.Cost, byteCount int) admission.Execution {
+	if prepared.IsUploadSlice() { // It pays for its speculation, also if no commit follows.
+		return admission.Execution{IsUpload: true, Cost: admission.Cost{OperationCount: 1 + byteCount/admission.BytesPerOperation}}
+	}
+	execution := admission.Execution{
+		Key:  admission.Key{Tenant: cost.Tenant},
+		Cost: admission.Cost{OperationCount: cost.OperationCount, SwitchCount: cost.SwitchCount, EntryCount: cost.EntryCount},
+	}
+	if cost.Tenant == 0 && cost.WritesHypervisor {
+		execution.Key = hypervisorKey
+	}
+	return execution
+}
+
 type queuedCommit = admission.Request[*commit]
 
 func (c *controller) newScheduler() *admission.Scheduler[*commit] {
-	return admission.NewScheduler(admission.Config[*commit]{
+	scheduler := admission.NewScheduler(admission.Config[*commit]{
 		// The queued calls hold their shares of the write pool, and the rest of it is for the light tenants.
-		MaxQueuedCalls: int(c.config.MaxConcurrentWrites / 4), Traffic: &c.machine.traffic, Start: c.startQueued,
+		MaxQueuedCalls: int(c.config.MaxConcurrentWrites / 4), Start: c.startQueued,
 		Refuse: func(refused *queuedCommit) { refuseTransaction(refused.Item) },
+		GetBacklog: func() time.Duration {
+			return max(c.hub.GetBacklog().Age, time.Duration(c.machine.clusterBacklog.Load()))
+		},
 	})
+	c.machine.scheduler.Store(scheduler)
+	return scheduler
+}
+
+// recordClusterBacklog lets a controller without sessions admit by those of the others.
+// It takes the median, so that one slow controller does not slow the heavy tenants.
+func (m *stateMachine) recordClusterBacklog(reports map[string]*peerapi.Report) {
+	var ages []time.Duration
+	for _, report := range reports {
+		if report != nil && report.BacklogAgeMs != nil {
+			ages = append(ages, time.Duration(*report.BacklogAgeMs)*time.Millisecond)
+		}
+	}
+	m.servingControllerCount.Store(int32(len(ages)))
+	slices.Sort(ages)
+	m.clusterBacklog.Store(int64(append(ages, 0)[(len(ages)-1)/2])) // Without sessions, the median is the added element.
 }
 
 func refuseTransaction(refused *commit) { refused.finish(0, refused.charge.refusal) }
 
 // admitTransaction reports whether the caller must start transaction. Otherwise it is queued or has finished.
 func (c *controller) admitTransaction(transaction *commit) bool {
-	verdict := c.scheduler.Submit(queuedCommit{Item: transaction, Key: transaction.charge.key, Cost: transaction.charge.cost, Done: transaction.ctx.Done()})
-	if verdict == admission.Refused {
+	switch charge := &transaction.charge; c.scheduler.Submit(queuedCommit{
+		Item: transaction, Key: charge.key, Cost: charge.cost, ByteCount: len(transaction.command), Done: transaction.ctx.Done(),
+	}) {
+	case admission.Refused:
 		refuseTransaction(transaction)
+		return false
+	case admission.Queued:
+		return false
+	case admission.AdmittedToWindow:
+		transaction.runBeforeFinish(func() { c.scheduler.FinishAdmitted(charge.cost) })
+	case admission.Admitted:
 	}
-	return verdict == admission.Admitted
+	return true
 }
 
 // submitTransactions is startTransactions for each transaction when its tenant has its turn.
@@ -159,12 +222,26 @@ func (c *controller) submitTransactions(transactions ...*commit) {
 func (c *controller) startQueued(requests []*queuedCommit) {
 	transactions := make([]*commit, len(requests))
 	for index, request := range requests {
-		finish := request.Item.finish
-		request.Item.finish = func(version uint64, err error) {
-			c.scheduler.Finish(request, err == nil)
-			finish(version, err)
-		}
+		request.Item.runBeforeFinish(func() { c.scheduler.FinishQueued(request.Cost) })
 		transactions[index] = request.Item
 	}
 	c.startTransactions(transactions...)
+}
+
+// startTransactions starts the commits of transactions that have been admitted. It does not block.
+func (c *controller) startTransactions(transactions ...*commit) {
+	direct := transactions[:0]
+	for _, transaction := range transactions {
+		switch {
+		case transaction.blocker != nil:
+			go c.startAfterBlocker(transaction)
+		case transaction.needsPreflight:
+			go c.startAfterPreflight(transaction)
+		case transaction.isLarge():
+			go c.commitLargeTransaction(transaction)
+		default:
+			direct = append(direct, transaction)
+		}
+	}
+	c.committer.startCommits(direct...)
 }

@@ -71,7 +71,7 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	if err != nil {
 		return nil, err
 	}
-	charge.cost.OperationCount, charge.cost.ByteCount = proposal.OperationCount, len(command)
+	s.estimateCost(&charge, request, proposal, len(command))
 	requestID, operations := request.RequestId, describeOperations(request.Operations)
 	needsPreflight := proposal.ExceedsBudget || proposal.NeedsRaise || s.failsInlinePreflight(request)
 	return &commit{ctx: ctx, command: command, requestID: requestID, charge: charge, needsPreflight: needsPreflight, blocker: s.machine.findBlocker(request), finish: func(version uint64, err error) {

@@ -18,12 +18,6 @@ const (
 	maxNameListBytes = 8 << 20
 	// maxConcurrentSwitchQueries is the number of Verify calls, and of flow listings, that ask agents at once.
 	maxConcurrentSwitchQueries = 4
-
-	// Every change waits for those before it in the log, so larger commands may
-	// queue only so many bytes there. The rest wait in front of the log, by size.
-	maxSmallCommandBytes  = 1 << 10
-	maxMediumCommandBytes = 32 << 10
-	logBacklogBytes       = 256 << 10
 )
 
 // callLimits bounds the API calls of a controller. Each class of calls has a pool
@@ -38,7 +32,6 @@ type callLimits struct {
 	// lookupGate and waitGate admit the readers that compete with Apply for the lock of the state machine and of the hub.
 	lookupGate, waitGate                *apiserver.Gate
 	verifyGate, listingGate, backupGate *apiserver.Gate
-	mediumCommandGate, largeCommandGate *apiserver.Gate
 	preflightGate                       *apiserver.Gate
 }
 
@@ -56,51 +49,15 @@ func newCallLimits(maxConcurrentWrites int64) *callLimits {
 		peerWaitPool:    apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20},
 		peerQueryPool:   apiserver.Pool{MaxCalls: 512, MaxBytes: 32 << 20},
 
-		scanGate:          apiserver.NewGate("lists and dry runs", coreCount),
-		compileGate:       apiserver.NewGate("traces and desired tables", coreCount),
-		lookupGate:        apiserver.NewGate("reads", 1),
-		waitGate:          apiserver.NewGate("waits", coreCount),
-		verifyGate:        apiserver.NewGate("verifications", maxConcurrentSwitchQueries),
-		listingGate:       apiserver.NewGate("flow listings", maxConcurrentSwitchQueries),
-		backupGate:        apiserver.NewGate("backups", 2),
-		mediumCommandGate: apiserver.NewGate("transactions", logBacklogBytes),
-		largeCommandGate:  apiserver.NewGate("large transactions", logBacklogBytes),
-		preflightGate:     apiserver.NewGate("large transactions", 1),
+		scanGate:      apiserver.NewGate("lists and dry runs", coreCount),
+		compileGate:   apiserver.NewGate("traces and desired tables", coreCount),
+		lookupGate:    apiserver.NewGate("reads", 1),
+		waitGate:      apiserver.NewGate("waits", coreCount),
+		verifyGate:    apiserver.NewGate("verifications", maxConcurrentSwitchQueries),
+		listingGate:   apiserver.NewGate("flow listings", maxConcurrentSwitchQueries),
+		backupGate:    apiserver.NewGate("backups", 2),
+		preflightGate: apiserver.NewGate("large transactions", 1),
 	}
-}
-
-// startTransactions starts the commits of small commands at once, and each other one when the log has room for it.
-func (c *controller) startTransactions(transactions ...*commit) {
-	small := transactions[:0]
-	for _, transaction := range transactions {
-		switch size := len(transaction.command); {
-		case transaction.blocker != nil:
-			go c.startAfterBlocker(transaction)
-		case transaction.needsPreflight:
-			go c.startAfterPreflight(transaction)
-		case size > maxMediumCommandBytes:
-			go c.startThroughGate(transaction, c.limits.largeCommandGate)
-		case size > maxSmallCommandBytes:
-			go c.startThroughGate(transaction, c.limits.mediumCommandGate)
-		default:
-			small = append(small, transaction)
-		}
-	}
-	c.committer.startCommits(small...)
-}
-
-func (c *controller) startThroughGate(transaction *commit, gate *apiserver.Gate) {
-	finish := transaction.finish
-	leave, err := gate.Enter(transaction.ctx, len(transaction.command))
-	if err != nil {
-		finish(0, err)
-		return
-	}
-	transaction.finish = func(version uint64, err error) {
-		leave()
-		finish(version, err)
-	}
-	c.startCommit(transaction)
 }
 
 // connectionLimits divides the process's file descriptors among its listeners.

@@ -48,6 +48,7 @@ func (c *controller) sampleCluster(ctx context.Context) {
 		reports[result.member.Name] = result.report
 	}
 	c.history.Record(now, reports)
+	c.machine.recordClusterBacklog(reports)
 }
 
 func (c *controller) collectMetrics(scrape monitor.Scrape) {

@@ -27,13 +27,17 @@ const (
 type peerService struct{ *controller }
 
 func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.GetReportRequest]) (*connect.Response[peerapi.Report], error) {
+	hub := s.hub.GetStatistics()
 	report := &peerapi.Report{
 		Status:             s.getLocalStatus(),
-		SwitchWrites:       s.hub.GetStatistics().SwitchWrites,
+		SwitchWrites:       hub.SwitchWrites,
 		TransactionCount:   s.machine.transactionCount.Load(),
 		ApplyLatencyCounts: s.metrics.GetApplyLatencyCounts(),
 		UnreachableVoters:  s.node.ListUnreachableVoters(),
 		SilentSeeds:        s.node.ListSilentSeeds(),
+	}
+	if hub.Sessions > 0 {
+		report.BacklogAgeMs = new(uint32(s.hub.GetBacklog().Age.Milliseconds()))
 	}
 	if call.Msg.IncludeAgents {
 		report.Agents = s.listLocalAgents()

@@ -17,9 +17,12 @@ import (
 // field of a later feature version, out of the log.
 // For one that breaks a rule, it commits the rejection instead.
 
-// maxInlinePreflightWork bounds a preflight check that blocks Apply, to about 0.1 ms. It
-// also bounds the growth that concurrent transactions can hide from each other's checks.
-const maxInlinePreflightWork = 512
+// These bound a preflight check that blocks Apply, to about 0.1 ms. They also
+// bound the growth that concurrent transactions can hide from each other's checks.
+const (
+	maxInlinePreflightWork  = 512
+	maxInlinePreflightBytes = 1 << 10
+)
 
 // tryInline is intent.State.TryRequest on the local replica, which may lag.
 func (m *stateMachine) tryInline(request *holdfastv1.ApplyRequest) (isViolation bool, err error) {
@@ -74,7 +77,7 @@ func (c *commit) decodeRequest() (*holdfastv1.ApplyRequest, error) {
 }
 
 func (c *controller) runPreflight(transaction *commit) (isViolation bool, err error) {
-	if len(transaction.command) <= maxSmallCommandBytes {
+	if len(transaction.command) <= maxInlinePreflightBytes {
 		isViolation, err = c.tryCurrent(transaction, c.machine.tryInline)
 		if !errors.Is(err, intent.ErrPreflightTooLarge) {
 			return isViolation, err
@@ -85,11 +88,7 @@ func (c *controller) runPreflight(transaction *commit) (isViolation bool, err er
 	if err != nil {
 		return false, err
 	}
-	finish := transaction.finish
-	transaction.finish = func(version uint64, err error) {
-		leave()
-		finish(version, err)
-	}
+	transaction.runBeforeFinish(leave)
 	return c.tryCurrent(transaction, func(request *holdfastv1.ApplyRequest) (bool, error) {
 		snapshot, release := c.machine.shareSnapshot()
 		defer release()

@@ -27,7 +27,11 @@ type stateMachine struct {
 	speculationHitCount, speculationMissCount atomic.Uint64
 	// uploadCount is the length of uploads.
 	uploadCount atomic.Int32
-	traffic     admission.Traffic
+	// scheduler, unless it is nil, is charged for every transaction that is published.
+	scheduler atomic.Pointer[admission.Scheduler[*commit]]
+	// servingControllerCount and clusterBacklog are of the controllers that have sessions, according to their last reports.
+	servingControllerCount atomic.Int32
+	clusterBacklog         atomic.Int64
 	// withdrawals tells a wait which switches held a resource before it moved or was deleted.
 	withdrawals view.WithdrawalLog
 
@@ -45,6 +49,7 @@ type stateMachine struct {
 	// The buffers of Apply.
 	groups       [pipelineDepth]entryGroup
 	publications []session.Publication
+	executions   []admission.Execution
 }
 
 func newStateMachine() *stateMachine {

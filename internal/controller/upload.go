@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -21,10 +22,15 @@ const (
 	idleTimeout = time.Second
 )
 
-// needsUpload reports whether transaction would delay others as one entry. An upload takes twice
-// as long, so an import into an idle cluster does without, and so does a retry that has an outcome.
+// isLarge reports whether the transaction would delay others as one entry.
+func (c *commit) isLarge() bool {
+	return len(c.command) > maxDirectCommandBytes || c.charge.cost.OperationCount >= admission.MaxInlineOperationCount
+}
+
+// needsUpload is for a large transaction. An upload takes twice as long, so an import
+// into an idle cluster does without, and so does a retry that has an outcome.
 func (m *stateMachine) needsUpload(transaction *commit) bool {
-	if len(transaction.command) <= maxDirectCommandBytes || m.settings.Load().FeatureVersion < intent.FeatureVersion2 {
+	if m.settings.Load().FeatureVersion < intent.FeatureVersion2 {
 		return false
 	}
 	m.mutex.Lock()
@@ -32,13 +38,8 @@ func (m *stateMachine) needsUpload(transaction *commit) bool {
 	return time.Since(m.lastSmallTransaction) < idleTimeout && !m.state.HasOutcome(transaction.requestID)
 }
 
-// startCommit starts a transaction that has been admitted to the log. It does not block.
-func (c *controller) startCommit(transaction *commit) {
-	if !c.machine.needsUpload(transaction) {
-		c.committer.startCommits(transaction)
-		return
-	}
-	go func() {
+func (c *controller) commitLargeTransaction(transaction *commit) {
+	if c.machine.needsUpload(transaction) {
 		version, err := c.commitAsUpload(transaction)
 		if connect.CodeOf(err) != connect.CodeAborted {
 			transaction.finish(version, err)
@@ -47,14 +48,15 @@ func (c *controller) startCommit(transaction *commit) {
 		// The upload has expired, or a CommitUpload whose leader was lost has ended
 		// it. In that case the transaction's request_id has a recorded outcome.
 		transaction.isRepeated, transaction.deadline = true, newCommitDeadline()
-		c.committer.startCommits(transaction)
-	}()
+	}
+	c.committer.startCommits(transaction)
 }
 
 // commitAsUpload replicates transaction in slices, between which other entries
 // pass, and commits it when the replicas should have executed it speculatively.
 func (c *controller) commitAsUpload(transaction *commit) (version uint64, err error) {
-	// A caller that leaves must not free its share of the log while its speculation runs.
+	// If the caller leaves, the outcome is unknown to it, and the commit goes on. Otherwise
+	// every replica would have executed the transaction in vain, and would again for each retry.
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(transaction.ctx), newCommitDeadline())
 	defer cancel()
 	parts := intent.SplitUpload(transaction.command)
@@ -77,9 +79,6 @@ func (c *controller) commitAsUpload(transaction *commit) (version uint64, err er
 		}
 	}
 	rejection := c.machine.waitForSpeculation(ctx, uploadIndex)
-	if err := transaction.ctx.Err(); err != nil {
-		return 0, transaction.newUnknownOutcome(err)
-	}
 	return c.committer.commitCommand(ctx, intent.NewCommitUploadCommand(uploadIndex, rejection), transaction.requestID)
 }
 

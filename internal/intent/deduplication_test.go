@@ -81,7 +81,7 @@ func TestRepeatedRequestGetsTheRecordedOutcome(t *testing.T) {
 	respelled := newRequest("valid", `hypervisor: {id: hv-2, tunnel_ip: 192.0.2.3}
 		port: {id: c, network: web, mac: 02-00-00-00-00-0C}`)
 	respelled.IssuedAt = timestamppb.New(f.now)
-	require.Equal(t, intent.Outcome{Result: &intent.Result{Version: version, Duplicate: true}}, f.applyRequest(respelled))
+	require.Equal(t, intent.Outcome{Result: &intent.Result{Version: version, Duplicate: true}, Cost: intent.Cost{OperationCount: 2}}, f.applyRequest(respelled))
 
 	err := f.applyRequest(newRequest("valid", newPort+"}")).Result.Error
 	require.EqualError(t, err, `request_id "valid": was already used for a request with a different payload`)

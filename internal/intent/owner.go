@@ -20,6 +20,8 @@ type Owner struct {
 	Tenant uint32
 	// MaxFanOut bounds the number of hypervisors that have a port of the tenant.
 	MaxFanOut int
+	// ResourceCount is that of the tenant. For a hypervisor that exists, it is the mean number of ports on one.
+	ResourceCount int
 }
 
 // GetOwnerReference does not validate source.
@@ -33,7 +35,7 @@ func GetOwnerReference(source *holdfastv1.Operation) OwnerReference {
 	case put.GetSecurityRule() != nil:
 		return OwnerReference{Kind: KindSecurityGroup, ID: put.GetSecurityRule().SecurityGroup}
 	case put.GetHypervisor() != nil:
-		return OwnerReference{Kind: KindHypervisor}
+		return OwnerReference{Kind: KindHypervisor, ID: put.GetHypervisor().Id}
 	default:
 		return OwnerReference{IsTenant: true, ID: cmp.Or(put.GetNetwork().GetTenant(), put.GetSecurityGroup().GetTenant(), put.GetRouter().GetTenant())}
 	}
@@ -43,22 +45,43 @@ func GetOwnerReference(source *holdfastv1.Operation) OwnerReference {
 func (s *Snapshot) FindOwner(reference OwnerReference) (owner Owner) {
 	if reference.IsTenant {
 		owner.Tenant, _ = s.getTenant(reference.ID)
-	} else if reference.Kind > KindHypervisor {
-		if stored, found := s.tables[reference.Kind].Get([]byte(reference.ID)); found {
+	} else if reference.Kind >= KindHypervisor {
+		stored, found := s.tables[reference.Kind].Get([]byte(reference.ID))
+		if found && reference.Kind == KindHypervisor {
+			owner.ResourceCount = s.CountResources(KindPort) / s.CountResources(KindHypervisor)
+		} else if found {
 			d := decoder{remaining: stored}
 			owner.Tenant = d.readMetadata(reference.ID).Tenant
 		}
 	}
 	if owner.Tenant != 0 {
-		owner.MaxFanOut = min(s.getTenantUsage(owner.Tenant).Resources, s.CountResources(KindHypervisor))
+		usage := s.getTenantUsage(owner.Tenant)
+		owner.ResourceCount, owner.MaxFanOut = usage.Resources, min(usage.Ports, s.CountResources(KindHypervisor))
 	}
 	return owner
 }
 
-// GetTenant returns the number of the changed resource's tenant, or 0 for a hypervisor.
-func (c Change) GetTenant() uint32 {
-	if c.New != nil {
-		return c.New.GetMetadata().Tenant
+// EstimateIndirectOperations bounds the work of source on resources that it does not name, in typical
+// operations. source need not be valid. findOwner is Snapshot.FindOwner, and is not called for a port.
+func EstimateIndirectOperations(source *holdfastv1.Operation, findOwner func(OwnerReference) Owner) int {
+	const scannedResourcesPerOperation = 2 * typicalPortWork / referrerWork
+	put, reference := source.GetPut(), GetOwnerReference(source)
+	var existing OwnerReference
+	switch {
+	case put.GetHypervisor() != nil: // Another tunnel IP rewrites its ports.
+		return findOwner(reference).ResourceCount
+	case put.GetNetwork() != nil:
+		existing = OwnerReference{Kind: KindNetwork, ID: put.GetNetwork().Id}
+	case put.GetSecurityGroup() != nil:
+		existing = OwnerReference{Kind: KindSecurityGroup, ID: put.GetSecurityGroup().Id}
+	case put.GetRouter() != nil || put.GetSecurityRule().GetRemoteGroup() != "" || put == nil && (reference.Kind == KindRouter || reference.Kind == KindSecurityRule):
+		return findOwner(reference).ResourceCount / scannedResourcesPerOperation // measureViewChanges may read them.
+	default:
+		return 0
 	}
-	return c.Old.GetMetadata().Tenant
+	// Another tenant rewrites every referrer.
+	if owner := findOwner(existing); owner.Tenant != 0 && owner.Tenant != findOwner(reference).Tenant {
+		return owner.ResourceCount
+	}
+	return 0
 }

@@ -62,6 +62,9 @@ func (p *Prepared) Prepare(command *Command) {
 // IsTransaction reports whether the command of the last Prepare is a transaction or commits one.
 func (p *Prepared) IsTransaction() bool { return p.isTransaction || p.IsCommitUpload() }
 
+// IsUploadSlice reports whether the command of the last Prepare is an UploadSlice.
+func (p *Prepared) IsUploadSlice() bool { return !p.isTransaction && p.command.GetUploadSlice() != nil }
+
 // IsCommitUpload reports whether the command of the last Prepare is a CommitUpload.
 func (p *Prepared) IsCommitUpload() bool {
 	return !p.isTransaction && p.command.GetCommitUpload() != nil

@@ -1,7 +1,16 @@
 package intent
 
-// maxConcurrentChanges bounds the changes that a running Speculation has yet to be checked against.
-const maxConcurrentChanges = 2 * MaxOperations
+import (
+	"maps"
+	"slices"
+)
+
+const (
+	// maxConcurrentChanges bounds the changes that a running Speculation has yet to be checked against.
+	maxConcurrentChanges = 2 * MaxOperations
+	// maxRetainedSpeculationCount bounds the memory of finished speculations, each of which has up to 60 MiB.
+	maxRetainedSpeculationCount = 4
+)
 
 // Speculation executes the transaction of an upload on a fork, while the state
 // applies other entries. Its CommitUpload then only installs the writes, unless
@@ -20,6 +29,7 @@ type Speculation struct {
 	// isExecutable is false for a dry run and for a request that is invalid in every state.
 	isExecutable bool
 	rejection    *Error
+	cost         Cost
 	// plan is nil if the transaction failed or writes a hypervisor.
 	plan *writePlan
 
@@ -56,7 +66,19 @@ func (s *State) BeginSpeculation(uploadIndex uint64) *Speculation {
 		s.speculations = map[uint64]*Speculation{}
 	}
 	s.speculations[uploadIndex] = speculation
+	s.dropOldSpeculations()
 	return speculation
+}
+
+// dropOldSpeculations frees the plans of uploads whose proposers have probably died. A commit that still comes executes its transaction.
+func (s *State) dropOldSpeculations() {
+	uploadIndexes := slices.Sorted(maps.Keys(s.speculations))
+	for _, uploadIndex := range uploadIndexes[:max(0, len(uploadIndexes)-maxRetainedSpeculationCount)] {
+		if speculation := s.speculations[uploadIndex]; speculation.isFinished {
+			speculation.markObsolete()
+			delete(s.speculations, uploadIndex)
+		}
+	}
 }
 
 // Speculated lets the caller of a CommitUpload reuse what it has derived from a speculation.
@@ -80,8 +102,10 @@ func (p *Speculation) Run(derive func([]Change) any) {
 	fork.current.version = pendingVersion
 	t := &fork.transaction
 	_ = t.begin(&fork.current, p.takePrepared()) // isExecutable excludes an error.
+	p.rejection = t.execute()
+	p.cost = t.getCost(p.rejection == nil)
 	// The ports of a hypervisor belong to any tenants, so such a transaction has no Footprint.
-	if p.rejection = t.execute(); p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 {
+	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 {
 		p.plan = newWritePlan(t, p.base)
 		if derive != nil && len(p.plan.createdPorts) < len(p.plan.changes)/4 {
 			p.plan.derived = derive(p.plan.changes)

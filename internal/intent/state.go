@@ -53,6 +53,8 @@ type Outcome struct {
 	// resolved again, such as the ports of a hypervisor whose tunnel IP changed.
 	Changes      []Change
 	Acquisitions []Acquisition
+	// Cost is set for a transaction.
+	Cost Cost
 	// SettingsChanged says that Snapshot.GetSettings has a new value.
 	SettingsChanged bool
 	// CompletedUpload is the index of the upload whose last missing slice the entry has, or 0.
@@ -214,6 +216,7 @@ func (s *State) applyTransaction(prepared *Prepared) (outcome Outcome) {
 		outcome.Changes, err = s.executeTransaction()
 		return err
 	})
+	outcome.Cost = t.getCost(len(outcome.Changes) > 0)
 	return outcome
 }
 

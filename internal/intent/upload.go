@@ -179,18 +179,24 @@ func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *Commi
 	if !speculation.isExecutable {
 		return s.applyTransaction(speculation.takePrepared())
 	}
+	outcome.Cost = speculation.cost
 	outcome.Result = s.executeOnce(speculation.identity, func() (err *Error) {
 		if commit.Rejection != nil {
 			return commit.Rejection
 		}
-		if outcome.Speculated = s.installPlan(plan, speculation.changedHypervisors); outcome.Speculated != nil {
+		outcome.Speculated = s.installPlan(plan, speculation.changedHypervisors)
+		if outcome.Speculated != nil {
 			outcome.Changes = plan.changes
 			s.recordConcurrentChanges(plan.changes, plan.writtenTables)
 			return nil
 		}
 		_ = s.transaction.begin(&s.current, speculation.takePrepared()) // isExecutable excludes an error.
 		outcome.Changes, err = s.executeTransaction()
+		outcome.Cost = s.transaction.getCost(err == nil)
 		return err
 	})
+	if len(outcome.Changes) == 0 {
+		outcome.Cost.SwitchCount, outcome.Cost.EntryCount = 0, 0
+	}
 	return outcome
 }

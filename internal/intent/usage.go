@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"math/bits"
@@ -119,6 +120,8 @@ func (s *Snapshot) rebuildUsage() {
 type tenantChange struct {
 	tenant        uint32
 	before, after Usage
+	// resourceCount is the number of its changed resources.
+	resourceCount int
 	// changedEntries is the sum of countEntries for the old and new forms.
 	changedEntries int
 	// movedPorts counts the old and new forms of bound ports whose dependencies differ.
@@ -138,6 +141,9 @@ func (t *transaction) collectTenantChanges() {
 		changesDependencies := change.changesDependencies()
 		t.addTenantChange(change.Old, -1, changesDependencies)
 		t.addTenantChange(change.New, 1, changesDependencies)
+		if form := cmp.Or(change.New, change.Old); form.GetKind() != KindHypervisor {
+			t.tenantChanges[t.tenantIndexes[form.GetMetadata().Tenant]].resourceCount++
+		}
 	}
 }
 

@@ -32,6 +32,9 @@ type Store struct {
 	// minConcurrentSize is the number of records and dependencies from which Apply uses several goroutines.
 	minConcurrentSize int
 
+	// enteredEntryCount is the Update.EnteredEntryCount of the update in progress.
+	enteredEntryCount int
+
 	// Scratch space.
 	resolved resolvedUpdate
 	// reduced lists the partitions that the update in progress may have left unused.
@@ -78,6 +81,7 @@ func (s *Store) Apply(version uint64, update *Update) {
 	if update == nil {
 		return
 	}
+	s.enteredEntryCount = 0
 	s.resolveUpdate(update)
 	if len(update.Removed)+len(update.Added)+len(update.RemovedDependencies)+len(update.AddedDependencies) >= s.minConcurrentSize {
 		s.applyConcurrently(update)
@@ -92,7 +96,7 @@ func (s *Store) Apply(version uint64, update *Update) {
 	for _, index := range s.reduced {
 		s.partitions.releaseIfUnused(index)
 	}
-	s.reduced = resetScratch(s.reduced)
+	s.reduced, update.EnteredEntryCount = resetScratch(s.reduced), s.enteredEntryCount
 	s.resolved.reset()
 }
 

@@ -239,6 +239,9 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 		return
 	}
 	isEntering := difference > 0
+	if isEntering {
+		s.enteredEntryCount += p.entries.Len() * len(subscriberIndexes)
+	}
 	// The content of a small partition is collected once, for the first subscriber that copies it.
 	var entries []entry.Entry
 	for _, subscriberIndex := range subscriberIndexes {

@@ -17,6 +17,8 @@ type Update struct {
 	RemovedRoots, AddedRoots               []Root
 	// Withdrawals is for a WithdrawalLog. The Store ignores it.
 	Withdrawals []Withdrawal
+	// EnteredEntryCount is set by Store.Apply: the entries of each partition that enters a subscriber's view, summed over the subscribers.
+	EnteredEntryCount int
 }
 
 // Dependency says that a view with Parent also contains Child. The graph is
@@ -46,6 +48,6 @@ func (u *Update) Reset() {
 		resetScratch(u.Removed), resetScratch(u.Added),
 		resetScratch(u.RemovedDependencies), resetScratch(u.AddedDependencies),
 		resetScratch(u.RemovedRoots), resetScratch(u.AddedRoots),
-		resetScratch(u.Withdrawals),
+		resetScratch(u.Withdrawals), 0,
 	}
 }

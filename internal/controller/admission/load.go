@@ -1,64 +1,74 @@
 package admission
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 const (
 	// The unit of work is the execution of one ordinary operation, about 6 µs.
-	// A transaction adds its call and its log entry, and a switch its delta.
-	transactionWork    = 8
-	switchesPerWork    = 32
-	operationsPerDelta = 32
+	// A transaction adds its call and its log entry, a switch its delta, and an entry its bytes and its flow write.
+	transactionWork = 8
+	switchesPerWork = 32
+	entriesPerWork  = 512
+	// BytesPerOperation is the size of an ordinary operation in the log.
+	BytesPerOperation = 128
 
-	// A transaction with more than maxLightChangeCount changes is no evidence of a light tenant.
-	maxLightChangeCount = 64
-	sampleInterval      = 100 * time.Millisecond
+	sampleInterval = 100 * time.Millisecond
 	// contentionTimeout is how long after a light transaction the heavy tenants stay limited.
 	contentionTimeout = time.Second
 
-	// The windows bound the work of heavy tenants that is ahead of a light transaction in the log.
-	idleWindow      = 32_000
-	contendedWindow = 2_000
-	// The heavy tenants' rate, in work per second, falls from maxHeavyRate to minHeavyRate
-	// as the light tenants approach busyLightRate, in transactions per second.
+	// A tenant's allowance, in work per second, is minAllowance or half of the light tenants' work.
+	minAllowance = 10_000
+	// Each tenant adds at most maxSampledWork to a sample of that work, so that floods cannot raise each other's allowance.
+	maxSampledWork = 100
+	// The heavy tenants' rate, in work per second, falls from maxHeavyRate to minHeavyRate as the light
+	// tenants approach busyLightRate, in transactions per second. At minHeavyRate they keep the log
+	// busy for at most 12% of the time, and 4,000 switches of 80,000 writes a second for at most 3%.
 	maxHeavyRate  = 100_000
 	minHeavyRate  = 20_000
 	busyLightRate = 1000
-	// minControllerShare is the part of that rate that a controller keeps while others use all of it.
-	minControllerShare = 1.0 / 8
+	// While the sessions have a backlog, each sample halves that rate, down to minRateFactor.
+	// Without one, each sample restores rateFactorStep of it.
+	minRateFactor  = 1.0 / 16
+	rateFactorStep = 1.0 / 32
+
+	// MaxInlineOperationCount is the work that delays the transactions behind it in the log by about 12 ms.
+	MaxInlineOperationCount = 2_000
 )
 
-// Cost describes a transaction.
+// heavyLimits bounds all heavy tenants together.
+type heavyLimits struct {
+	// window is their work that one controller may have ahead of a light transaction in the log.
+	window int
+	// maxBacklog is the age of the sessions' backlog above which their rate falls.
+	maxBacklog time.Duration
+}
+
+var (
+	contendedLimits = heavyLimits{window: MaxInlineOperationCount, maxBacklog: 50 * time.Millisecond}
+	idleLimits      = heavyLimits{window: 32_000, maxBacklog: time.Second}
+)
+
+// Cost describes a transaction, as estimated before it enters the log or as executed.
 type Cost struct {
-	// OperationCount counts a large resource as several ordinary operations.
+	// OperationCount is the number of ordinary operations that take as long to execute.
 	OperationCount int
-	// FanOut estimates the number of switches that it changes.
-	FanOut    int
-	ByteCount int
+	// SwitchCount is the number of switches that it changes, and EntryCount the sum of the entries that they get.
+	SwitchCount, EntryCount int
 }
 
-// getWork charges a switch once per operationsPerDelta operations, because they share one delta.
 func (c Cost) getWork() int {
-	return transactionWork + c.OperationCount + c.FanOut*(1+c.OperationCount/operationsPerDelta)/switchesPerWork
+	return transactionWork + c.OperationCount + c.SwitchCount/switchesPerWork + c.EntryCount/entriesPerWork
 }
 
-// Traffic counts the applied transactions of the whole cluster. Without it, a
-// controller that only a heavy tenant calls would take the cluster for idle.
-type Traffic struct {
-	heavyTenants           atomic.Pointer[map[uint32]bool]
-	lightCount, heavyCount atomic.Int64
+// account is a debt of work, which a clock pays off. A clock counts the work that its rate has allowed so far.
+//
+// A transaction is charged twice, and the larger debt counts. Its estimate takes effect at once, but only on
+// the controller that admits it. Its executed cost is exact, and every controller finds it in the log.
+type account struct {
+	// These are the values of the clock at which each debt is paid.
+	estimated, executed float64
 }
 
-// CountTransaction does not block.
-func (t *Traffic) CountTransaction(tenant uint32, changeCount int) {
-	if heavyTenants := t.heavyTenants.Load(); changeCount > maxLightChangeCount || heavyTenants != nil && (*heavyTenants)[tenant] {
-		t.heavyCount.Add(1)
-	} else {
-		t.lightCount.Add(1)
-	}
-}
+func (a account) getDebt(clock float64) float64 { return max(a.estimated, a.executed, clock) - clock }
 
 // meter has the mean rate of count, per second, in which each sample weighs half.
 type meter struct {
@@ -70,49 +80,54 @@ func (m *meter) addSample(elapsed time.Duration) {
 	m.rate, m.count = (m.rate+float64(m.count)/max(elapsed, sampleInterval).Seconds())/2, 0
 }
 
-// loadEstimator derives the limits from the recent load.
+// loadEstimator derives the limits from the log, which has the transactions of all controllers, and from the backlog.
 type loadEstimator struct {
-	// lightWork and ownHeavy are of this controller, and light and heavy count the cluster's transactions.
-	lightWork, ownHeavy, light, heavy meter
+	lightWork, lightTransactions meter
 	// contendedFor is the remaining part of contentionTimeout.
 	contendedFor time.Duration
+	rateFactor   float64
+
+	// allowanceClock pays the account of each tenant, and heavyClock the one that heavy tenants share.
+	allowanceClock, heavyClock float64
+	advancedAt                 time.Time
 }
 
-func (l *loadEstimator) countOwnHeavy(key Key, cost Cost) {
-	l.ownHeavy.count++
-	// Traffic knows heavy tenants only by number, and has counted this transaction as light.
-	if key.Tenant == 0 && cost.OperationCount <= maxLightChangeCount {
-		l.light.count--
-		l.heavy.count++
+func (l *loadEstimator) advanceClocks(now time.Time) {
+	if elapsed := now.Sub(l.advancedAt).Seconds(); elapsed > 0 {
+		l.allowanceClock += elapsed * l.getAllowance()
+		l.heavyClock += elapsed * l.getHeavyRate() * l.rateFactor
+		l.advancedAt = now
 	}
 }
 
-func (l *loadEstimator) addSample(traffic *Traffic, elapsed time.Duration) {
-	l.light.count += int(traffic.lightCount.Swap(0))
-	l.heavy.count += int(traffic.heavyCount.Swap(0))
-	if l.contendedFor = max(0, l.contendedFor-elapsed); l.light.count > 0 {
+func (l *loadEstimator) addSample(elapsed, backlog time.Duration) {
+	l.contendedFor = max(0, l.contendedFor-elapsed)
+	if l.lightTransactions.count > 0 {
 		l.contendedFor = contentionTimeout
 	}
-	for _, sampled := range []*meter{&l.lightWork, &l.ownHeavy, &l.light, &l.heavy} {
-		sampled.addSample(elapsed)
+	l.lightWork.addSample(elapsed)
+	l.lightTransactions.addSample(elapsed)
+	if backlog > l.getHeavyLimits().maxBacklog {
+		l.rateFactor = max(l.rateFactor/2, minRateFactor)
+	} else {
+		l.rateFactor = min(l.rateFactor+rateFactorStep, 1)
 	}
 }
 
-func (l *loadEstimator) getAllowance() float64 {
-	return max(minAllowance, l.lightWork.rate/allowanceDivisor)
+func (l *loadEstimator) getAllowance() float64 { return max(minAllowance, l.lightWork.rate/2) }
+
+func (l *loadEstimator) getHeavyLimits() heavyLimits {
+	if l.contendedFor > 0 {
+		return contendedLimits
+	}
+	return idleLimits
 }
 
-// getHeavyLimits returns a rate of 0 if there is no limit.
-func (l *loadEstimator) getHeavyLimits() (window int, rate float64) {
-	if l.contendedFor == 0 {
-		return idleWindow, 0
-	}
-	rate = min(max(minHeavyRate*busyLightRate/max(l.light.rate, 1), minHeavyRate), maxHeavyRate)
-	// The controllers' shares add up to 1, so a tenant gains nothing by calling all of them.
-	share := 1.0
-	if l.heavy.rate > max(l.ownHeavy.rate, 1) {
-		share = max(l.ownHeavy.rate/l.heavy.rate, minControllerShare)
-	}
-	// A tenant that has just passed its allowance is never slower than one within it.
-	return contendedWindow, max(rate*share, l.lightWork.rate/allowanceDivisor)
+// isRateLimited is false while heavy tenants have the cluster to themselves, and the switches keep up.
+func (l *loadEstimator) isRateLimited() bool { return l.contendedFor > 0 || l.rateFactor < 1 }
+
+// getHeavyRate omits rateFactor. A tenant that has just passed its allowance is no slower than one within it.
+func (l *loadEstimator) getHeavyRate() float64 {
+	rate := minHeavyRate * busyLightRate / max(l.lightTransactions.rate, 1)
+	return max(min(rate, maxHeavyRate), minHeavyRate, l.getAllowance())
 }

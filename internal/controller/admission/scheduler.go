@@ -1,14 +1,15 @@
 // Package admission decides when a transaction may enter the log, so that one
 // tenant's load does not become the latency of the others. It does no I/O.
 //
-// A tenant within its allowance is light: its transactions start at once. Those of
-// heavy tenants queue, take turns by work, and share a window and a rate that
-// are limited only while light tenants are active. See journal/fair-admission.md.
+// A tenant within its allowance is light: its transactions start at once. Those of heavy
+// tenants queue, take turns by work, and share a window and a rate, which depend on the
+// light tenants' load and on the sessions' backlog. See journal/fair-admission.md.
 package admission
 
 import (
 	"container/heap"
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -16,13 +17,12 @@ import (
 )
 
 const (
-	// A tenant's allowance, in work per second, is the larger of minAllowance and
-	// 1/allowanceDivisor of this controller's light work.
-	minAllowance     = 10_000
-	allowanceDivisor = 3
-	// A tenant saves its allowance for up to burstDuration, and owes it for up to maxDebtDuration.
-	burstDuration   = 500 * time.Millisecond
-	maxDebtDuration = 2 * time.Second
+	// A tenant saves its allowance for up to burstSeconds.
+	burstSeconds = 0.5
+	// maxDebtSeconds bounds a tenant's debt, and what one transaction adds to that of all heavy tenants.
+	maxDebtSeconds = 2.5
+	// A transaction of up to maxSmallOperationCount operations needs no room in a window.
+	maxSmallOperationCount = 16
 
 	// A tenant's queue is full at any of these limits. maxTenantWork is half a second at minHeavyRate,
 	// below the delay of a client's hedge. It applies during contention, from minTenantCallCount calls on.
@@ -37,7 +37,7 @@ const (
 	pacingInterval = 5 * time.Millisecond
 )
 
-// Key identifies a tenant by its number. Transactions without one have a Class and a Caller instead.
+// Key identifies a tenant by its number. Transactions without one have a Class, and may have a Caller.
 type Key struct {
 	Tenant        uint32
 	Class, Caller string
@@ -47,19 +47,33 @@ type Key struct {
 type Request[Item any] struct {
 	Item Item
 	Key  Key
-	Cost Cost
+	// Cost is an estimate.
+	Cost      Cost
+	ByteCount int
 	// Done is closed if the caller has left.
 	Done <-chan struct{}
 
 	deadline time.Time
+	// jitter is the work by which it starts later than the shared account allows.
+	jitter float64
 }
 
-// Verdict is the result of Submit.
-type Verdict int
+// Execution is a log entry that this replica has executed, whichever controller admitted it and whatever its outcome.
+type Execution struct {
+	Key  Key
+	Cost Cost
+	// IsUpload marks a slice of a large transaction. Its tenant is unknown, and counts as heavy.
+	IsUpload bool
+}
+
+// Decision is the result of Submit.
+type Decision int
 
 const (
 	// Admitted means that the caller starts the transaction.
-	Admitted Verdict = iota
+	Admitted Decision = iota
+	// AdmittedToWindow is Admitted, and the caller must call FinishAdmitted.
+	AdmittedToWindow
 	// Queued means that the request is passed to exactly one of Config.Start and Config.Refuse.
 	Queued
 	// Refused means that the request is not retained.
@@ -70,21 +84,22 @@ const (
 type Config[Item any] struct {
 	// MaxQueuedCalls bounds the queues of all tenants together, and also the requests that have left them and not finished.
 	MaxQueuedCalls int
-	// Start must lead to one call of Finish for each request.
+	// Start must lead to one call of FinishQueued for each request.
 	Start  func([]*Request[Item])
 	Refuse func(*Request[Item])
-	// Traffic observes the log, which has the transactions of all controllers.
-	Traffic *Traffic
+	// GetBacklog returns how far the switches are behind the log.
+	GetBacklog func() time.Duration
 }
 
 type tenant[Item any] struct {
-	// idleAt is when the tenant's allowance has paid for all its work.
-	idleAt time.Time
+	account account
+	// sampledWork is its part of loadEstimator.lightWork in the current sample.
+	sampledWork int
 	// virtualTime is the work that it has started from its queue, on the clock of Scheduler.virtualTime.
 	virtualTime             int64
 	queue                   []*Request[Item]
 	queuedBytes, queuedWork int
-	// isHeavy is set from its first queued request until it is idle.
+	// isHeavy is set from its first queued request until it has no debt.
 	isHeavy bool
 }
 
@@ -95,21 +110,27 @@ type Scheduler[Item any] struct {
 
 	mutex   sync.Mutex
 	tenants map[Key]*tenant[Item]
-	// backlog has the tenants with a queue.
-	backlog     tenantHeap[Item]
+	// waiting has the tenants with a queue.
+	waiting     tenantHeap[Item]
 	queuedCount int
 	virtualTime int64
-	// startedCount and startedWork are of the started requests that have not finished.
+	// startedCount and startedWork are of the requests that have left a queue and not finished.
 	startedCount, startedWork int
-	// nextStart is when the shared rate has paid for all started requests.
-	nextStart time.Time
-	load      loadEstimator
-	isStopped bool
+	// admittedOperationCount is of the requests that are AdmittedToWindow and have not finished.
+	admittedOperationCount int
+	// heavyAccount is charged for the work of all heavy tenants.
+	heavyAccount account
+	load         loadEstimator
+	isStopped    bool
 }
 
 // NewScheduler returns a scheduler whose queues move while Run runs.
 func NewScheduler[Item any](config Config[Item]) *Scheduler[Item] {
-	return &Scheduler[Item]{config: config, wake: make(chan struct{}, 1), tenants: map[Key]*tenant[Item]{}}
+	return &Scheduler[Item]{
+		config: config, wake: make(chan struct{}, 1), tenants: map[Key]*tenant[Item]{},
+		// Until the log shows otherwise, there may be light tenants.
+		load: loadEstimator{contendedFor: contentionTimeout, rateFactor: 1, heavyClock: minHeavyRate, advancedAt: time.Now()},
+	}
 }
 
 // GetQueuedCount returns the number of requests that wait.
@@ -130,61 +151,117 @@ func (s *Scheduler[Item]) IsFull(key Key) bool {
 // isFull leaves each tenant an equal part of the total limits, so the total stays
 // within a logarithmic factor of them, and no tenant can exclude another.
 func (s *Scheduler[Item]) isFull(owner *tenant[Item]) bool {
-	tenantCount := max(1, len(s.backlog))
+	tenantCount := max(1, len(s.waiting))
 	return len(owner.queue) >= min(maxTenantCallCount, max(1, s.config.MaxQueuedCalls/tenantCount)) ||
 		owner.queuedBytes >= min(maxTenantBytes, max(1, maxTotalBytes/tenantCount)) ||
 		s.load.contendedFor > 0 && owner.queuedWork >= maxTenantWork && len(owner.queue) >= minTenantCallCount
 }
 
+func (s *Scheduler[Item]) getTenant(key Key) *tenant[Item] {
+	owner := s.tenants[key]
+	if owner == nil {
+		owner = &tenant[Item]{}
+		s.tenants[key] = owner
+	}
+	return owner
+}
+
+// chargeTenant adds work to one debt of owner, and reports whether owner is still within its allowance.
+func (s *Scheduler[Item]) chargeTenant(owner *tenant[Item], paidAt *float64, work int) bool {
+	clock, allowance := s.load.allowanceClock, s.load.getAllowance()
+	*paidAt = min(max(*paidAt, clock)+float64(work), clock+allowance*maxDebtSeconds)
+	return owner.account.getDebt(clock) <= allowance*burstSeconds
+}
+
+// chargeHeavyTenants adds work to one debt of heavyAccount. Unused time of up to creditDuration pays for it.
+func (s *Scheduler[Item]) chargeHeavyTenants(paidAt *float64, work int, creditDuration time.Duration) {
+	if !s.load.isRateLimited() {
+		return
+	}
+	clock, rate := s.load.heavyClock, s.load.getHeavyRate()
+	charged := max(*paidAt, clock-rate*creditDuration.Seconds()) + min(float64(work), rate*maxDebtSeconds)
+	*paidAt = min(charged, clock+rate*MaxQueueDuration.Seconds())
+}
+
 // Submit does not block.
-func (s *Scheduler[Item]) Submit(request Request[Item]) Verdict {
+func (s *Scheduler[Item]) Submit(request Request[Item]) Decision {
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isStopped {
+	owner := s.getTenant(request.Key)
+	if s.isStopped || s.isFull(owner) {
 		return Refused
 	}
-	owner := s.tenants[request.Key]
-	if owner == nil {
-		owner = &tenant[Item]{}
-		s.tenants[request.Key] = owner
-	}
-	if s.isFull(owner) {
-		return Refused
-	}
-	work, debt := request.Cost.getWork(), max(0, owner.idleAt.Sub(now))
-	owner.idleAt = now.Add(min(debt+convertToDuration(work, s.load.getAllowance()), burstDuration+maxDebtDuration))
-	if debt < burstDuration && len(owner.queue) == 0 {
-		s.load.lightWork.count += work
-		return Admitted
+	s.load.advanceClocks(now)
+	work, operationCount := request.Cost.getWork(), request.Cost.OperationCount
+	if s.chargeTenant(owner, &owner.account.estimated, work) && len(owner.queue) == 0 {
+		if operationCount <= maxSmallOperationCount {
+			return Admitted
+		}
+		// The larger transactions of all light tenants share a window of half a burst.
+		if operationCount < MaxInlineOperationCount && float64(s.admittedOperationCount+operationCount) <= s.load.getAllowance()*burstSeconds/2 {
+			s.admittedOperationCount += operationCount
+			return AdmittedToWindow
+		}
 	}
 	if len(owner.queue) == 0 {
 		owner.virtualTime = max(owner.virtualTime, s.virtualTime)
-		heap.Push(&s.backlog, owner)
+		heap.Push(&s.waiting, owner)
 		wait.Signal(s.wake)
 	}
 	queued := request // Only a queued request is allocated.
 	queued.deadline = now.Add(MaxQueueDuration)
+	// All controllers see the shared debt end at once. With jitter, the first large request reaches the log before the others start.
+	if work >= contendedLimits.window {
+		queued.jitter = rand.Float64() * min(float64(work), minHeavyRate) / 4
+	}
 	owner.queue, owner.isHeavy = append(owner.queue, &queued), true
 	s.changeQueueSize(owner, &queued, 1)
 	return Queued
 }
 
+// RecordExecutions charges executions to their tenants. It does not block.
+func (s *Scheduler[Item]) RecordExecutions(executions ...Execution) {
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.load.advanceClocks(now)
+	for _, execution := range executions {
+		owner, work := s.getTenant(execution.Key), execution.Cost.getWork()
+		if !execution.IsUpload && s.chargeTenant(owner, &owner.account.executed, work) && !owner.isHeavy {
+			sampledWork := min(work, maxSampledWork-owner.sampledWork)
+			owner.sampledWork += sampledWork
+			s.load.lightWork.count += sampledWork
+			// A flood of new names is heavy under the keys of its callers, which the log does not have.
+			if execution.Key.Tenant != 0 {
+				s.load.lightTransactions.count++
+			}
+			continue
+		}
+		// The credit covers the time between a start and its execution.
+		s.chargeHeavyTenants(&s.heavyAccount.executed, work, 4*pacingInterval)
+	}
+}
+
 func (s *Scheduler[Item]) changeQueueSize(owner *tenant[Item], request *Request[Item], sign int) {
-	owner.queuedBytes += sign * request.Cost.ByteCount
+	owner.queuedBytes += sign * request.ByteCount
 	owner.queuedWork += sign * request.Cost.getWork()
 	s.queuedCount += sign
 }
 
-// Finish ends a request that Config.Start received.
-func (s *Scheduler[Item]) Finish(request *Request[Item], isApplied bool) {
+// FinishAdmitted ends a request that was AdmittedToWindow.
+func (s *Scheduler[Item]) FinishAdmitted(cost Cost) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.startedCount, s.startedWork = s.startedCount-1, s.startedWork-request.Cost.getWork()
-	if isApplied {
-		s.load.countOwnHeavy(request.Key, request.Cost)
-	}
-	if len(s.backlog) > 0 {
+	s.admittedOperationCount -= cost.OperationCount
+}
+
+// FinishQueued ends a request that Config.Start received.
+func (s *Scheduler[Item]) FinishQueued(cost Cost) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startedCount, s.startedWork = s.startedCount-1, s.startedWork-cost.getWork()
+	if len(s.waiting) > 0 {
 		wait.Signal(s.wake)
 	}
 }
@@ -193,14 +270,16 @@ func (s *Scheduler[Item]) Finish(request *Request[Item], isApplied bool) {
 func (s *Scheduler[Item]) Run(ctx context.Context) {
 	nextSample := time.Now().Add(sampleInterval)
 	for {
-		now, isStopped := time.Now(), ctx.Err() != nil
+		now, isStopped, backlog := time.Now(), ctx.Err() != nil, s.config.GetBacklog()
 		s.mutex.Lock()
+		s.isStopped = isStopped
+		s.load.advanceClocks(now)
 		var refused []*Request[Item]
-		if s.isStopped = isStopped; isStopped || !now.Before(nextSample) {
-			s.load.addSample(s.config.Traffic, now.Sub(nextSample)+sampleInterval)
+		if isStopped || !now.Before(nextSample) {
+			s.load.addSample(now.Sub(nextSample)+sampleInterval, backlog)
 			refused, nextSample = s.sweepTenants(now), now.Add(sampleInterval)
 		}
-		started, delay := s.takeDueRequests(now)
+		started, delay := s.takeDueRequests()
 		s.mutex.Unlock()
 		for _, request := range refused {
 			s.config.Refuse(request)
@@ -216,49 +295,44 @@ func (s *Scheduler[Item]) Run(ctx context.Context) {
 }
 
 // takeDueRequests returns the requests that the window and the rate admit, and when to call it again.
-func (s *Scheduler[Item]) takeDueRequests(now time.Time) (due []*Request[Item], delay time.Duration) {
-	window, rate := s.load.getHeavyLimits()
-	if rate == 0 {
-		s.nextStart = now
-	} else if s.nextStart.After(now) && len(s.backlog) > 0 {
-		return nil, s.nextStart.Sub(now)
+func (s *Scheduler[Item]) takeDueRequests() (due []*Request[Item], delay time.Duration) {
+	if !s.load.isRateLimited() {
+		s.heavyAccount = account{}
 	}
-	// Credit for one interval covers the timer's delay.
-	if earliest := now.Add(-pacingInterval); s.nextStart.Before(earliest) {
-		s.nextStart = earliest
-	}
-	for len(s.backlog) > 0 && s.startedWork < window && s.startedCount < max(1, s.config.MaxQueuedCalls) {
-		if s.nextStart.Sub(now) > pacingInterval {
-			return due, s.nextStart.Sub(now)
-		}
-		owner := s.backlog[0]
+	window, rate := s.load.getHeavyLimits().window, s.load.getHeavyRate()*s.load.rateFactor
+	for len(s.waiting) > 0 && s.startedWork < window && s.startedCount < max(1, s.config.MaxQueuedCalls) {
+		owner := s.waiting[0]
 		request := owner.queue[0]
+		// A batch starts without a debt, and ends at a debt of pacingInterval.
+		debt := max(s.heavyAccount.estimated, s.heavyAccount.executed+request.jitter) - s.load.heavyClock
+		if delay := convertToDuration(debt, rate); s.load.isRateLimited() && (delay > pacingInterval || delay > 0 && len(due) == 0) {
+			return due, delay
+		}
 		work := request.Cost.getWork()
 		owner.queue[0], owner.queue = nil, owner.queue[1:]
 		s.changeQueueSize(owner, request, -1)
 		s.virtualTime, owner.virtualTime = owner.virtualTime, owner.virtualTime+int64(work)
 		if len(owner.queue) == 0 {
-			heap.Pop(&s.backlog)
+			heap.Pop(&s.waiting)
 		} else {
-			heap.Fix(&s.backlog, 0)
+			heap.Fix(&s.waiting, 0)
 		}
 		s.startedCount, s.startedWork = s.startedCount+1, s.startedWork+work
-		if rate > 0 {
-			s.nextStart = s.nextStart.Add(min(convertToDuration(work, rate), MaxQueueDuration/2))
-		}
+		s.chargeHeavyTenants(&s.heavyAccount.estimated, work, pacingInterval) // The credit covers the timer's delay.
 		due = append(due, request)
 	}
 	return due, sampleInterval
 }
 
-// sweepTenants forgets idle tenants, publishes the heavy ones, and returns the requests that must not wait any longer.
+// sweepTenants forgets the tenants without a debt, and returns the requests that must not wait any longer.
 func (s *Scheduler[Item]) sweepTenants(now time.Time) (expired []*Request[Item]) {
-	heavyTenants := map[uint32]bool{}
-	s.backlog = s.backlog[:0]
+	clock := s.load.allowanceClock
+	s.waiting = s.waiting[:0]
 	for key, owner := range s.tenants {
+		owner.sampledWork = 0
 		// A tenant saves no allowance while it waits, or it would burst whenever its queue empties.
-		if earliest := now.Add(burstDuration + sampleInterval); len(owner.queue) > 0 && owner.idleAt.Before(earliest) {
-			owner.idleAt = earliest
+		if len(owner.queue) > 0 {
+			owner.account.estimated = max(owner.account.estimated, clock+s.load.getAllowance()*(burstSeconds+sampleInterval.Seconds()))
 		}
 		remaining := owner.queue[:0]
 		for _, request := range owner.queue {
@@ -270,18 +344,14 @@ func (s *Scheduler[Item]) sweepTenants(now time.Time) (expired []*Request[Item])
 			}
 		}
 		clear(owner.queue[len(remaining):])
-		if owner.queue = remaining; len(remaining) > 0 {
-			s.backlog = append(s.backlog, owner)
-		} else if owner.idleAt.Before(now) {
+		owner.queue = remaining
+		if len(remaining) > 0 {
+			s.waiting = append(s.waiting, owner)
+		} else if owner.account.getDebt(clock) == 0 {
 			delete(s.tenants, key)
-			continue
-		}
-		if owner.isHeavy && key.Tenant != 0 {
-			heavyTenants[key.Tenant] = true
 		}
 	}
-	heap.Init(&s.backlog)
-	s.config.Traffic.heavyTenants.Store(&heavyTenants)
+	heap.Init(&s.waiting)
 	return expired
 }
 
@@ -294,8 +364,8 @@ func isClosed(channel <-chan struct{}) bool {
 	}
 }
 
-func convertToDuration(work int, rate float64) time.Duration {
-	return time.Duration(float64(work) / rate * float64(time.Second))
+func convertToDuration(work, rate float64) time.Duration {
+	return time.Duration(work / rate * float64(time.Second))
 }
 
 // tenantHeap implements heap.Interface, by virtualTime.

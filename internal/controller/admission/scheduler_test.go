@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"testing"
@@ -19,7 +20,7 @@ const (
 	warmUpDuration = 2 * time.Second
 )
 
-var smallCost, largeCost = Cost{OperationCount: 1, ByteCount: 100}, Cost{OperationCount: 2000, ByteCount: 200_000}
+var smallCost, largeCost = Cost{OperationCount: 1}, Cost{OperationCount: 2000}
 
 // outcome receives whether a transaction was applied.
 type outcome = chan bool
@@ -30,6 +31,9 @@ type testCluster struct {
 	tasks       sync.WaitGroup
 	schedulers  []*Scheduler[outcome]
 	measureFrom time.Time
+	// executedCosts has the tenants whose transactions cost other than their estimates.
+	executedCosts map[uint32]Cost
+	backlog       time.Duration
 
 	mutex       sync.Mutex
 	idleAt      time.Time
@@ -46,22 +50,24 @@ func runCluster(t *testing.T, controllerCount int, duration time.Duration, start
 		c = &testCluster{ctx: ctx, measureFrom: time.Now().Add(warmUpDuration), appliedWork: map[uint32]int{}, maxLatency: map[uint32]time.Duration{}}
 		for index := range controllerCount {
 			c.schedulers = append(c.schedulers, NewScheduler(Config[outcome]{
-				MaxQueuedCalls: 256, Traffic: &Traffic{}, Refuse: func(request *Request[outcome]) { request.Item <- false },
+				MaxQueuedCalls: 256, GetBacklog: func() time.Duration { return c.backlog },
+				Refuse: func(request *Request[outcome]) { request.Item <- false },
 				Start: func(requests []*Request[outcome]) {
 					for _, request := range requests {
-						c.commitRequest(request, func() { c.schedulers[index].Finish(request, true) })
+						c.commitRequest(request, func() { c.schedulers[index].FinishQueued(request.Cost) })
 					}
 				},
 			}))
 		}
+		start(c)
 		for _, scheduler := range c.schedulers {
 			c.tasks.Go(func() { scheduler.Run(ctx) })
 		}
-		start(c)
 		c.tasks.Wait()
 		for _, scheduler := range c.schedulers {
 			require.Zero(t, scheduler.GetQueuedCount())
 			require.Zero(t, scheduler.startedWork)
+			require.Zero(t, scheduler.admittedOperationCount)
 		}
 	})
 	return c
@@ -73,13 +79,14 @@ func (c *testCluster) commitRequest(request *Request[outcome], finish func()) {
 	if now := time.Now(); c.idleAt.Before(now) {
 		c.idleAt = now
 	}
-	c.idleAt = c.idleAt.Add(convertToDuration(request.Cost.getWork(), logCapacity))
+	cost := cmp.Or(c.executedCosts[request.Key.Tenant], request.Cost)
+	c.idleAt = c.idleAt.Add(convertToDuration(float64(transactionWork+cost.OperationCount), logCapacity))
 	if c.idleAt.After(c.measureFrom) && c.ctx.Err() == nil {
-		c.appliedWork[request.Key.Tenant] += request.Cost.getWork()
+		c.appliedWork[request.Key.Tenant] += cost.getWork()
 	}
 	time.AfterFunc(time.Until(c.idleAt)+commitLatency, func() {
 		for _, scheduler := range c.schedulers {
-			scheduler.config.Traffic.CountTransaction(request.Key.Tenant, request.Cost.OperationCount)
+			scheduler.RecordExecutions(Execution{Key: request.Key, Cost: cost})
 		}
 		finish()
 		request.Item <- true
@@ -87,12 +94,14 @@ func (c *testCluster) commitRequest(request *Request[outcome], finish func()) {
 }
 
 func (c *testCluster) applyTransaction(controller int, tenant uint32, cost Cost) bool {
-	request := Request[outcome]{Item: make(outcome, 1), Key: Key{Tenant: tenant}, Cost: cost}
+	request := Request[outcome]{Item: make(outcome, 1), Key: Key{Tenant: tenant}, Cost: cost, ByteCount: 100 * cost.OperationCount}
 	switch c.schedulers[controller].Submit(request) {
 	case Refused:
 		return false
 	case Admitted:
 		c.commitRequest(&request, func() {})
+	case AdmittedToWindow:
+		c.commitRequest(&request, func() { c.schedulers[controller].FinishAdmitted(cost) })
 	case Queued:
 	}
 	return <-request.Item
@@ -133,14 +142,14 @@ func (c *testCluster) startLightLoad() {
 
 func TestLoneTenantGetsTheWholeLog(t *testing.T) {
 	for name, cost := range map[string]Cost{"small": smallCost, "large": largeCost} {
-		c := runCluster(t, 1, 4*time.Second, func(c *testCluster) { c.startFlood(0, 1, 250, cost) })
-		assert.Greater(t, c.appliedWork[1], 4*logCapacity*3/4, name)
+		c := runCluster(t, 1, time.Second, func(c *testCluster) { c.startFlood(0, 1, 250, cost) })
+		assert.Greater(t, c.appliedWork[1], logCapacity*3/4, name)
 	}
 }
 
 func TestFloodThroughEveryControllerLeavesOthersTheirLatency(t *testing.T) {
 	const controllerCount, seconds = 5, 10
-	for name, cost := range map[string]Cost{"small": smallCost, "large": {OperationCount: 500, ByteCount: 50_000}} {
+	for name, cost := range map[string]Cost{"small": smallCost, "large": {OperationCount: 500}} {
 		c := runCluster(t, controllerCount, seconds*time.Second, func(c *testCluster) {
 			c.startLightLoad()
 			for controller := range controllerCount {
@@ -148,7 +157,7 @@ func TestFloodThroughEveryControllerLeavesOthersTheirLatency(t *testing.T) {
 			}
 		})
 		assert.Less(t, c.maxLatency[lightTenant], 20*time.Millisecond, name)
-		assert.InEpsilon(t, minHeavyRate*seconds, c.appliedWork[1], 0.3, name)
+		assert.InDelta(t, minHeavyRate*seconds, c.appliedWork[1], 0.3*minHeavyRate*seconds, name)
 	}
 }
 
@@ -165,27 +174,71 @@ func TestHeavyTenantsShareByWork(t *testing.T) {
 		c.startLightLoad()
 		c.startFlood(0, 1, 500, smallCost)
 		c.startFlood(0, 2, 4, largeCost)
-		c.startFlood(0, 3, 50, Cost{OperationCount: 1, FanOut: 4000})
+		c.startFlood(0, 3, 50, Cost{OperationCount: 1, SwitchCount: 4000})
 	})
 	assert.InEpsilon(t, c.appliedWork[1], c.appliedWork[2], 0.15)
 	assert.InEpsilon(t, c.appliedWork[1], c.appliedWork[3], 0.15)
+}
+
+func TestTenantPaysForItsExecutedCostAndNotItsEstimate(t *testing.T) {
+	const seconds = 20
+	for name, executed := range map[string]Cost{"operations": {OperationCount: 500}, "entries": {OperationCount: 1, EntryCount: 200_000}} {
+		c := runCluster(t, 3, seconds*time.Second, func(c *testCluster) {
+			c.executedCosts = map[uint32]Cost{1: executed}
+			c.startLightLoad()
+			c.startFlood(1, 1, 8, smallCost)
+		})
+		assert.InDelta(t, minHeavyRate*seconds, c.appliedWork[1], 0.3*minHeavyRate*seconds, name)
+	}
+}
+
+func TestFloodsOfSeveralTenantsShareOneRate(t *testing.T) {
+	const seconds = 10
+	for _, tenantCount := range []uint32{4, 12} {
+		c := runCluster(t, 1, seconds*time.Second, func(c *testCluster) {
+			c.startLightLoad()
+			for tenant := range tenantCount {
+				c.startFlood(0, 1+tenant, 100, smallCost)
+			}
+		})
+		assert.Less(t, c.maxLatency[lightTenant], 10*time.Millisecond, "%d tenants", tenantCount)
+		for tenant := range tenantCount {
+			assert.InEpsilon(t, minHeavyRate*seconds/tenantCount, c.appliedWork[1+tenant], 0.3, "%d tenants", tenantCount)
+		}
+	}
+}
+
+func TestBacklogSlowsHeavyTenantsOnlyAndStarvesNone(t *testing.T) {
+	const seconds = 20
+	for _, hasLightLoad := range []bool{true, false} {
+		c := runCluster(t, 1, seconds*time.Second, func(c *testCluster) {
+			c.backlog = 2 * time.Second
+			if hasLightLoad {
+				c.startLightLoad()
+			}
+			c.startFlood(0, 1, 400, smallCost)
+		})
+		assert.Less(t, c.maxLatency[lightTenant], 10*time.Millisecond)
+		assert.Greater(t, float64(c.appliedWork[1]), minHeavyRate*minRateFactor*seconds/2)
+		assert.Less(t, float64(c.appliedWork[1]), maxHeavyRate*minRateFactor*seconds*1.1)
+	}
 }
 
 func TestQueuedRequestIsRefusedAtItsDeadlineOrWhenItsCallerLeaves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		started, refused := time.Now(), make(chan string, 2)
 		scheduler := NewScheduler(Config[string]{
-			MaxQueuedCalls: 2, Traffic: &Traffic{}, Start: func([]*Request[string]) {},
+			MaxQueuedCalls: 2, GetBacklog: func() time.Duration { return 0 }, Start: func([]*Request[string]) {},
 			Refuse: func(request *Request[string]) { refused <- request.Item },
 		})
 		go scheduler.Run(t.Context())
-		submit := func(name string, done <-chan struct{}) Verdict {
+		submit := func(name string, done <-chan struct{}) Decision {
 			defer synctest.Wait()
-			return scheduler.Submit(Request[string]{Item: name, Key: Key{Tenant: 1}, Cost: Cost{OperationCount: idleWindow}, Done: done})
+			return scheduler.Submit(Request[string]{Item: name, Key: Key{Tenant: 1}, Cost: Cost{OperationCount: idleLimits.window}, Done: done})
 		}
 		left := make(chan struct{})
-		require.Equal(t, []Verdict{Admitted, Queued, Queued, Queued, Refused},
-			[]Verdict{submit("light", nil), submit("unfinished", nil), submit("expired", nil), submit("left", left), submit("excess", nil)})
+		require.Equal(t, []Decision{Queued, Queued, Queued, Refused},
+			[]Decision{submit("unfinished", nil), submit("expired", nil), submit("left", left), submit("excess", nil)})
 		require.True(t, scheduler.IsFull(Key{Tenant: 1}))
 		require.False(t, scheduler.IsFull(Key{Tenant: 2}))
 		close(left)

@@ -84,7 +84,9 @@ type Report struct {
 	// The voters with which this controller could not commit full-size entries now.
 	UnreachableVoters []string `protobuf:"bytes,6,rep,name=unreachable_voters,json=unreachableVoters,proto3" json:"unreachable_voters,omitempty"`
 	// The addresses in this controller's peers that belong to no member and do not answer.
-	SilentSeeds   []string `protobuf:"bytes,60,rep,name=silent_seeds,json=silentSeeds,proto3" json:"silent_seeds,omitempty"`
+	SilentSeeds []string `protobuf:"bytes,60,rep,name=silent_seeds,json=silentSeeds,proto3" json:"silent_seeds,omitempty"`
+	// How far this controller's sessions are behind its replica. It is unset without sessions.
+	BacklogAgeMs  *uint32 `protobuf:"varint,70,opt,name=backlog_age_ms,json=backlogAgeMs,proto3,oneof" json:"backlog_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *Report) GetSilentSeeds() []string {
 		return x.SilentSeeds
 	}
 	return nil
+}
+
+func (x *Report) GetBacklogAgeMs() uint32 {
+	if x != nil && x.BacklogAgeMs != nil {
+		return *x.BacklogAgeMs
+	}
+	return 0
 }
 
 type FindCallerRequest struct {
@@ -744,7 +753,7 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
 	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"9\n" +
 	"\x10GetReportRequest\x12%\n" +
-	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\xc2\x02\n" +
+	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\x80\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
@@ -752,7 +761,9 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x14apply_latency_counts\x18\x04 \x03(\x04R\x12applyLatencyCounts\x12+\n" +
 	"\x11transaction_count\x18\x05 \x01(\x04R\x10transactionCount\x12-\n" +
 	"\x12unreachable_voters\x18\x06 \x03(\tR\x11unreachableVoters\x12!\n" +
-	"\fsilent_seeds\x18< \x03(\tR\vsilentSeeds\"/\n" +
+	"\fsilent_seeds\x18< \x03(\tR\vsilentSeeds\x12)\n" +
+	"\x0ebacklog_age_ms\x18F \x01(\rH\x00R\fbacklogAgeMs\x88\x01\x01B\x11\n" +
+	"\x0f_backlog_age_ms\"/\n" +
 	"\x11FindCallerRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"*\n" +
 	"\x12FindCallerResponse\x12\x14\n" +
@@ -870,6 +881,7 @@ func file_internal_controller_peerapi_peer_proto_init() {
 	if File_internal_controller_peerapi_peer_proto != nil {
 		return
 	}
+	file_internal_controller_peerapi_peer_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -78,6 +78,10 @@ func (m *Report) CloneVT() *Report {
 		copy(tmpContainer, rhs)
 		r.SilentSeeds = tmpContainer
 	}
+	if rhs := m.BacklogAgeMs; rhs != nil {
+		tmpVal := *rhs
+		r.BacklogAgeMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -403,6 +407,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.BacklogAgeMs, that.BacklogAgeMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -795,6 +802,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BacklogAgeMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BacklogAgeMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.SilentSeeds) > 0 {
 		for iNdEx := len(m.SilentSeeds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1504,6 +1518,9 @@ func (m *Report) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.BacklogAgeMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BacklogAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2087,6 +2104,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SilentSeeds = append(m.SilentSeeds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogAgeMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BacklogAgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
