@@ -227,9 +227,11 @@ func (s *selector) probeStandby(c *contact) {
 	probe := s.ask(c, s.getBackoff(maxCheapBackoff))
 	if s.master.contact != nil {
 		probe.Master = s.master.peerName
-		// The first probe requests no return: a dial may end just as a long stall does.
+		// A return waits until the hold-downs of the outage have ended, so that it goes straight to the best
+		// controller. The first probe requests none: a dial may end just as a long stall does.
 		isPreferred := c.Weight > 0 && s.getRank(c.peerName) < s.getRank(probe.Master)
-		probe.RequestsReturn = isPreferred && c.confirmedTime != 0 && s.master.isSwept() && s.faultStart == 0
+		probe.RequestsReturn = isPreferred && c.confirmedTime != 0 && s.faultStart == 0 &&
+			s.master.isSwept() && s.now-s.master.sweepTime > attemptHoldDown+reviewInterval
 	}
 	s.transport.sendProbe(c, probe)
 }

@@ -107,6 +107,9 @@ func TestAgentBoundsItsDialsDuringAPartitionAndReturnsPromptly(t *testing.T) {
 					r.down.open()
 				}
 				h.expectWrites(noWrites, func() { w.waitForDelivery(100 * time.Millisecond) })
+				time.Sleep(10 * time.Second)
+				h.expectMaster(w.rankControllers(h)[0])
+				require.LessOrEqual(w.t, h.agent.GetStatus().Snapshots, uint64(3), "the agent returned through another controller")
 			})
 		})
 	}
