@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"net"
 	"slices"
@@ -21,9 +22,10 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
+var hypervisorCount = flag.Int("hypervisors", 100, "an even number; with more, deltas take more of the links than the controllers' probes")
+
 // Each network has ports on every second hypervisor, so a change reaches half of the switches, and each has 30,000 flows.
 const (
-	hypervisorCount = 100
 	networkCount    = 20
 	portsPerNetwork = 1000
 	changeInterval  = 10 * time.Millisecond
@@ -71,7 +73,7 @@ func putPort(network, index, generation int) *holdfastv1.Operation {
 	suffix := uint32(xxh3.HashString(fmt.Sprint(network, "-", index)))
 	return intenttest.Put(&holdfastv1.Port{
 		Id: fmt.Sprint("port-", network, "-", index), Network: name, SecurityGroups: []string{name},
-		Hypervisor: getHypervisorName((network + 2*(index+generation)) % hypervisorCount),
+		Hypervisor: getHypervisorName((network + 2*(index+generation)) % *hypervisorCount),
 		Mac:        net.HardwareAddr(binary.BigEndian.AppendUint32([]byte{2, 0}, suffix)).String(),
 		Ips:        []string{fmt.Sprintf("10.1.%d.%d", index>>8, index&0xff)},
 	})
@@ -85,7 +87,7 @@ func putPorts(network, generation int) (operations []*holdfastv1.Operation) {
 }
 
 func (l *load) importIntent(ctx context.Context) {
-	l.commit(ctx, intenttest.Repeat(hypervisorCount, func(index int) any {
+	l.commit(ctx, intenttest.Repeat(*hypervisorCount, func(index int) any {
 		return &holdfastv1.Hypervisor{Id: getHypervisorName(index), TunnelIp: fmt.Sprintf("172.16.%d.%d", index/200, index%200+1)}
 	})...)
 	for network := range networkCount {

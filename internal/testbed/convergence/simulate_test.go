@@ -87,7 +87,7 @@ func (w *world) start() {
 // startAgents returns the bytes that the busiest controller has sent until all switches have their tables.
 func (w *world) startAgents() float64 {
 	before := w.getSentBytes()
-	for index := range hypervisorCount {
+	for index := range *hypervisorCount {
 		h := &hypervisor{node: w.newNode(pki.RoleAgent, getHypervisorName(index)), table: memory.New()}
 		w.hypervisors = append(w.hypervisors, h)
 		h.start()
