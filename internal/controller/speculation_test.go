@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -72,6 +73,29 @@ func TestUploadsArePublishedAlikeWithAndWithoutSpeculationOrRestore(t *testing.T
 	}
 	require.GreaterOrEqual(t, machine.speculationHitCount.Load(), uint64(4))
 	require.NotZero(t, machine.speculationMissCount.Load())
+}
+
+func TestUploadWithoutACommitBlocksItsTenantOnlyUntilCommitTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine, index := newStateMachine(), uint64(0)
+		applyCommand := func(command *intent.Command) {
+			index++
+			require.Equal(t, [][]byte{nil}, machine.Apply([]consensus.Entry{{Index: index, Command: encodeCommand(t, command)}}))
+		}
+		tenant := intenttest.Tenant{Name: "x", HypervisorCount: 2, GroupCount: 1}
+		applyCommand(intent.NewRaiseCommand(intent.FeatureVersion2))
+		applyCommand(intent.NewTransactionCommand(intenttest.NewRequest(slices.Concat(intenttest.PutHypervisors(2), tenant.PutTargets())...)))
+		request := intenttest.NewRequest(tenant.PutPorts(0, 10)...)
+		applyCommand(intent.NewUploadSliceCommand(intent.SplitUpload(encodeCommand(t, intent.NewTransactionCommand(request)))[0]))
+		synctest.Wait()
+
+		blocker := machine.findBlocker(request)
+		require.NotNil(t, blocker)
+		require.False(t, isClosedWithin(blocker, commitTimeout/2))
+		require.True(t, isClosedWithin(blocker, time.Second), "the tenant is still blocked")
+		require.Nil(t, machine.findBlocker(request))
+		require.Zero(t, machine.uploadCount.Load())
+	})
 }
 
 func sortRecords(records []entry.Record) []entry.Record {

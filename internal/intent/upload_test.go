@@ -3,10 +3,12 @@ package intent_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -269,4 +271,41 @@ func TestUploadWithoutACommitEndsAndChangesNothing(t *testing.T) {
 		log.applySlice(&intent.UploadSlice{SliceCount: 2})
 	}
 	require.Less(t, log.state.CountTableItems(), itemCount+1100, "abandoned uploads are bounded")
+}
+
+// A client that loses its controller uploads again, and the first CommitUpload may still be in the log.
+func TestSecondUploadOfARequestGetsTheRecordedOutcome(t *testing.T) {
+	for _, isSpeculated := range []bool{true, false} {
+		log, request := newUploadLog(t), parseRequest(t, `port: {id: c, network: db, mac: "02:00:00:00:00:0c"}`)
+		request.RequestId = "repeated"
+		log.applyValid(baseIntent)
+		firstIndex, secondIndex := log.uploadRequest(request), log.uploadRequest(request)
+		commitUpload := func(uploadIndex uint64) intent.Outcome {
+			if isSpeculated {
+				log.runSpeculation(uploadIndex)
+			}
+			return log.commitUpload(uploadIndex, request)
+		}
+		version := commitUpload(firstIndex).Result.Version
+		log.applyValid(`delete: {kind: port, id: c}`)
+		require.Equal(t, &intent.Result{Version: version, Duplicate: true}, commitUpload(secondIndex).Result)
+		require.Nil(t, log.state.Peek().FindResource(intent.KindPort, "c"))
+		log.requireEqualStates()
+	}
+}
+
+func TestOnlyTheLatestSpeculationsAreRetained(t *testing.T) {
+	const uploadCount, retainedCount = 10, 4
+	log, request := newUploadLog(t), parseRequest(t, baseIntent)
+	var uploadIndexes []uint64
+	var speculations []weak.Pointer[intent.Speculation]
+	for range uploadCount {
+		uploadIndex := log.uploadRequest(request)
+		uploadIndexes, speculations = append(uploadIndexes, uploadIndex), append(speculations, weak.Make(log.runSpeculation(uploadIndex)))
+	}
+	runtime.GC()
+	for index, speculation := range speculations {
+		require.Equal(t, index >= uploadCount-retainedCount, speculation.Value() != nil, "speculation %d", index)
+	}
+	require.NotEmpty(t, log.commitUpload(uploadIndexes[0], request).Changes, "a commit needs no speculation")
 }
