@@ -22,7 +22,11 @@ func setQuota(t testing.TB, state *intent.State, tenant, name string, limit uint
 }
 
 func raiseFeatureVersion(t testing.TB, state *intent.State) {
-	require.Nil(t, state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion2)).Result.Error)
+	raiseFeatureVersionTo(t, state, intent.FeatureVersion2)
+}
+
+func raiseFeatureVersionTo(t testing.TB, state *intent.State, featureVersion uint32) {
+	require.Nil(t, state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(featureVersion)).Result.Error)
 }
 
 // requireExhausted checks that a dry run, a trial and the transaction itself are refused alike, and change no resource.
@@ -50,6 +54,7 @@ func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
 	t.Parallel()
 	tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}
 	state := intent.NewState()
+	setQuota(t, state, "t", intent.QuotaEntries, 1_000_000)
 	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets()))
 	requireExhausted(t, state, `transaction_work "78520500": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
 	proposal, err := intent.CheckProposal(intenttest.NewRequest(tenant.PutPorts(0, 1500)...), state.Peek().GetSettings())
@@ -74,12 +79,14 @@ func TestStatedLimitsFitTheDefaults(t *testing.T) {
 	t.Parallel()
 	t.Run("ports", func(t *testing.T) {
 		t.Parallel()
-		tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1000, GroupCount: 2, IPsPerPort: 1}
-		state := intent.NewState()
-		applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1000), tenant.PutTargets()))
-		applyInBatches(t, state, tenant.PutPorts(0, 50_000))
-		applyInBatches(t, state, tenant.PutPorts(0, 10_000))
-		applyInBatches(t, state, deletePorts(50_000))
+		for featureVersion, size := range map[uint32]struct{ portCount, groupCount int }{intent.FeatureVersion2: {50_000, 2}, intent.FeatureVersion3: {60_000, 1}} {
+			tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1000, GroupCount: size.groupCount, IPsPerPort: 1}
+			state := intent.NewStateAt(featureVersion)
+			applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1000), tenant.PutTargets()))
+			applyInBatches(t, state, tenant.PutPorts(0, size.portCount))
+			applyInBatches(t, state, tenant.PutPorts(0, 10_000))
+			applyInBatches(t, state, deletePorts(size.portCount))
+		}
 	})
 	t.Run("operations", func(t *testing.T) {
 		t.Parallel()
@@ -93,6 +100,7 @@ func TestStatedLimitsFitTheDefaults(t *testing.T) {
 	t.Run("routers", func(t *testing.T) {
 		t.Parallel()
 		state, batchWork := intent.NewState(), 0
+		setQuota(t, state, "t", intent.QuotaEntries, 1_000_000) // Its default up to feature version 2.
 		var batch []*holdfastv1.Operation
 		for _, operation := range intenttest.PutRouters("t", 40, intent.MaxRoutesPerRouter) {
 			work := intent.EstimateWork(operation)
@@ -105,6 +113,43 @@ func TestStatedLimitsFitTheDefaults(t *testing.T) {
 		applyInBatches(t, state, batch)
 		require.Equal(t, 40, state.Peek().CountResources(intent.KindRouter))
 	})
+}
+
+func TestViewBudgetAdmitsOneRouterForTenThousandPorts(t *testing.T) {
+	t.Parallel()
+	const hypervisorCount, networkCount, portCount = 4000, 100, 10_000
+	router := &holdfastv1.Router{Id: "r", Tenant: "t"}
+	networks := intenttest.Repeat(networkCount, func(index int) any {
+		router.Interfaces = append(router.Interfaces, &holdfastv1.RouterInterface{Network: fmt.Sprint("n", index), Ip: fmt.Sprintf("10.%d.0.1", index), Mac: "06:00:00:00:00:01"})
+		return &holdfastv1.Network{Id: fmt.Sprint("n", index), Tenant: "t", Cidrs: []string{fmt.Sprintf("10.%d.0.0/16", index)}}
+	})
+	ports := intenttest.Repeat(portCount, func(index int) any {
+		network, host := index%networkCount, index/networkCount
+		return &holdfastv1.Port{
+			Id: fmt.Sprint("p", index), Network: fmt.Sprint("n", network), Mac: fmt.Sprintf("02:00:00:00:00:%02x", host),
+			Ips: []string{fmt.Sprintf("10.%d.1.%d", network, host), fmt.Sprintf("10.%d.2.%d", network, host)}, Hypervisor: fmt.Sprint("hv-", index%hypervisorCount),
+		}
+	})
+	state := intent.NewStateAt(intent.FeatureVersion2)
+	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(hypervisorCount), networks, ports))
+	requireExhausted(t, state, intent.BudgetViewChanges, intenttest.Put(router))
+	raiseFeatureVersionTo(t, state, intent.FeatureVersion3)
+	applyInBatches(t, state, []*holdfastv1.Operation{intenttest.Put(router)})
+}
+
+func TestRaiseLowersTheQuotaOnlyOfTenantsFarBelowIt(t *testing.T) {
+	t.Parallel()
+	state := intent.NewStateAt(intent.FeatureVersion2)
+	// Each port has about 17,000 entries.
+	large := intenttest.Tenant{Name: "large", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}
+	small := large
+	small.Name = "small"
+	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1), large.PutTargets(), small.PutTargets(), large.PutPorts(0, 10)))
+	applyInBatches(t, state, small.PutPorts(0, 9))
+	raiseFeatureVersionTo(t, state, intent.FeatureVersion3)
+	applyInBatches(t, state, large.PutPorts(10, 10))
+	applyInBatches(t, state, small.PutPorts(9, 9))
+	requireExhausted(t, state, "exceeds its quota of 320000", small.PutPorts(18, 2)...)
 }
 
 func TestViewBudgetAdmitsEveryDeletion(t *testing.T) {

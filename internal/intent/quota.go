@@ -28,21 +28,34 @@ const (
 )
 
 type quotaDefinition struct {
-	name                  string
-	minimum, defaultLimit int
+	name    string
+	minimum int
+	// version2Default applies up to FeatureVersion2.
+	version2Default, defaultLimit int
 	// getUsage is nil for a budget, which applies to transactions and has no tenant.
 	getUsage func(Usage) int
 }
 
+func (q *quotaDefinition) getDefault(featureVersion uint32) int {
+	if featureVersion <= FeatureVersion2 {
+		return q.version2Default
+	}
+	return q.defaultLimit
+}
+
+// switchWriteRate is the flows per second that an agent writes to Open vSwitch. An entry of Usage is at most one flow.
+// One switch may get 4 s of writes, which keeps a change within its bound of 5 s. The mean switch may get 0.5 s.
+const switchWriteRate = 80_000
+
 // Replicas must agree on the defaults, so a change needs a new feature version.
 // journal/transaction-budgets.md has the measurements behind them.
 var (
-	quotaResources = &quotaDefinition{QuotaResources, 0, 200_000, func(usage Usage) int { return usage.Resources }}
-	quotaEntries   = &quotaDefinition{QuotaEntries, 0, 1_000_000, func(usage Usage) int { return usage.Entries }}
+	quotaResources = &quotaDefinition{QuotaResources, 0, 200_000, 200_000, func(usage Usage) int { return usage.Resources }}
+	quotaEntries   = &quotaDefinition{QuotaEntries, 0, 1_000_000, 4 * switchWriteRate, func(usage Usage) int { return usage.Entries }}
 	// The minimum admits the deletion of the largest resource.
-	budgetWork              = &quotaDefinition{BudgetWork, 300_000, 750_000, nil}
-	budgetViewChanges       = &quotaDefinition{BudgetViewChanges, 1, 64_000_000, nil}
-	budgetHypervisorEntries = &quotaDefinition{BudgetHypervisorEntries, 1, 1_000_000, nil}
+	budgetWork              = &quotaDefinition{BudgetWork, 300_000, 750_000, 750_000, nil}
+	budgetViewChanges       = &quotaDefinition{BudgetViewChanges, 1, 64_000_000, referenceHypervisorCount * switchWriteRate / 2, nil}
+	budgetHypervisorEntries = &quotaDefinition{BudgetHypervisorEntries, 1, 1_000_000, 4 * switchWriteRate, nil}
 
 	tenantQuotas = []*quotaDefinition{quotaResources, quotaEntries}
 	allQuotas    = []*quotaDefinition{quotaResources, quotaEntries, budgetWork, budgetViewChanges, budgetHypervisorEntries}
@@ -62,7 +75,27 @@ func (s *Settings) getLimit(tenant string, quota *quotaDefinition) int {
 	if tenant != "" {
 		return s.getLimit("", quota)
 	}
-	return quota.defaultLimit
+	return quota.getDefault(s.FeatureVersion)
+}
+
+// preserveQuotas follows a raise from the feature version of s to that of raised. A tenant
+// with more than half of a default that the raise lowers keeps the previous one as its own quota.
+func (s *Snapshot) preserveQuotas(raised *Settings) {
+	for _, quota := range tenantQuotas {
+		previous, limit := s.settings.getLimit("", quota), raised.getLimit("", quota)
+		if limit >= previous {
+			continue
+		}
+		for number, usage := range s.scanUsage() {
+			if quota.getUsage(usage) <= limit/2 {
+				continue
+			}
+			tenant := s.GetTenantName(number)
+			if _, found := raised.findQuota(tenant, quota.name); !found && len(raised.Quotas) < MaxQuotaSettings {
+				raised.applyQuotaChange(&QuotaSetting{Tenant: tenant, Name: quota.name, Limit: new(uint64(previous))})
+			}
+		}
+	}
 }
 
 // checkQuotas refuses only growth, so that a tenant that is above a quota can shrink.
@@ -72,7 +105,7 @@ func (t *transaction) checkQuotas() *Error {
 		for _, quota := range tenantQuotas {
 			usage := quota.getUsage(change.after)
 			// The tenant's name is a lookup, which most clusters do not need.
-			if usage <= quota.getUsage(change.before) || len(t.settings.Quotas) == 0 && usage <= quota.defaultLimit {
+			if usage <= quota.getUsage(change.before) || len(t.settings.Quotas) == 0 && usage <= quota.getDefault(t.GetFeatureVersion()) {
 				continue
 			}
 			tenant := t.GetTenantName(change.tenant)

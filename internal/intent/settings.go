@@ -47,6 +47,9 @@ func (s *State) applySettingsChange(change *SettingsChange) (outcome Outcome) {
 			return err
 		}
 		previousVersion := s.current.GetFeatureVersion()
+		if settings.FeatureVersion > previousVersion {
+			s.current.preserveQuotas(settings)
+		}
 		s.current.settings, outcome.SettingsChanged = settings, true
 		outcome.Changes = s.current.listRaiseChanges(previousVersion)
 		return nil
