@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -80,4 +81,26 @@ func (s testStream) receiveUntil(results map[uint64]*holdfastv1.ApplyResult, isD
 			results[result.CallId] = result
 		}
 	}
+}
+
+// Each request has 80 bytes, and would rewrite every port of the network.
+func TestSmallRequestsWithMuchWorkWaitInFrontOfTheLog(t *testing.T) {
+	const callerCount = 150
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	tenant := intenttest.Tenant{Name: "large", HypervisorCount: 10, GroupCount: 1, IPsPerPort: 1}
+	f.apply(slices.Concat(intenttest.PutHypervisors(10), tenant.PutTargets(), tenant.PutPorts(0, 10_000))...)
+	// Each caller names a tenant of its own, and so has a whole allowance.
+	f.apply(intenttest.Repeat(callerCount, func(index int) any { return putGroup(fmt.Sprint("t", index), fmt.Sprint("t", index)) })...)
+	service := f.dial(f.Controllers[0])
+	stream, message := f.openStream(service), &holdfastv1.ApplyStreamRequest{}
+	for index := range uint64(callerCount) {
+		network := &holdfastv1.Network{Id: "large-network", Tenant: fmt.Sprint("t", index), Cidrs: []string{"10.0.0.0/8"}}
+		message.Calls = append(message.Calls, &holdfastv1.ApplyCall{CallId: index, Request: client.NewApplyRequest(intenttest.Put(network))})
+	}
+	message.Calls = append(message.Calls, &holdfastv1.ApplyCall{CallId: callerCount, Request: client.NewApplyRequest(putGroup("quiet", "second"))})
+	version, results := f.apply(putGroup("quiet", "first")), map[uint64]*holdfastv1.ApplyResult{}
+	f.requireNoError(stream.Send(message))
+	stream.receiveUntil(results, func() bool { return results[callerCount] != nil })
+	require.Nil(t, results[callerCount].Error)
+	require.Less(t, results[callerCount].Version-version, uint64(10), "log entries before the quiet tenant's")
 }

@@ -1,6 +1,8 @@
 package controller_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -115,4 +117,34 @@ func TestLargeTransactionIsExecutedBesideTheChangesOfItsOwnTenant(t *testing.T) 
 	_, portCount, err := listPortVersions(f, tenant.Name)
 	f.requireNoError(err)
 	require.Equal(t, uploadedPortCount, portCount)
+}
+
+// Otherwise every replica would retain the upload and its speculation.
+func TestUploadIsCommittedAfterItsCallerHasLeft(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.Options{VoterCount: 1, InterceptSyncs: true})
+	tenant := intenttest.Tenant{Name: "large", HypervisorCount: 50, GroupCount: 1, IPsPerPort: 1}
+	f.apply(slices.Concat(intenttest.PutHypervisors(tenant.HypervisorCount), tenant.PutTargets(), []*holdfastv1.Operation{putNetwork("load", "10.9.0.0/24")})...)
+	defer f.startLoad()()
+	f.Controllers[0].DelaySyncs(200 * time.Millisecond)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	go func() { _, _ = f.client.Apply(ctx, client.NewApplyRequest(tenant.PutPorts(0, uploadedPortCount)...)) }()
+	waitForUploadCount := func(count int) {
+		f.waitUntil(func() error {
+			if _, metrics := f.fetchMonitor(f.Controllers[0], "/metrics"); !strings.Contains(metrics, fmt.Sprintf("holdfast_pending_uploads %d\n", count)) {
+				return fmt.Errorf("holdfast_pending_uploads is not %d", count)
+			}
+			return nil
+		})
+	}
+	waitForUploadCount(1)
+	cancel()
+	waitForUploadCount(0)
+	f.waitUntil(func() error {
+		if _, portCount, err := listPortVersions(f, tenant.Name); portCount != uploadedPortCount {
+			return errors.Join(err, fmt.Errorf("the tenant has %d ports, expected %d", portCount, uploadedPortCount))
+		}
+		return nil
+	})
 }
