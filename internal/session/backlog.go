@@ -9,7 +9,7 @@ import (
 type Backlog struct {
 	// Age is how long the oldest change that a session has not been sent, or that its switch has not applied, has waited.
 	// It is the 90th percentile over the sessions with a snapshot, so a few slow agents do not raise it.
-	// Agents report once a second, so a shorter delay of their own does not show.
+	// A switch's delay is that at its last report. Agents report once a second, each at its own time.
 	Age time.Duration
 	// UnsentBytes is the size of all changes that those sessions have queued.
 	UnsentBytes int
@@ -24,15 +24,33 @@ func (h *Hub) GetBacklog() Backlog {
 type lagState struct {
 	// transferStart is when the current large delta was first queued, and is zero during a snapshot.
 	transferStart time.Time
-	// The switch is expected to report awaitedVersion, which was sent before awaitedSince.
-	awaitedVersion uint64
-	awaitedSince   time.Time
+	// unreported has samples of sentVersion that the switch has not reported, oldest first.
+	unreported []versionSample
+	// applyDelay is the age of the oldest of them at the last report.
+	applyDelay time.Duration
+}
+
+// maxUnreportedCount bounds lagState.unreported for an agent that does not report.
+const maxUnreportedCount = 32
+
+// versionSample says that version had been sent at sampledAt.
+type versionSample struct {
+	version   uint64
+	sampledAt time.Time
+}
+
+func (l *lagState) recordSentVersion(version uint64, now time.Time) {
+	if count := len(l.unreported); count == 0 || count < maxUnreportedCount && l.unreported[count-1].version < version {
+		l.unreported = append(l.unreported, versionSample{version, now})
+	}
 }
 
 // recordAppliedVersion follows each probe. An agent that cannot write reports version 0, and is no backlog.
-func (c *connection) recordAppliedVersion() {
-	if c.probe.Version == 0 || c.probe.Version >= c.lag.awaitedVersion {
-		c.lag.awaitedVersion, c.lag.awaitedSince = c.sentVersion, c.lastProbe
+func (l *lagState) recordAppliedVersion(version uint64, now time.Time) {
+	l.unreported = slices.DeleteFunc(l.unreported, func(sample versionSample) bool { return version == 0 || sample.version <= version })
+	l.applyDelay = 0
+	if len(l.unreported) > 0 {
+		l.applyDelay = now.Sub(l.unreported[0].sampledAt)
 	}
 }
 
@@ -51,10 +69,8 @@ func (s *sender) measureBacklog(now time.Time) {
 		if c.state != stateStreaming {
 			continue
 		}
-		var age time.Duration
-		if !c.lag.awaitedSince.IsZero() {
-			age = c.lastProbe.Sub(c.lag.awaitedSince)
-		}
+		c.lag.recordSentVersion(c.sentVersion, now)
+		age := c.lag.applyDelay
 		if since := c.getUnsentSince(); !since.IsZero() {
 			age, size = max(age, now.Sub(since)), size+c.subscriber.GetQueuedSize()
 		}

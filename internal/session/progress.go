@@ -107,7 +107,7 @@ func (c *connection) recordProbe(probe *protocol.Probe) {
 		c.scheduleUrgently()
 	}
 	c.finishSample(c.lastProbe)
-	c.recordAppliedVersion()
+	c.lag.recordAppliedVersion(probe.Version, c.lastProbe)
 	c.releaseWaiters()
 }
 

@@ -44,7 +44,7 @@ type heavyLimits struct {
 
 var (
 	contendedLimits = heavyLimits{window: MaxInlineOperationCount, maxBacklog: 50 * time.Millisecond}
-	idleLimits      = heavyLimits{window: 32_000, maxBacklog: time.Second}
+	idleLimits      = heavyLimits{window: 32_000, maxBacklog: 250 * time.Millisecond}
 )
 
 // Cost describes a transaction, as estimated before it enters the log or as executed.
