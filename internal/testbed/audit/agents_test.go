@@ -43,6 +43,9 @@ func (r *run) startAgents() {
 		require.NoError(r.t, err)
 		group := &agentGroup{name: fmt.Sprintf("hv-%d", span[0]), url: "http://" + address, first: span[0], count: span[1], pollRequests: make(chan struct{}, 1)}
 		group.command = []string{r.cluster.Binary, "fleet", "--ca-key-file", caKeyFile, "--first-index", strconv.Itoa(group.first), "--hypervisors", strconv.Itoa(group.count)}
+		if r.savesAgentState {
+			group.command = append(group.command, "--state-directory", filepath.Join(r.cluster.Topology.Directory, "agent-state"))
+		}
 		if group.count == 1 {
 			group.host = ovstest.NewHost(r.t, nil)
 			directory := filepath.Dir(caFile)

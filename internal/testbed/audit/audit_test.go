@@ -52,7 +52,9 @@ type schedule struct {
 	underlay *underlay.Conditions
 	// startsReleased starts every process on the previous release.
 	startsReleased bool
-	faults         []faultStep
+	// savesAgentState lets the fleets keep their receipts across a reboot.
+	savesAgentState bool
+	faults          []faultStep
 }
 
 var (
@@ -69,6 +71,7 @@ var (
 		{"drop all packets", degrade(dropAllPackets)}, {"drop half of the agents", degrade(dropHalfOfAgents)}, {"flap a link", flapLink},
 		{"kill the leader", killLeader}, {"pause the leader", pauseLeader}, {"drop datagrams", dropDatagrams},
 	}
+	limitedLinks          = underlay.Conditions{LinkMbit: 40}
 	frequentCheckpoints   = []string{"--checkpoint-log-bytes", "200000"}
 	unsyncedWritesAreLost = cluster.DiskOptions{LosesUnsyncedWrites: true}
 
@@ -113,6 +116,18 @@ var (
 		{name: "safe-stop", options: cluster.Options{VoterCount: 3}, underlay: &underlay.Conditions{}, faults: []faultStep{{"stop beside a black hole", stopBesideBlackHole}}},
 		{name: "links", underlay: &underlay.Conditions{}, faults: packetFaults},
 		{name: "packet-loss", underlay: &underlay.Conditions{LossPercent: 0.5}, faults: packetFaults},
+		{name: "limited-links", options: cluster.Options{ControllerArguments: frequentCheckpoints}, underlay: &limitedLinks, faults: []faultStep{
+			{"partition agents during a failover", partitionAgentsDuringFailover}, {"restart controllers behind a partition", restartControllersBehindPartition},
+			{"interrupt transfers", interruptTransfers}, {"drop large packets between sites", dropLargePacketsBetweenSites}, {"wipe a disk", wipeDisk},
+		}},
+		{name: "mixed-releases", startsReleased: true, underlay: &limitedLinks, faults: []faultStep{
+			{"partition agents during a failover", mixReleases(partitionAgentsDuringFailover)}, {"interrupt transfers", mixReleases(interruptTransfers)},
+			{"pause successive leaders", mixReleases(pauseSuccessiveLeaders)}, {"wipe a disk", mixReleases(wipeDisk)},
+		}},
+		{name: "saved-receipts", options: cluster.Options{Disk: unsyncedWritesAreLost}, savesAgentState: true, faults: []faultStep{
+			{"cut the hypervisors' power too", cutPowerWithHypervisors}, {"cut the power beside two old disks", cutPowerWithOldDisks},
+			{"cut the hypervisors' power too", cutPowerWithHypervisors}, {"change limits between attempts", changeLimitsDuringFailovers},
+		}},
 	}
 )
 
@@ -151,10 +166,14 @@ func runSchedule(t *testing.T, s schedule, seed uint64) (*run, *verdict) {
 		var err error
 		s.options.Underlay, err = underlay.Build(5, *s.underlay)
 		require.NoError(t, err)
+		for _, host := range s.options.Underlay {
+			require.NoError(t, host.LimitRates(*s.underlay))
+		}
 	}
 	faults := slices.Clone(s.faults)
 	rand.New(rand.NewPCG(seed, 1)).Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	r := startRun(t, s.options, seed)
+	r.savesAgentState = s.savesAgentState
 	r.recordFaults(faults, *leastDuration)
 	result := checkRecord(&r.record)
 	for _, failure := range r.failures {

@@ -120,6 +120,25 @@ func changeLimitsBetweenAttempts(r *run) {
 	}
 }
 
+// changeLimitsDuringFailovers pauses each leader in turn, so that attempts are hedged and arrive late.
+func changeLimitsDuringFailovers(r *run) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var faults sync.WaitGroup
+	defer faults.Wait()
+	defer cancel()
+	faults.Go(func() {
+		for ctx.Err() == nil {
+			if leader, err := r.cluster.WaitForLeader(ctx); err == nil {
+				resume := r.pause(leader)
+				time.Sleep(300 * time.Millisecond)
+				resume()
+				time.Sleep(500 * time.Millisecond)
+			}
+		}
+	})
+	changeLimitsBetweenAttempts(r)
+}
+
 // sendLimitedRequest calls changeLimit after attempts with the expected outcome, or during them if that is unknown.
 func (r *run) sendLimitedRequest(operations []*holdfastv1.Operation, expected outcome, changeLimit func()) {
 	marker := fmt.Sprint("limited-marker-", len(r.record.limitedRequests))

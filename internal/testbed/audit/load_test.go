@@ -217,7 +217,11 @@ func (r *run) startLoad(ctx context.Context) {
 	// Index 2 has three ports, so its writes contend most.
 	networkIndexes := []int{0, 1, 0, 2, 0, 1, bulkNetwork}
 	startLoop(time.Second/time.Duration(*writeRate), func(tick int) { r.submitWrite(viaClient, r.drawWrite(networkIndexes[tick%7], 1+tick%2)) })
-	startLoop(2*time.Second, func(int) { r.submitWrite(viaClient, r.drawWrite(bulkNetwork, networks[bulkNetwork].portCount)) })
+	startLoop(2*time.Second, func(int) {
+		if !r.skipsLargeTransactions.Load() {
+			r.submitWrite(viaClient, r.drawWrite(bulkNetwork, networks[bulkNetwork].portCount))
+		}
+	})
 	for target := range r.directClients {
 		startLoop(100*time.Millisecond, func(tick int) { r.submitWrite(target, r.drawWrite(networkIndexes[tick%7], 1)) })
 		startLoop(50*time.Millisecond, func(tick int) { r.readPort(target, networkIndexes[tick%7]*portStride+tick%3) })

@@ -3,12 +3,16 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 )
 
 const (
@@ -283,19 +287,25 @@ func flapLink(r *run) {
 	}
 }
 
-// dropDatagrams drops all or much of the UDP between agents and controllers, in one direction or both.
-// It changes only the private namespace of a schedule with an underlay.
-func dropDatagrams(r *run) {
-	runNFT := func(script string) {
-		command := exec.CommandContext(r.ctx, "nft", "-f", "-")
-		command.Stdin = strings.NewReader(script)
-		r.expectSuccess(command.Run())
+// runNFT changes only the private namespace of a schedule with an underlay.
+func (r *run) runNFT(script string) string {
+	require.True(r.t, underlay.IsIsolated(), "the schedule has no underlay")
+	command := exec.CommandContext(r.ctx, "nft", "-f", "-")
+	command.Stdin = strings.NewReader(script)
+	output, err := command.CombinedOutput()
+	if err != nil {
+		r.expectSuccess(fmt.Errorf("nft %s: %w: %s", script, err, output))
 	}
+	return string(output)
+}
+
+// dropDatagrams drops all or much of the UDP between agents and controllers, in one direction or both.
+func dropDatagrams(r *run) {
 	rule := []string{"drop", "numgen random mod 2 == 0 drop"}[r.random.IntN(2)]
 	for _, hook := range [][]string{{"input"}, {"output"}, {"input", "output"}}[r.random.IntN(3)] {
-		runNFT("table ip audit { chain " + hook + "_udp { type filter hook " + hook + " priority 0; meta l4proto udp " + rule + "; }; }")
+		r.runNFT("table ip audit { chain " + hook + "_udp { type filter hook " + hook + " priority 0; meta l4proto udp " + rule + "; }; }")
 	}
-	defer runNFT("delete table ip audit")
+	defer r.runNFT("delete table ip audit")
 	time.Sleep(longFault / 2)
 	killLeader(r)
 	time.Sleep(longFault / 2)

@@ -55,6 +55,44 @@ func cutPowerAndLoseOne(r *run) {
 	r.start(c[0])
 }
 
+// powerOffWithHypervisors leaves the agents only the receipts that they have saved.
+func (r *run) powerOffWithHypervisors() {
+	r.powerOff(r.cluster.Controllers...)
+	for _, group := range r.agentGroups {
+		r.restartAgent(group)
+	}
+}
+
+// cutPowerWithHypervisors must recover unattended on four of five voters.
+func cutPowerWithHypervisors(r *run) {
+	c := r.drawAnyControllers()
+	r.waitForAgents()
+	endOutage := r.beginOutage()
+	r.powerOffWithHypervisors()
+	r.start(c[1:]...)
+	endOutage(recoveryAllowance)
+	r.waitUntilReady(c[1:]...)
+	r.waitForAgents()
+	r.start(c[0])
+}
+
+// cutPowerWithOldDisks restarts four of five voters that all lack some writes. Only saved receipts show that.
+func cutPowerWithOldDisks(r *run) {
+	c := r.drawControllers(r.random.IntN(3))
+	old, intact := c[:2], c[2]
+	r.waitForAgents()
+	r.saveDisks(old...)
+	r.stop(c[3:]...)
+	r.waitForWrite()
+	time.Sleep(time.Second)
+	defer r.beginOutage()(recoveryAllowance)
+	r.powerOffWithHypervisors()
+	r.restoreDisks(true, old...)
+	r.start(slices.Concat(old, c[3:])...)
+	r.holdMajorityLoss(recoveryAllowance, nil)
+	r.start(intact)
+}
+
 // restoreAllButOne leaves a single intact copy, which must win.
 func restoreAllButOne(r *run) {
 	c := r.drawAnyControllers()

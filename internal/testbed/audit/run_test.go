@@ -50,6 +50,10 @@ type run struct {
 	// binary is the build of the operator's commands.
 	binary string
 
+	// savesAgentState gives the fleets a state directory.
+	savesAgentState        bool
+	skipsLargeTransactions atomic.Bool
+
 	writeCount atomic.Int64
 	calls      sync.WaitGroup
 	// gate is held for reading by each recorded call, and for writing while the cluster is a fork.
