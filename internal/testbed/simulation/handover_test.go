@@ -133,8 +133,12 @@ func TestSlowSnapshotThatProgressesIsNotRestarted(t *testing.T) {
 		w.apply(putPorts(portCount, 20000, "hv-2")...)
 		w.waitForDelivery(time.Second)
 		h.routes[ranked[1].name].configure(func(r *route) { r.bytesPerSecond = 85_000 })
+		start := time.Now()
 		ranked[0].kill()
 		w.waitForDelivery(deliveryBound)
+		if duration := time.Since(start); duration <= 2*time.Second {
+			w.t.Errorf("the snapshot took %v, expected more than the progress timeout of 2s", duration)
+		}
 		h.expectMaster(ranked[1])
 		if started := ranked[1].getHub().GetStatistics().SessionsStarted; started != 1 {
 			w.t.Errorf("the snapshot was started %d times", started)
