@@ -17,7 +17,7 @@ import (
 // readConcurrency is the number of Get calls in flight.
 const readConcurrency = 16
 
-// applyWithFileVersions is applyItems, but forgives a stale file version where
+// applyWithFileVersions is applyItems, but accepts a stale file version where
 // no change can be lost. A command can therefore be repeated with the same
 // file, although its first run has changed the versions.
 func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items []intentfile.Item) (writeResult, error) {

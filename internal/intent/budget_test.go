@@ -231,7 +231,7 @@ func TestUsageEqualsItsRecomputation(t *testing.T) {
 	})
 }
 
-func TestFeatureVersion1OnlyRefusesInTrials(t *testing.T) {
+func TestFeatureVersion1OnlyRefusesInPreflightChecks(t *testing.T) {
 	t.Parallel()
 	tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}
 	state := intent.NewStateAt(intent.FeatureVersion1)

@@ -11,7 +11,7 @@ type Host interface {
 	SetRequirements(requirements Requirements)
 	// GetHealth returns the latest findings without I/O. The pointer changes only with the content.
 	GetHealth() *Health
-	// Inspect examines the host now, and judges it by requirements.
+	// Inspect examines the host now, and evaluates it by requirements.
 	Inspect(requirements Requirements) Inspection
 	// CheckFeatureVersion examines the host now, and returns what would break at
 	// featureVersion. requirements must hold what a view of that version would demand.

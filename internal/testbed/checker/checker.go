@@ -1,4 +1,4 @@
-// Package checker judges a recorded run against the promises P1 to P5.
+// Package checker evaluates a recorded run against the promises P1 to P5.
 //
 // It replays the client's acknowledged transactions in version order, and
 // derives from them the expected table of every switch at every version. That

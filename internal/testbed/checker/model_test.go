@@ -49,10 +49,10 @@ func TestLargePartitionsAreExact(t *testing.T) {
 	s.applyWorkload(generated, func() { s.synchronizeAll() })
 	for _, operation := range generated.Initial[len(generated.Initial)-5:] {
 		port := operation.GetPut().GetPort()
-		twin := port.CloneVT() // It has the same entries, except for its name.
-		twin.Id += "-twin"
+		duplicate := port.CloneVT() // It has the same entries, except for its name.
+		duplicate.Id += "-duplicate"
 		for _, operations := range [][]*holdfastv1.Operation{
-			{intenttest.Delete(intent.KindPort, port.Id), intenttest.Put(twin)}, {intenttest.Delete(intent.KindPort, twin.Id)}, {operation},
+			{intenttest.Delete(intent.KindPort, port.Id), intenttest.Put(duplicate)}, {intenttest.Delete(intent.KindPort, duplicate.Id)}, {operation},
 		} {
 			s.apply(false, operations...)
 			s.synchronizeAll()

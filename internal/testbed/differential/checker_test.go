@@ -136,14 +136,14 @@ func (c *checker) describeInterface(v vif) string {
 
 // describeHistory lists the packet id and the earlier packets of its connection, in all tenants, without repetitions.
 func (c *checker) describeHistory(id uint16) string {
-	culprit, exists := c.sent[id]
+	failed, exists := c.sent[id]
 	if !exists {
 		return "no such IP packet was sent"
 	}
 	var lines []string
 	for earlierID := range id + 1 {
 		earlier := c.sent[earlierID]
-		if earlier.tuple != culprit.tuple && earlier.tuple != culprit.reverse() {
+		if earlier.tuple != failed.tuple && earlier.tuple != failed.reverse() {
 			continue
 		}
 		w := earlier.worlds[0]
@@ -153,5 +153,5 @@ func (c *checker) describeHistory(id uint16) string {
 			lines = append(lines, line)
 		}
 	}
-	return fmt.Sprintf("packet from %s: %s, which %s\n%s", culprit.vif, culprit.packet, culprit.outcome, strings.Join(lines, "\n"))
+	return fmt.Sprintf("packet from %s: %s, which %s\n%s", failed.vif, failed.packet, failed.outcome, strings.Join(lines, "\n"))
 }

@@ -1,5 +1,5 @@
 // Package history records what clients and switches observe during a run. The
-// checker package judges a run from these records alone.
+// checker package evaluates a run from these records alone.
 package history
 
 import (

@@ -36,7 +36,7 @@ type machine struct {
 
 // startServers listens on TCP ports 80 and 81. A server sends its port ID and then echoes.
 func (m *machine) startServers(t *testing.T) {
-	greeting := m.port.Id
+	banner := m.port.Id
 	for _, address := range []string{":80", ":81"} {
 		var listener net.Listener
 		require.NoError(t, m.Enter(func() (err error) {
@@ -52,7 +52,7 @@ func (m *machine) startServers(t *testing.T) {
 				}
 				go func() {
 					defer connection.Close()
-					_, _ = io.WriteString(connection, greeting)
+					_, _ = io.WriteString(connection, banner)
 					_, _ = io.Copy(connection, connection)
 				}()
 			}
@@ -75,10 +75,10 @@ func (m *machine) requireConnection(t *testing.T, destination *machine, port uin
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(t, connection.SetDeadline(time.Now().Add(deliveryTimeout)))
-	greeting := make([]byte, len(destination.port.Id))
-	_, err = io.ReadFull(connection, greeting)
+	banner := make([]byte, len(destination.port.Id))
+	_, err = io.ReadFull(connection, banner)
 	require.NoError(t, err)
-	require.Equal(t, destination.port.Id, string(greeting))
+	require.Equal(t, destination.port.Id, string(banner))
 	return connection
 }
 

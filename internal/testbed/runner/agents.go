@@ -90,7 +90,7 @@ func (r *run) waitForSwitches(ctx context.Context, timeout time.Duration, versio
 }
 
 // waitForConvergence only decides how long the load goes on. The report's
-// convergence comes from the evidence, and the checker judges late changes.
+// convergence comes from the evidence, and the checker evaluates late changes.
 func (r *run) waitForConvergence(ctx context.Context) (err error) {
 	for start := time.Now(); time.Since(start) < scenario.ConvergenceTimeout && ctx.Err() == nil; {
 		var version uint64

@@ -35,7 +35,7 @@ func (r *run) collectEvidence(ctx context.Context) error {
 	for _, call := range r.evidence.Calls {
 		lastVersion = max(lastVersion, call.Version)
 	}
-	// Whether a switch that is still behind lacks a change is for the checker to judge.
+	// Whether a switch that is still behind lacks a change is for the checker to evaluate.
 	_ = r.waitForSwitches(ctx, settleTimeout, lastVersion)
 
 	laterOffsets, err := r.measureClockOffsets(ctx)

@@ -76,8 +76,8 @@ func (w *world) distortVerdicts(distort func([]*protocol.Suspect) []*protocol.Su
 
 func dropVerdicts([]*protocol.Suspect) []*protocol.Suspect { return nil }
 
-// accuseControllers reports controllers as failing, whatever their state.
-func accuseControllers(controllers ...*controller) func([]*protocol.Suspect) []*protocol.Suspect {
+// suspectControllers reports controllers as failing, whatever their state.
+func suspectControllers(controllers ...*controller) func([]*protocol.Suspect) []*protocol.Suspect {
 	return func([]*protocol.Suspect) (suspects []*protocol.Suspect) {
 		for _, c := range controllers {
 			suspects = append(suspects, &protocol.Suspect{Name: c.name})
@@ -86,7 +86,7 @@ func accuseControllers(controllers ...*controller) func([]*protocol.Suspect) []*
 	}
 }
 
-// flapVerdicts accuses the next of controllers, or nobody, after each period.
+// flapVerdicts suspects the next of controllers, or nobody, after each period.
 func flapVerdicts(period time.Duration, controllers ...*controller) func([]*protocol.Suspect) []*protocol.Suspect {
 	start := time.Now()
 	return func([]*protocol.Suspect) []*protocol.Suspect {

@@ -360,7 +360,7 @@ func TestBlockedAgentDelaysNobodyAndItsQueueIsBounded(t *testing.T) {
 func TestTwoAgentsWithOneIdentityAreReported(t *testing.T) {
 	runScenario(t, nil, func(w *world, h *hypervisor) {
 		h.mutex.Lock()
-		w.hasTwins = true
+		w.hasDuplicateAgents = true
 		h.mutex.Unlock()
 		w.addHypervisor(h.name).startAgent()
 		w.waitUntil(deliveryBound, "a controller reports the duplicate", func() bool {

@@ -157,7 +157,7 @@ func (h *hypervisor) checkWrite(err error, mayBeRepair bool) {
 		t.Errorf("%s: the fence %+v has a version before its epoch", h.name, fence)
 	case log.getSnapshot(fence.Version).GetMastership(fence.Hypervisor).Epoch != fence.Epoch:
 		t.Errorf("%s: the fence %+v has a version of a later epoch", h.name, fence)
-	case !mayBeRepair && !h.world.hasTwins && log.getEpoch(fence.Hypervisor) != fence.Epoch:
+	case !mayBeRepair && !h.world.hasDuplicateAgents && log.getEpoch(fence.Hypervisor) != fence.Epoch:
 		t.Errorf("%s: applied %+v after epoch %d was granted", h.name, fence, log.getEpoch(fence.Hypervisor))
 	case state.IdenticalWrites > 0:
 		t.Errorf("%s: %d identical writes at %+v", h.name, state.IdenticalWrites, fence)

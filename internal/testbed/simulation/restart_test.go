@@ -142,7 +142,7 @@ func TestClusterThatWentBackInTimeCannotChangeTable(t *testing.T) {
 		for range 100 {
 			rolledBack.append(nil)
 		}
-		h.setFailure(os.ErrClosed) // The checker cannot judge a repair against the rewritten log.
+		h.setFailure(os.ErrClosed) // The checker cannot evaluate a repair against the rewritten log.
 		h.startAgent()
 		w.waitUntil(deliveryBound, "the agent holds", func() bool { return h.agent.GetStatus().HoldReason != "" })
 	})

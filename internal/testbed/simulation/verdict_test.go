@@ -29,7 +29,7 @@ func TestAgentLeavesMonitoredMaster(t *testing.T) {
 		"cut towards agent":       {func(h *hypervisor, c *controller) { h.routes[c.name].down.close() }, 1700 * time.Millisecond, "silent"},
 		"cut towards master":      {func(h *hypervisor, c *controller) { h.routes[c.name].up.close() }, 4 * time.Second, "late"},
 		"degraded, only it knows": {func(h *hypervisor, c *controller) {
-			h.world.distortVerdicts(accuseControllers(c), c)
+			h.world.distortVerdicts(suspectControllers(c), c)
 		}, 150 * time.Millisecond, "suspected"},
 		"paused, verdict is late": {func(h *hypervisor, c *controller) {
 			for _, other := range h.world.controllers {
@@ -137,7 +137,7 @@ func TestWrongVerdictsNeverWithholdAChange(t *testing.T) {
 			runMonitoredScenario(t, nil, func(w *world, h *hypervisor) {
 				// The only controller that can serve the agent is the only suspect.
 				ranked := w.rankControllers(h)
-				w.distortVerdicts(accuseControllers(ranked[1]))
+				w.distortVerdicts(suspectControllers(ranked[1]))
 				time.Sleep(5 * time.Second)
 				for _, c := range slices.Concat(ranked[:1], ranked[2:]) {
 					inject(h, c)
@@ -152,7 +152,7 @@ func TestWrongVerdictsNeverWithholdAChange(t *testing.T) {
 
 func TestVerdictsAgainstAllMoveNobody(t *testing.T) {
 	runMonitoredScenario(t, nil, func(w *world, h *hypervisor) {
-		w.distortVerdicts(accuseControllers(w.controllers...))
+		w.distortVerdicts(suspectControllers(w.controllers...))
 		time.Sleep(30 * time.Second)
 		w.waitForDelivery(100 * time.Millisecond)
 		h.expectSnapshotCount(1)
@@ -300,7 +300,7 @@ func drawVerdictFault(w *world, random *rand.Rand) (name string, begin, end func
 		return drawFault(w, random)
 	}
 	c := choose(random, w.controllers...)
-	distort := choose(random, dropVerdicts, delayVerdicts(500*time.Millisecond), accuseControllers(choose(random, w.controllers...)),
-		accuseControllers(w.controllers...), flapVerdicts(30*time.Millisecond, w.controllers...))
+	distort := choose(random, dropVerdicts, delayVerdicts(500*time.Millisecond), suspectControllers(choose(random, w.controllers...)),
+		suspectControllers(w.controllers...), flapVerdicts(30*time.Millisecond, w.controllers...))
 	return "distort the verdicts of " + c.name, func() { w.distortVerdicts(distort, c) }, choose(random, func() { w.distortVerdicts(nil, c) }, func() {})
 }

@@ -39,8 +39,8 @@ type world struct {
 	logs        map[string]*replicatedLog
 	controllers []*controller
 	hypervisors []*hypervisor
-	// hasTwins says that two agents share an identity, which supersedes live sessions.
-	hasTwins bool
+	// hasDuplicateAgents says that two agents share an identity, which supersedes live sessions.
+	hasDuplicateAgents bool
 	// anomalyProbability is that of each of the loss, the duplication and the long delay of a datagram.
 	anomalyProbability float64
 }

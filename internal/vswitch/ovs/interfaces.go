@@ -102,7 +102,7 @@ func (row attachedInterface) explainDefect(blockedPorts []uint32) string {
 	return ""
 }
 
-// listPortProblems judges the interfaces of one port, as groupByPort orders them.
+// listPortProblems evaluates the interfaces of one port, as groupByPort orders them.
 func listPortProblems(group []attachedInterface, blockedPorts []uint32) (problems []vswitch.Problem) {
 	used := group[0]
 	// Every new interface lacks a number for a few milliseconds.

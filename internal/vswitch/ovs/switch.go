@@ -73,7 +73,7 @@ type Switch struct {
 	// mutex serializes the use of link and the changes of state.
 	mutex sync.Mutex
 	link  *link
-	zones zoneLedger
+	zones zoneOwnerFile
 }
 
 // link is one OpenFlow connection and what is known only while it lasts.
@@ -108,7 +108,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 		logger.Warn("discarding the switch state; the bridge's pin and role generation still fence writes", "error", err)
 	}
 	s.state.Store(&state)
-	s.zones, err = loadZoneLedger(config)
+	s.zones, err = loadZoneOwnerFile(config)
 	if err != nil {
 		logger.Warn("discarding the owners of the conntrack zones; the entries of deleted ports stay until they expire", "error", err)
 	}

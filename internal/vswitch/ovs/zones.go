@@ -19,43 +19,43 @@ type zoneOwners map[uint16]uint64
 // foreignOwner is the owner of entries that Holdfast did not create. No port has network 0.
 const foreignOwner = 0
 
-// zoneLedger says whose entries each conntrack zone may hold. It is a file of
+// zoneOwnerFile says whose entries each conntrack zone may hold. It is a file of
 // its own, because the kernel's entries outlive both the agent and the flow table.
 // A zone's owner changes here only after its flush, so a crash repeats the flush.
-type zoneLedger struct {
+type zoneOwnerFile struct {
 	path string
 	// owners is nil until the first write after a reboot or an upgrade.
 	owners zoneOwners
 }
 
-func loadZoneLedger(config Config) (zoneLedger, error) {
-	ledger := zoneLedger{path: filepath.Join(config.RuntimeDirectory, "zones-"+config.Bridge+".json")}
-	content, err := os.ReadFile(ledger.path)
+func loadZoneOwnerFile(config Config) (zoneOwnerFile, error) {
+	ownerFile := zoneOwnerFile{path: filepath.Join(config.RuntimeDirectory, "zones-"+config.Bridge+".json")}
+	content, err := os.ReadFile(ownerFile.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return ledger, nil
+		return ownerFile, nil
 	}
 	if err == nil {
-		err = json.Unmarshal(content, &ledger.owners)
+		err = json.Unmarshal(content, &ownerFile.owners)
 	}
 	if err != nil {
-		return zoneLedger{path: ledger.path}, fmt.Errorf("read %s: %w", ledger.path, err)
+		return zoneOwnerFile{path: ownerFile.path}, fmt.Errorf("read %s: %w", ownerFile.path, err)
 	}
-	return ledger, nil
+	return ownerFile, nil
 }
 
-func (l *zoneLedger) saveOwners(owners zoneOwners) error {
-	if l.owners != nil && maps.Equal(l.owners, owners) {
+func (f *zoneOwnerFile) saveOwners(owners zoneOwners) error {
+	if f.owners != nil && maps.Equal(f.owners, owners) {
 		return nil
 	}
 	content, err := json.Marshal(owners)
 	if err == nil {
-		err = os.WriteFile(l.path+".tmp", content, 0o600)
+		err = os.WriteFile(f.path+".tmp", content, 0o600)
 	}
 	if err == nil {
-		err = os.Rename(l.path+".tmp", l.path)
+		err = os.Rename(f.path+".tmp", f.path)
 	}
 	if err == nil {
-		l.owners = owners
+		f.owners = owners
 	}
 	return err
 }
@@ -72,7 +72,7 @@ func collectZoneOwners(flows []flow.Flow) zoneOwners {
 }
 
 // planBatch returns the owners after batch, or nil if it changes none.
-func (l *zoneLedger) planBatch(batch *vswitch.Batch) zoneOwners {
+func (f *zoneOwnerFile) planBatch(batch *vswitch.Batch) zoneOwners {
 	assigned := collectZoneOwners(batch.Puts)
 	var released []uint16
 	for _, key := range batch.Deletes {
@@ -84,7 +84,7 @@ func (l *zoneLedger) planBatch(batch *vswitch.Batch) zoneOwners {
 		return nil
 	}
 	owners := zoneOwners{}
-	maps.Copy(owners, l.owners)
+	maps.Copy(owners, f.owners)
 	maps.Copy(owners, assigned)
 	for _, zone := range released {
 		delete(owners, zone)
@@ -106,7 +106,7 @@ func listDifferingZones(owners, other zoneOwners) (zones []uint16) {
 func (s *Switch) prepareZones(next zoneOwners, mode vswitch.SynchronizeMode) error {
 	current := s.zones.owners
 	if current == nil {
-		// Without a ledger, the entries are those of the running ports, unless the bridge had another controller.
+		// Without a file of owners, the entries are those of the running ports, unless the bridge had another controller.
 		current = maps.Clone(next)
 		if mode == vswitch.Adopt && !s.state.Load().Fence.IsPinned() {
 			for zone := range current {

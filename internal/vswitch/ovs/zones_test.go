@@ -57,8 +57,8 @@ func TestZonesAreFlushedExactlyWhenTheirOwnerChanges(t *testing.T) {
 	f.requireUsedZones(1, 2, 3, 4)
 
 	// Zone 1 gets another tenant, zone 2 is freed, and zone 4 gets its first port.
-	ledgerPath := filepath.Join(f.config.RuntimeDirectory, "zones-br-int.json")
-	ledger, err := os.ReadFile(ledgerPath)
+	ownerFilePath := filepath.Join(f.config.RuntimeDirectory, "zones-br-int.json")
+	ownerFile, err := os.ReadFile(ownerFilePath)
 	require.NoError(t, err)
 	changed := []flow.Flow{newPortContext(1, 1, 2), newPortContext(4, 1, 1)}
 	require.NoError(t, f.Apply(&vswitch.Batch{Fence: newFence(3, 4), Puts: changed, Deletes: []flow.Key{initial[1].Key}}))
@@ -66,7 +66,7 @@ func TestZonesAreFlushedExactlyWhenTheirOwnerChanges(t *testing.T) {
 
 	// The agent crashes between that write and its flush.
 	f.commitConnections()
-	require.NoError(t, os.WriteFile(ledgerPath, ledger, 0o600))
+	require.NoError(t, os.WriteFile(ownerFilePath, ownerFile, 0o600))
 	f.reopenSwitch()
 	require.Zero(t, f.synchronizeTable(newFence(3, 4), append(changed, initial[2])))
 	f.requireUsedZones(3)
@@ -77,8 +77,8 @@ func TestZonesAreFlushedExactlyWhenTheirOwnerChanges(t *testing.T) {
 	f.synchronizeTable(newFence(3, 5), changed)
 	f.requireUsedZones(1, 2, 4)
 
-	// The previous release kept no ledger.
-	require.NoError(t, os.Remove(ledgerPath))
+	// The previous release kept no file of owners.
+	require.NoError(t, os.Remove(ownerFilePath))
 	f.reopenSwitch()
 	f.synchronizeTable(newFence(3, 5), changed)
 	f.requireUsedZones(1, 2, 4)
