@@ -3,20 +3,24 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-# list_packages prints the packages of one kind, by what their tests import:
-#   cluster      controllers, Open vSwitch or QEMU as processes
-#   socket       real sockets and real time, within the test process
-#   computation  neither, or a simulation in virtual time
+# list_packages prints the packages whose tests import something that matches $1, and nothing that matches $2.
 list_packages() {
-  go list -f '{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImports " "}} ' ./... |
-    awk -v kind="$1" '
-      (/testbed\/(cluster|ovs|qemu)test/ ? "cluster" : / net(\/http)? / && !/testbed\/sim/ ? "socket" : "computation") == kind { print $1 }'
+  grep -E "$1" <<<"$imports" | grep -Ev "${2:-^$}" | cut -d ' ' -f 1
 }
-mapfile -t cluster_packages < <(list_packages cluster)
-mapfile -t socket_packages < <(list_packages socket)
-mapfile -t computation_packages < <(list_packages computation)
+imports=$(go list -f '{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImports " "}} ' ./...)
+# Controllers, Open vSwitch or QEMU as processes.
+cluster='testbed/(cluster|ovs|qemu)test'
+# Real sockets and real time, within the test process. The view's tests only parse addresses.
+socket=' net(/http)? ' no_socket='testbed/sim|^[^ ]*/view '
+virtual_time='testing/synctest|testbed/simnet'
 # These run on one goroutine, so the race detector would find nothing in their long simulations.
-mapfile -t concurrent_packages < <(list_packages computation | grep -Ev '/consensus/(replica|health)')
+sequential='^[^ ]*/consensus/(replica|health)'
+mapfile -t cluster_packages < <(list_packages "$cluster")
+mapfile -t socket_packages < <(list_packages "$socket" "$cluster|$no_socket")
+mapfile -t socket_race_packages < <(list_packages "$socket" "$cluster|$no_socket|$virtual_time")
+mapfile -t computation_packages < <(list_packages . "$cluster|$socket"; list_packages "$no_socket" "$cluster")
+mapfile -t computation_race_packages < <(list_packages . "$cluster|$socket|$virtual_time|$sequential"; list_packages "$no_socket" "$cluster|$virtual_time")
+mapfile -t virtual_time_packages < <(list_packages "$virtual_time" "$cluster")
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
@@ -43,20 +47,27 @@ start_in_background() {
   ((core_count >= 16)) || wait
 }
 
-run_socket_stages() {
-  run_stage "the socket tests" "${socket_packages[@]}"
-  run_race_stage "the socket tests" "${socket_packages[@]}" ./internal/testbed/racetest
+run_main_stages() {
+  # Computations use every core, and clusters most, so the socket tests and their deadlines run between them.
+  start_in_background run_stage "the computations" "${computation_packages[@]}"
+  run_race_stage "the computations" "${computation_race_packages[@]}"
+  wait
+
+  start_in_background run_stage "the socket tests" "${socket_packages[@]}"
+  run_race_stage "the socket tests" "${socket_race_packages[@]}"
+  wait
+
+  go build -buildvcs=false -o "$work_directory/holdfast" ./cmd/holdfast
+  start_in_background run_race_stage "the clusters" ./internal/testbed/racetest
+  # Most of these wait for a slot, which must not keep the others from starting. On a small machine, a QEMU guest needs all cores.
+  local parallel_count=$((core_count >= 8 ? 2 * core_count : 1))
+  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" -parallel $parallel_count "${cluster_packages[@]}"
+  wait
 }
 
-# Computations use every core, so they end before the tests with deadlines in real time begin.
-start_in_background run_stage "the computations" "${computation_packages[@]}"
-run_race_stage "the computations" "${concurrent_packages[@]}"
-wait
-
-go build -buildvcs=false -o "$work_directory/holdfast" ./cmd/holdfast
-start_in_background run_socket_stages
-# Most of these wait for a slot, which must not keep the others from starting. On a small machine, a QEMU guest needs all cores.
-parallel_count=$((core_count >= 8 ? 2 * core_count : 1))
-HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" -parallel $parallel_count "${cluster_packages[@]}"
+# In Go 1.26, all timers of a synctest bubble share one context of the race detector,
+# which crashes if two threads fire timers at once.
+start_in_background run_race_stage "the tests in virtual time" -cpu 1 "${virtual_time_packages[@]}"
+(run_main_stages) # In a subshell, wait ignores the stage above.
 wait
 [ ! -e "$work_directory/failed" ]
