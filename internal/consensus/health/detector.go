@@ -25,6 +25,8 @@ const (
 	nonVotersPerInterval = 16
 	// paddedProbeRatio is the number of probes per padded probe.
 	paddedProbeRatio = 3
+	// samplingInterval replaces probeInterval while a loss score is inconclusive.
+	samplingInterval = probeInterval / 5
 )
 
 // Host performs a detector's I/O. No method may block or call the detector.
@@ -68,10 +70,10 @@ type Config struct {
 // It is used from one goroutine. Times are monotonic and include stalls of the process.
 type Detector struct {
 	Config
-	now, tickedAt, nextTickAt time.Duration
-	tickCount                 int
-	cpuTime                   time.Duration
-	canVote                   bool
+	now, tickedAt, nextTickAt, probedAt time.Duration
+	tickCount                           int
+	cpuTime                             time.Duration
+	canVote                             bool
 
 	// members is sorted by name, and includes self if that is a member.
 	members           []*member
@@ -79,8 +81,9 @@ type Detector struct {
 	self              *member
 	voters, nonVoters group
 
-	needsDiagnosis, needsCount bool
-	suspects                   []Suspect
+	// needsUpdate is set by an event that cannot wait for the next tick.
+	needsUpdate bool
+	suspects    []Suspect
 }
 
 // member is the state kept per member name, this detector's included.
@@ -122,7 +125,7 @@ func (d *Detector) SetMembers(members []*schema.Member) {
 		d.getGroup(m).members = append(d.getGroup(m).members, m)
 	}
 	d.sizeGroups()
-	d.needsCount = true
+	d.needsUpdate = true
 }
 
 // Receive handles a HealthProbe or a PaddedProbe from the member called name.
@@ -138,7 +141,7 @@ func (d *Detector) Receive(now time.Duration, name string, control *schema.Contr
 		m.paddedTimestamp, m.paddedReceivedAt = control.GetPaddedProbe().GetTimestamp(), now
 		return 0, 0
 	}
-	d.needsCount = d.needsCount || (m.isVoter && (!d.isReportCurrent(m) || !areVotesEqual(m.report.Votes, probe.Votes)))
+	d.needsUpdate = d.needsUpdate || (m.isVoter && (!d.isReportCurrent(m) || !areVotesEqual(m.report.Votes, probe.Votes)))
 	d.measureLink(m, probe)
 	m.report = probe
 	return m.roundTrip, m.baseline
@@ -151,7 +154,7 @@ func areVotesEqual(a, b []*schema.SuspicionVote) bool {
 // ReportDisconnected reports that the member called name has closed a connection, as after a crash.
 func (d *Detector) ReportDisconnected(name string) {
 	if m := d.membersByName[name]; m != nil && m != d.self {
-		m.isDisconnected, d.needsDiagnosis = true, true
+		m.isDisconnected, d.needsUpdate = true, true
 	}
 }
 
@@ -166,16 +169,22 @@ func (d *Detector) Advance(now time.Duration, getProgress func() Progress) (dead
 		d.tickedAt, d.nextTickAt = now, (now + probeInterval).Truncate(probeInterval)
 		d.tickCount++
 	}
-	if isTick || d.needsDiagnosis {
+	if isTick || d.needsUpdate {
 		d.diagnoseMembers()
-		hasNewVotes = d.castVotes()
-		d.needsDiagnosis, d.needsCount = false, true
-	}
-	if d.needsCount {
+		hasNewVotes, d.needsUpdate = d.castVotes(), false
 		d.countVotes()
 	}
-	if isTick || hasNewVotes {
+	if hasNewVotes || isTick || now >= d.getNextProbeTime() {
 		d.sendProbes(isTick, hasNewVotes)
+	}
+	return d.getNextProbeTime()
+}
+
+// getNextProbeTime samples faster after a few losses. Followers exchange so few
+// segments that the loss test would otherwise take hundreds of milliseconds to decide.
+func (d *Detector) getNextProbeTime() time.Duration {
+	if score := d.self.report.LossScore; score > maxLinkLossScore-1 && score < 2*maxLinkLossScore && !d.self.isSuspected {
+		return min(d.nextTickAt, d.probedAt+samplingInterval)
 	}
 	return d.nextTickAt
 }
@@ -193,13 +202,14 @@ func (d *Detector) getProbeInterval(m *member) time.Duration {
 
 // sendProbes spreads the members with long intervals over the ticks. New votes go to all at once.
 func (d *Detector) sendProbes(isTick, hasNewVotes bool) {
+	d.probedAt = d.now
 	for index, m := range d.members {
 		period := int(d.getProbeInterval(m) / probeInterval)
 		if period == 0 {
 			continue
 		}
 		isDue := isTick && (d.tickCount+index)%period == 0
-		if isDue || hasNewVotes {
+		if isDue || hasNewVotes || (!isTick && m.isVoter) {
 			d.Host.Send(m.name, schema.Message{Control: &schema.Control{Body: &schema.Control_HealthProbe{HealthProbe: d.buildProbe(m)}}})
 		}
 		if isDue {

@@ -19,7 +19,7 @@ func TestStalledHostIsNotLossy(t *testing.T) {
 	}
 }
 
-func TestBusyLeaderIsNotExcusedForItsLink(t *testing.T) {
+func TestHighCPUUseDoesNotMaskASlowLink(t *testing.T) {
 	s := newSimulation(1, 5, 0, func(s *simulation) {
 		for _, n := range s.nodes {
 			n.cpuCores = 0.8

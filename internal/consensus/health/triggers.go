@@ -147,10 +147,10 @@ func (d *Detector) isBulkStalled(m *member, margin time.Duration) bool {
 func (d *Detector) diagnoseMembers() {
 	// A voter that is cut off from a majority is itself the likelier fault. A black hole
 	// on all links appears on each at another time, up to one padded probe apart.
-	canJudge := d.self.isVoter && d.reachesMajority(func(m *member) bool { return !d.isSilent(m) })
-	canJudgeBulk := d.reachesMajority(func(m *member) bool { return !d.isSilent(m) && !d.isBulkStalled(m, (paddedProbeRatio+1)*probeInterval) })
+	hasMajority := d.self.isVoter && d.reachesMajority(func(m *member) bool { return !d.isSilent(m) })
+	hasBulkMajority := d.reachesMajority(func(m *member) bool { return !d.isSilent(m) && !d.isBulkStalled(m, (paddedProbeRatio+1)*probeInterval) })
 	for _, m := range d.members {
-		if m == d.self || !canJudge {
+		if m == d.self || !hasMajority {
 			m.observedFault = fault{}
 			continue
 		}
@@ -160,9 +160,9 @@ func (d *Detector) diagnoseMembers() {
 			d.recordFault(m, CauseStarved, true, 0) // A CPU quota stops a process for most of each period.
 		case d.isSilent(m):
 			d.recordFault(m, CauseSilent, true, 0)
-		case canJudgeBulk && d.isBulkStalled(m, 0):
+		case hasBulkMajority && d.isBulkStalled(m, 0):
 			d.recordFault(m, CauseBulkStalled, true, 0)
-		case canJudgeBulk && m.report.GetIsIsolated():
+		case hasBulkMajority && m.report.GetIsIsolated():
 			// This voter may be the only one that m reaches, and its vote is then needed for a majority.
 			d.recordFault(m, cmp.Or(signal.cause, CauseSlowLink), true, DefaultFailureTimeout)
 		default:

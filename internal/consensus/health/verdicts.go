@@ -15,36 +15,27 @@ func (d *Detector) GetTimeout() time.Duration { return d.voters.timeout }
 // GetBackoff returns the time by which recent verdicts have lengthened the detection of a voter's fault.
 func (d *Detector) GetBackoff() time.Duration { return d.getBackoff(&d.voters) }
 
-// tally holds the votes on one member.
+// tally holds the votes on one member. cause is the most frequent one.
 type tally struct {
-	causes        []Cause
-	observedCount int
-}
-
-// getCause returns the most frequent cause.
-func (t tally) getCause() (cause Cause) {
-	counts := map[Cause]int{}
-	for _, candidate := range t.causes {
-		counts[candidate]++
-		if counts[candidate] > counts[cause] {
-			cause = candidate
-		}
-	}
-	return cause
+	voteCount, observedCount int
+	cause                    Cause
 }
 
 // countVotes suspects each member against which a majority of the voters has voted.
 // No voter votes against itself, so those voters can also elect a leader without it.
 func (d *Detector) countVotes() {
-	d.needsCount = false
-	tallies, majoritySize := map[string]tally{}, len(d.voters.members)/2+1
+	tallies, causeCounts, majoritySize := map[string]tally{}, map[Suspect]int{}, len(d.voters.members)/2+1
 	for _, voter := range d.voters.members {
 		if !d.isReportCurrent(voter) {
 			continue
 		}
 		for _, vote := range voter.report.Votes {
-			counted := tallies[vote.Name]
-			counted.causes = append(counted.causes, Cause(vote.Cause))
+			counted, key := tallies[vote.Name], Suspect{Name: vote.Name, Cause: Cause(vote.Cause)}
+			counted.voteCount++
+			causeCounts[key]++
+			if causeCounts[key] > causeCounts[Suspect{Name: vote.Name, Cause: counted.cause}] {
+				counted.cause = key.Cause
+			}
 			if vote.IsObserved {
 				counted.observedCount++
 			}
@@ -54,7 +45,7 @@ func (d *Detector) countVotes() {
 	// Different majorities may name more members than there are slots. The current suspects keep theirs.
 	usedSlots := map[*group]int{}
 	for _, m := range d.members {
-		m.isSuspected = m.isSuspected && len(tallies[m.name].causes) >= majoritySize
+		m.isSuspected = m.isSuspected && tallies[m.name].voteCount >= majoritySize
 		if m.isSuspected {
 			usedSlots[d.getGroup(m)]++
 		}
@@ -62,7 +53,7 @@ func (d *Detector) countVotes() {
 	var suspects []Suspect
 	for _, m := range d.members {
 		counted, g := tallies[m.name], d.getGroup(m)
-		if !m.isSuspected && len(counted.causes) >= majoritySize && usedSlots[g] < g.maxSuspectCount {
+		if !m.isSuspected && counted.voteCount >= majoritySize && usedSlots[g] < g.maxSuspectCount {
 			m.isSuspected = true
 			usedSlots[g]++
 		}
@@ -72,9 +63,9 @@ func (d *Detector) countVotes() {
 		}
 		isFailing := counted.observedCount >= majoritySize
 		if isFailing && m.hasBeenHealthy { // A member that starts late needs no hold-down.
-			d.recordVerdict(m, counted.getCause())
+			d.recordVerdict(m, counted.cause)
 		}
-		suspects = append(suspects, Suspect{Name: m.name, Cause: counted.getCause(), IsRecovering: !isFailing})
+		suspects = append(suspects, Suspect{Name: m.name, Cause: counted.cause, IsRecovering: !isFailing})
 	}
 	if !slices.Equal(suspects, d.suspects) {
 		d.suspects = suspects
