@@ -188,7 +188,7 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 		if err := probe.UnmarshalVT(frame.Payload); err != nil {
 			return err
 		}
-		c.hub.recordWitness(c.hypervisor, probe)
+		c.hub.recordVersionReport(c.hypervisor, probe)
 		c.hub.switchWrites.addReport(c.hypervisor, probe.WriteReport)
 		if !c.hasSentHello {
 			return c.answerProbe(probe)

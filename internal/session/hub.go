@@ -83,7 +83,7 @@ type Hub struct {
 	datagrams        datagramServer
 	traffic          trafficCounters
 	holdDown         holdDown
-	witnesses        witnessTable
+	versionReports   versionReportTable
 	returnLimiter    *rate.Limiter
 	leaveLimiter     *rate.Limiter
 	receiptLimiter   *rate.Limiter
@@ -133,7 +133,7 @@ func NewHub(config Config) *Hub {
 		config.GetHistory = func() *loghistory.Table { return nil }
 	}
 	hub := &Hub{
-		witnesses:        witnessTable{byHypervisor: map[string]Witness{}},
+		versionReports:   versionReportTable{byHypervisor: map[string]AgentVersionReport{}},
 		config:           config,
 		tlsConfig:        config.Credentials.NewServerConfig(pki.RoleAgent),
 		returnLimiter:    rate.NewLimiter(handoverRate, handoverRate/50),

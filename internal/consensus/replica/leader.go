@@ -49,7 +49,7 @@ func (r *Replica) getWriteAge() time.Duration {
 		return 0
 	}
 	size := 0
-	// The writes of one step are synced together; later ones must not excuse a stall.
+	// The writes of one step are synced together; later ones must not mask a stall.
 	for _, write := range r.writes {
 		if write.issuedAt-r.writes[0].issuedAt > tickInterval {
 			break

@@ -77,7 +77,7 @@ func TestConnectedMajorityCommitsWithinASecond(t *testing.T) {
 	})
 }
 
-func TestPeriodicLargeEntriesDoNotExcuseASlowLink(t *testing.T) {
+func TestPeriodicLargeEntriesDoNotMaskASlowLink(t *testing.T) {
 	s, leader, followers := startSettledSimulation(t, 1, nil)
 	var proposeLargeEntry func()
 	proposeLargeEntry = func() {

@@ -131,7 +131,7 @@ func (r *Replica) receiveProbe(from *peer, probe *schema.Probe) {
 		report.Nonce = probe.Nonce
 		r.sendControl(from, &schema.Control{Body: &schema.Control_Report{Report: report}})
 	}
-	// While a leader exists, the prober joins it instead of deposing it.
+	// While a leader exists, the prober joins it instead of replacing it.
 	if r.state.ClusterId != "" && r.leader == nil && probe.FenceTerm > r.term {
 		r.raiseTerm(probe.FenceTerm)
 		r.runWhenDurable(sendReport)

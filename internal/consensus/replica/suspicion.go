@@ -12,12 +12,12 @@ import (
 
 // A verdict only makes a replica drop messages, delay its campaign or transfer its
 // leadership, each for a bounded time. Raft is safe under all three, and a wrong
-// verdict that persists costs two elections per depositionInterval.
+// verdict that persists costs two elections per replacementInterval.
 const (
-	// depositionTimeout is how long a follower ignores a suspected leader while no other is elected.
-	depositionTimeout = 250 * time.Millisecond
-	// Within depositionInterval a replica tries to replace at most two leaders, each of them once.
-	depositionInterval = 3 * time.Second
+	// leaderIgnoreDuration is how long a follower ignores a suspected leader while no other is elected.
+	leaderIgnoreDuration = 250 * time.Millisecond
+	// Within replacementInterval a replica tries to replace at most two leaders, each of them once.
+	replacementInterval = 3 * time.Second
 	// suspectCampaignDelay is how long the other voters have to elect one of themselves.
 	suspectCampaignDelay = 300 * time.Millisecond
 
@@ -38,9 +38,9 @@ type suspicionState struct {
 	// overrideSuspects, which only simulations set, replaces the detector's verdicts.
 	overrideSuspects func() []health.Suspect
 
-	// The leader of deposedTerm is ignored for depositionTimeout from deposedAt.
-	deposedTerm  uint64
-	deposedAt    time.Duration
+	// The leader of ignoredTerm is ignored for leaderIgnoreDuration from ignoredAt.
+	ignoredTerm  uint64
+	ignoredAt    time.Duration
 	leaderLostAt time.Duration
 	// attempts are the last two attempts to replace a leader, oldest first.
 	attempts [2]replacementAttempt
@@ -149,7 +149,7 @@ func (r *Replica) replaceSuspectedLeader() {
 	if r.now < r.attempts[0].expiresAt || (r.attempts[1].term == r.term && r.now < r.attempts[1].expiresAt) {
 		return
 	}
-	attempts := [2]replacementAttempt{r.attempts[1], {r.term, r.now + depositionInterval}}
+	attempts := [2]replacementAttempt{r.attempts[1], {r.term, r.now + replacementInterval}}
 	canTransfer := suspect.Cause == health.CauseSlowDisk || suspect.Cause == health.CauseSlowApply
 	switch {
 	case r.leader == r.self && canTransfer:
@@ -158,14 +158,14 @@ func (r *Replica) replaceSuspectedLeader() {
 			r.startTransfer(successor.name)
 		}
 	case r.leader != r.self && r.self.isVoter && !canTransfer:
-		r.attempts, r.deposedTerm, r.deposedAt = attempts, r.term, r.now
+		r.attempts, r.ignoredTerm, r.ignoredAt = attempts, r.term, r.now
 		r.forgetLeader("it is suspected: " + string(suspect.Cause))
 	}
 }
 
 // isLeaderIgnored reports whether the messages of the leader of term are ignored, so that this replica can vote.
 func (r *Replica) isLeaderIgnored(term uint64) bool {
-	return term == r.deposedTerm && r.now-r.deposedAt < depositionTimeout
+	return term == r.ignoredTerm && r.now-r.ignoredAt < leaderIgnoreDuration
 }
 
 // isBarredFromElection reports whether candidate must leave the election to the voters that are not suspected.
