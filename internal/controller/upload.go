@@ -29,17 +29,18 @@ func (c *commit) isLarge() bool {
 
 // needsUpload is for a large transaction. An upload takes twice as long, so an import
 // into an idle cluster does without, and so does a retry that has an outcome.
-func (m *stateMachine) needsUpload(transaction *commit) bool {
+// If isRateLimited, that time is free, and the slices tell the other controllers to wait.
+func (m *stateMachine) needsUpload(transaction *commit, isRateLimited bool) bool {
 	if m.settings.Load().FeatureVersion < intent.FeatureVersion2 {
 		return false
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Since(m.lastSmallTransaction) < idleTimeout && !m.state.HasOutcome(transaction.requestID)
+	return (isRateLimited || time.Since(m.lastSmallTransaction) < idleTimeout) && !m.state.HasOutcome(transaction.requestID)
 }
 
 func (c *controller) commitLargeTransaction(transaction *commit) {
-	if c.machine.needsUpload(transaction) {
+	if c.machine.needsUpload(transaction, c.scheduler.IsRateLimited()) {
 		version, err := c.commitAsUpload(transaction)
 		if connect.CodeOf(err) != connect.CodeAborted {
 			transaction.finish(version, err)

@@ -86,6 +86,8 @@ type loadEstimator struct {
 	// contendedFor is the remaining part of contentionTimeout.
 	contendedFor time.Duration
 	rateFactor   float64
+	// hasBacklog says that the last sample exceeded maxBacklog.
+	hasBacklog bool
 
 	// allowanceClock pays the account of each tenant, and heavyClock the one that heavy tenants share.
 	allowanceClock, heavyClock float64
@@ -107,7 +109,8 @@ func (l *loadEstimator) addSample(elapsed, backlog time.Duration) {
 	}
 	l.lightWork.addSample(elapsed)
 	l.lightTransactions.addSample(elapsed)
-	if backlog > l.getHeavyLimits().maxBacklog {
+	l.hasBacklog = backlog > l.getHeavyLimits().maxBacklog
+	if l.hasBacklog {
 		l.rateFactor = max(l.rateFactor/2, minRateFactor)
 	} else {
 		l.rateFactor = min(l.rateFactor+rateFactorStep, 1)

@@ -140,6 +140,13 @@ func (s *Scheduler[Item]) GetQueuedCount() int {
 	return s.queuedCount
 }
 
+// IsRateLimited reports whether light tenants or a recent backlog limit the heavy tenants.
+func (s *Scheduler[Item]) IsRateLimited() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.load.isRateLimited()
+}
+
 // IsFull reports whether Submit would refuse a request of key, so that the caller need not build it.
 func (s *Scheduler[Item]) IsFull(key Key) bool {
 	s.mutex.Lock()
@@ -305,10 +312,14 @@ func (s *Scheduler[Item]) takeDueRequests() (due []*Request[Item], delay time.Du
 		request := owner.queue[0]
 		// A batch starts without a debt, and ends at a debt of pacingInterval.
 		debt := max(s.heavyAccount.estimated, s.heavyAccount.executed+request.jitter) - s.load.heavyClock
+		work := request.Cost.getWork()
+		// The debt of a large transaction may be paid before its backlog shows, so the next one pays in advance.
+		if s.load.hasBacklog && work >= contendedLimits.window {
+			debt += min(float64(work), minHeavyRate)
+		}
 		if delay := convertToDuration(debt, rate); s.load.isRateLimited() && (delay > pacingInterval || delay > 0 && len(due) == 0) {
 			return due, delay
 		}
-		work := request.Cost.getWork()
 		owner.queue[0], owner.queue = nil, owner.queue[1:]
 		s.changeQueueSize(owner, request, -1)
 		s.virtualTime, owner.virtualTime = owner.virtualTime, owner.virtualTime+int64(work)

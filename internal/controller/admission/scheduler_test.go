@@ -224,6 +224,29 @@ func TestBacklogSlowsHeavyTenantsOnlyAndStarvesNone(t *testing.T) {
 	}
 }
 
+func TestLargeTransactionWaitsForTheBacklogOfThePreviousOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlogStart, backlogEnd = 350 * time.Millisecond, 2 * time.Second
+		createdAt, startTimes := time.Now(), make(chan time.Duration, 1)
+		scheduler := NewScheduler(Config[int]{
+			MaxQueuedCalls: 2, Start: func([]*Request[int]) { startTimes <- time.Since(createdAt) },
+			GetBacklog: func() time.Duration {
+				if elapsed := time.Since(createdAt); elapsed > backlogStart && elapsed < backlogEnd {
+					return elapsed
+				}
+				return 0
+			},
+		})
+		go scheduler.Run(t.Context())
+		request := Request[int]{Key: Key{Tenant: 1}, Cost: Cost{OperationCount: 5000, EntryCount: 20_000_000}}
+		scheduler.RecordExecutions(Execution{Key: request.Key, Cost: request.Cost})
+		require.Equal(t, Queued, scheduler.Submit(request))
+		startTime := <-startTimes
+		require.GreaterOrEqual(t, startTime, backlogEnd)
+		require.Less(t, startTime, backlogEnd+time.Second)
+	})
+}
+
 func TestQueuedRequestIsRefusedAtItsDeadlineOrWhenItsCallerLeaves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		started, refused := time.Now(), make(chan string, 2)
