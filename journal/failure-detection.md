@@ -10,7 +10,8 @@ The p99 of a 5 s window leaves out 50 ms of changes. A target of 100 ms therefor
 an outage of 150 ms, and one of 150 ms allows 200. An election takes 2 to 5 ms and a
 handover about 40, which leaves 60 to 100 ms to detect silence and 150 for a degradation.
 
-[docs/failure-detection.md](../docs/failure-detection.md) describes the result.
+[docs/failure-detection.md](../docs/failure-detection.md) describes the result. The sections up to
+"Second design" are those of `abd0186`.
 
 ## Choices
 
@@ -126,7 +127,61 @@ Replication packets per second at 10 changes/s (`--underlay --rate 10`, load ave
 | Periodic reads confirmed every 12 ms instead of 5 | 9,758 |
 | And no follow-ups on the control lane, where a probe follows within 10 ms | 8,275 |
 
+## Second design: two triggers
+
+The first design had a rule for each cause, and its gaps lay between the rules:
+
+| Observed on `abd0186` | Change | Test |
+|---|---|---|
+| A black hole between sites: the healthy majority committed nothing for 25 s, because faulty non-voters made the fault "widespread" | Voters and non-voters have separate limits. A member reports that it reaches no majority, and a suspect campaigns last. | `TestConnectedMajorityCommitsWithinASecond` |
+| Two drained voters and a slow third: 289 to 621 elections in 30 s | Voters wait for a chosen successor; a drained leader backs off | `TestDrainedVotersDoNotKeepElectingASlowOne` |
+| A busy or transferring leader was exempt for ever | Load delays a verdict, by at most two hold-downs | `TestEveryExemptionEnds` |
+| No verdict at MTU 9,216; a CPU quota read `silent` | Padding follows the segment size; the cause follows the timers | `TestPaddingFollowsEveryEthernetMTU`, `TestCPUQuotaIsNamedStarved` |
+| 3,058 moves for `lossy_link` on shared hosts (cause not proven) | Retransmissions around a stall do not count; non-voters are compared with all members | `TestStalledHostIsNotLossy` |
+| A follower with a stalled path to the leader stayed current | Staleness is measured on the proposals' path | `TestFollowerThatCannotRelayIsNotCurrent` |
+
+A member is now *unresponsive* or *slow*. The five delays are rows of one table with one outlier
+test, and the cause is a label. One exponential backoff replaces the limit of six verdicts a minute,
+under which congestion had replaced each new leader in turn. The package did not shrink: about 930
+lines against 916, now including the check of single links for `--safe-to-stop`.
+
+### Was failover slower?
+
+Single runs on a busy host said so: a fault p99 of 93 against 71 ms for a pause, and 129 against 46
+for `lossy-master`. The guess was the new detector. It was wrong: the simulated times for silence, a black
+hole and starvation are equal. On ten quiet cores, `--scale 0.25`, one run each, in ms:
+
+| Scenario | Fault p99: `abd0186`; `6ca4652` | Last agent moved |
+|---|---|---|
+| `pause-leader` | 45; 54 | 94; 111 |
+| `starved-master` | 45; 19 | 114; 88 |
+| `lossy-master` | 23; 108 | 127; 500 |
+
+The last row fits a tail that both designs had, and that five seeds had hidden. Two followers exchange
+133 segments a second, and the leader's link alone may not decide. A member whose score has passed 3 now
+probes the voters every 2 ms, until the score falls or reaches 8. A follower that loses 10%, 60 seeds:
+
+| | Median | p90 | Worst | Probes at 0.5% loss |
+|---|---|---|---|---|
+| `abd0186` | 144 | 206 | 635 | 37,384 |
+| Two triggers | 142 | 206 | 635 | 37,384 |
+| With faster sampling | 82 | 124 | 135 | 37,480 |
+
+Twenty simulated minutes at 0.5% gave no verdict. The price: a member with one lossy link keeps the
+higher rate, since its score stays at 4.
+
+### A site partition on slow links
+
+`--scale 0.25 --scenario site-partition --non-voters 10 --voter-weight 0 --link-rate 25` never recovers on
+`abd0186`. At `3394536` (one run, busy host) the longest commit gap was 141 ms, the site caught up in
+3.8 s, and the partition cost one election. A second, false one (`slow_link`) came after the load,
+while the benchmark collected its evidence: the detector does not know of the API's responses.
+
+Nor did it know of snapshots: 3 of 9 cold starts on 16 machines had a false `slow_link`. Each new
+session now counts as a transfer. That alone would suspend the verdict on a failed member as soon as its
+agents arrived elsewhere, so only a transfer that precedes a silence explains it.
+
 ## Open
 
 - A verdict that only a minority of voters observes lasts a few milliseconds and has no hold-down.
-- A dead member that a voter has not heard since its own start is not suspected by that voter.
+- API responses that fill a slow link look like `slow_link`.

@@ -31,6 +31,12 @@ func (n *Node) GetHealthStatistics() replica.HealthStatistics {
 	return statistics
 }
 
+// ReportTransfer tells the failure detector that the process is about to send byteCount
+// bytes of bulk traffic, so that it does not take their queue for a fault of the link.
+func (n *Node) ReportTransfer(byteCount int) {
+	n.submit(func() { n.replica.ReportTransfer(byteCount) })
+}
+
 // publishSuspects runs in the Raft loop.
 func (n *Node) publishSuspects(suspects []Suspect) {
 	if previous := n.suspects.Load(); !slices.Equal(previous.suspects, suspects) {

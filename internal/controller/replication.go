@@ -70,6 +70,9 @@ func (c *controller) waitForRead(ctx context.Context) error {
 
 // proposeAcquire is session.Config.ProposeAcquire. The hub learns the outcomes from Publish.
 func (c *controller) proposeAcquire(ctx context.Context, requests []session.Acquire) error {
+	// sessionStartBytes estimates a handshake and the snapshot that follows the grant.
+	const sessionStartBytes = 128 << 10
+	c.node.ReportTransfer(len(requests) * sessionStartBytes)
 	acquires := make([]*intent.Acquire, len(requests))
 	for position, request := range requests {
 		acquires[position] = &intent.Acquire{

@@ -46,7 +46,7 @@ type SegmentCounts struct{ Sent, Lost int }
 type Progress struct {
 	// SyncDelay and ApplyDelay are the ages of the oldest unfinished write, and of the oldest committed entry that is not applied.
 	SyncDelay, ApplyDelay time.Duration
-	// IsTransferring is set while large entries, a catch-up or a checkpoint may fill the member's link.
+	// IsTransferring is set while large entries, a catch-up, a checkpoint or snapshots may fill the member's link.
 	IsTransferring bool
 	// CanVote is set if the member could vote in an election now.
 	CanVote bool

@@ -153,3 +153,15 @@ func TestCrashLoopLengthensTheHoldDown(t *testing.T) {
 		require.Equal(t, expected*time.Second, s.runUntil(time.Minute, func() bool { return !s.nodes[0].isSuspected() }).Round(time.Second))
 	}
 }
+
+// The agents of a failed member load the others, which must neither withdraw nor delay the verdict.
+func TestTransfersThatFollowAFailureDoNotSuspendItsVerdict(t *testing.T) {
+	s := newSimulation(1, 5, 0, nil)
+	s.nodes[0].pause(time.Hour)
+	s.runUntil(time.Second, s.nodes[0].isSuspected)
+	for _, n := range s.nodes[1:] {
+		n.progress.IsTransferring = true
+	}
+	s.runFor(50 * ms)
+	require.Equal(t, []Suspect{{Name: "node-00", Cause: CauseSilent}}, s.observer.detector.GetSuspects())
+}

@@ -60,8 +60,8 @@ type group struct {
 
 // fault is what this voter observes in a member. Its cause is empty for a healthy one.
 type fault struct {
-	cause          Cause
-	isUnresponsive bool
+	cause                          Cause
+	isUnresponsive, beganUnderLoad bool
 	// The member has had some fault since startedAt, and this cause since causeStartedAt.
 	startedAt, causeStartedAt time.Duration
 	// explainedAt is the last time at which the member's own load could explain the fault.
@@ -186,7 +186,7 @@ func (d *Detector) findOutlier(m *member) delaySignal {
 func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive bool, confirmationTime time.Duration) {
 	f, g := &m.observedFault, d.getGroup(m)
 	if f.cause == "" {
-		f.startedAt, f.explainedAt, f.backoff = d.now, d.now, d.getBackoff(g)
+		f.startedAt, f.explainedAt, f.backoff, f.beganUnderLoad = d.now, d.now, d.getBackoff(g), m.wasLoaded
 	}
 	if f.cause != cause {
 		f.cause, f.causeStartedAt = cause, d.now
@@ -196,8 +196,8 @@ func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive bool, conf
 	var isExplained bool
 	maxDelay := 2 * d.HoldDown
 	switch {
-	case isUnresponsive:
-		isExplained, maxDelay = m.wasLoaded && !m.isDisconnected, persistenceTime
+	case isUnresponsive: // The transfers that a failure causes do not explain it.
+		isExplained, maxDelay = f.beganUnderLoad && m.wasLoaded && !m.isDisconnected, persistenceTime
 	case cause == CauseLossyLink || cause == CauseSlowLink:
 		isExplained = m.wasLoaded
 	case cause == CauseStarved || cause == CauseSlowApply:

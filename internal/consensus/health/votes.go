@@ -105,11 +105,11 @@ func (d *Detector) chooseSuspects(g *group) (candidates []*member) {
 		if m.observedFault.cause != "" {
 			faultyCount++
 		}
+	}
+	for _, m := range g.members {
 		if d.now-m.failedAt >= m.holdDown {
 			m.heldCause = ""
 		}
-	}
-	for _, m := range g.members {
 		// Many slow members have a common cause, and the rest could not take their agents.
 		canMove := m.observedFault.isUnresponsive || faultyCount <= g.maxFaultyCount
 		if m != d.self && (m.heldCause != "" || (d.isConfirmed(m, m.observedFault.backoff) && canMove)) {

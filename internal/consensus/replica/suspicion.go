@@ -109,8 +109,13 @@ func (r *Replica) getReplicationLag() time.Duration {
 // recordTransfer notes a message that was sent or received.
 func (r *Replica) recordTransfer(message schema.Message) {
 	if size := message.GetPayloadSize(); size >= largeMessageBytes {
-		r.transferringUntil = min(max(r.transferringUntil, r.now)+time.Duration(size)*linkTimePerByte, r.now+transferGracePeriod)
+		r.ReportTransfer(size)
 	}
+}
+
+// ReportTransfer tells the detector that byteCount bytes of bulk traffic load the member's link.
+func (r *Replica) ReportTransfer(byteCount int) {
+	r.transferringUntil = min(max(r.transferringUntil, r.now)+time.Duration(byteCount)*linkTimePerByte, r.now+transferGracePeriod)
 }
 
 func (r *Replica) setSuspects(suspects []health.Suspect) {
