@@ -12,16 +12,16 @@ Package `admission` stands in front of the log on each controller. docs/api.md h
 |---|---|---|
 | Who pays | The tenant of three sampled operations, from the local replica, cached for 1 s | A tenant field in the request: existing callers lack it. Resolving every operation: a refusal must cost less than the request. |
 | A name that does not exist | One account per identity | An account per name gives a flood of new names a new allowance each time. |
-| The unit | Call, operations and fan-out | Calls: a migration in a tenant on 4,000 hypervisors reaches 20 times the mean number of switches. The weights are estimates from [roofline.md](roofline.md), and were not fitted. |
+| The unit | Call, executed work, switches and the entries that they get | Calls: a migration in a tenant on 4,000 hypervisors reaches 20 times the mean number of switches. The weights are estimates from [roofline.md](roofline.md), and were not fitted. |
 | Light tenants | Bypass the queue | One fair queue for all needs a window below the log's capacity, and that window then limits the throughput of everyone. |
 | Heavy tenants | Start-time fair queuing, with a window and a rate | A window alone bounds the delay in the log, but lets a wide tenant saturate senders and agents. |
 | When they are limited | While the log has light tenants' transactions | Local calls say nothing: a follower that only the flood calls would take the cluster for idle. |
-| Several controllers | Each takes its recent fraction of the heavy transactions in the log, at least 1/8 | Admission at the leader would relay a flood before refusing it, and need a new peer message. |
+| Several controllers | Each charges every entry of the log, so all have the same debts | Admission at the leader would relay a flood before refusing it, and need a new peer message. |
 | The code of a refusal | `resource_exhausted` only without a `request_id` | The first release's client takes that code as the outcome of the whole call. If a hedge were refused with it while the first attempt commits, the client would report an applied write as rejected. |
 
 None of the rejected options was built.
 
-The rate is a constant, not a feedback loop, because a controller sees commit latency but not the agents' load. The price: beside a busy cluster, a heavy tenant gets 20,000 units/s even if more would have been harmless. The scheduler is work-conserving only when no light tenant is active.
+The rate has a constant ceiling, and falls while the sessions have a backlog. The price of the ceiling: beside a busy cluster, a heavy tenant gets 20,000 units/s even if more would have been harmless. The scheduler is work-conserving only when no light tenant is active.
 
 ## What the tests found
 
@@ -54,7 +54,7 @@ On a shared machine at a load average of 70 to 100, `flood` with 1,000 agents ga
 
 `combined` keeps the memory bound and breaks the other two. It was not profiled. The gates bound each class's CPU time, but nothing bounds their sum, or the TLS and HTTP/2 work before them, on the eight threads that Raft shares.
 
-### The floods on the final code
+### The floods at a constant rate
 
 One run each of 8 s at `7ec2d18`, on an idle machine of 32 cores, `--profile nalora --scenario steady --fairness`:
 
@@ -65,4 +65,26 @@ One run each of 8 s at `7ec2d18`, on an idle machine of 32 cores, `--profile nal
 | `large-flood --agent-fraction 0.1` | 4.9 / 346 | 3 | 0 |
 | `both` | 15 / 2,740; acknowledgement p99 30 | 77 | 0 |
 
-The difference between the second and third rows points to the fleets: each transaction is tens of millions of flow writes on the cores that 4,000 agents share. It was not profiled. Admission's rate is a constant and does not see that backlog; feedback from the sessions' queues is the next design to try.
+The difference between the second and third rows points to the fleets: each transaction is tens of millions of flow writes on the cores that 4,000 agents share. It was not profiled. Admission's rate was a constant and did not see that backlog.
+
+## Executed cost, and feedback from the switches
+
+A request's size says little: 80 bytes that give a 10,000-port network to another tenant rewrite every port, and 150 such callers delayed other writes by 11 to 14 s. Each tenant now has two debts, of which the larger counts: estimates, which act at once, and executed costs, which are exact. Four floods also raised each other's allowance, so a tenant's part of that sample is bounded.
+
+`holdfast bench --scale 0.25 --scenario steady --duration 10s --fairness`, all on 10 cores of a shared machine. One run each, so only large differences count. Other parts of the product changed between the rows. A cell is the others' p99 in ms / false failovers / late changes.
+
+| Step | `large-flood` | `both` | `flood` |
+|---|---|---|---|
+| Executed cost; a backlog of 1 s or more lowers the rate | 1,788 / 54 / 1 | 1,741 / 8 / 0 | 68 / 0 / 0 |
+| The backlog has a resolution of 50 ms | 772 / 45 / 0 | | |
+| The same, while a test suite ran on those cores | 4,018 / 110 / 0 | | 108 / 0 / 0 |
+| During a backlog a large transaction pays in advance; it is uploaded whenever rates are limited | 1,193 / 57 / 0 | 1,385 / 0 / 0 | |
+
+- **The first signal was too coarse.** It compared consecutive reports of an agent, which are 1 s apart, so a switch that was always 0.9 s behind had no backlog. The sender now samples each session's sent version every 50 ms. In a trace of `large-flood`, the rate then fell within 0.5 s, and one transaction started about every 3 s.
+- **The last step shows no gain in the table.** It answers two events in that trace. A debt was paid at the full rate before its backlog showed, so a second transaction overlapped the first. After the light load had ended, four controllers each started a direct transaction within 9 ms, and all false failovers of the run followed within 2 s. I expected uploads to end those failovers, and they did not. Their reason is `stale`; why a replica is stale for 250 ms then was not found.
+- **The target of 30 ms is missed in all three columns.** For wide transactions admission cannot reach it, because a switch writes in version order: 10,000 flows at 80,000 a second take 125 ms of every 5 s, which is more than 1%. The benchmark's 1,000 agents also share 10 cores for 10 million writes. It needs agents that let other tenants' changes pass a large one.
+- **Not repeated at full size.** At the first step, `nalora` on 16 machines had 201 late changes in `both` and 421 in `large-flood`, and a p99 of 58 ms in `flood`.
+
+## 20,000 changes per second
+
+`--profile nalora --agent-fraction 0.05 --rate 20000 --duration 6s` on the same 10 cores, one run each: the steady p99 is 27 ms at `263e271` and 46 ms now, with 1.03 and 1.06 cores per controller. A third run, with CPU profiles, had 502 ms. The cause was not found.

@@ -82,4 +82,8 @@ Single runs on a shared machine with a load average of 90 to 370, so only large 
 
 `TestCommitOfAnUploadEqualsItsTransactionInAnySchedule` compares results, changes and checkpoints with direct execution, under random conflicts, repeated speculations and restores. Removing any one of five conflict rules (tenants, names, hypervisors, numbers, slots) makes it fail.
 
-The first version of the checker's test had a fault and a large transaction every 2 s. At load averages above 100 its faults overlapped, and it failed with late changes while the driver itself stalled for over 1 s. The message of one earlier failure was not kept; its logs also show overlapping faults. The test now uses the workload's own 5 s.
+The checker's test has a fault and a transaction of 10,000 operations every 2 s. It was made lighter twice after failures on busy machines, which was wrong, and has that load again. With admission by executed cost it passed its one run on two cores, where the slowest other change took 4.4 s of the 5 allowed.
+
+That test missed two planted defects: an abandoned upload that blocks its tenant forever, and a commit that skips deduplication. `TestUploadWithoutACommitBlocksItsTenantOnlyUntilCommitTimeout` and `TestSecondUploadOfARequestGetsTheRecordedOutcome` fail with them.
+
+Three callers that gave up after 0.5 s took a controller from 66 MiB to 3.7 GiB, because each left a speculation behind. An upload is now committed even if its caller has left, and a replica retains four finished speculations.

@@ -72,6 +72,17 @@ The last column has the chosen weights. I had guessed that a partition costs as 
 
 The worst case that remains is the deletion of such a router after it has grown onto all hypervisors: 750 to 875 ms in `view.Store`, which walks 3.2 million subscriptions. It is exempt because it cannot be split. Only a faster removal or a lower limit of interfaces would shorten it.
 
+## The defaults of feature version 3
+
+The first defaults were set by what controllers can do. A real switch writes about 80,000 flows a second, and two of them did not fit that:
+
+| Limit | Problem | New default |
+|---|---|---|
+| `entries`, `transaction_hypervisor_entries` | One port of a 180,000-port tenant brought over 500,000 flows to a switch, and others waited 6 to 8 s | 320,000: an entry is at most one flow, so 4 s |
+| `transaction_view_changes` | It refused one router for a tenant of 10,000 ports on 4,000 hypervisors | 160,000,000: 0.5 s on each of 4,000 switches |
+
+Both are calculated, and were not run at the limit on a real switch. The view budget says nothing about the controllers' links, which can be the slower part. The lower quota admits 60,000 ports in one group each, but only 40,000 in two. So that a raise stops no large tenant's growth, one above half of the new default keeps the old one as its own quota.
+
 ## Cost for ordinary changes
 
 `BenchmarkApply -publish=false` at feature version 2, before and after the first commit of the budgets, three alternating runs. The figures are CPU time: the median and the range.
