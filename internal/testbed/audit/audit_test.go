@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -32,6 +33,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	flag.IntVar(&networks[bulkNetwork].portCount, "bulk-ports", networks[bulkNetwork].portCount, "number of ports in each large transaction")
 	flag.Parse()
 	if *isolates && !underlay.IsIsolated() {
 		fmt.Fprintln(os.Stderr, underlay.Isolate())
@@ -50,6 +52,8 @@ type schedule struct {
 	options cluster.Options
 	// underlay, if set, gives each controller a network namespace.
 	underlay *underlay.Conditions
+	// bulkPortCount, unless 0, replaces -bulk-ports for a schedule with an underlay.
+	bulkPortCount int
 	// startsReleased starts every process on the previous release.
 	startsReleased bool
 	// savesAgentState lets the fleets keep their receipts across a reboot.
@@ -120,6 +124,8 @@ var (
 			{"partition agents during a failover", partitionAgentsDuringFailover}, {"restart controllers behind a partition", restartControllersBehindPartition},
 			{"interrupt transfers", interruptTransfers}, {"drop large packets between sites", dropLargePacketsBetweenSites}, {"wipe a disk", wipeDisk},
 		}},
+		// Only a snapshot of several frames can resume.
+		{name: "resumed-snapshots", underlay: &limitedLinks, bulkPortCount: 6000, faults: []faultStep{{"interrupt transfers", interruptTransfers}}},
 		{name: "mixed-releases", startsReleased: true, underlay: &limitedLinks, faults: []faultStep{
 			{"partition agents during a failover", mixReleases(partitionAgentsDuringFailover)}, {"interrupt transfers", mixReleases(interruptTransfers)},
 			{"pause successive leaders", mixReleases(pauseSuccessiveLeaders)}, {"wipe a disk", mixReleases(wipeDisk)},
@@ -141,7 +147,7 @@ func TestPromises(t *testing.T) {
 			t.Run(fmt.Sprintf("%s-%d", s.name, seed), func(t *testing.T) {
 				clustertest.RunInParallel(t)
 				if s.underlay != nil && !underlay.IsIsolated() {
-					runInNamespace(t, seed)
+					runInNamespace(t, seed, cmp.Or(s.bulkPortCount, networks[bulkNetwork].portCount))
 					return
 				}
 				r, result := runSchedule(t, s, seed)
@@ -191,10 +197,11 @@ func runSchedule(t *testing.T, s schedule, seed uint64) (*run, *verdict) {
 func roundDuration(duration time.Duration) time.Duration { return duration.Round(time.Millisecond) }
 
 // runInNamespace runs the calling subtest in a child process, because an underlay takes over the process's network.
-func runInNamespace(t *testing.T, seed uint64) {
+func runInNamespace(t *testing.T, seed uint64, bulkPortCount int) {
 	require.NoError(t, underlay.CheckAvailable())
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$", "-all", "-isolate",
-		fmt.Sprint("-seed=", seed), fmt.Sprint("-duration=", *leastDuration), fmt.Sprint("-rate=", *writeRate), "-output-directory="+*outputDirectory)
+		fmt.Sprint("-seed=", seed), fmt.Sprint("-bulk-ports=", bulkPortCount),
+		fmt.Sprint("-duration=", *leastDuration), fmt.Sprint("-rate=", *writeRate), "-output-directory="+*outputDirectory)
 	command.Env = append(os.Environ(), clustertest.GetBinaryVariable(t))
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
