@@ -199,3 +199,43 @@ On `7ec2d18`, the last change of product code, all 13 schedules ran once, by mis
 ### Not covered
 
 Twelve switches and about 300 writes/s, so nothing about scale. No packets, routers, deletions, backups or clock faults. The P2 bound is loose on the two switches of the large transactions, and a state that lasts under 20 ms is seen only through the counters. The benchmark's wait check leaves out its Open vSwitch agents; this one includes them.
+
+## Fourth check: limited links, resumed snapshots and saved receipts
+
+Another model, which had written none of the product code, extended the audit for the changes since `abd0186`.
+
+| Promise | Schedule | Evidence that it reaches the mechanism |
+|---|---|---|
+| Delivery within 5 s after a partition of all agents, also if the controllers restarted meanwhile. A majority commits beside an MTU black hole. | `limited-links`, at 40 Mbit/s per controller | An instrumented agent applied 4 patches from sketches. |
+| A resumed snapshot gives the exact table. | `resumed-snapshots`: TCP resets at random segments | An instrumented agent resumed at least 35 times. |
+| Four of five voters recover after a power cut that includes the hypervisors, but not on two old disks. | `saved-receipts` | An agent that saves only its first receipt violates 12 checks, with 232 lost writes. |
+| One `request_id` has one outcome. | The same: limits change while leaders are paused | A corrupted record fails the check. |
+| Releases mix, and can be downgraded before the raise. | `mixed-releases`, with `abd0186` | Each fault follows a new assignment of binaries. |
+
+A wrong guess: the first version of the resets passed and resumed nothing. Its snapshots had 40 KB, and one frame holds about 55 KB. The schedule with 6,000 ports was added for that.
+
+### Results
+
+| Commit | Run | Result |
+|---|---|---|
+| `d6d0af3` | All 19 schedules, seed 101, ten at a time on 32 cores | No violation in 203,311 writes. Slowest delivery 1.4 s, refusal 0.11 s, write beside over-limit requests 0.46 s. The harness stalled for at most 0.7 s of a schedule. |
+
+### Changed tests
+
+These verdicts come from reading, except where they give figures.
+
+| Test | Verdict |
+|---|---|
+| `congestion_test.go`, replaced by the tests of `egress` | **Less strict, and it hid a regression.** With the old cases on the new model, an idle link carried 3.5% of the delta packets under stalls of 20 ms (limit 80%), 6.4% under 10% loss and 93% after a longer path (limits 97%). The allowed drops on a full link also rose from 2% to 6%. |
+| The concurrent quota test, the upload fault test, the old majority | Stricter. The upload test has its full load again. |
+| The slow snapshot | It never asserted that it was slow. It now must outlast the progress timeout. |
+| Scattered MACs, the point of interruption, history expiry | As strict: they follow the packed size and the history's bound in bytes. |
+| The blocked agent | It bounds the bytes sent and forbids a new session, where it used to count one overflow. |
+| Silence, verdict series | The same limits. |
+| Connection limits | Stricter. The flood at the default table size, and the check for repeated SYNs, need `-full-size`. |
+| `TestStatedLimitsFitTheDefaults` | The promise changed: 50,000 ports in two groups are tested only at feature version 2, and 60,000 in one group at version 3. |
+| Tests of `263e271`'s agents and peers, removed | That release no longer runs beside this one. Protocol 1 is still accepted, and a verdict no longer drains such an agent. |
+
+### Not covered
+
+The limits of the third check apply. An agent's power cut is a SIGKILL, which keeps unsynced writes. The audit has no DNS faults and no connection limits.
