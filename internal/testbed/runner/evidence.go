@@ -37,6 +37,7 @@ func (r *run) collectEvidence(ctx context.Context) error {
 	}
 	// Whether a switch that is still behind lacks a change is for the checker to evaluate.
 	_ = r.waitForSwitches(ctx, settleTimeout, lastVersion)
+	r.collectionStart = history.Now()
 
 	laterOffsets, err := r.measureClockOffsets(ctx)
 	if err != nil {
@@ -162,7 +163,7 @@ func (r *run) measureChanges(deliveries []checker.Delivery) (changes []report.Ch
 	var commitTimes []time.Time
 	var sendDelays, acknowledgements, bulkLatencies []time.Duration
 	start := r.toRecordTime(r.loadInterval.Start)
-	lastReturn, now := start, history.Now()
+	lastReturn := start
 	for index, call := range r.evidence.Calls[r.setupCount:] {
 		delivery := deliveries[r.setupCount+index]
 		sendDelays = append(sendDelays, call.Sent.Sub(call.Scheduled))
@@ -174,7 +175,7 @@ func (r *run) measureChanges(deliveries []checker.Delivery) (changes []report.Ch
 		finished := delivery.Arrived
 		switch {
 		case delivery.Undelivered || call.Outcome == history.Unknown:
-			finished = now // A violation, and a sample of at least this length.
+			finished = r.collectionStart // A violation, and a sample of at least this length.
 		case delivery.FanOut == 0:
 			finished = call.Returned
 		case finished == 0:

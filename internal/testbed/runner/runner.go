@@ -56,6 +56,9 @@ type run struct {
 	setupCount                   int // The number of setup calls that precede the changes in evidence.Calls.
 	snapshots                    []benchfleet.Snapshot
 	report                       report.Report
+
+	// collectionStart is the last time at which a change that the evidence lacks was certainly undelivered.
+	collectionStart history.Time
 }
 
 // Run carries out one run. An error means that the run could not be

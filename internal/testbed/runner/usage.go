@@ -98,7 +98,7 @@ func (r *run) recordSnapshotBytes(before, after usage) {
 	for index, controller := range after.controllers {
 		r.report.SentSnapshotBytes += uint64(controller.SnapshotBytes - before.controllers[index].SnapshotBytes)
 	}
-	if earlier, later := before.fleets.Snapshots, after.fleets.Snapshots; later != nil {
+	if earlier, later := before.fleets.Snapshots, after.fleets.Snapshots; earlier != nil && later != nil {
 		receivedBytes := later.ReceivedBytes - earlier.ReceivedBytes
 		// A killed controller's last bytes were never scraped.
 		r.report.SentSnapshotBytes = max(r.report.SentSnapshotBytes, receivedBytes)
