@@ -134,7 +134,9 @@ import, and so was not among them; at the three smaller sizes it was.
 | 152 / 705 / 1,831 | 248 / 1,102 / 1,494 | 154 / 699 / 906 | 25 / 132 / 433 | 0 | 26,541 |
 
 It sustained 19,993 changes/s with no election, and the site was current 13 s after its return.
-[docs/performance.md](../docs/performance.md#scaling) has the curve.
+At 1x, 2.5x and 5x, the steady p99 was 108, 119 and 214, and the p99 of the site loss 438, 568 and 716.
+
+![Latency over time across the loss of a site, at 10x](../docs/images/site-loss-10x.svg)
 
 ### Why agents still moved
 
@@ -156,11 +158,22 @@ collector's goal (`7472f34`). The two parts were measured together, on the same 
 What remains coincides with collections. The 2.5x and 5x runs have this change and no false failover.
 **The full run was not repeated with it.**
 
-## What limits 10x now
+## What limited 10x then
 
 The median, not the tail: 152 ms against 55 at 1x, while the acknowledgement takes 25. A change waits for
 the slowest of up to 40 controllers, and each spaces its rounds by 40 to 80 ms on this network. With 6% of
 the agents on loopback the median is 25 ms. I could not test a faster network.
+
+## A site loss with the egress budget
+
+Commit `3394536`, at an MTU of 1,500, with the leader in the lost site. **It missed the target:** writes went on,
+but 71,443 changes were late or undelivered. [docs/performance.md](../docs/performance.md#scaling) has the method,
+and [recovery-series.md](recovery-series.md#why-the-first-10x-run-failed) the observations.
+
+By the metrics, the two surviving followers had to relay 3.2 MB/s to 12 non-voters each. That is 307 Mbit/s, near
+the limit of such a machine. Members whose upstream is late fall back to the leader, whose bulk rate was near zero,
+probably because its probes' round trips include the queues of its peers. The likely remedies are non-voters that
+relay too, one-way delays, and smaller statuses. None was built, and the run was not repeated.
 
 ## What breaks first at 100x
 
