@@ -267,7 +267,9 @@ func TestWaitAndReceiptArePromptDespiteRareHeartbeats(t *testing.T) {
 			w.log.quorum.close()
 			time.Sleep(1500 * time.Millisecond)
 			for range 3 {
-				if !slices.ContainsFunc(w.controllers, func(c *controller) bool { return c.getHub().ListAgentVersionReports()[h.name].ReceiptVersion == version }) {
+				if !slices.ContainsFunc(w.controllers, func(c *controller) bool {
+					return c.getHub().ListAgentVersionReports()[h.name].ReceiptVersion == version
+				}) {
 					w.t.Fatalf("no controller has the receipt of version %d", version)
 				}
 				time.Sleep(time.Second)
