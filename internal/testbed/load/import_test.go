@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,9 @@ func (s stateApplier) Apply(_ context.Context, request *holdfastv1.ApplyRequest)
 
 func TestImportSplitsATransactionAboveABudget(t *testing.T) {
 	tenant, state := intenttest.Tenant{Name: "t", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}, intent.NewState()
+	// The tenant has more entries than the default quota of feature version 3.
+	quota := &intent.QuotaSetting{Tenant: tenant.Name, Name: intent.QuotaEntries, Limit: new(uint64(1_000_000))}
+	require.Nil(t, state.Apply(state.GetVersion()+1, time.Time{}, intent.NewSettingsCommand(&intent.SettingsChange{Quota: quota})).Result.Error)
 	calls, err := NewGenerator(stateApplier{state}).Import(t.Context(), slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets(), tenant.PutPorts(0, 40)))
 	require.NoError(t, err)
 	require.Greater(t, len(calls), 1)
