@@ -15,7 +15,8 @@ socket=' net(/http)? ' no_socket='testbed/sim|^[^ ]*/view '
 virtual_time='testing/synctest|testbed/simnet'
 # These run on one goroutine, so the race detector would find nothing in their long simulations.
 sequential='^[^ ]*/consensus/(replica|health)'
-mapfile -t cluster_packages < <(list_packages "$cluster")
+mapfile -t cluster_packages < <(list_packages "$cluster" testbed/qemutest)
+mapfile -t guest_packages < <(list_packages testbed/qemutest)
 mapfile -t socket_packages < <(list_packages "$socket" "$cluster|$no_socket")
 mapfile -t socket_race_packages < <(list_packages "$socket" "$cluster|$no_socket|$virtual_time")
 mapfile -t computation_packages < <(list_packages . "$cluster|$socket"; list_packages "$no_socket" "$cluster")
@@ -63,6 +64,9 @@ run_main_stages() {
   local parallel_count=$((core_count >= 8 ? 2 * core_count : 1))
   HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" -parallel $parallel_count "${cluster_packages[@]}"
   wait
+
+  # Beside loaded clusters, an emulated guest can need more than the client's 2 s for a TLS handshake.
+  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests with guests" -parallel $parallel_count "${guest_packages[@]}"
 }
 
 # In Go 1.26, all timers of a synctest bubble share one context of the race detector,
