@@ -8,6 +8,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
 // maxAuditedOperations bounds the size of an audit record.
@@ -52,18 +53,7 @@ func describeOperations(operations []*holdfastv1.Operation) string {
 	return string(text)
 }
 
-func getResourceName(resource *holdfastv1.Resource) (kind, id string) {
-	switch typed := resource.Kind.(type) {
-	case *holdfastv1.Resource_Hypervisor:
-		return "hypervisor", typed.Hypervisor.GetId()
-	case *holdfastv1.Resource_Network:
-		return "network", typed.Network.GetId()
-	case *holdfastv1.Resource_Port:
-		return "port", typed.Port.GetId()
-	case *holdfastv1.Resource_SecurityGroup:
-		return "security_group", typed.SecurityGroup.GetId()
-	case *holdfastv1.Resource_SecurityRule:
-		return "security_rule", typed.SecurityRule.GetId()
-	}
-	return "router", resource.GetRouter().GetId()
+func getResourceName(resource *holdfastv1.Resource) (kindName, id string) {
+	kind, id := intent.IdentifyPut(resource)
+	return kind.String(), id
 }

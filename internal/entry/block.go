@@ -14,21 +14,21 @@ type Operation uint8
 // The operations. The values are part of the wire format.
 const (
 	// OperationKeep unmarks all entries of the partition.
-	OperationKeep Operation = iota + 1
+	OperationKeep Operation = 1
 	// OperationReplace marks all entries of the partition stale. The block's
 	// count announces how many entries follow; 0 drops the partition.
-	OperationReplace
+	OperationReplace Operation = 2
 	// OperationPut carries entries, and unmarks their keys.
-	OperationPut
+	OperationPut Operation = 3
 	// OperationDelete carries keys.
-	OperationDelete
+	OperationDelete Operation = 4
 	// OperationPackedPut and OperationPackedDelete are shorter forms of the two
 	// above, from agent protocol 3 on. A Decoder returns the plain ones.
-	OperationPackedPut
-	OperationPackedDelete
+	OperationPackedPut    Operation = 5
+	OperationPackedDelete Operation = 6
 	// OperationDeleteFingerprints deletes the entries with some fingerprints,
 	// which it carries like the keys of an OperationPackedDelete. It answers a sketch.
-	OperationDeleteFingerprints
+	OperationDeleteFingerprints Operation = 7
 )
 
 // getItemSize returns the number of payload bytes per count of a plain block.

@@ -46,22 +46,22 @@ type PartitionKind uint8
 // The partition kinds. The number in a PartitionID is that of the named resource.
 const (
 	// PartitionNetwork holds a network's MACLocation and Neighbor entries.
-	PartitionNetwork PartitionKind = iota + 1
+	PartitionNetwork PartitionKind = 1
 	// PartitionRouter holds a router's RouterInterface, Route and Domain* entries.
-	PartitionRouter
+	PartitionRouter PartitionKind = 2
 	// PartitionRules holds a security group's Rule entries.
-	PartitionRules
+	PartitionRules PartitionKind = 3
 	// PartitionSources holds a security group's Conjunction and Member entries for ingress rules.
-	PartitionSources
+	PartitionSources PartitionKind = 4
 	// PartitionDestinations holds the same entries for egress rules.
-	PartitionDestinations
+	PartitionDestinations PartitionKind = 5
 	// PartitionLocalPorts holds a hypervisor's Host and Port* entries.
-	PartitionLocalPorts
+	PartitionLocalPorts PartitionKind = 6
 	// PartitionAttachment holds no entries. It stands for a local port in a
 	// network, and depends on that network and on the network's router.
-	PartitionAttachment
+	PartitionAttachment PartitionKind = 7
 	// PartitionTunnelPeers holds the cluster's TunnelPeers entries.
-	PartitionTunnelPeers
+	PartitionTunnelPeers PartitionKind = 8
 )
 
 // PartitionID identifies a partition: a resource number above four bits of

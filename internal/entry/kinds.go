@@ -12,31 +12,31 @@ type Kind uint8
 
 // The entry kinds. The values are part of the wire format.
 const (
-	KindMACLocation Kind = iota + 1
-	KindNeighbor
-	KindRouterInterface
-	KindRoute
-	KindRule
-	KindConjunction
-	KindMember
-	KindPortName
-	KindPortNetwork
-	KindPortMAC
-	KindPortIP
-	KindPortGroup
+	KindMACLocation     Kind = 1
+	KindNeighbor        Kind = 2
+	KindRouterInterface Kind = 3
+	KindRoute           Kind = 4
+	KindRule            Kind = 5
+	KindConjunction     Kind = 6
+	KindMember          Kind = 7
+	KindPortName        Kind = 8
+	KindPortNetwork     Kind = 9
+	KindPortMAC         Kind = 10
+	KindPortIP          Kind = 11
+	KindPortGroup       Kind = 12
 
-	kindLimit
+	kindLimit Kind = 13
 )
 
 // The extended kinds take eight bits of a key, whose first four are all ones.
 const (
-	KindHost Kind = firstExtendedKind + iota
-	KindTunnelPeers
-	KindPortZone
-	KindDomainNetwork
-	KindDomainPrefix
+	KindHost          Kind = 0xf0
+	KindTunnelPeers   Kind = 0xf1
+	KindPortZone      Kind = 0xf2
+	KindDomainNetwork Kind = 0xf3
+	KindDomainPrefix  Kind = 0xf4
 
-	extendedKindLimit
+	extendedKindLimit Kind = 0xf5
 	firstExtendedKind Kind = 0xf0
 )
 
@@ -149,10 +149,10 @@ type Protocol uint8
 
 // The protocols. The values are part of the wire format.
 const (
-	ProtocolAny Protocol = iota
-	ProtocolTCP
-	ProtocolUDP
-	ProtocolICMP
+	ProtocolAny  Protocol = 0
+	ProtocolTCP  Protocol = 1
+	ProtocolUDP  Protocol = 2
+	ProtocolICMP Protocol = 3
 )
 
 // Rule admits connections for the partition's group. A security rule becomes

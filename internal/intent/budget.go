@@ -31,9 +31,9 @@ func countWork(form Resource) int {
 	if form == nil {
 		return 0
 	}
-	work := resourceWork + countEntries(form) + len(form.GetMetadata().Labels)/labelBytesPerWork
-	if port, isPort := form.(*Port); isPort {
-		work += 4 + 3*len(port.IPs) + len(port.Groups) // The flows of its hypervisor.
+	work := resourceWork + form.countEntries() + len(form.GetMetadata().Labels)/labelBytesPerWork
+	if countLocalWork := form.GetKind().getDescriptor().countLocalWork; countLocalWork != nil {
+		work += countLocalWork(form)
 	}
 	// The entries of a large resource count three times, so that the budget admits
 	// MaxOperations ordinary ports but far fewer entries in any other form.

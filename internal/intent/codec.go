@@ -67,18 +67,6 @@ func (e *encoder) writePrefix(prefix entry.Prefix) {
 	e.writeVarint(uint64(prefix.Length))
 }
 
-func (e *encoder) writeGroup(group GroupReference) {
-	e.writeNumber(group.Number)
-	e.writeVarint(uint64(group.Index))
-}
-
-// writeLastTag writes nothing for 0, which keeps the form of feature version 1. Nothing can be read after it.
-func (e *encoder) writeLastTag(tag entry.NetworkTag) {
-	if tag != 0 {
-		e.writeFixed(uint32(tag))
-	}
-}
-
 // decoder reads what an encoder wrote. After malformed input it returns zeros.
 type decoder struct {
 	remaining []byte
@@ -137,21 +125,6 @@ func (d *decoder) readBool() bool     { return d.readBounded(1) == 1 }
 func (d *decoder) readIP() entry.IP   { return entry.IP(d.readFixedWidth(ipLength)) }
 func (d *decoder) readMAC() entry.MAC { return entry.MAC(d.readFixedWidth(macLength)) }
 
-func (d *decoder) readPrefix() entry.Prefix {
-	return entry.Prefix{IP: d.readIP(), Length: uint8(d.readBounded(32))}
-}
-
-func (d *decoder) readGroup() GroupReference {
-	return GroupReference{d.readNumber(), uint16(d.readVarint())}
-}
-
-func (d *decoder) readLastTag() entry.NetworkTag {
-	if len(d.remaining) == 0 {
-		return 0
-	}
-	return entry.NetworkTag(d.readFixed())
-}
-
 func (e *encoder) writeResource(resource Resource) {
 	metadata := resource.GetMetadata()
 	if metadata.Labels != "" {
@@ -161,7 +134,7 @@ func (e *encoder) writeResource(resource Resource) {
 	e.writeVarint(metadata.Version)
 	e.writeNumber(metadata.Number)
 	e.writeNumber(metadata.Tenant)
-	resource.encode(e)
+	resource.visitFields(fieldVisitor{encoder: e})
 }
 
 func decodeResource(kind Kind, id string, stored []byte) Resource {
@@ -174,7 +147,7 @@ func decodeResource(kind Kind, id string, stored []byte) Resource {
 func decodeInto(resource Resource, id string, stored []byte) {
 	d := decoder{remaining: stored}
 	*resource.GetMetadata() = d.readMetadata(id)
-	resource.decode(&d)
+	resource.visitFields(fieldVisitor{decoder: &d})
 }
 
 func (d *decoder) readMetadata(id string) Metadata {
@@ -184,116 +157,4 @@ func (d *decoder) readMetadata(id string) Metadata {
 		labels, version = Labels(d.readBytes()), d.readVarint()
 	}
 	return Metadata{id, version, d.readNumber(), d.readNumber(), labels}
-}
-
-func (h *Hypervisor) encode(e *encoder) { e.writeIP(h.TunnelIP) }
-func (h *Hypervisor) decode(d *decoder) { h.TunnelIP = d.readIP() }
-
-func (g *SecurityGroup) encode(e *encoder) { e.writeVarint(uint64(g.Index)) }
-func (g *SecurityGroup) decode(d *decoder) { g.Index = uint16(d.readVarint()) }
-
-func (n *Network) encode(e *encoder) {
-	e.writeCount(len(n.CIDRs))
-	for _, cidr := range n.CIDRs {
-		e.writePrefix(cidr)
-	}
-	e.writeLastTag(n.Tag)
-}
-
-func (n *Network) decode(d *decoder) {
-	n.CIDRs = resize(n.CIDRs, d.readCount())
-	for i := range n.CIDRs {
-		n.CIDRs[i] = d.readPrefix()
-	}
-	n.Tag = d.readLastTag()
-}
-
-func (r *Router) encode(e *encoder) {
-	e.writeCount(len(r.Interfaces))
-	for _, attachment := range r.Interfaces {
-		e.writeNumber(attachment.Network)
-		e.writeIP(attachment.IP)
-		e.writeMAC(attachment.MAC)
-	}
-	for _, routes := range [][]entry.Route{r.ConnectedRoutes, r.StaticRoutes} {
-		e.writeCount(len(routes))
-		for _, route := range routes {
-			e.writePrefix(route.Destination)
-			e.writeNumber(route.Network)
-			e.writeIP(route.NextHop)
-		}
-	}
-}
-
-func (r *Router) decode(d *decoder) {
-	r.Interfaces = make([]Interface, d.readCount())
-	for i := range r.Interfaces {
-		r.Interfaces[i] = Interface{d.readNumber(), d.readIP(), d.readMAC()}
-	}
-	r.ConnectedRoutes = d.readRoutes(true)
-	r.StaticRoutes = d.readRoutes(false)
-}
-
-func (d *decoder) readRoutes(connected bool) []entry.Route {
-	routes := make([]entry.Route, d.readCount())
-	for i := range routes {
-		routes[i] = entry.Route{Destination: d.readPrefix(), Connected: connected, Network: d.readNumber(), NextHop: d.readIP()}
-	}
-	return routes
-}
-
-func (r *SecurityRule) encode(e *encoder) {
-	e.writeNumber(r.Group)
-	e.writeBool(r.Egress)
-	e.writeVarint(uint64(r.Protocol))
-	e.writeVarint(uint64(r.PortMin))
-	e.writeVarint(uint64(r.PortMax))
-	e.writeBool(r.HasRemoteCIDR)
-	e.writePrefix(r.RemoteCIDR)
-	e.writeGroup(r.RemoteGroup)
-}
-
-func (r *SecurityRule) decode(d *decoder) {
-	r.Group = d.readNumber()
-	r.Egress = d.readBool()
-	r.Protocol = entry.Protocol(d.readBounded(int(entry.ProtocolICMP)))
-	r.PortMin = uint16(d.readVarint())
-	r.PortMax = uint16(d.readVarint())
-	r.HasRemoteCIDR = d.readBool()
-	r.RemoteCIDR = d.readPrefix()
-	r.RemoteGroup = d.readGroup()
-}
-
-func (p *Port) encode(e *encoder) {
-	e.writeNumber(p.Network)
-	e.writeMAC(p.MAC)
-	e.writeNumber(p.Hypervisor)
-	e.writeIP(p.TunnelIP)
-	e.writeVarint(uint64(p.Slot))
-	e.writeCount(len(p.IPs))
-	for _, ip := range p.IPs {
-		e.writeIP(ip)
-	}
-	e.writeCount(len(p.Groups))
-	for _, group := range p.Groups {
-		e.writeGroup(group)
-	}
-	e.writeLastTag(p.NetworkTag)
-}
-
-func (p *Port) decode(d *decoder) {
-	p.Network = d.readNumber()
-	p.MAC = d.readMAC()
-	p.Hypervisor = d.readNumber()
-	p.TunnelIP = d.readIP()
-	p.Slot = uint16(d.readVarint())
-	p.IPs = resize(p.IPs, d.readCount())
-	for i := range p.IPs {
-		p.IPs[i] = d.readIP()
-	}
-	p.Groups = resize(p.Groups, d.readCount())
-	for i := range p.Groups {
-		p.Groups[i] = d.readGroup()
-	}
-	p.NetworkTag = d.readLastTag()
 }

@@ -1,10 +1,6 @@
 package intent
 
-import (
-	"cmp"
-
-	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-)
+import holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 
 // tableSet is a bit set of tableID.
 type tableSet uint32
@@ -48,8 +44,7 @@ func (s *Snapshot) PredictConflict(request *holdfastv1.ApplyRequest, footprint *
 		if p.err != nil {
 			return false
 		}
-		put := parsed.source
-		tenant, _ := s.getTenant(cmp.Or(put.GetNetwork().GetTenant(), put.GetSecurityGroup().GetTenant(), put.GetRouter().GetTenant()))
+		tenant, _ := s.getTenant(getStatedTenant(parsed.source))
 		if _, hasTenant := footprint.tenants[tenant]; hasTenant || footprint.hasResource(s.FindResource(parsed.kind, parsed.id)) {
 			return true
 		}

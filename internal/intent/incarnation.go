@@ -51,7 +51,7 @@ func (s *State) separateIncarnation(logTime time.Time) {
 	// The discarded log allocated the numbers just after each cursor, and the log before
 	// it those just before. The new cursor is at least a quarter of the range from both.
 	offset := uint32(MaxNumber/4 + seed.Lo%(MaxNumber/2))
-	for table := tableHypervisorNumbers; table <= tableTenantNumbers; table++ {
+	for _, table := range kinds.numberTables {
 		stored, _ := s.current.tables[table].Get(newPairKey(0, 0))
 		d := decoder{remaining: stored}
 		s.current.tables[table].Put(newPairKey(0, 0), newScopeKey((d.readFixed()+offset)%MaxNumber))

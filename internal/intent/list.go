@@ -132,18 +132,22 @@ func (s selection) matches(resource Resource) bool {
 }
 
 // belongsTo reports whether resource is the target, or one of its ports, rules or routers.
-func belongsTo(resource Resource, targetKind Kind, number uint32) bool {
-	switch resource := resource.(type) {
-	case *Port:
-		isTarget := func(group GroupReference) bool { return group.Number == number }
-		return targetKind == KindHypervisor && resource.Hypervisor == number ||
-			targetKind == KindNetwork && resource.Network == number ||
-			targetKind == KindSecurityGroup && slices.ContainsFunc(resource.Groups, isTarget)
-	case *SecurityRule:
-		return targetKind == KindSecurityGroup && resource.Group == number
-	case *Router:
-		isTarget := func(attachment Interface) bool { return attachment.Network == number }
-		return targetKind == KindNetwork && slices.ContainsFunc(resource.Interfaces, isTarget)
+func belongsTo(resource Resource, targetKind Kind, targetNumber uint32) bool {
+	for kind, number := range scanFilterTargets(resource) {
+		if kind == targetKind && number == targetNumber {
+			return true
+		}
 	}
-	return resource.GetKind() == targetKind && resource.GetMetadata().Number == number
+	return false
+}
+
+// scanFilterTargets iterates over the hypervisors, networks and security groups whose filter matches resource.
+func scanFilterTargets(resource Resource) iter.Seq2[Kind, uint32] {
+	return func(yield func(Kind, uint32) bool) {
+		if scan := resource.GetKind().getDescriptor().scanFilterTargets; scan != nil {
+			scan(resource, yield)
+		} else {
+			yield(resource.GetKind(), resource.GetMetadata().Number)
+		}
+	}
 }

@@ -34,10 +34,10 @@ func newLimitError(field, value string, limit int, subject string) *Error {
 	return newError(Code_RESOURCE_EXHAUSTED, field, value, "exceeds the limit of %d %s", limit, subject)
 }
 
-// assignNumber allocates the Number of a new hypervisor, network, security group or router.
+// assignNumber allocates the Number of a new resource whose kind has a number table.
 func (t *transaction) assignNumber(resource Resource) *Error {
 	kind, metadata := resource.GetKind(), resource.GetMetadata()
-	if kind > KindRouter || metadata.Number != 0 {
+	if getNumberTable(kind) == 0 || metadata.Number != 0 {
 		return nil
 	}
 	if metadata.Number = t.allocateNumber(getNumberTable(kind), 0, MaxNumber, metadata.ID); metadata.Number == 0 {
@@ -48,25 +48,16 @@ func (t *transaction) assignNumber(resource Resource) *Error {
 
 // releaseNumbers frees the Number and the tenant reference of a deleted resource.
 func (t *transaction) releaseNumbers(resource Resource) {
-	kind, metadata := resource.GetKind(), resource.GetMetadata()
-	if kind > KindRouter {
-		return
+	declared, metadata := resource.GetKind().getDescriptor(), resource.GetMetadata()
+	if declared.numberTable != 0 {
+		t.deleteKey(declared.numberTable, newPairKey(0, metadata.Number))
 	}
-	t.deleteKey(getNumberTable(kind), newPairKey(0, metadata.Number))
-	if kind == KindHypervisor {
-		t.deleteKey(tableSlots, newPairKey(metadata.Number, 0))
-		return
+	if declared.scopedNumberTable != 0 {
+		t.deleteKey(declared.scopedNumberTable, newPairKey(metadata.Number, 0))
 	}
-	t.releasedTenants = append(t.releasedTenants, metadata.Tenant)
-}
-
-// releaseGroupIndex frees the index of a group that leaves its tenant, before any index is allocated.
-func (t *transaction) releaseGroupIndex(current *operation) *Error {
-	old, _ := current.Old.(*SecurityGroup)
-	if old != nil && current.source.GetSecurityGroup().GetTenant() != t.GetTenantName(old.Tenant) {
-		t.deleteKey(tableGroupIndexes, newPairKey(old.Tenant, uint32(old.Index)))
+	if declared.tenancy == tenancyStated {
+		t.releasedTenants = append(t.releasedTenants, metadata.Tenant)
 	}
-	return nil
 }
 
 // getTenant returns zeros if no network, security group or router has the tenant called name.
@@ -109,17 +100,4 @@ func (t *transaction) releaseTenant(number uint32) {
 	t.deleteKey(tableTenants, []byte(name))
 	t.deleteKey(tableTenantNumbers, newPairKey(0, number))
 	t.deleteKey(tableGroupIndexes, newPairKey(number, 0))
-}
-
-// retainSlot reserves the slot of a port that stays on its hypervisor, before any slot is allocated.
-func (t *transaction) retainSlot(current *operation) *Error {
-	old, _ := current.Old.(*Port)
-	port, _ := current.New.(*Port)
-	if old == nil || port == nil || old.Slot == 0 || port.Hypervisor != old.Hypervisor {
-		return nil
-	}
-	if port.Slot = old.Slot; !current.retained.slot {
-		t.putName(tableSlots, newPairKey(old.Hypervisor, uint32(old.Slot)), old.ID)
-	}
-	return nil
 }

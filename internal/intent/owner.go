@@ -1,8 +1,6 @@
 package intent
 
 import (
-	"cmp"
-
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
 
@@ -26,19 +24,18 @@ type Owner struct {
 
 // GetOwnerReference does not validate source.
 func GetOwnerReference(source *holdfastv1.Operation) OwnerReference {
-	switch put := source.GetPut(); {
-	case put == nil:
+	if source.GetPut() == nil {
 		kind, _ := ParseKind(source.GetDelete().GetKind()) // An invalid kind refers to nothing.
 		return OwnerReference{Kind: kind, ID: source.GetDelete().GetId()}
-	case put.GetPort() != nil:
-		return OwnerReference{Kind: KindNetwork, ID: put.GetPort().Network}
-	case put.GetSecurityRule() != nil:
-		return OwnerReference{Kind: KindSecurityGroup, ID: put.GetSecurityRule().SecurityGroup}
-	case put.GetHypervisor() != nil:
-		return OwnerReference{Kind: KindHypervisor, ID: put.GetHypervisor().Id}
-	default:
-		return OwnerReference{IsTenant: true, ID: cmp.Or(put.GetNetwork().GetTenant(), put.GetSecurityGroup().GetTenant(), put.GetRouter().GetTenant())}
 	}
+	declared, header := readPutHeader(source.GetPut())
+	switch declared.tenancy {
+	case tenancyStated:
+		return OwnerReference{IsTenant: true, ID: header.owner}
+	case tenancyInherited:
+		return OwnerReference{Kind: declared.references[0].target, ID: header.owner}
+	}
+	return OwnerReference{Kind: declared.kind, ID: header.id}
 }
 
 // FindOwner takes two lookups, and decodes no list of the resource.
@@ -46,7 +43,7 @@ func (s *Snapshot) FindOwner(reference OwnerReference) (owner Owner) {
 	if reference.IsTenant {
 		owner.Tenant, _ = s.getTenant(reference.ID)
 	} else if reference.Kind >= KindHypervisor {
-		stored, found := s.tables[reference.Kind].Get([]byte(reference.ID))
+		stored, found := s.tables[reference.Kind.getTable()].Get([]byte(reference.ID))
 		if found && reference.Kind == KindHypervisor {
 			owner.ResourceCount = s.CountResources(KindPort) / s.CountResources(KindHypervisor)
 		} else if found {

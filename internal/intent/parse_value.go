@@ -139,13 +139,3 @@ func containsIP(prefix entry.Prefix, ip entry.IP) bool {
 func comparePrefixes(a, b entry.Prefix) int {
 	return cmp.Or(cmp.Compare(a.IP, b.IP), cmp.Compare(a.Length, b.Length))
 }
-
-// findCIDR returns the CIDR of n that contains ip.
-func (n *Network) findCIDR(ip entry.IP) (cidr entry.Prefix, found bool) {
-	for _, cidr := range n.CIDRs {
-		if containsIP(cidr, ip) {
-			return cidr, true
-		}
-	}
-	return entry.Prefix{}, false
-}

@@ -1,8 +1,6 @@
 package intent
 
 import (
-	"math"
-
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
@@ -70,7 +68,7 @@ func (t *transaction) lookUpOldForms(operations []*operation) {
 		if current.New == nil {
 			access = pagetree.Write
 		}
-		t.batch.Add(&t.tables[current.kind], []byte(current.id), access)
+		t.batch.Add(&t.tables[current.kind.getTable()], []byte(current.id), access)
 	}
 	t.batch.Descend()
 	for i, current := range operations {
@@ -89,31 +87,25 @@ func (t *transaction) prefetchKeys() {
 
 // addNewIndexKeys predicts the index keys that putNewForm writes.
 func (l *keyList) addNewIndexKeys(current *operation) {
-	l.addIndexKeys(current.New, current.Old, current.retained)
-	port, isPort := current.New.(*Port)
-	if !isPort || current.retained.slot {
+	if current.New == nil {
 		return
 	}
-	if current.retained.addresses {
-		l.add(tableMACs, newMACKey(port.Network, port.MAC))
-	}
-	if port.Hypervisor != 0 {
-		// The allocation cursor is the first key of a hypervisor, and the new slot is usually the last.
-		l.add(tableSlots, newPairKey(port.Hypervisor, 0))
-		l.add(tableSlots, newPairKey(port.Hypervisor, math.MaxUint32))
+	current.New.listIndexKeys(l, current.Old, current.retained)
+	if predictKeys := current.kind.getDescriptor().predictKeys; predictKeys != nil {
+		predictKeys(l, current)
 	}
 }
 
 // addRemovalKeys adds the keys that removeOldForm writes.
 func (l *keyList) addRemovalKeys(current *operation) {
 	if l.addOldIndexKeys(current); current.New == nil {
-		l.add(tableID(current.kind), []byte(current.id))
+		l.add(current.kind.getTable(), []byte(current.id))
 	}
 }
 
 // addPutKeys adds the keys that putNewForm writes.
 func (l *keyList) addPutKeys(current *operation) {
 	if l.addNewIndexKeys(current); current.New != nil {
-		l.add(tableID(current.kind), []byte(current.id))
+		l.add(current.kind.getTable(), []byte(current.id))
 	}
 }

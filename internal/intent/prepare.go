@@ -14,7 +14,7 @@ type Prepared struct {
 	identity   requestIdentity
 	// These copies spare ApplyPrepared the cache misses of reading command.
 	isTransaction, isDryRun bool
-	// writesTargets says that an operation names a hypervisor, network or security group.
+	// writesTargets says that an operation names a resource of a target kind.
 	writesTargets bool
 	// references is the buffer for those of the operations.
 	references []reference
@@ -54,7 +54,7 @@ func (p *Prepared) Prepare(command *Command) {
 	const typicalReferenceCount = 3
 	p.references = slices.Grow(p.references, typicalReferenceCount*len(p.operations))
 	for i := range p.operations {
-		p.writesTargets = p.writesTargets || p.operations[i].kind <= KindSecurityGroup
+		p.writesTargets = p.writesTargets || kinds.isTarget[p.operations[i].kind]
 		p.references = p.operations[i].listReferences(p.references)
 	}
 }

@@ -87,7 +87,7 @@ func TestDeletingEverythingEmptiesTheIndexes(t *testing.T) {
 			intenttest.Apply(state, generator.GenerateRequest())
 		}
 		var operations []*holdfastv1.Operation
-		for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+		for _, kind := range intent.ListKinds() {
 			for resource := range state.Snapshot().ScanResources(kind) {
 				operations = append(operations, intenttest.Delete(kind, resource.GetMetadata().ID))
 			}

@@ -15,7 +15,10 @@ func (s *Snapshot) listRaiseChanges(previousVersion uint32) (changes []Change) {
 	if previousVersion == s.GetFeatureVersion() {
 		return nil
 	}
-	for _, kind := range []Kind{KindHypervisor, KindRouter, KindPort} {
+	for _, kind := range ListKinds() {
+		if !kind.getDescriptor().hasVersionedEntries {
+			continue
+		}
 		for resource := range s.ScanResources(kind) {
 			changes = append(changes, Change{resource, resource, previousVersion, s.GetFeatureVersion()})
 		}

@@ -1,15 +1,14 @@
 package intent
 
 import (
-	"slices"
-
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 )
 
 // Targets has the hypervisors, networks and security groups. They change far
 // less often than the ports and rules that refer to them.
 type Targets struct {
-	tables [KindSecurityGroup + 1]pagetree.Tree
+	// tables is indexed by kind, and is empty for the other kinds.
+	tables [kindLimit]pagetree.Tree
 }
 
 // GetTargets returns an immutable copy of the current targets in constant time.
@@ -17,9 +16,9 @@ type Targets struct {
 func (s *State) GetTargets() *Targets {
 	if !s.targets.isCurrent(&s.current) {
 		s.targets = new(Targets)
-		for kind := range s.targets.tables {
-			s.current.tables[kind].Freeze()
-			s.targets.tables[kind] = s.current.tables[kind]
+		for _, target := range kinds.targets {
+			s.current.tables[target.table].Freeze()
+			s.targets.tables[target.kind] = s.current.tables[target.table]
 		}
 	}
 	return s.targets
@@ -27,8 +26,8 @@ func (s *State) GetTargets() *Targets {
 
 // isCurrent reports whether t, which may be nil, equals the targets of state.
 func (t *Targets) isCurrent(state *Snapshot) bool {
-	for kind := KindHypervisor; kind <= KindSecurityGroup; kind++ {
-		if t == nil || !state.tables[kind].IsUnchangedSince(&t.tables[kind]) {
+	for _, target := range kinds.targets {
+		if t == nil || !state.tables[target.table].IsUnchangedSince(&t.tables[target.kind]) {
 			return false
 		}
 	}
@@ -42,65 +41,18 @@ type reference struct {
 	target Resource
 }
 
-// The positions in operation.references. A router has one reference for each interface.
-const (
-	portNetworkPosition    = 0
-	portHypervisorPosition = 1
-	portFirstGroupPosition = 2
-
-	ruleGroupPosition       = 0
-	ruleRemoteGroupPosition = 1
-)
+func newReference(kind Kind, id string) reference {
+	return reference{resourceName: resourceName{kind, id}}
+}
 
 // listReferences sets o.references, for which it appends to buffer.
 func (o *operation) listReferences(buffer []reference) []reference {
 	start := len(buffer)
-	add := func(kind Kind, id string) { buffer = append(buffer, reference{resourceName: resourceName{kind, id}}) }
-	if port := o.source.GetPort(); port != nil {
-		add(KindNetwork, port.Network)
-		add(KindHypervisor, port.Hypervisor)
-		for _, group := range port.SecurityGroups {
-			add(KindSecurityGroup, group)
-		}
-	} else if rule := o.source.GetSecurityRule(); rule != nil {
-		add(KindSecurityGroup, rule.SecurityGroup)
-		add(KindSecurityGroup, rule.RemoteGroup)
-	} else {
-		for _, attachment := range o.source.GetRouter().GetInterfaces() {
-			add(KindNetwork, attachment.GetNetwork())
-		}
+	if appendReferences := o.kind.getDescriptor().appendReferences; appendReferences != nil && o.source != nil {
+		buffer = appendReferences(buffer, o.source)
 	}
 	o.references = buffer[start:]
 	return buffer
-}
-
-// copyTargetValues sets the fields of o.New that are copies from its targets. A missing target gives zeros.
-func (o *operation) copyTargetValues() {
-	switch resource := o.New.(type) {
-	case *Port:
-		resource.Network, resource.NetworkTag = 0, 0
-		if network, found := o.references[portNetworkPosition].target.(*Network); found {
-			resource.Network, resource.NetworkTag = network.Number, network.Tag
-		}
-		resource.Hypervisor, resource.TunnelIP = 0, 0
-		if hypervisor, found := o.references[portHypervisorPosition].target.(*Hypervisor); found {
-			resource.Hypervisor, resource.TunnelIP = hypervisor.Number, hypervisor.TunnelIP
-		}
-		groups := o.references[portFirstGroupPosition:]
-		resource.Groups = resource.Groups[:0]
-		for i := range groups {
-			if group := groups[i].getGroup(); !slices.Contains(resource.Groups, group) {
-				resource.Groups = append(resource.Groups, group)
-			}
-		}
-	case *SecurityRule:
-		resource.Group = o.references[ruleGroupPosition].getNumber()
-		resource.RemoteGroup = o.references[ruleRemoteGroupPosition].getGroup()
-	case *Router:
-		for i := range resource.Interfaces {
-			resource.Interfaces[i].Network = o.references[i].getNumber()
-		}
-	}
 }
 
 func (r *reference) getNumber() uint32 {
@@ -110,17 +62,10 @@ func (r *reference) getNumber() uint32 {
 	return r.target.GetMetadata().Number
 }
 
-func (r *reference) getGroup() GroupReference {
-	if group, found := r.target.(*SecurityGroup); found {
-		return GroupReference{group.Number, group.Index}
-	}
-	return GroupReference{}
-}
-
 // Resolver looks up the targets of references. The zero value is ready, and it keeps its buffers.
 type Resolver struct {
 	// tables is indexed by kind.
-	tables []pagetree.Tree
+	tables [kindLimit]*pagetree.Tree
 	// cache has the first reference to each target of a transaction with several operations.
 	cache map[resourceName]*reference
 
@@ -134,7 +79,7 @@ type Resolver struct {
 // Resolve looks up the references of commands in targets. It is optional, and
 // targets may be outdated: it affects only the speed of ApplyPrepared.
 func (r *Resolver) Resolve(commands []Prepared, targets *Targets) {
-	r.begin(targets.tables[:])
+	r.begin(func(target *descriptor) *pagetree.Tree { return &targets.tables[target.kind] })
 	for i := range commands {
 		if prepared := &commands[i]; !prepared.writesTargets && prepared.parser.err == nil {
 			prepared.targets = targets
@@ -145,8 +90,10 @@ func (r *Resolver) Resolve(commands []Prepared, targets *Targets) {
 }
 
 // begin selects the tables of later lookups. Their targets must not change until the last flush.
-func (r *Resolver) begin(tables []pagetree.Tree) {
-	r.tables = tables
+func (r *Resolver) begin(getTable func(target *descriptor) *pagetree.Tree) {
+	for _, target := range kinds.targets {
+		r.tables[target.kind] = getTable(target)
+	}
 	// Clearing a map takes time in proportion to its greatest size.
 	if r.cache == nil || len(r.cache) > maxReusedSize {
 		r.cache = map[resourceName]*reference{}
@@ -174,7 +121,7 @@ func (r *Resolver) addOperation(current *operation, useCache bool) {
 			}
 			r.cache[added.resourceName] = added
 		}
-		r.batch.Add(&r.tables[added.kind], []byte(added.id), pagetree.Read)
+		r.batch.Add(r.tables[added.kind], []byte(added.id), pagetree.Read)
 		r.lookups = append(r.lookups, added)
 	}
 	if r.operations = append(r.operations, current); len(r.operations) == prefetchWindow {
@@ -191,7 +138,9 @@ func (r *Resolver) flush() {
 		pair[0].target = pair[1].target
 	}
 	for _, current := range r.operations {
-		current.copyTargetValues()
+		if current.New != nil {
+			current.New.copyTargetValues(current.references)
+		}
 	}
 	r.batch.Reset()
 	r.operations, r.lookups, r.repeats = truncate(r.operations), truncate(r.lookups), truncate(r.repeats)
@@ -210,4 +159,18 @@ func decodeLookup(batch *pagetree.Batch, index int, name resourceName) Resource 
 func truncate[T any](buffer []T) []T {
 	clear(buffer)
 	return buffer[:0]
+}
+
+// checkReference returns the target of the reference at path. Unless tenant is 0, the target must belong to it.
+func checkReference[R Resource](t *transaction, path field, source *reference, tenant uint32) (target R, err *Error) {
+	kind, id := source.kind, source.id
+	target, found := source.target.(R)
+	if !found {
+		return target, newConflict(path.String(), id, "the %s does not exist", kind)
+	}
+	if actual := target.GetMetadata().Tenant; tenant != 0 && actual != tenant {
+		return target, newConflict(path.String(), id, "the %s belongs to tenant %q, not to tenant %q",
+			kind, t.GetTenantName(actual), t.GetTenantName(tenant))
+	}
+	return target, nil
 }

@@ -23,7 +23,7 @@ type Snapshot struct {
 func (s *Snapshot) GetVersion() uint64 { return s.version }
 
 // CountResources returns the number of resources of kind.
-func (s *Snapshot) CountResources(kind Kind) int { return s.tables[kind].Len() }
+func (s *Snapshot) CountResources(kind Kind) int { return s.tables[kind.getTable()].Len() }
 
 // Get returns the API form of a resource.
 func (s *Snapshot) Get(kind Kind, id string) (resource *holdfastv1.Resource, found bool) {
@@ -36,7 +36,7 @@ func (s *Snapshot) Get(kind Kind, id string) (resource *holdfastv1.Resource, fou
 
 // FindResource returns the resolved form of a resource, or nil.
 func (s *Snapshot) FindResource(kind Kind, id string) Resource {
-	stored, found := s.tables[kind].Get([]byte(id))
+	stored, found := s.tables[kind.getTable()].Get([]byte(id))
 	if !found {
 		return nil
 	}
@@ -48,14 +48,14 @@ func (s *Snapshot) ScanResources(kind Kind) iter.Seq[Resource] { return s.scanRe
 
 // ScanResourceParts divides ScanResources into at most maxPartCount consecutive parts, for different goroutines.
 func (s *Snapshot) ScanResourceParts(kind Kind, maxPartCount int) (parts []iter.Seq[Resource]) {
-	for _, items := range s.tables[kind].AscendParts(maxPartCount) {
+	for _, items := range s.tables[kind.getTable()].AscendParts(maxPartCount) {
 		parts = append(parts, decodeResources(kind, items))
 	}
 	return parts
 }
 
 func (s *Snapshot) scanResourcesFrom(kind Kind, firstID string) iter.Seq[Resource] {
-	return decodeResources(kind, s.tables[kind].Ascend([]byte(firstID)))
+	return decodeResources(kind, s.tables[kind.getTable()].Ascend([]byte(firstID)))
 }
 
 func decodeResources(kind Kind, items iter.Seq2[[]byte, []byte]) iter.Seq[Resource] {
@@ -76,11 +76,8 @@ func (s *Snapshot) getName(table tableID, scope, number uint32) string {
 	return string(name)
 }
 
-// GetID returns the ID of the hypervisor, network, security group or router with number, or "".
+// GetID returns the ID of the resource with number. It returns "" if there is none, or kind has no number table.
 func (s *Snapshot) GetID(kind Kind, number uint32) string {
-	if kind < KindHypervisor || kind > KindRouter {
-		return ""
-	}
 	return s.getName(getNumberTable(kind), 0, number)
 }
 
@@ -192,41 +189,20 @@ func listReferrers[R Resource](s *Snapshot, kind Kind, ids iter.Seq[string]) (re
 // scanIDs iterates over the resource IDs that an index has for scope.
 func (s *Snapshot) scanIDs(table tableID, scope uint32) iter.Seq[string] {
 	return func(yield func(string) bool) {
+		getReferrerID := kinds.indexesByTable[table].getReferrerID
 		for key, value := range s.tables[table].AscendPrefix(newScopeKey(scope)) {
-			var id string
-			switch table {
-			case tableAttachments:
-				id = string(value)
-			case tableSlots:
-				if decodeSecondNumber(key) != 0 {
-					id = string(value)
-				}
-			case tableMACs:
-				if owner := decodeMACOwner(value); owner.kind == KindPort {
-					id = owner.id
-				}
-			default:
-				id = string(key[scopeLength:])
-			}
-			if id != "" && !yield(id) {
+			if id := getReferrerID(key, value); id != "" && !yield(id) {
 				return
 			}
 		}
 	}
 }
 
-// referenceIndexes lists, for each kind of target and referrer, the indexes of those references.
-var referenceIndexes = [kindLimit][kindLimit][]tableID{
-	KindHypervisor:    {KindPort: {tableSlots}},
-	KindNetwork:       {KindRouter: {tableAttachments}, KindPort: {tableMACs}},
-	KindSecurityGroup: {KindSecurityRule: {tableRules, tableRemoteRules}, KindPort: {tableMembers}},
-}
-
 // scanReferrers iterates over the IDs of the resources of referrerKind that
 // refer to the target with number. An ID occurs once for each reference.
 func (s *Snapshot) scanReferrers(targetKind Kind, number uint32, referrerKind Kind) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for _, table := range referenceIndexes[targetKind][referrerKind] {
+		for _, table := range kinds.referenceTables[targetKind][referrerKind] {
 			for id := range s.scanIDs(table, number) {
 				if !yield(id) {
 					return
@@ -234,4 +210,11 @@ func (s *Snapshot) scanReferrers(targetKind Kind, number uint32, referrerKind Ki
 			}
 		}
 	}
+}
+
+// Export returns the canonical API form of a resource of s.
+func (s *Snapshot) Export(resource Resource) *holdfastv1.Resource {
+	exported := resource.export(s)
+	exported.Version = resource.GetMetadata().Version
+	return exported
 }

@@ -118,7 +118,7 @@ func (s *State) ReleaseSnapshot() {
 // masterships. Its other tables are empty, so writes of ports copy no pages.
 func (s *State) SnapshotHypervisors() *Snapshot {
 	partial := &Snapshot{version: s.current.version, settings: s.current.settings}
-	for _, table := range []tableID{tableID(KindHypervisor), tableMasterships} {
+	for _, table := range []tableID{tableHypervisors, tableMasterships} {
 		s.current.tables[table].Freeze()
 		partial.tables[table] = s.current.tables[table]
 	}

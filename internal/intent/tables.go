@@ -9,44 +9,52 @@ import (
 // tableID selects one of the ordered maps that hold the state. The IDs and
 // layouts are part of the checkpoint format. Numbers in keys have four bytes.
 //
-// The IDs 1 to 6 equal the kinds, and map a resource's ID to its stored form.
+// Table 0 is always empty. A new table takes the value of storedTableLimit, which grows by 1.
 type tableID uint8
 
 const (
+	// The resource tables map an ID to the stored form.
+	tableHypervisors    tableID = 1
+	tableNetworks       tableID = 2
+	tableSecurityGroups tableID = 3
+	tableRouters        tableID = 4
+	tableSecurityRules  tableID = 5
+	tablePorts          tableID = 6
+
 	// The number tables map (scope, number) to a name, and (scope, 0) to the
 	// number that was allocated last. The first five have only scope 0.
-	tableHypervisorNumbers tableID = iota + tableID(kindLimit)
-	tableNetworkNumbers
-	tableGroupNumbers
-	tableRouterNumbers
-	tableTenantNumbers
-	tableGroupIndexes // (tenant, index) -> nothing
-	tableSlots        // (hypervisor, slot) -> port ID
+	tableHypervisorNumbers tableID = 7
+	tableNetworkNumbers    tableID = 8
+	tableGroupNumbers      tableID = 9
+	tableRouterNumbers     tableID = 10
+	tableTenantNumbers     tableID = 11
+	tableGroupIndexes      tableID = 12 // (tenant, index) -> nothing
+	tableSlots             tableID = 13 // (hypervisor, slot) -> port ID
 
-	tableTenants     // name -> number, reference count
-	tableTunnels     // tunnel IP -> hypervisor ID
-	tableMACs        // (network, MAC) -> tunnel IP or 0, kind and ID of the port or router
-	tableIPs         // (network, IP) -> MAC
-	tableAttachments // network -> router ID
-	tableMembers     // (group, port ID) -> IPs
-	tableRules       // (group, rule ID) -> nothing
-	tableRemoteRules // (remote group, rule ID) -> nothing
-	tableMasterships // hypervisor ID -> epoch, nonce, controller
-	tableRequests    // requestKey -> requestRecord
-	tableUploads     // upload index -> uploadHeader; (upload index, slice number) -> data. Empty at FeatureVersion1.
+	tableTenants     tableID = 14 // name -> number, reference count
+	tableTunnels     tableID = 15 // tunnel IP -> hypervisor ID
+	tableMACs        tableID = 16 // (network, MAC) -> tunnel IP or 0, kind and ID of the port or router
+	tableIPs         tableID = 17 // (network, IP) -> MAC
+	tableAttachments tableID = 18 // network -> router ID
+	tableMembers     tableID = 19 // (group, port ID) -> IPs
+	tableRules       tableID = 20 // (group, rule ID) -> nothing
+	tableRemoteRules tableID = 21 // (remote group, rule ID) -> nothing
+	tableMasterships tableID = 22 // hypervisor ID -> epoch, nonce, controller
+	tableRequests    tableID = 23 // requestKey -> requestRecord
+	tableUploads     tableID = 24 // upload index -> uploadHeader; (upload index, slice number) -> data. Empty at FeatureVersion1.
+
+	storedTableLimit tableID = 25
 
 	// tableUsage is derived from the resources, and is not part of a checkpoint.
-	tableUsage // tenant -> Usage
-
-	tableLimit
-	storedTableLimit = tableUsage
+	tableUsage = storedTableLimit // tenant -> Usage
+	tableLimit = tableUsage + 1
 )
 
 // scopeLength is the length of the number that starts a composite key.
 const scopeLength = 4
 
-// getNumberTable returns the number table of a kind up to KindRouter.
-func getNumberTable(kind Kind) tableID { return tableHypervisorNumbers + tableID(kind-KindHypervisor) }
+// getNumberTable returns the number table of kind, or 0.
+func getNumberTable(kind Kind) tableID { return kind.getDescriptor().numberTable }
 
 // The key constructors are small enough to be inlined, which keeps their results on the stack.
 
@@ -90,5 +98,5 @@ type resourceName struct {
 func decodeMACOwner(value []byte) resourceName {
 	d := decoder{remaining: value}
 	d.readIP()
-	return resourceName{Kind(d.readBounded(int(KindPort))), string(d.remaining)}
+	return resourceName{Kind(d.readBounded(int(kindLimit) - 1)), string(d.remaining)}
 }

@@ -16,9 +16,9 @@ const maxReusedUndoBytes = 8 << 20
 //  1. Remove every old form from the indexes, which leaves only the references
 //     and addresses of resources that the request does not name.
 //  2. Reject the deletion of a resource that one of those still refers to.
-//  3. Put hypervisors, networks and security groups.
+//  3. Put the targets: the resources of the kinds that others refer to.
 //  4. Resolve again the unnamed resources that copied a value which changed.
-//  5. Put routers, rules and ports.
+//  5. Put the other resources.
 //  6. Check the quotas and the effect on the views, and update the usage.
 //
 // Only steps 2 and 4 scan the indexes. A request that writes no target has
@@ -89,7 +89,7 @@ func (t *transaction) execute() *Error {
 		return err
 	}
 	t.changes = slices.Grow(t.changes, len(t.operations))
-	if err := t.runSteps(step{KindHypervisor, KindPort, (*transaction).removeOldForm, (*keyList).addRemovalKeys}); err != nil {
+	if err := t.runSteps(step{kinds.all, (*transaction).removeOldForm, (*keyList).addRemovalKeys}); err != nil {
 		return err
 	}
 	if writesTargets {
@@ -98,9 +98,9 @@ func (t *transaction) execute() *Error {
 		}
 	}
 	if err := t.runSteps(
-		step{KindPort, KindPort, (*transaction).retainSlot, nil},
-		step{KindRouter, KindPort, (*transaction).putNewForm, (*keyList).addPutKeys},
-		step{KindNetwork, KindNetwork, (*transaction).checkNetworkAddresses, nil},
+		step{kinds.referrers, (*transaction).runBeforePuts, nil},
+		step{kinds.referrers, (*transaction).putNewForm, (*keyList).addPutKeys},
+		step{kinds.all, (*transaction).runInEndState, nil},
 	); err != nil {
 		return err
 	}
@@ -116,34 +116,35 @@ func (t *transaction) execute() *Error {
 // putTargets runs steps 2 to 4, and resolves the references in the result.
 func (t *transaction) putTargets() *Error {
 	if err := t.runSteps(
-		step{KindHypervisor, KindSecurityGroup, (*transaction).checkUnreferenced, nil},
-		step{KindSecurityGroup, KindSecurityGroup, (*transaction).releaseGroupIndex, nil},
-		step{KindHypervisor, KindSecurityGroup, (*transaction).putNewForm, nil},
+		step{kinds.targets, (*transaction).checkUnreferenced, nil},
+		step{kinds.targets, (*transaction).runBeforePuts, nil},
+		step{kinds.targets, (*transaction).putNewForm, nil},
 	); err != nil {
 		return err
 	}
 	t.resolveReferences()
-	return t.runSteps(step{KindHypervisor, KindSecurityGroup, (*transaction).refreshReferrers, nil})
+	return t.runSteps(step{kinds.targets, (*transaction).runAfterTargets, nil})
 }
 
 // resolveReferences needs the targets to be those of the end state.
 func (t *transaction) resolveReferences() {
-	t.resolver.begin(t.tables[:])
+	t.resolver.begin(func(target *descriptor) *pagetree.Tree { return &t.tables[target.table] })
 	t.resolver.addOperations(t.operations)
 	t.resolver.flush()
 }
 
-// step is one pass over the last operations on the resources of a range of kinds.
+// step is one pass over the last operations on the resources of some kinds.
 type step struct {
-	firstKind, lastKind Kind
-	run                 func(*transaction, *operation) *Error
+	kinds []*descriptor
+	run   func(*transaction, *operation) *Error
 	// addKeys, unless it is nil, lists the keys to prefetch for run.
 	addKeys func(*keyList, *operation)
 }
 
 func (t *transaction) runSteps(steps ...step) *Error {
 	for _, step := range steps {
-		for _, operations := range t.byKind[step.firstKind : step.lastKind+1] {
+		for _, declared := range step.kinds {
+			operations := t.byKind[declared.kind]
 			for i, current := range operations {
 				if i%prefetchWindow == 0 && step.addKeys != nil && len(t.operations) > prefetchWindow {
 					t.keys.reset()
@@ -157,6 +158,25 @@ func (t *transaction) runSteps(steps ...step) *Error {
 				}
 			}
 		}
+	}
+	return nil
+}
+
+func (t *transaction) runBeforePuts(current *operation) *Error {
+	return t.runHook(phaseBeforePuts, current)
+}
+
+func (t *transaction) runAfterTargets(current *operation) *Error {
+	return t.runHook(phaseAfterTargets, current)
+}
+
+func (t *transaction) runInEndState(current *operation) *Error {
+	return t.runHook(phaseEndState, current)
+}
+
+func (t *transaction) runHook(hookPhase phase, current *operation) *Error {
+	if hook := current.kind.getDescriptor().hooks[hookPhase]; hook != nil {
+		return hook(t, current)
 	}
 	return nil
 }
@@ -211,7 +231,7 @@ func (t *transaction) removeOldForm(current *operation) *Error {
 	t.removeFromIndexes(current)
 	if current.New == nil {
 		t.releaseNumbers(current.Old)
-		t.deleteKey(tableID(current.kind), []byte(current.id))
+		t.deleteKey(current.kind.getTable(), []byte(current.id))
 		t.changes = append(t.changes, current.Change)
 	}
 	return nil
@@ -221,9 +241,9 @@ func (t *transaction) checkUnreferenced(current *operation) *Error {
 	if current.New != nil {
 		return nil
 	}
-	for kind := KindRouter; kind < kindLimit; kind++ {
-		for id := range t.scanReferrers(current.kind, current.Old.GetMetadata().Number, kind) {
-			return newConflict("id", current.id, "cannot be deleted because %s %q refers to it", kind, id)
+	for _, referrer := range kinds.referrers {
+		for id := range t.scanReferrers(current.kind, current.Old.GetMetadata().Number, referrer.kind) {
+			return newConflict("id", current.id, "cannot be deleted because %s %q refers to it", referrer.kind, id)
 		}
 	}
 	return nil
@@ -243,44 +263,28 @@ func (t *transaction) putNewForm(current *operation) *Error {
 
 // setVersion sets all that depends on the log index in the new form of a put.
 func (t *transaction) setVersion(change Change) {
-	metadata := change.New.GetMetadata()
-	metadata.Version = t.version
-	// Conntrack tells a port from an earlier one with its ID by this number.
-	if change.Old == nil && change.New.GetKind() == KindPort && t.GetFeatureVersion() >= FeatureVersion2 {
-		metadata.Number = uint32(t.version)
+	change.New.GetMetadata().Version = t.version
+	if initialize := change.New.GetKind().getDescriptor().initialize; initialize != nil && change.Old == nil {
+		initialize(t.Snapshot, change.New)
 	}
 }
 
 // storeChange validates current.New, whose references are resolved, and writes it.
-func (t *transaction) storeChange(current *operation) (err *Error) {
+func (t *transaction) storeChange(current *operation) *Error {
 	change, source := current.Change, current.source
 	if err := t.assignNumber(change.New); err != nil {
 		return err
 	}
-	switch resource := change.New.(type) {
-	case *Hypervisor:
-		err = t.addHypervisor(resource, source.GetHypervisor())
-	case *Network:
-		resource.Tag = t.selectTag(change.Old)
-		err = t.assignTenant(&resource.Metadata, source.GetNetwork().Tenant)
-	case *SecurityGroup:
-		old, _ := change.Old.(*SecurityGroup)
-		err = t.addGroup(resource, old, source.GetSecurityGroup())
-	case *Router:
-		err = t.addRouter(resource, current)
-	case *SecurityRule:
-		err = t.addRule(resource, current)
-	case *Port:
-		err = t.addPort(resource, current)
+	if current.kind.getDescriptor().tenancy == tenancyStated {
+		if err := t.assignTenant(change.New.GetMetadata(), getStatedTenant(source)); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	if err := t.checkAddresses(current); err != nil {
+	if err := change.New.addToIndexes(t, current); err != nil {
 		return err
 	}
 	t.value.reset().writeResource(change.New)
-	t.putKey(tableID(change.New.GetKind()), []byte(change.New.GetMetadata().ID), t.value.buffer)
+	t.putKey(change.New.GetKind().getTable(), []byte(change.New.GetMetadata().ID), t.value.buffer)
 	t.changes = append(t.changes, change)
 	return nil
 }

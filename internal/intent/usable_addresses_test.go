@@ -53,7 +53,7 @@ func TestUnusableAddressesAreRejectedOnlyAsNewValues(t *testing.T) {
 			raiseFeatureVersion(t, released)
 			restored, deletion := restoreCopy(t, released), intenttest.NewRequest()
 			applyValid(t, restored, test.request)
-			for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+			for _, kind := range intent.ListKinds() {
 				for resource := range restored.Snapshot().ScanResources(kind) {
 					deletion.Operations = append(deletion.Operations, intenttest.Delete(kind, resource.GetMetadata().ID))
 				}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"maps"
-	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,28 +17,8 @@ type Usage struct {
 	Ports   int
 }
 
-// countEntries bounds the entries and dependencies that resource adds to
-// partitions that several hypervisors may hold. It does not depend on a port's
-// binding, so a quota never prevents a migration. Replicas must agree on it.
-func countEntries(resource Resource) int {
-	switch resource := resource.(type) {
-	case *Network:
-		return 1 + len(resource.CIDRs)
-	case *SecurityGroup:
-		return 2
-	case *Router:
-		return 5*len(resource.Interfaces) + 2*len(resource.ConnectedRoutes) + len(resource.StaticRoutes)
-	case *SecurityRule:
-		// A range of n ports is at most 2 * log2(n) aligned blocks.
-		return 1 + max(1, 2*bits.Len16(resource.PortMax-resource.PortMin))
-	case *Port:
-		return 1 + len(resource.IPs) + len(resource.Groups)*(1+2*max(1, len(resource.IPs)))
-	}
-	return 0
-}
-
 func getUsage(resource Resource) Usage {
-	usage := Usage{Resources: 1, Entries: countEntries(resource)}
+	usage := Usage{Resources: 1, Entries: resource.countEntries()}
 	if resource.GetKind() == KindPort {
 		usage.Ports = 1
 	}
@@ -91,8 +70,11 @@ func (s *Snapshot) rebuildUsage() {
 	total := make(map[uint32]Usage, s.tables[tableTenants].Len())
 	var mutex sync.Mutex
 	var scans sync.WaitGroup
-	for kind := KindNetwork; kind < kindLimit; kind++ {
-		for _, part := range s.tables[kind].AscendParts(runtime.GOMAXPROCS(0)) {
+	for _, kind := range ListKinds() {
+		if !kind.hasTenant() {
+			continue
+		}
+		for _, part := range s.tables[kind.getTable()].AscendParts(runtime.GOMAXPROCS(0)) {
 			scans.Go(func() {
 				resource, usages := newResource(kind), map[uint32]Usage{}
 				for _, stored := range part {
@@ -141,14 +123,14 @@ func (t *transaction) collectTenantChanges() {
 		changesDependencies := change.changesDependencies()
 		t.addTenantChange(change.Old, -1, changesDependencies)
 		t.addTenantChange(change.New, 1, changesDependencies)
-		if form := cmp.Or(change.New, change.Old); form.GetKind() != KindHypervisor {
+		if form := cmp.Or(change.New, change.Old); form.GetKind().hasTenant() {
 			t.tenantChanges[t.tenantIndexes[form.GetMetadata().Tenant]].resourceCount++
 		}
 	}
 }
 
 func (t *transaction) addTenantChange(form Resource, factor int, changesDependencies bool) {
-	if form == nil || form.GetKind() == KindHypervisor {
+	if form == nil || !form.GetKind().hasTenant() {
 		return
 	}
 	tenant := form.GetMetadata().Tenant

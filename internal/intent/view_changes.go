@@ -21,34 +21,10 @@ const (
 
 // changesDependencies reports whether c can change which partitions a view contains.
 func (c Change) changesDependencies() bool {
-	switch old := c.Old.(type) {
-	case *Port:
-		port, isPut := c.New.(*Port)
-		return !isPut || port.Hypervisor != old.Hypervisor || port.Network != old.Network || !slices.Equal(port.Groups, old.Groups)
-	case *Router:
-		router, isPut := c.New.(*Router)
-		return !isPut || !slices.Equal(router.Interfaces, old.Interfaces)
-	case *SecurityRule:
-		rule, isPut := c.New.(*SecurityRule)
-		if !isPut {
-			return old.RemoteGroup.Number != 0
-		}
-		return rule.GetRemotePartition() != old.GetRemotePartition() || rule.Group != old.Group && old.RemoteGroup.Number != 0
-	case nil:
-		return Change{Old: c.New}.changesDependencies()
+	if c.Old == nil {
+		return c.New.changesDependencies(nil)
 	}
-	return false
-}
-
-// GetRemotePartition returns the partition with the members of r's remote group, or 0 if it has none.
-func (r *SecurityRule) GetRemotePartition() entry.PartitionID {
-	switch {
-	case r.RemoteGroup.Number == 0:
-		return 0
-	case r.Egress:
-		return entry.NewPartitionID(entry.PartitionDestinations, r.RemoteGroup.Number)
-	}
-	return entry.NewPartitionID(entry.PartitionSources, r.RemoteGroup.Number)
+	return c.Old.changesDependencies(c.New)
 }
 
 // side selects the state before or after the transaction.
@@ -237,7 +213,7 @@ func (m *viewMeter) addChange(change Change) {
 			}
 		case *SecurityRule:
 			if other, _ := forms[after-side].(*SecurityRule); other == nil || !form.hasEqualEntries(other) {
-				m.addEntries(entry.PartitionRules, form.Group, side, countEntries(form))
+				m.addEntries(entry.PartitionRules, form.Group, side, form.countEntries())
 			}
 			if isMoved {
 				m.addPartition(form.GetRemotePartition())
@@ -339,7 +315,7 @@ func (m *viewMeter) scanIndex(table tableID, scope uint32, kind Kind, visit func
 			visit(change.New, true)
 			continue
 		}
-		stored, _ := m.tables[kind].Get([]byte(id))
+		stored, _ := m.tables[kind.getTable()].Get([]byte(id))
 		const bytesPerWork = 128
 		if !m.charge(referrerWork + len(stored)/bytesPerWork) {
 			return
@@ -355,7 +331,7 @@ func (m *viewMeter) getRouter(id string) *Router {
 	if !found && id != "" && m.err == nil {
 		router, _ = m.FindResource(KindRouter, id).(*Router)
 		m.routers[id] = router
-		m.charge(referrerWork + countEntries(router)/16)
+		m.charge(referrerWork + router.countEntries()/16)
 	}
 	return router
 }
@@ -384,7 +360,7 @@ func (m *viewMeter) scanPorts(kind Kind, number uint32) *portScan {
 		return scan
 	}
 	scan.isComplete = true
-	m.scanIndex(referenceIndexes[kind][KindPort][0], number, KindPort, func(resource Resource, isChanged bool) {
+	m.scanIndex(kinds.referenceTables[kind][KindPort][0], number, KindPort, func(resource Resource, isChanged bool) {
 		port := resource.(*Port)
 		scan.ipCount += len(port.IPs)
 		if port.Hypervisor == 0 {
@@ -426,7 +402,7 @@ func (m *viewMeter) measurePartition(partition entry.PartitionID) (views [2]hype
 		views, size = m.measureRouter(number)
 	case entry.PartitionRules:
 		views = m.scanPorts(KindSecurityGroup, number).hypervisors
-		m.scanIndex(tableRules, number, KindSecurityRule, func(rule Resource, _ bool) { size += countEntries(rule) })
+		m.scanIndex(tableRules, number, KindSecurityRule, func(rule Resource, _ bool) { size += rule.countEntries() })
 	default:
 		views = m.findRemoteViews(partition)
 		if len(views[before])+len(views[after]) > 0 {

@@ -83,17 +83,17 @@ func (t *transaction) findWrittenTables() (tables tableSet) {
 // newWritePlan consumes t, which has succeeded on a fork of base. The plan refers to no page of either.
 func newWritePlan(t *transaction, base *Snapshot) *writePlan {
 	plan := &writePlan{
-		footprint: &Footprint{names: t.lastIndexes, tenants: t.tenantIndexes, tables: 1 << KindHypervisor},
+		footprint: &Footprint{names: t.lastIndexes, tenants: t.tenantIndexes, tables: 1 << tableHypervisors},
 		settings:  t.settings, changes: t.setFeatureVersion(t.changes), slotChanges: map[uint32]*slotChanges{},
 	}
 	var keys [tableLimit][][]byte
 	cursorKey := newPairKey(0, 0)
 	for table, key := range t.scanWrittenKeys() {
 		plan.writtenTables |= 1 << table
-		if table >= tableID(kindLimit) {
+		if kinds.resourceTables&(1<<table) == 0 {
 			keys[table] = append(keys[table], key)
 		}
-		if tableHypervisorNumbers <= table && table <= tableTenantNumbers && bytes.Equal(key, cursorKey) {
+		if bytes.Equal(key, cursorKey) && slices.Contains(kinds.numberTables, table) {
 			plan.footprint.tables |= 1 << table
 		}
 	}
@@ -109,8 +109,8 @@ func newWritePlan(t *transaction, base *Snapshot) *writePlan {
 	for _, change := range plan.changes {
 		plan.addChange(change)
 	}
-	for _, writes := range plan.writes[:kindLimit] {
-		slices.SortFunc(writes, func(a, b plannedWrite) int { return bytes.Compare(a.key, b.key) })
+	for _, declared := range kinds.all {
+		slices.SortFunc(plan.writes[declared.table], func(a, b plannedWrite) int { return bytes.Compare(a.key, b.key) })
 	}
 	return plan
 }
@@ -120,7 +120,7 @@ func (p *writePlan) addChange(change Change) {
 	if form == nil {
 		form = change.Old
 	}
-	writes := &p.writes[form.GetKind()]
+	writes := &p.writes[form.GetKind().getTable()]
 	*writes = append(*writes, plannedWrite{key: []byte(form.GetMetadata().ID), resource: change.New, isDeletion: change.New == nil})
 
 	getSlotChanges := func(port *Port) *slotChanges {

@@ -74,7 +74,7 @@ func derivePart(resources iter.Seq[intent.Resource], featureVersion uint32) deri
 func DeriveState(snapshot *intent.Snapshot) iter.Seq[*Update] {
 	return func(yield func(*Update) bool) {
 		var scans []iter.Seq[intent.Resource]
-		for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+		for _, kind := range intent.ListKinds() {
 			scans = append(scans, snapshot.ScanResourceParts(kind, runtime.GOMAXPROCS(0))...)
 		}
 		parts := make([]derivedPart, len(scans))

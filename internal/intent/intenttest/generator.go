@@ -88,7 +88,7 @@ func (g *Generator) generateOperations() []*holdfastv1.Operation {
 	case draw < 7:
 		return g.generateCascadingDelete()
 	case draw < 17:
-		kind := intent.Kind(1 + g.random.IntN(int(intent.KindPort)))
+		kind := drawElement(g, intent.ListKinds()...)
 		return []*holdfastv1.Operation{Delete(kind, g.drawID(kind))}
 	case draw < 24:
 		tunnelIP := fmt.Sprintf("192.0.2.%d", 1+g.random.IntN(2*HypervisorCount))
@@ -271,7 +271,7 @@ func (g *Generator) generateCascadingDelete() (operations []*holdfastv1.Operatio
 		intent.Filter{Network: g.drawID(intent.KindNetwork)},
 		intent.Filter{SecurityGroup: g.drawID(intent.KindSecurityGroup)})
 	selected := g.listResources(filter)
-	for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+	for _, kind := range intent.ListKinds() {
 		for resource := range g.snapshot.ScanResources(kind) {
 			if slices.ContainsFunc(selected, g.snapshot.Export(resource).EqualVT) {
 				operations = append(operations, Delete(kind, resource.GetMetadata().ID))

@@ -136,7 +136,7 @@ func (c *checker) checkFinalIntent(expected *intent.Snapshot) {
 			c.violations.addf(KindUnexpectedChange, "the final intent has {%v}, which no acknowledged call wrote", actual)
 		}
 	}
-	for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+	for _, kind := range intent.ListKinds() {
 		for resource := range expected.ScanResources(kind) {
 			if metadata := resource.GetMetadata(); !listed[resourceKey{kind, metadata.ID}] {
 				c.violations.addf(KindLostChange, "the final intent lacks %s %q, acknowledged at version %d", kind, metadata.ID, metadata.Version)

@@ -123,7 +123,7 @@ func (s *simulation) synchronizeAll() (changedCount int) {
 func (s *simulation) buildRun() *history.Run {
 	run := &history.Run{InitialFeatureVersion: s.initialFeatureVersion, Calls: s.calls, Hypervisors: s.names}
 	snapshot := s.state.Snapshot()
-	for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+	for _, kind := range intent.ListKinds() {
 		for resource := range snapshot.ScanResources(kind) {
 			run.Resources = append(run.Resources, snapshot.Export(resource))
 		}

@@ -105,7 +105,7 @@ func TestChangesCommuteAcrossOrderingKeys(t *testing.T) {
 	}
 
 	expected, actual := ordered.Snapshot(), shuffled.Snapshot()
-	for kind := intent.KindHypervisor; kind <= intent.KindPort; kind++ {
+	for _, kind := range intent.ListKinds() {
 		if expected.CountResources(kind) != actual.CountResources(kind) {
 			t.Fatalf("got %d of kind %s, expected %d", actual.CountResources(kind), kind, expected.CountResources(kind))
 		}

@@ -1,0 +1,87 @@
+package intent
+
+import (
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// fieldVisitor encodes or decodes the fields that it is given, so one function defines both directions
+// of a stored form. Exactly one of its pointers is set. Encoding never writes to a field, which may be shared.
+type fieldVisitor struct {
+	encoder *encoder
+	decoder *decoder
+}
+
+func (v fieldVisitor) isDecoding() bool { return v.decoder != nil }
+
+func visitVarint[T ~uint8 | ~uint16 | ~uint32](v fieldVisitor, value *T) {
+	if v.isDecoding() {
+		*value = T(v.decoder.readVarint())
+	} else {
+		v.encoder.writeVarint(uint64(*value))
+	}
+}
+
+// visitLength returns the length of list, whose elements the caller visits next.
+func visitLength[T any](v fieldVisitor, list *[]T) int {
+	if v.isDecoding() {
+		*list = resize(*list, v.decoder.readCount())
+	} else {
+		v.encoder.writeCount(len(*list))
+	}
+	return len(*list)
+}
+
+func (v fieldVisitor) visitBool(value *bool) {
+	if v.isDecoding() {
+		*value = v.decoder.readBool()
+	} else {
+		v.encoder.writeBool(*value)
+	}
+}
+
+func (v fieldVisitor) visitIP(value *entry.IP) {
+	if v.isDecoding() {
+		*value = v.decoder.readIP()
+	} else {
+		v.encoder.writeIP(*value)
+	}
+}
+
+func (v fieldVisitor) visitMAC(value *entry.MAC) {
+	if v.isDecoding() {
+		*value = v.decoder.readMAC()
+	} else {
+		v.encoder.writeMAC(*value)
+	}
+}
+
+func (v fieldVisitor) visitPrefix(prefix *entry.Prefix) {
+	v.visitIP(&prefix.IP)
+	visitVarint(v, &prefix.Length)
+}
+
+func (v fieldVisitor) visitGroup(group *GroupReference) {
+	visitVarint(v, &group.Number)
+	visitVarint(v, &group.Index)
+}
+
+// hasExtension reports whether the stored form continues with extension, which the caller then visits last.
+// A zero extension takes no bytes, so a resource without it keeps the form of earlier feature versions.
+func hasExtension[T comparable](v fieldVisitor, extension *T) bool {
+	var zero T
+	if v.isDecoding() {
+		*extension = zero
+		return len(v.decoder.remaining) > 0
+	}
+	return *extension != zero
+}
+
+func (v fieldVisitor) visitLastTag(tag *entry.NetworkTag) {
+	switch {
+	case !hasExtension(v, tag):
+	case v.isDecoding():
+		*tag = entry.NetworkTag(v.decoder.readFixed())
+	default:
+		v.encoder.writeFixed(uint32(*tag))
+	}
+}

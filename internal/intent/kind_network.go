@@ -1,0 +1,161 @@
+package intent
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+var networkKind = descriptor{
+	kind: KindNetwork, name: "network", featureVersion: FeatureVersion1,
+	table: tableNetworks, numberTable: tableNetworkNumbers, tenancy: tenancyStated,
+	newResource: func() Resource { return newNetwork() },
+	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
+		source := put.GetNetwork()
+		return putHeader{source.GetId(), source.GetTenant()}, source != nil
+	},
+	parse: func(p *parser, put *holdfastv1.Resource) Resource { return p.parseNetwork(put.GetNetwork()) },
+	hooks: hooks{phaseAfterTargets: (*transaction).refreshNetworkReferrers, phaseEndState: (*transaction).checkNetworkAddresses},
+}
+
+// Network is the resolved form of a network. Its Number is its VNI.
+type Network struct {
+	Metadata
+	CIDRs []entry.Prefix
+	// Tag is constant while the network exists.
+	Tag entry.NetworkTag
+}
+
+// newNetwork puts a typical list of CIDRs into the network's own allocation.
+func newNetwork() *Network {
+	block := new(struct {
+		Network
+		cidrs [1]entry.Prefix
+	})
+	block.CIDRs = block.cidrs[:0]
+	return &block.Network
+}
+
+// GetKind returns KindNetwork.
+func (*Network) GetKind() Kind { return KindNetwork }
+
+func (*Network) copyTargetValues([]reference)                   {}
+func (*Network) listIndexKeys(*keyList, Resource, retainedKeys) {}
+func (n *Network) countEntries() int                            { return 1 + len(n.CIDRs) }
+func (*Network) changesDependencies(Resource) bool              { return false }
+
+func (n *Network) visitFields(v fieldVisitor) {
+	for i := range visitLength(v, &n.CIDRs) {
+		v.visitPrefix(&n.CIDRs[i])
+	}
+	v.visitLastTag(&n.Tag)
+}
+
+func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
+	network := &Network{CIDRs: make([]entry.Prefix, p.checkCount("cidrs", len(source.Cidrs), MaxCIDRsPerNetwork))}
+	for i := range network.CIDRs {
+		path := newElementField("cidrs", i, "")
+		cidr := p.parsePrefix(path, source.Cidrs[i])
+		for _, earlier := range network.CIDRs[:i] {
+			if containsIP(earlier, cidr.IP) || containsIP(cidr, earlier.IP) {
+				p.rejectValue(path, source.Cidrs[i], "overlaps %s", earlier)
+			}
+		}
+		network.CIDRs[i] = cidr
+	}
+	return network
+}
+
+func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
+	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Labels: n.Labels.toMap()}
+	for _, cidr := range n.CIDRs {
+		network.Cidrs = append(network.Cidrs, cidr.String())
+	}
+	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: network}}
+}
+
+func (n *Network) addToIndexes(t *transaction, current *operation) *Error {
+	n.Tag = t.selectTag(current.Old)
+	return nil
+}
+
+// findCIDR returns the CIDR of n that contains ip.
+func (n *Network) findCIDR(ip entry.IP) (cidr entry.Prefix, found bool) {
+	for _, cidr := range n.CIDRs {
+		if containsIP(cidr, ip) {
+			return cidr, true
+		}
+	}
+	return entry.Prefix{}, false
+}
+
+func (t *transaction) refreshNetworkReferrers(current *operation) *Error {
+	old, _ := current.Old.(*Network)
+	network, _ := current.New.(*Network)
+	if old != nil && network != nil && !slices.Equal(network.CIDRs, old.CIDRs) {
+		cidrs := strings.Join(current.source.GetNetwork().Cidrs, ", ")
+		if ip, found := t.findUncoveredIP(network); found {
+			kind, id := t.GetIPOwner(network.Number, ip)
+			return newConflict("cidrs", cidrs, "must contain %s, which %s %q uses", ip, kind, id)
+		}
+		if err := t.refreshReferrers(network, KindRouter, "cidrs", cidrs); err != nil {
+			return err
+		}
+	}
+	return t.refreshAfterTenantChange(current)
+}
+
+// findUncoveredIP returns an assigned IP outside the CIDRs of network. It reads at most one IP per CIDR.
+func (t *transaction) findUncoveredIP(network *Network) (ip entry.IP, found bool) {
+	for {
+		found = false
+		for key := range t.tables[tableIPs].Ascend(newPairKey(network.Number, uint32(ip))) {
+			if found = bytes.HasPrefix(key, newScopeKey(network.Number)); found {
+				ip = entry.IP(decodeSecondNumber(key))
+			}
+			break
+		}
+		cidr, covered := network.findCIDR(ip)
+		if !found || !covered {
+			return ip, found
+		}
+		if ip = getLastIP(cidr) + 1; ip == 0 {
+			return 0, false
+		}
+	}
+}
+
+// checkNetworkAddresses needs the IPs of the end state.
+func (t *transaction) checkNetworkAddresses(current *operation) *Error {
+	network, isPut := current.New.(*Network)
+	if !isPut || !t.isEnforcing {
+		return nil
+	}
+	old, _ := current.Old.(*Network)
+	return t.markViolation(t.checkCIDRs(network, old))
+}
+
+// checkCIDRs also rejects a new CIDR that would reserve an address which is in use.
+func (t *transaction) checkCIDRs(network, old *Network) *Error {
+	for i, cidr := range network.CIDRs {
+		if old != nil && slices.Contains(old.CIDRs, cidr) {
+			continue
+		}
+		path := newElementField("cidrs", i, "")
+		if err := checkUsable(path, cidr, false); err != nil {
+			return err
+		}
+		if old == nil {
+			continue
+		}
+		for _, ip := range [...]entry.IP{cidr.IP, getLastIP(cidr)} {
+			if kind, id := t.GetIPOwner(network.Number, ip); id != "" && getReservedRole(cidr, ip) != "" {
+				return newConflict(path.String(), cidr, "its %s %s is used by %s %q", getReservedRole(cidr, ip), ip, kind, id)
+			}
+		}
+	}
+	return nil
+}

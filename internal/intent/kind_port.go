@@ -1,0 +1,322 @@
+package intent
+
+import (
+	"math"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// The positions in the references of a port.
+const (
+	portNetworkPosition    = 0
+	portHypervisorPosition = 1
+	portFirstGroupPosition = 2
+)
+
+var portKind = descriptor{
+	kind: KindPort, name: "port", featureVersion: FeatureVersion1,
+	table: tablePorts, tenancy: tenancyInherited, hasVersionedEntries: true,
+	references: []referenceIndex{
+		{KindNetwork, tableMACs, getPortIDFromMAC},
+		{KindHypervisor, tableSlots, getPortIDFromSlot},
+		{KindSecurityGroup, tableMembers, getIDFromKey},
+	},
+	newResource: func() Resource { return newPort() },
+	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
+		source := put.GetPort()
+		return putHeader{source.GetId(), source.GetNetwork()}, source != nil
+	},
+	parse:             func(p *parser, put *holdfastv1.Resource) Resource { return p.parsePort(put.GetPort()) },
+	appendReferences:  appendPortReferences,
+	scanFilterTargets: scanPortTargets,
+	findRetainedKeys:  findRetainedPortKeys,
+	predictKeys:       predictPortKeys,
+	countLocalWork: func(resource Resource) int {
+		port := resource.(*Port)
+		return 4 + 3*len(port.IPs) + len(port.Groups)
+	},
+	initialize: func(s *Snapshot, created Resource) {
+		// Conntrack tells a port from an earlier one with its ID by this number.
+		if s.GetFeatureVersion() >= FeatureVersion2 {
+			created.GetMetadata().Number = uint32(s.version)
+		}
+	},
+	hooks: hooks{phaseBeforePuts: (*transaction).retainSlot},
+}
+
+// Port is the resolved form of a port.
+type Port struct {
+	Metadata
+	Network    uint32
+	NetworkTag entry.NetworkTag
+	MAC        entry.MAC
+	IPs        []entry.IP
+	Groups     []GroupReference
+	// Hypervisor, TunnelIP and Slot are 0 for an unbound port.
+	Hypervisor uint32
+	TunnelIP   entry.IP
+	Slot       uint16
+}
+
+// newPort puts the elements of typical lists into the port's own allocation.
+func newPort() *Port {
+	block := new(struct {
+		Port
+		ips    [2]entry.IP
+		groups [3]GroupReference
+	})
+	block.IPs, block.Groups = block.ips[:0], block.groups[:0]
+	return &block.Port
+}
+
+// GetKind returns KindPort.
+func (*Port) GetKind() Kind { return KindPort }
+
+func (p *Port) visitFields(v fieldVisitor) {
+	visitVarint(v, &p.Network)
+	v.visitMAC(&p.MAC)
+	visitVarint(v, &p.Hypervisor)
+	v.visitIP(&p.TunnelIP)
+	visitVarint(v, &p.Slot)
+	for i := range visitLength(v, &p.IPs) {
+		v.visitIP(&p.IPs[i])
+	}
+	for i := range visitLength(v, &p.Groups) {
+		v.visitGroup(&p.Groups[i])
+	}
+	v.visitLastTag(&p.NetworkTag)
+}
+
+func (p *parser) parsePort(source *holdfastv1.Port) *Port {
+	p.checkName(field{name: "network"}, source.Network)
+	p.checkOptionalName(field{name: "hypervisor"}, source.Hypervisor)
+	port := newPort()
+	port.MAC = p.parseMAC(field{name: "mac"}, source.Mac)
+	port.IPs = resize(port.IPs, p.checkCount("ips", len(source.Ips), MaxIPsPerPort))
+	for i := range port.IPs {
+		path := newElementField("ips", i, "")
+		if port.IPs[i] = p.parseIP(path, source.Ips[i]); slices.Contains(port.IPs[:i], port.IPs[i]) {
+			p.rejectValue(path, source.Ips[i], "is listed twice")
+		}
+	}
+	// The groups are placeholders for countWork until the references are resolved.
+	port.Groups = resize(port.Groups, p.checkCount("security_groups", len(source.SecurityGroups), MaxGroupsPerPort))
+	for i := range port.Groups {
+		p.checkName(newElementField("security_groups", i, ""), source.SecurityGroups[i])
+	}
+	return port
+}
+
+func (p *Port) export(s *Snapshot) *holdfastv1.Resource {
+	port := &holdfastv1.Port{
+		Id:         p.ID,
+		Network:    s.GetID(KindNetwork, p.Network),
+		Mac:        p.MAC.String(),
+		Hypervisor: s.GetID(KindHypervisor, p.Hypervisor),
+		Labels:     p.Labels.toMap(),
+	}
+	for _, ip := range p.IPs {
+		port.Ips = append(port.Ips, ip.String())
+	}
+	for _, group := range p.Groups {
+		port.SecurityGroups = append(port.SecurityGroups, s.GetID(KindSecurityGroup, group.Number))
+	}
+	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_Port{Port: port}}
+}
+
+func appendPortReferences(buffer []reference, put *holdfastv1.Resource) []reference {
+	source := put.GetPort()
+	buffer = append(buffer, newReference(KindNetwork, source.Network), newReference(KindHypervisor, source.Hypervisor))
+	for _, group := range source.SecurityGroups {
+		buffer = append(buffer, newReference(KindSecurityGroup, group))
+	}
+	return buffer
+}
+
+func (p *Port) copyTargetValues(references []reference) {
+	p.Network, p.NetworkTag = 0, 0
+	if network, found := references[portNetworkPosition].target.(*Network); found {
+		p.Network, p.NetworkTag = network.Number, network.Tag
+	}
+	p.Hypervisor, p.TunnelIP = 0, 0
+	if hypervisor, found := references[portHypervisorPosition].target.(*Hypervisor); found {
+		p.Hypervisor, p.TunnelIP = hypervisor.Number, hypervisor.TunnelIP
+	}
+	groups := references[portFirstGroupPosition:]
+	p.Groups = p.Groups[:0]
+	for i := range groups {
+		if group := groups[i].getGroup(); !slices.Contains(p.Groups, group) {
+			p.Groups = append(p.Groups, group)
+		}
+	}
+}
+
+func scanPortTargets(resource Resource, yield func(Kind, uint32) bool) {
+	port := resource.(*Port)
+	proceeds := yield(KindHypervisor, port.Hypervisor) && yield(KindNetwork, port.Network)
+	for i := 0; proceeds && i < len(port.Groups); i++ {
+		proceeds = yield(KindSecurityGroup, port.Groups[i].Number)
+	}
+}
+
+// countEntries does not depend on the binding, so a quota never prevents a migration.
+func (p *Port) countEntries() int { return 1 + len(p.IPs) + len(p.Groups)*(1+2*max(1, len(p.IPs))) }
+
+func (p *Port) changesDependencies(other Resource) bool {
+	port, isPut := other.(*Port)
+	return !isPut || port.Hypervisor != p.Hypervisor || port.Network != p.Network || !slices.Equal(port.Groups, p.Groups)
+}
+
+func getPortIDFromMAC(_, value []byte) string {
+	if owner := decodeMACOwner(value); owner.kind == KindPort {
+		return owner.id
+	}
+	return ""
+}
+
+func getPortIDFromSlot(key, value []byte) string {
+	if decodeSecondNumber(key) == 0 {
+		return "" // The allocation cursor.
+	}
+	return string(value)
+}
+
+func findRetainedPortKeys(oldForm, replacement Resource) retainedKeys {
+	old, port := oldForm.(*Port), replacement.(*Port)
+	return retainedKeys{
+		addresses: port.Network == old.Network && port.MAC == old.MAC && slices.Equal(port.IPs, old.IPs),
+		slot:      port.Hypervisor == old.Hypervisor,
+	}
+}
+
+// hasMembership reports whether the index key of group is retained. other is the form that group is not taken from.
+func (r retainedKeys) hasMembership(other Resource, group GroupReference) bool {
+	return r.addresses && slices.Contains(other.(*Port).Groups, group)
+}
+
+func (p *Port) listIndexKeys(keys *keyList, other Resource, retained retainedKeys) {
+	if !retained.addresses {
+		keys.add(tableMACs, newMACKey(p.Network, p.MAC))
+		for _, ip := range p.IPs {
+			keys.add(tableIPs, newPairKey(p.Network, uint32(ip)))
+		}
+	}
+	for _, group := range p.Groups {
+		if !retained.hasMembership(other, group) {
+			keys.add(tableMembers, newNameKey(group.Number, p.ID))
+		}
+	}
+	if p.Slot != 0 && !retained.slot {
+		keys.add(tableSlots, newPairKey(p.Hypervisor, uint32(p.Slot)))
+	}
+}
+
+func predictPortKeys(keys *keyList, current *operation) {
+	if current.retained.slot {
+		return
+	}
+	port := current.New.(*Port)
+	if current.retained.addresses {
+		keys.add(tableMACs, newMACKey(port.Network, port.MAC))
+	}
+	if port.Hypervisor != 0 {
+		// The allocation cursor is the first key of a hypervisor, and the new slot is usually the last.
+		keys.add(tableSlots, newPairKey(port.Hypervisor, 0))
+		keys.add(tableSlots, newPairKey(port.Hypervisor, math.MaxUint32))
+	}
+}
+
+func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
+	network, err := checkReference[*Network](t, field{name: "network"}, &current.references[portNetworkPosition], 0)
+	if err != nil {
+		return err
+	}
+	p.Tenant = network.Tenant
+	if err := t.bindPort(p, &current.references[portHypervisorPosition]); err != nil {
+		return err
+	}
+	if err := t.claimPortAddresses(p, network, current); err != nil {
+		return err
+	}
+	groups := current.references[portFirstGroupPosition:]
+	for i := range groups {
+		if _, err := checkReference[*SecurityGroup](t, newElementField("security_groups", i, ""), &groups[i], p.Tenant); err != nil {
+			return err
+		}
+	}
+	t.value.reset()
+	for _, ip := range p.IPs {
+		t.value.writeIP(ip)
+	}
+	for _, group := range p.Groups {
+		if !current.retained.hasMembership(current.Old, group) {
+			t.putKey(tableMembers, newNameKey(group.Number, p.ID), t.value.buffer)
+		}
+	}
+	if !t.isEnforcing {
+		return nil
+	}
+	return t.markViolation(checkPortAddresses(p, current))
+}
+
+// bindPort checks the hypervisor of port, and allocates a slot unless port.Slot is set.
+func (t *transaction) bindPort(port *Port, hypervisor *reference) *Error {
+	if hypervisor.id == "" {
+		return nil
+	}
+	if _, err := checkReference[*Hypervisor](t, field{name: "hypervisor"}, hypervisor, 0); err != nil || port.Slot != 0 {
+		return err
+	}
+	if port.Slot = uint16(t.allocateNumber(tableSlots, port.Hypervisor, MaxPortsPerHypervisor, port.ID)); port.Slot == 0 {
+		return newLimitError("hypervisor", hypervisor.id, MaxPortsPerHypervisor, "ports per hypervisor")
+	}
+	return nil
+}
+
+// retainSlot reserves the slot of a port that stays on its hypervisor, before any slot is allocated.
+func (t *transaction) retainSlot(current *operation) *Error {
+	old, _ := current.Old.(*Port)
+	port, _ := current.New.(*Port)
+	if old == nil || port == nil || old.Slot == 0 || port.Hypervisor != old.Hypervisor {
+		return nil
+	}
+	if port.Slot = old.Slot; !current.retained.slot {
+		t.putName(tableSlots, newPairKey(old.Hypervisor, uint32(old.Slot)), old.ID)
+	}
+	return nil
+}
+
+func (t *transaction) claimPortAddresses(port *Port, network *Network, current *operation) *Error {
+	location := entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}
+	if current.retained.addresses {
+		if !current.retained.slot {
+			t.putMAC(network, location, port)
+		}
+		return nil
+	}
+	if err := t.claimMAC(field{name: "mac"}, func() string { return current.source.GetPort().Mac }, network, location, port); err != nil {
+		return err
+	}
+	for i, ip := range port.IPs {
+		if err := t.claimIP(newElementField("ips", i, ""), network, entry.Neighbor{IP: ip, MAC: port.MAC}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkPortAddresses(port *Port, current *operation) *Error {
+	old, _ := current.Old.(*Port)
+	for i, ip := range port.IPs {
+		if old != nil && old.Network == port.Network && slices.Contains(old.IPs, ip) {
+			continue
+		}
+		cidr, _ := current.references[portNetworkPosition].target.(*Network).findCIDR(ip)
+		if err := checkHostIP(newElementField("ips", i, ""), ip, cidr); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package intent
+
+import (
+	"cmp"
+	"math/bits"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// The positions in the references of a rule.
+const (
+	ruleGroupPosition       = 0
+	ruleRemoteGroupPosition = 1
+)
+
+var securityRuleKind = descriptor{
+	kind: KindSecurityRule, name: "security_rule", featureVersion: FeatureVersion1,
+	table: tableSecurityRules, tenancy: tenancyInherited,
+	references:  []referenceIndex{{KindSecurityGroup, tableRules, getIDFromKey}, {KindSecurityGroup, tableRemoteRules, getIDFromKey}},
+	newResource: func() Resource { return &SecurityRule{} },
+	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
+		source := put.GetSecurityRule()
+		return putHeader{source.GetId(), source.GetSecurityGroup()}, source != nil
+	},
+	parse: func(p *parser, put *holdfastv1.Resource) Resource { return p.parseRule(put.GetSecurityRule()) },
+	appendReferences: func(buffer []reference, put *holdfastv1.Resource) []reference {
+		source := put.GetSecurityRule()
+		return append(buffer, newReference(KindSecurityGroup, source.SecurityGroup), newReference(KindSecurityGroup, source.RemoteGroup))
+	},
+	scanFilterTargets: func(resource Resource, yield func(Kind, uint32) bool) {
+		yield(KindSecurityGroup, resource.(*SecurityRule).Group)
+	},
+}
+
+const (
+	directionIngress = "ingress"
+	directionEgress  = "egress"
+)
+
+var (
+	directionNames = []string{directionIngress, directionEgress}
+	protocolNames  = []string{
+		entry.ProtocolAny: "any", entry.ProtocolTCP: "tcp", entry.ProtocolUDP: "udp", entry.ProtocolICMP: "icmp",
+	}
+)
+
+// SecurityRule is the resolved form of a security rule.
+type SecurityRule struct {
+	Metadata
+	Group    uint32
+	Egress   bool
+	Protocol entry.Protocol
+	// PortMin and PortMax are both 0 for all ports.
+	PortMin, PortMax uint16
+	// RemoteCIDR is 0.0.0.0/0 unless HasRemoteCIDR.
+	HasRemoteCIDR bool
+	RemoteCIDR    entry.Prefix
+	// RemoteGroup is zero if there is none.
+	RemoteGroup GroupReference
+}
+
+// GetKind returns KindSecurityRule.
+func (*SecurityRule) GetKind() Kind { return KindSecurityRule }
+
+func (r *SecurityRule) visitFields(v fieldVisitor) {
+	visitVarint(v, &r.Group)
+	v.visitBool(&r.Egress)
+	visitVarint(v, &r.Protocol)
+	visitVarint(v, &r.PortMin)
+	visitVarint(v, &r.PortMax)
+	v.visitBool(&r.HasRemoteCIDR)
+	v.visitPrefix(&r.RemoteCIDR)
+	v.visitGroup(&r.RemoteGroup)
+}
+
+func (p *parser) parseRule(source *holdfastv1.SecurityRule) *SecurityRule {
+	p.checkName(field{name: "security_group"}, source.SecurityGroup)
+	p.checkOptionalName(field{name: "remote_group"}, source.RemoteGroup)
+	protocol := cmp.Or(source.Protocol, protocolNames[entry.ProtocolAny])
+	rule := &SecurityRule{
+		Egress:        p.parseChoice(field{name: "direction"}, source.Direction, directionNames) == 1,
+		Protocol:      entry.Protocol(p.parseChoice(field{name: "protocol"}, protocol, protocolNames)),
+		PortMin:       p.parseTransportPort(field{name: "port_min"}, source.PortMin),
+		PortMax:       p.parseTransportPort(field{name: "port_max"}, source.PortMax),
+		HasRemoteCIDR: source.RemoteCidr != "",
+	}
+	if rule.PortMin > rule.PortMax {
+		p.rejectValue(field{name: "port_min"}, rule.PortMin, "must not exceed port_max %d", rule.PortMax)
+	}
+	if rule.PortMax != 0 && rule.Protocol != entry.ProtocolTCP && rule.Protocol != entry.ProtocolUDP {
+		p.rejectValue(field{name: "port_max"}, rule.PortMax, "port_min and port_max must be 0 for protocol %q", protocol)
+	}
+	if p.canonical.writeBool(rule.HasRemoteCIDR); rule.HasRemoteCIDR {
+		rule.RemoteCIDR = p.parsePrefix(field{name: "remote_cidr"}, source.RemoteCidr)
+		if source.RemoteGroup != "" {
+			p.rejectValue(field{name: "remote_group"}, source.RemoteGroup,
+				"must not be set together with remote_cidr %q", source.RemoteCidr)
+		}
+	}
+	return rule
+}
+
+func (r *SecurityRule) export(s *Snapshot) *holdfastv1.Resource {
+	rule := &holdfastv1.SecurityRule{
+		Id:            r.ID,
+		SecurityGroup: s.GetID(KindSecurityGroup, r.Group),
+		Direction:     directionIngress,
+		Protocol:      protocolNames[r.Protocol],
+		PortMin:       uint32(r.PortMin),
+		PortMax:       uint32(r.PortMax),
+		RemoteGroup:   s.GetID(KindSecurityGroup, r.RemoteGroup.Number),
+		Labels:        r.Labels.toMap(),
+	}
+	if r.Egress {
+		rule.Direction = directionEgress
+	}
+	if r.HasRemoteCIDR {
+		rule.RemoteCidr = r.RemoteCIDR.String()
+	}
+	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_SecurityRule{SecurityRule: rule}}
+}
+
+func (r *SecurityRule) copyTargetValues(references []reference) {
+	r.Group, r.RemoteGroup = references[ruleGroupPosition].getNumber(), references[ruleRemoteGroupPosition].getGroup()
+}
+
+func (r *SecurityRule) countEntries() int {
+	// A range of n ports is at most 2 * log2(n) aligned blocks.
+	return 1 + max(1, 2*bits.Len16(r.PortMax-r.PortMin))
+}
+
+func (r *SecurityRule) changesDependencies(other Resource) bool {
+	rule, isPut := other.(*SecurityRule)
+	if !isPut {
+		return r.RemoteGroup.Number != 0
+	}
+	return rule.GetRemotePartition() != r.GetRemotePartition() || rule.Group != r.Group && r.RemoteGroup.Number != 0
+}
+
+// GetRemotePartition returns the partition with the members of r's remote group, or 0 if it has none.
+func (r *SecurityRule) GetRemotePartition() entry.PartitionID {
+	switch {
+	case r.RemoteGroup.Number == 0:
+		return 0
+	case r.Egress:
+		return entry.NewPartitionID(entry.PartitionDestinations, r.RemoteGroup.Number)
+	}
+	return entry.NewPartitionID(entry.PartitionSources, r.RemoteGroup.Number)
+}
+
+func (r *SecurityRule) listIndexKeys(keys *keyList, _ Resource, _ retainedKeys) {
+	keys.add(tableRules, newNameKey(r.Group, r.ID))
+	if r.RemoteGroup.Number != 0 {
+		keys.add(tableRemoteRules, newNameKey(r.RemoteGroup.Number, r.ID))
+	}
+}
+
+func (r *SecurityRule) addToIndexes(t *transaction, current *operation) *Error {
+	group, err := checkReference[*SecurityGroup](t, field{name: "security_group"}, &current.references[ruleGroupPosition], 0)
+	if err != nil {
+		return err
+	}
+	r.Tenant = group.Tenant
+	t.putKey(tableRules, newNameKey(r.Group, r.ID), nil)
+	remote := &current.references[ruleRemoteGroupPosition]
+	if remote.id == "" {
+		return nil
+	}
+	if _, err := checkReference[*SecurityGroup](t, field{name: "remote_group"}, remote, r.Tenant); err != nil {
+		return err
+	}
+	t.putKey(tableRemoteRules, newNameKey(r.RemoteGroup.Number, r.ID), nil)
+	return nil
+}
