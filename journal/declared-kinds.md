@@ -8,7 +8,7 @@ In `263e271` one more kind touched 35 files. The order of the `Kind` enum decide
 
 - The numbers of kinds, tables, request statuses, entries, partitions and block operations are literals.
 - Each kind is one file of package `intent`. What every kind needs is a method of `Resource`, so an omission does not compile. Data and optional functions are in its `descriptor`.
-- One field visitor replaces each pair of an encoder and a decoder. It no longer bounds a decoded prefix length or protocol; checkpoints have checksums.
+- One field visitor replaces each pair of an encoder and a decoder.
 - The checker's model stays hand-written. A test requires a generator and a model for each kind.
 
 A package for each kind was considered and not built: it would have to export the transaction, the parser and the tables.

@@ -36,7 +36,7 @@ func (s *largeState) newPort(number int) *holdfastv1.Port {
 		network = number / 3 % (30 * *scale)
 	}
 	return &holdfastv1.Port{
-		Id: fmt.Sprint("port-", number), Network: fmt.Sprint("net-", network), Mac: formatMAC(number), Ips: []string{formatIP(number)},
+		Id: fmt.Sprint("port-", number), Network: fmt.Sprint("net-", network), Mac: formatMAC(number), Ips: []string{formatIP(number + 1)},
 		Hypervisor: fmt.Sprint("hv-", s.random.IntN(4000**scale)), SecurityGroups: []string{fmt.Sprint("group-", network%(47000**scale))},
 	}
 }

@@ -21,6 +21,15 @@ func visitVarint[T ~uint8 | ~uint16 | ~uint32](v fieldVisitor, value *T) {
 	}
 }
 
+// visitBounded is visitVarint for a value that indexes a table or shifts a mask. A stored value above limit is malformed.
+func visitBounded[T ~uint8](v fieldVisitor, value *T, limit T) {
+	if v.isDecoding() {
+		*value = T(v.decoder.readBounded(int(limit)))
+	} else {
+		v.encoder.writeVarint(uint64(*value))
+	}
+}
+
 // visitLength returns the length of list, whose elements the caller visits next.
 func visitLength[T any](v fieldVisitor, list *[]T) int {
 	if v.isDecoding() {
@@ -57,7 +66,7 @@ func (v fieldVisitor) visitMAC(value *entry.MAC) {
 
 func (v fieldVisitor) visitPrefix(prefix *entry.Prefix) {
 	v.visitIP(&prefix.IP)
-	visitVarint(v, &prefix.Length)
+	visitBounded(v, &prefix.Length, 32)
 }
 
 func (v fieldVisitor) visitGroup(group *GroupReference) {

@@ -66,7 +66,7 @@ func (*SecurityRule) GetKind() Kind { return KindSecurityRule }
 func (r *SecurityRule) visitFields(v fieldVisitor) {
 	visitVarint(v, &r.Group)
 	v.visitBool(&r.Egress)
-	visitVarint(v, &r.Protocol)
+	visitBounded(v, &r.Protocol, entry.ProtocolICMP)
 	visitVarint(v, &r.PortMin)
 	visitVarint(v, &r.PortMax)
 	v.visitBool(&r.HasRemoteCIDR)
