@@ -19,7 +19,7 @@ const (
 	// retainedFileName carries the version of the format.
 	retainedFileName   = "input.v1"
 	rolledBackFileName = "rolled-back"
-	// maxAppendedSize is the size of the deltas after which the file is rewritten.
+	// maxAppendedSize is the size of the appended frames after which the file is rewritten.
 	maxAppendedSize = 4 << 20
 )
 
@@ -31,13 +31,13 @@ type retainedInput struct {
 	file         *os.File // nil until the first save, and after a failure.
 	appendedSize int
 	failed       bool
-	// frames has the received part of a delta, or is nil.
+	// frames has the received part of a snapshot or a delta, or is nil.
 	frames *[]byte
 }
 
 var framePool = sync.Pool{New: func() any { return new([]byte) }}
 
-// addFrame keeps a frame of a delta until that is verified.
+// addFrame keeps a frame of a snapshot or a delta until that is verified.
 func (r *retainedInput) addFrame(frame protocol.Frame) {
 	if r.frames == nil {
 		r.frames = framePool.Get().(*[]byte)
@@ -98,23 +98,20 @@ func (r *retainedInput) load() (*reconcile.Input, error) {
 	}
 }
 
-// save appends change, or rewrites the file if change is nil or the file has grown.
+// save appends the frames of change, or rewrites the file if they do not suffice or the file has grown.
 // After a failure no older input remains. It returns only the first of
 // consecutive failures.
 func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) error {
 	defer r.discardFrames()
 	var err error
-	switch {
-	case r.file == nil || change == nil || r.appendedSize > maxAppendedSize:
-		err = r.rewrite(input)
-	case change.IsSnapshot:
-		// A snapshot's own frames may depend on an earlier session. Its change is saved as a delta, and
-		// an unchanged snapshot records the new epoch, so that a failover does not wait for all entries to be saved.
-		fence := input.GetFence()
-		frames := protocol.AppendDelta(encodeChange(change), change.BaseVersion, fence.Version, fence.History, input.GetSummary())
-		err = r.appendFrames(appendSnapshot(frames, input, encodeUnchanged(input)))
+	switch isReplayable := change != nil && change.IsReplayable; {
+	case isReplayable && change.IsFirst:
+		err = r.replaceFile(*r.frames)
+	case isReplayable && r.file != nil && r.appendedSize <= maxAppendedSize:
+		r.appendedSize += len(*r.frames)
+		_, err = r.file.Write(*r.frames)
 	default:
-		err = r.appendFrames(*r.frames)
+		err = r.replaceFile(encodeInput(input))
 	}
 	if err != nil {
 		r.close()
@@ -127,50 +124,25 @@ func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) e
 	return err
 }
 
-func (r *retainedInput) appendFrames(frames []byte) error {
-	r.appendedSize += len(frames)
-	_, err := r.file.Write(frames)
-	return err
-}
-
-func (r *retainedInput) rewrite(input *reconcile.Input) error {
+func (r *retainedInput) replaceFile(frames []byte) error {
 	r.close()
 	file, err := os.OpenFile(r.getPath()+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	r.file, r.appendedSize = file, 0
-	if _, err := file.Write(appendSnapshot(nil, input, input.Encode())); err != nil {
+	if _, err := file.Write(frames); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), r.getPath())
 }
 
-func appendSnapshot(frames []byte, input *reconcile.Input, chunks []entry.Chunk) []byte {
+// encodeInput returns the frames of a full snapshot.
+func encodeInput(input *reconcile.Input) []byte {
 	fence := input.GetFence()
 	begin := &protocol.SnapshotBegin{Cluster: fence.Cluster, Hypervisor: fence.Hypervisor, Epoch: fence.Epoch}
-	frames = appendAllBlocks(protocol.AppendMessage(frames, begin), chunks)
+	frames := appendAllBlocks(protocol.AppendMessage(nil, begin), input.Encode())
 	return protocol.AppendSnapshotEnd(frames, begin, fence.Version, fence.History, input.GetSummary())
-}
-
-func encodeUnchanged(input *reconcile.Input) []entry.Chunk {
-	var encoder entry.Encoder
-	partitions, _ := input.GetInventory()
-	for _, partition := range partitions {
-		encoder.Keep(entry.PartitionID(partition))
-	}
-	return encoder.Finish()
-}
-
-func encodeChange(change *reconcile.Change) []byte {
-	var encoder entry.Encoder
-	for _, record := range change.Removed {
-		encoder.Delete(record.Partition, []uint64{record.Key})
-	}
-	for _, record := range change.Added {
-		encoder.Put(record.Partition, []entry.Entry{record.Entry})
-	}
-	return appendAllBlocks(nil, encoder.Finish())
 }
 
 func appendAllBlocks(frames []byte, chunks []entry.Chunk) []byte {

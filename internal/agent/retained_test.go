@@ -125,7 +125,7 @@ func TestRetainedFileOfEachReleaseLoadsAndIsContinued(t *testing.T) {
 		upgraded := openTestTable(t, directory)
 		fence, summary := upgraded.input.GetFence(), upgraded.input.GetSummary()
 		require.NotZero(t, summary.Count, release)
-		frames := appendSnapshot(nil, upgraded.input, encodeUnchanged(upgraded.input))
+		frames := encodeInput(upgraded.input)
 		require.NoError(t, receiveFrames(upgraded, protocol.AppendDelta(frames, fence.Version, fence.Version+1, fence.History, summary)), release)
 		restarted := openTestTable(t, directory)
 		require.Equal(t, summary, restarted.input.GetSummary(), release)

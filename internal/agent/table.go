@@ -203,7 +203,7 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 	if t.preview != nil {
 		return t.preview.Receive(frame, func(*reconcile.Change) {})
 	}
-	if t.retained != nil && t.input.IsStreaming() {
+	if t.retained != nil {
 		t.retained.addFrame(frame)
 	}
 	return t.input.Receive(frame, t.commit)
@@ -213,11 +213,9 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 func (t *table) commit(change *reconcile.Change) {
 	t.retain(change)
 	if !t.needsSynchronize.Load() {
-		if t.pending == nil {
-			t.pending = writePool.Get().(*write)
-		}
-		t.pending.backlog.Add(change)
-		t.pending.affectsRequirements = t.pending.affectsRequirements ||
+		next := t.getPending()
+		next.backlog.Add(change)
+		next.affectsRequirements = next.affectsRequirements ||
 			slices.ContainsFunc(change.Removed, affectsRequirements) || slices.ContainsFunc(change.Added, affectsRequirements)
 	}
 	wait.Signal(t.changeSignal)

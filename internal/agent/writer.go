@@ -2,10 +2,10 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -21,28 +21,38 @@ const repairInterval = 500 * time.Millisecond
 type write struct {
 	backlog reconcile.Backlog
 	batch   vswitch.Batch
-	// desired is the whole table if that must be read back, and otherwise nil.
-	desired             []flow.Flow
-	affectsRequirements bool
+	// isWholeTable means that batch.Puts is the desired table, and that the switch must be read back.
+	isWholeTable, affectsRequirements bool
 }
 
 var writePool = sync.Pool{New: func() any { return new(write) }}
 
+// getPending returns the next write. The caller holds mutex.
+func (t *table) getPending() *write {
+	if t.pending == nil {
+		next := writePool.Get().(*write)
+		next.backlog.Reset()
+		t.pending, *next = next, write{backlog: next.backlog, batch: vswitch.Batch{Puts: next.batch.Puts[:0], Deletes: next.batch.Deletes[:0]}}
+	}
+	return t.pending
+}
+
 // takeWrite returns nil if the switch equals the input. The caller holds writeLock and mutex.
 func (t *table) takeWrite() *write {
-	next, fence := t.pending, t.input.GetFence()
-	t.pending = nil
-	if fence.IsPinned() && t.needsSynchronize.Swap(false) {
+	if t.input.GetFence().IsPinned() && t.needsSynchronize.Swap(false) {
 		t.pipeline.SetBindings(t.target.GetBindings())
-		next = &write{desired: t.pipeline.Compile(t.input.All()), affectsRequirements: true}
+		next := t.getPending()
+		next.batch.Puts = t.pipeline.AppendTable(slices.Grow(next.batch.Puts, int(t.input.GetSummary().Count)), t.input.All())
+		next.isWholeTable, next.affectsRequirements = true, true
 	}
+	next := t.pending
+	t.pending = nil
 	if next != nil {
-		next.batch = vswitch.Batch{Fence: fence, Puts: next.batch.Puts[:0], Deletes: next.batch.Deletes[:0]}
+		next.batch.Fence = t.input.GetFence()
 		// The Probe that reports this version must also report the problems that it causes.
 		if next.affectsRequirements && t.host != nil {
 			t.host.SetRequirements(collectRequirements(t.input.Select(hasRequirements)))
 		}
-		next.affectsRequirements = false
 	}
 	return next
 }
@@ -52,14 +62,13 @@ func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (differe
 	if next == nil {
 		return difference, nil
 	}
-	if next.desired != nil {
-		difference, err = t.target.Synchronize(next.batch.Fence, next.desired, mode)
+	defer writePool.Put(next)
+	if next.isWholeTable {
+		difference, err = t.target.Synchronize(next.batch.Fence, next.batch.Puts, mode)
 	} else {
 		removed, added := next.backlog.GetDifference()
 		t.pipeline.Diff(removed, added, &next.batch)
 		err = t.target.Apply(&next.batch)
-		next.backlog.Reset()
-		writePool.Put(next)
 	}
 	t.recordResult(err)
 	return difference, err

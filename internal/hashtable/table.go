@@ -171,6 +171,8 @@ func (t *Table[K, V]) resize(slotCount int) {
 		t.slots = t.slots[:slotCount]
 	} else {
 		t.slots = make([]slot[K, V], slotCount)
+		// make does not touch fresh memory. One sequential pass spares each random insertion a cache miss.
+		clear(t.slots)
 	}
 	var empty K
 	for _, moved := range previous {

@@ -37,16 +37,22 @@ var compileBuffers = sync.Pool{New: func() any { return new([]flow.Flow) }}
 func (p *Pipeline) Compile(records iter.Seq[entry.Record]) []flow.Flow {
 	buffer := compileBuffers.Get().(*[]flow.Flow)
 	defer compileBuffers.Put(buffer)
-	*buffer = flow.AppendCommonStatic((*buffer)[:0])
+	*buffer = p.AppendTable((*buffer)[:0], records)
+	return slices.Clone(*buffer)
+}
+
+// AppendTable appends the result of Compile to flows.
+func (p *Pipeline) AppendTable(flows []flow.Flow, records iter.Seq[entry.Record]) []flow.Flow {
+	flows = flow.AppendCommonStatic(flows)
 	hasHost := false
 	for record := range records {
-		*buffer = p.AppendFlows(*buffer, record)
+		flows = p.AppendFlows(flows, record)
 		hasHost = hasHost || isHost(record)
 	}
 	if !hasHost {
-		*buffer = flow.AppendReplacedStatic(*buffer)
+		flows = flow.AppendReplacedStatic(flows)
 	}
-	return slices.Clone(*buffer)
+	return flows
 }
 
 func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
@@ -67,8 +69,15 @@ type Input struct {
 type Change struct {
 	Removed, Added []entry.Record
 	IsSnapshot     bool
-	BaseVersion    uint64
+	// IsFirst means that the input had no snapshot before.
+	IsFirst bool
+	// IsReplayable means that the frames since the last Change or Detach alone give this one, to an
+	// equal input. Those of a snapshot that continues a stage or answers a sketch do not.
+	IsReplayable bool
 }
+
+// A stage lasts as long as a transfer, but its change only during one call.
+var changePool = sync.Pool{New: func() any { return new(Change) }}
 
 // GetFence returns the origin of the input. It is not pinned before the first snapshot.
 func (in *Input) GetFence() vswitch.Fence { return in.fence }
@@ -112,15 +121,6 @@ func (in *Input) Encode() []entry.Chunk {
 		encoder.Replace(entry.PartitionID(id[0]), entries)
 	}
 	return encoder.Finish()
-}
-
-// GetInventory returns the partitions of the input, without the stage, and the low halves of their digests.
-func (in *Input) GetInventory() (partitions, digests []uint64) {
-	partitions, digests = make([]uint64, 0, in.partitions.Len()), make([]uint64, 0, in.partitions.Len())
-	for id, p := range in.partitions.All() {
-		partitions, digests = append(partitions, id[0]), append(digests, p.digestLow)
-	}
-	return partitions, digests
 }
 
 func (in *Input) acquireStage() {
@@ -231,7 +231,7 @@ func (in *Input) stageBlock(block *entry.Block) (entryCount int, err error) {
 		entryCount = block.Count
 		staged.delete(block)
 	case entry.OperationDeleteFingerprints:
-		entryCount = block.Count
+		entryCount, in.stage.needsContext = block.Count, true
 		staged.deleteFingerprints(in.fingerprintSeed, block)
 	}
 	if in.phase == phaseSnapshot {
@@ -311,7 +311,16 @@ func (in *Input) endDelta(payload []byte, commit func(*Change)) error {
 // commitStage applies the staged changes if they lead to the expected summary.
 func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit func(*Change)) error {
 	in.acquireStage()
-	staged, change, summary := in.stage.partitions, &in.stage.change, in.summary
+	staged, change, summary := in.stage.partitions, changePool.Get().(*Change), in.summary
+	defer changePool.Put(change)
+	putCount := 0
+	for index := range staged {
+		putCount += staged[index].puts.Len()
+	}
+	*change = Change{
+		Removed: change.Removed[:0], Added: slices.Grow(change.Added[:0], putCount),
+		IsSnapshot: in.phase == phaseSnapshot, IsFirst: !in.fence.IsPinned(), IsReplayable: !in.stage.needsContext,
+	}
 	for index := range staged {
 		staged[index].collectChange(in.seed, change)
 		summary.Add(staged[index].difference)
@@ -322,7 +331,6 @@ func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit
 	for index := range staged {
 		in.applyPartition(&staged[index], change.Removed[staged[index].removedStart:staged[index].removedEnd])
 	}
-	change.IsSnapshot, change.BaseVersion = in.phase == phaseSnapshot, in.fence.Version
 	in.summary, in.fence, in.phase = summary, fence, phaseStreaming
 	commit(change)
 	in.releaseStage()

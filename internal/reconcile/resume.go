@@ -47,11 +47,13 @@ func (in *Input) Detach() {
 	if in.stage == nil {
 		return
 	}
-	s, stagedCount := in.stage, 0
+	s, stagedCount, change := in.stage, 0, changePool.Get().(*Change)
+	defer changePool.Put(change)
+	s.needsContext = true
 	for index := range s.partitions {
 		staged := &s.partitions[index]
-		staged.collectChange(in.seed, &s.change)
-		s.change.Removed, s.change.Added = s.change.Removed[:0], s.change.Added[:0]
+		change.Removed, change.Added = change.Removed[:0], change.Added[:0]
+		staged.collectChange(in.seed, change)
 		stagedCount += 1 + staged.puts.Len() + staged.deletes.Len()
 	}
 	s.partitions = slices.DeleteFunc(s.partitions, func(staged stagedPartition) bool {

@@ -15,7 +15,8 @@ import (
 type stage struct {
 	indexes    hashtable.Table[key, int]
 	partitions []stagedPartition
-	change     Change
+	// needsContext is the opposite of Change.IsReplayable.
+	needsContext bool
 	// decoder and blocks are the scratch space of Input.stageBlocks.
 	decoder entry.Decoder
 	blocks  [32]entry.Block
@@ -68,7 +69,7 @@ func (s *stage) release() {
 	}
 	s.partitions = s.partitions[:0]
 	s.indexes.Clear()
-	s.change = Change{Removed: s.change.Removed[:0], Added: s.change.Added[:0]}
+	s.needsContext = false
 	stagePool.Put(s)
 }
 

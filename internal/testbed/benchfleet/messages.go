@@ -33,6 +33,9 @@ type Settings struct {
 	OpenVSwitch []string
 	Tuning      agent.Tuning
 	Baseline    string
+	// ResidentBytesPerAgent of heap are faulted in beforehand. A virtual machine whose host backs its memory lazily
+	// needs 70 times as long for a first touch, and one fleet would pay that in turn for all of its hypervisors.
+	ResidentBytesPerAgent int
 }
 
 // Progress sums up the agents and the processes of one fleet or of all.

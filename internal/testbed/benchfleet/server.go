@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/hugepage"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/baseline"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
@@ -143,6 +144,7 @@ func (s *server) configureHosts(settings Settings) (none struct{}, err error) {
 	hosts := make(map[string]*host, len(settings.Hypervisors))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
+	hugepage.PopulateHeap(len(settings.Hypervisors) * settings.ResidentBytesPerAgent)
 	for _, hypervisor := range settings.Hypervisors {
 		// A stop count of 1 holds the agent back until startAgents.
 		h := &host{lifetime: s.lifetime, fail: s.fail, stopCount: 1, restrictions: make(map[uint64][]string)}

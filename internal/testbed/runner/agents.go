@@ -24,6 +24,11 @@ func (r *run) listOpenVSwitchHypervisors() []string {
 // prepareAgents returns when the cold start is over and the cluster is at rest. It holds back the scenario's late agents.
 func (r *run) prepareAgents(ctx context.Context) (err error) {
 	settings := benchfleet.Settings{Hypervisors: r.hypervisors, OpenVSwitch: r.listOpenVSwitchHypervisors(), Tuning: r.AgentTuning, Baseline: r.Baseline}
+	if r.Replay == nil {
+		// Both factors are below every profile's measured ones, so the fleets' peak memory is unaffected.
+		const minBytesPerFlow, maxFlowCount = 80, 30_000
+		settings.ResidentBytesPerAgent = minBytesPerFlow * min(r.Profile.Ports/3, maxFlowCount)
+	}
 	if r.Scenario.PartitionsAllAgents && r.Local.Underlay == nil {
 		settings.Partitionable = r.hypervisors
 	} else if r.Scenario.SelectPartitionable != nil {

@@ -110,7 +110,8 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 	if difference != (vswitch.Difference{}) {
 		var table flowTable
 		table.Reserve(len(desired))
-		for _, current := range desired {
+		for index, current := range desired {
+			table.Prefetch(desired[min(index+prefetchDistance, len(desired)-1)].Key)
 			if _, found := table.Put(current.Key, current.Value); found {
 				return vswitch.Difference{}, fmt.Errorf("desired has two flows with the key of %q", current)
 			}
@@ -126,6 +127,9 @@ func hasZeroKey(flows []flow.Flow) bool {
 }
 
 func (s *Switch) computeDifference(desired []flow.Flow) vswitch.Difference {
+	if s.table.Len() == 0 {
+		return vswitch.Difference{Adds: uint64(len(desired))}
+	}
 	var difference vswitch.Difference
 	for _, current := range desired {
 		switch value, found := s.table.Get(current.Key); {
