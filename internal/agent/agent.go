@@ -144,10 +144,11 @@ func New(config Config) (*Agent, error) {
 	}
 	a := &Agent{
 		config: config, table: table, writeCounts: newWriteCountTracker(config),
-		learned: loadLearnedControllers(config), queries: newQueryRunner(table),
+		queries:        newQueryRunner(table),
 		unreachableLog: rate.Sometimes{Interval: 30 * time.Second}, expectedEpoch: config.Switch.GetState().Fence.Epoch,
 	}
 	a.selector, a.versions = newSelector(&a.config, a), loadVersionReporter(&a.config)
+	a.learned = &learnedControllers{config: &a.config, background: &a.background}
 	a.setControllers(a.learned.listInitialControllers())
 	return a, nil
 }
@@ -195,12 +196,11 @@ func (a *Agent) updateStatus(update func(*Status)) {
 
 // Run works until ctx ends, and leaves the table as it is. An agent runs once.
 func (a *Agent) Run(ctx context.Context) error {
-	defer a.table.close()
+	defer a.table.retained.close()
 	defer a.queries.background.Wait()
 	// The retained input is restored before any Hello can supersede its epoch.
 	a.table.repair()
 	a.background.Go(func() { a.table.writeContinuously(ctx) })
-	a.background.Go(func() { a.learned.saveContinuously(ctx) })
 	a.background.Go(func() { a.versions.saveContinuously(ctx) })
 	a.lifetime, a.startTime, a.timer = ctx, time.Now(), time.NewTimer(0)
 	for {

@@ -40,7 +40,7 @@ func BenchmarkFirstSnapshot(b *testing.B) {
 		require.NoError(b, err)
 		require.NoError(b, receiveFrames(filled, frames))
 		require.Greater(b, filled.flush(true).Adds, summary.Count)
-		filled.close()
+		filled.retained.close()
 		tables = append(tables, filled)
 	}
 }

@@ -1,27 +1,22 @@
 package agent
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
-const (
-	learnedFileName      = "controllers.json"
-	learnedRetryInterval = time.Minute
-)
+const learnedFileName = "controllers.json"
 
 // learnedRecord is the content of the file. It has no names, because another
 // member may have taken over an address.
@@ -35,106 +30,93 @@ type learnedRecord struct {
 // learnedControllers keeps the announced controllers across restarts, so that
 // an agent finds its cluster after all of its seeds have been replaced.
 type learnedControllers struct {
-	config  Config
-	seeds   []string
-	saved   []string
-	latest  atomic.Pointer[[]string]
-	changed chan struct{}
+	config     *Config
+	background *sync.WaitGroup
+	// latest is nil unless it is saved, or about to be.
+	latest    atomic.Pointer[[]string]
+	saveMutex sync.Mutex
 }
 
-// loadLearnedControllers continues with the seeds alone if the file is unreadable.
-func loadLearnedControllers(config Config) *learnedControllers {
-	l := &learnedControllers{config: config, changed: make(chan struct{}, 1)}
-	if config.StateDirectory == "" {
-		return l
+// readJSONFile reports whether it has filled value. The agent can run without each of its files.
+func readJSONFile(directory, name string, value any, logger *slog.Logger) bool {
+	if directory == "" {
+		return false
 	}
-	for _, seed := range config.Controllers {
-		l.seeds = append(l.seeds, seed.Address)
-	}
-	slices.Sort(l.seeds)
-	var record learnedRecord
-	content, err := os.ReadFile(l.getPath())
+	content, err := os.ReadFile(filepath.Join(directory, name))
 	if err == nil {
-		err = json.Unmarshal(content, &record)
+		err = json.Unmarshal(content, value)
 	}
-	if err == nil && slices.Equal(record.Seeds, l.seeds) {
-		l.saved = record.Addresses
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		config.Logger.Warn("ignoring the learned controllers", "path", l.getPath(), "error", err)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("ignoring an unreadable file", "path", filepath.Join(directory, name), "error", err)
 	}
-	return l
+	return err == nil
 }
 
-func (l *learnedControllers) getPath() string {
-	return filepath.Join(l.config.StateDirectory, learnedFileName)
+func listAddresses(controllers []Controller) (addresses []string) {
+	for _, controller := range controllers {
+		addresses = append(addresses, controller.Address)
+	}
+	slices.Sort(addresses)
+	return addresses
 }
 
-// listInitialControllers returns the saved controllers and the seeds, each once. A seed that was no member is a last choice.
-func (l *learnedControllers) listInitialControllers() []Controller {
-	controllers := slices.Clone(l.config.Controllers)
-	for index, seed := range controllers {
-		controllers[index].Weight = 1
-		if len(l.saved) > 0 && !slices.Contains(l.saved, seed.Address) {
-			controllers[index].Weight = 0
-		}
+// listInitialControllers returns the saved controllers, or else the seeds.
+func (l *learnedControllers) listInitialControllers() (controllers []Controller) {
+	var record learnedRecord
+	addresses := listAddresses(l.config.Controllers)
+	if readJSONFile(l.config.StateDirectory, learnedFileName, &record, l.config.Logger) && slices.Equal(record.Seeds, addresses) {
+		addresses = record.Addresses
+		l.latest.Store(&addresses)
 	}
-	for _, address := range l.saved {
+	for _, address := range slices.Compact(addresses) {
 		controllers = append(controllers, Controller{Address: address, Weight: 1})
 	}
-	return removeRepeatedAddresses(controllers)
+	return l.addSeeds(controllers)
 }
 
-func removeRepeatedAddresses(controllers []Controller) (unique []Controller) {
-	for _, controller := range controllers {
-		if !slices.ContainsFunc(unique, func(other Controller) bool { return other.Address == controller.Address }) {
-			unique = append(unique, controller)
-		}
-	}
-	return unique
-}
-
-// recordPlacement returns the announced controllers, and the other seeds as last choices. It does not wait for the disk.
-func (l *learnedControllers) recordPlacement(placement []*protocol.Placement) (controllers []Controller) {
-	var addresses []string
-	for _, placed := range placement {
-		controllers, addresses = append(controllers, Controller{Name: placed.Name, Address: placed.Address, Weight: placed.Weight}), append(addresses, placed.Address)
-	}
-	if len(addresses) > 0 {
-		slices.Sort(addresses)
-		l.latest.Store(&addresses)
-		wait.Signal(l.changed)
-	}
+// addSeeds completes the names of controllers, and appends the other seeds as last choices.
+func (l *learnedControllers) addSeeds(controllers []Controller) []Controller {
 	for _, seed := range l.config.Controllers {
-		controllers = append(controllers, Controller{Name: seed.Name, Address: seed.Address})
-	}
-	return removeRepeatedAddresses(controllers)
-}
-
-// saveContinuously writes each new placement, and the last one when ctx ends.
-func (l *learnedControllers) saveContinuously(ctx context.Context) {
-	for isRunning := l.config.StateDirectory != ""; isRunning; {
-		isRunning = wait.SleepUntilSignal(ctx, learnedRetryInterval, l.changed)
-		latest := l.latest.Load()
-		if latest == nil || slices.Equal(*latest, l.saved) {
-			continue
-		}
-		if err := l.saveAddresses(*latest); err != nil {
-			l.config.Logger.Warn("cannot save the learned controllers; after a restart the agent needs a configured one", "error", err)
+		index := slices.IndexFunc(controllers, func(other Controller) bool { return other.Address == seed.Address })
+		if index < 0 {
+			controllers = append(controllers, Controller{Name: seed.Name, Address: seed.Address})
+		} else if controllers[index].Name == "" {
+			controllers[index].Name = seed.Name
 		}
 	}
+	return controllers
 }
 
-func (l *learnedControllers) saveAddresses(addresses []string) error {
-	content, err := json.Marshal(learnedRecord{l.seeds, addresses})
-	if err == nil {
-		err = os.MkdirAll(l.config.StateDirectory, 0o700)
+// recordPlacement returns the announced controllers and the seeds. It does not wait for the disk.
+func (l *learnedControllers) recordPlacement(placement []*protocol.Placement) (controllers []Controller) {
+	for _, placed := range placement {
+		if !slices.ContainsFunc(controllers, func(other Controller) bool { return other.Address == placed.Address }) {
+			controllers = append(controllers, Controller{Name: placed.Name, Address: placed.Address, Weight: placed.Weight})
+		}
 	}
+	addresses, latest := listAddresses(controllers), l.latest.Load()
+	if len(addresses) > 0 && l.config.StateDirectory != "" && (latest == nil || !slices.Equal(*latest, addresses)) {
+		l.latest.Store(&addresses)
+		l.background.Go(l.saveLatest)
+	}
+	return l.addSeeds(controllers)
+}
+
+// saveLatest writes the file. After a failure, the next placement tries again.
+func (l *learnedControllers) saveLatest() {
+	l.saveMutex.Lock()
+	defer l.saveMutex.Unlock()
+	latest, directory := l.latest.Load(), l.config.StateDirectory
+	if latest == nil {
+		return
+	}
+	content, _ := json.Marshal(learnedRecord{listAddresses(l.config.Controllers), *latest}) // It has only strings.
+	err := os.MkdirAll(directory, 0o700)
 	if err == nil {
-		err = renameio.WriteFile(l.getPath(), content, 0o600, renameio.WithTempDir(l.config.StateDirectory))
+		err = renameio.WriteFile(filepath.Join(directory, learnedFileName), content, 0o600, renameio.WithTempDir(directory))
 	}
 	if err != nil {
-		return fmt.Errorf("write %s: %w", l.getPath(), err)
+		l.latest.CompareAndSwap(latest, nil)
+		l.config.Logger.Warn("cannot save the learned controllers; after a restart the agent needs a configured one", "error", err)
 	}
-	l.saved = addresses
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -88,7 +89,7 @@ func (t *table) adopt(nonce uint64) (vswitch.Difference, error) {
 		return difference, err
 	}
 	t.preview, t.lastAdoption = nil, adoption{nonce, difference}
-	t.retain(nil)
+	t.retained.save(t.input, &reconcile.Change{})
 	t.setRolledBack(false)
 	t.holdReason.Store(nil)
 	t.logger.Warn("adopted", "cluster", t.input.GetFence().Cluster,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,7 +28,8 @@ const (
 // full snapshot and of the changes after it. Loading replays them, so their digests
 // protect the file. It needs no fsync: a reboot empties the switch as well.
 type retainedInput struct {
-	directory    string
+	directory    string // If it is empty, nothing is saved.
+	logger       *slog.Logger
 	file         *os.File // nil until the first save, and after a failure.
 	appendedSize int
 	failed       bool
@@ -51,13 +53,6 @@ func (r *retainedInput) discardFrames() {
 		framePool.Put(r.frames)
 		r.frames = nil
 	}
-}
-
-func openRetainedInput(directory string) (*retainedInput, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, fmt.Errorf("create the runtime directory: %w", err)
-	}
-	return &retainedInput{directory: directory}, nil
 }
 
 func (r *retainedInput) getPath() string { return filepath.Join(r.directory, retainedFileName) }
@@ -98,16 +93,16 @@ func (r *retainedInput) load() (*reconcile.Input, error) {
 	}
 }
 
-// save appends the frames of change, or rewrites the file if they do not suffice or the file has grown.
-// After a failure no older input remains. It returns only the first of
-// consecutive failures.
-func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) error {
+// save appends the frames of change, or rewrites the file if they do not suffice or the file has grown. It precedes
+// the write to the switch, so the saved input is never older than the table. After a failure no older input remains.
+func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) {
 	defer r.discardFrames()
 	var err error
-	switch isReplayable := change != nil && change.IsReplayable; {
-	case isReplayable && change.IsFirst:
+	switch {
+	case r.directory == "":
+	case change.IsReplayable && change.IsFirst:
 		err = r.replaceFile(*r.frames)
-	case isReplayable && r.file != nil && r.appendedSize <= maxAppendedSize:
+	case change.IsReplayable && r.file != nil && r.appendedSize <= maxAppendedSize:
 		r.appendedSize += len(*r.frames)
 		_, err = r.file.Write(*r.frames)
 	default:
@@ -117,11 +112,10 @@ func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) e
 		r.close()
 		err = errors.Join(err, os.RemoveAll(r.getPath()))
 	}
-	wasFailed := r.failed
-	if r.failed = err != nil; wasFailed {
-		return nil
+	if err != nil && !r.failed {
+		r.logger.Error("cannot retain the input; a restart will need a controller", "error", err)
 	}
-	return err
+	r.failed = err != nil
 }
 
 func (r *retainedInput) replaceFile(frames []byte) error {
@@ -153,17 +147,4 @@ func appendAllBlocks(frames []byte, chunks []entry.Chunk) []byte {
 		frames, chunks = protocol.AppendBlocks(frames, chunks)
 	}
 	return frames
-}
-
-func (r *retainedInput) isRolledBack() bool {
-	_, err := os.Stat(filepath.Join(r.directory, rolledBackFileName))
-	return err == nil
-}
-
-func (r *retainedInput) setRolledBack(rolledBack bool) error {
-	path := filepath.Join(r.directory, rolledBackFileName)
-	if rolledBack {
-		return os.WriteFile(path, nil, 0o600)
-	}
-	return os.RemoveAll(path)
 }

@@ -70,7 +70,7 @@ func receiveFrames(target *table, frames []byte) error {
 func openTestTable(t *testing.T, directory string) *table {
 	opened, err := newTable(memory.New(), directory, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	t.Cleanup(opened.close)
+	t.Cleanup(opened.retained.close)
 	return opened
 }
 
@@ -78,7 +78,8 @@ func TestEveryPrefixOfTheRetainedFileLoadsAVersionThatWasVerified(t *testing.T) 
 	source, directory := &frameSource{records: map[uint64]entry.Record{}}, t.TempDir()
 	saving, path := openTestTable(t, directory), filepath.Join(directory, retainedFileName)
 	recordsByVersion, versionsBySize := map[uint64][]entry.Record{}, map[int]uint64{}
-	for step := range 12 {
+	var previousInfo os.FileInfo
+	for step := range 16 {
 		encode := source.encodeDelta
 		if step%4 == 0 {
 			saving.detach()
@@ -87,6 +88,10 @@ func TestEveryPrefixOfTheRetainedFileLoadsAVersionThatWasVerified(t *testing.T) 
 		require.NoError(t, receiveFrames(saving, encode()))
 		info, err := os.Stat(path)
 		require.NoError(t, err)
+		if !os.SameFile(info, previousInfo) {
+			clear(versionsBySize) // The file was replaced as a whole.
+		}
+		previousInfo = info
 		recordsByVersion[source.version], versionsBySize[int(info.Size())] = source.listRecords(), source.version
 
 		// The session ends with a delta that is cut short, or that fails its digest.
@@ -118,6 +123,42 @@ func TestEveryPrefixOfTheRetainedFileLoadsAVersionThatWasVerified(t *testing.T) 
 	require.ElementsMatch(t, source.listRecords(), slices.Collect(openTestTable(t, directory).input.All()))
 }
 
+func TestSnapshotsThatDependOnEarlierFramesAreRetained(t *testing.T) {
+	source, directory := &frameSource{records: map[uint64]entry.Record{}}, t.TempDir()
+	saving := openTestTable(t, directory)
+	receiveSnapshot := func(encoder *entry.Encoder, summary entry.Summary) {
+		begin := &protocol.SnapshotBegin{Cluster: "cluster", Hypervisor: "hv-0", Epoch: source.version}
+		frames := appendAllBlocks(protocol.AppendMessage(nil, begin), encoder.Finish())
+		require.NoError(t, receiveFrames(saving, protocol.AppendSnapshotEnd(frames, begin, source.version, 0, summary)))
+		require.ElementsMatch(t, source.listRecords(), slices.Collect(openTestTable(t, directory).input.All()))
+	}
+
+	// The first and a later snapshot each keep what an interrupted session had staged.
+	var summary entry.Summary
+	for range 2 {
+		var blocks []byte
+		blocks, summary = source.encodeChange()
+		begin := &protocol.SnapshotBegin{Cluster: "cluster", Hypervisor: "hv-0", Epoch: source.version}
+		require.NoError(t, receiveFrames(saving, append(protocol.AppendMessage(nil, begin), blocks...)))
+		saving.detach()
+		var encoder entry.Encoder
+		encoder.Keep(testPartition)
+		receiveSnapshot(&encoder, summary)
+		saving.detach()
+	}
+
+	// A fingerprint depends on the seed of the sketch request.
+	const seed = entry.Seed(7)
+	saving.answerSketchRequest(&protocol.SketchRequest{Seed: uint64(seed)})
+	stale := source.listRecords()[0]
+	delete(source.records, stale.Key)
+	summary.Subtract(entry.NewSeed("cluster").Summarize(stale))
+	source.version++
+	var encoder entry.Encoder
+	encoder.DeleteFingerprints(testPartition, []uint64{seed.Fingerprint(stale.Entry)})
+	receiveSnapshot(&encoder, summary)
+}
+
 func TestRetainedFileOfEachReleaseLoadsAndIsContinued(t *testing.T) {
 	for _, release := range []string{"263e271", "abd0186"} {
 		directory := t.TempDir()
@@ -147,7 +188,7 @@ func TestDeltaPathAllocatesNothing(t *testing.T) {
 		Switch: memory.New(), RuntimeDirectory: t.TempDir(), StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	defer a.table.close()
+	defer a.table.retained.close()
 	var received bytes.Buffer
 	l := &link{agent: a, contact: &contact{candidate: a.selector.candidates[0]}, reader: protocol.NewReader(&received, protocol.MaxControllerFrameSize)}
 	a.lifetime, a.startTime, a.timer, a.session = context.Background(), time.Now(), time.NewTimer(time.Hour), newSession(l, false)

@@ -84,10 +84,8 @@ func (s *session) newHello() *protocol.Hello {
 	encoding := a.config.Tuning.SnapshotEncoding
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
-	hello.SwitchVersion, hello.AcceptsDatagrams, hello.FollowsMismatch = a.table.getVersion(), s.receiver != nil, a.needsFullSnapshot
-	if encoding != SnapshotFull && !a.needsFullSnapshot {
-		a.table.fillHello(hello)
-	}
+	hello.AcceptsDatagrams, hello.FollowsMismatch = s.receiver != nil, a.needsFullSnapshot
+	a.table.fillHello(hello, encoding != SnapshotFull && !a.needsFullSnapshot)
 	return hello
 }
 

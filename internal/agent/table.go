@@ -3,6 +3,8 @@ package agent
 import (
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,7 +32,7 @@ type table struct {
 	target   vswitch.Switch
 	host     vswitch.Host // nil for a simulated switch.
 	pipeline *pipeline.Pipeline
-	retained *retainedInput // nil without a runtime directory.
+	retained retainedInput
 	// rolledBack stays set until adoption: the cluster's index will pass the switch's
 	// version again, and before feature version 2 no history ID tells the logs apart.
 	rolledBack bool
@@ -46,18 +48,18 @@ type table struct {
 func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logger) (*table, error) {
 	t := &table{
 		input: &reconcile.Input{}, target: target, pipeline: pipeline.New(), logger: logger,
-		writeLock: make(chan struct{}, 1), changeSignal: make(chan struct{}, 1),
+		retained: retainedInput{directory: runtimeDirectory, logger: logger}, writeLock: make(chan struct{}, 1), changeSignal: make(chan struct{}, 1),
 	}
 	t.needsSynchronize.Store(true)
 	t.host, _ = target.(vswitch.Host)
 	if runtimeDirectory == "" {
 		return t, nil
 	}
-	var err error
-	if t.retained, err = openRetainedInput(runtimeDirectory); err != nil {
-		return nil, err
+	if err := os.MkdirAll(runtimeDirectory, 0o700); err != nil {
+		return nil, fmt.Errorf("create the runtime directory: %w", err)
 	}
-	t.rolledBack = t.retained.isRolledBack()
+	_, err := os.Stat(filepath.Join(runtimeDirectory, rolledBackFileName))
+	t.rolledBack = err == nil
 	loaded, err := t.retained.load()
 	if err == nil && loaded.GetFence().IsPinned() {
 		if err = target.GetState().Fence.Admit(loaded.GetFence()); err == nil {
@@ -68,12 +70,6 @@ func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logge
 		logger.Warn("ignoring the retained input; the table stays as it is until a snapshot arrives", "error", err)
 	}
 	return t, nil
-}
-
-func (t *table) close() {
-	if t.retained != nil {
-		t.retained.close()
-	}
 }
 
 func (t *table) getAlarms() (holdReason, switchError string) {
@@ -96,10 +92,14 @@ func (t *table) getFollower() *reconcile.Input {
 	return t.input
 }
 
-func (t *table) fillHello(hello *protocol.Hello) {
+// fillHello states the version that a snapshot's history must extend, and the partitions if listsPartitions.
+func (t *table) fillHello(hello *protocol.Hello, listsPartitions bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.getFollower().FillHello(hello)
+	hello.SwitchVersion = t.getFence().Version
+	if listsPartitions {
+		t.getFollower().FillHello(hello)
+	}
 }
 
 func (t *table) answerSketchRequest(request *protocol.SketchRequest) *protocol.Sketches {
@@ -113,9 +113,7 @@ func (t *table) detach() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.getFollower().Detach()
-	if t.retained != nil {
-		t.retained.discardFrames()
-	}
+	t.retained.discardFrames()
 }
 
 // takeWastedSize returns the bytes of snapshots that were discarded since its last call.
@@ -123,13 +121,6 @@ func (t *table) takeWastedSize() uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.input.TakeWastedSize()
-}
-
-// getVersion returns the version that a snapshot's history must extend.
-func (t *table) getVersion() uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.getFence().Version
 }
 
 // getFence prefers the input, which survives a restart of the switch. The caller holds mutex.
@@ -186,12 +177,18 @@ func (t *table) findHoldReason(begin *protocol.SnapshotBegin) string {
 	return ""
 }
 
+// setRolledBack also records the hold in the runtime directory.
 func (t *table) setRolledBack(rolledBack bool) {
 	t.rolledBack = rolledBack
-	if t.retained == nil {
-		return
+	var err error
+	switch path := filepath.Join(t.retained.directory, rolledBackFileName); {
+	case t.retained.directory == "":
+	case rolledBack:
+		err = os.WriteFile(path, nil, 0o600)
+	default:
+		err = os.RemoveAll(path)
 	}
-	if err := t.retained.setRolledBack(rolledBack); err != nil {
+	if err != nil {
 		t.logger.Error("cannot record the hold in the runtime directory", "error", err)
 	}
 }
@@ -203,15 +200,13 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 	if t.preview != nil {
 		return t.preview.Receive(frame, func(*reconcile.Change) {})
 	}
-	if t.retained != nil {
-		t.retained.addFrame(frame)
-	}
+	t.retained.addFrame(frame)
 	return t.input.Receive(frame, t.commit)
 }
 
 // commit passes a verified change of the input to the writer.
 func (t *table) commit(change *reconcile.Change) {
-	t.retain(change)
+	t.retained.save(t.input, change)
 	if !t.needsSynchronize.Load() {
 		next := t.getPending()
 		next.backlog.Add(change)
@@ -219,15 +214,4 @@ func (t *table) commit(change *reconcile.Change) {
 			slices.ContainsFunc(change.Removed, affectsRequirements) || slices.ContainsFunc(change.Added, affectsRequirements)
 	}
 	wait.Signal(t.changeSignal)
-}
-
-// retain saves the input before the switch is written, so that the saved input
-// is never older than the table. A nil change saves all of it.
-func (t *table) retain(change *reconcile.Change) {
-	if t.retained == nil {
-		return
-	}
-	if err := t.retained.save(t.input, change); err != nil {
-		t.logger.Error("cannot retain the input; a restart will need a controller", "error", err)
-	}
 }

@@ -3,7 +3,6 @@ package agent
 import (
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -49,20 +48,13 @@ func countWrites(state vswitch.State) uint64 {
 func newWriteCountTracker(config Config) *writeCountTracker {
 	writeCount := countWrites(config.Switch.GetState())
 	l := &writeCountTracker{logger: config.Logger, state: writeAssignments{rand.Uint64(), writeCount, map[string]assignedWrites{}}}
-	if config.RuntimeDirectory == "" {
-		return l
+	if config.RuntimeDirectory != "" {
+		l.path = filepath.Join(config.RuntimeDirectory, writeCountFileName)
 	}
-	l.path = filepath.Join(config.RuntimeDirectory, writeCountFileName)
 	var saved writeAssignments
-	content, err := os.ReadFile(l.path)
-	if err == nil {
-		err = json.Unmarshal(content, &saved)
-	}
-	if err == nil && saved.ByController != nil {
+	if readJSONFile(config.RuntimeDirectory, writeCountFileName, &saved, config.Logger) && saved.ByController != nil {
 		// A switch in memory restarts with its agent, and counts from 0.
 		l.state, l.state.AssignedCount = saved, min(saved.AssignedCount, writeCount)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		l.logger.Warn("ignoring the saved write counts", "error", err)
 	}
 	return l
 }
