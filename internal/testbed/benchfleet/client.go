@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -127,6 +128,8 @@ func (c *Client) InjectFault(ctx context.Context, action fault.Action, hyperviso
 	id := c.lastFaultID.Add(1)
 	_, err = callAll[struct{}](ctx, c, pathInject, faultRequest{ID: id, Action: action, Hypervisors: hypervisors, Reachable: reachable})
 	return func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+		defer cancel()
 		_, err := callAll[struct{}](ctx, c, pathUndo, id)
 		return err
 	}, err

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,9 +164,7 @@ func (i *Injector) runFault(ctx context.Context, action Action, controller *clus
 	}
 	event.Injected = time.Now()
 	i.logger.Info("fault injected", "action", action, "controller", controller.Name, "leader", event.WasLeader, "duration", duration)
-	if err := wait.Sleep(ctx, duration); err != nil {
-		return err
-	}
+	interruption := wait.Sleep(ctx, duration) // A scenario that has failed elsewhere must not leave this fault in force.
 	event.End = time.Now()
 	if err := undo(); err != nil {
 		return fmt.Errorf("undo %s of %s: %w", action, controller.Name, err)
@@ -185,7 +184,7 @@ func (i *Injector) runFault(ctx context.Context, action Action, controller *clus
 		err = fmt.Errorf("%s did not recover from %s: %w", controller.Name, action, err)
 	}
 	i.recordEvent(event)
-	return err
+	return cmp.Or(interruption, err)
 }
 
 // waitForSample returns the time at which a poll sent after since satisfied accept.
@@ -252,9 +251,7 @@ func (i *Injector) InjectAgents(ctx context.Context, action Action, hypervisors,
 	}
 	event.Injected = time.Now()
 	i.logger.Info("fault injected", "action", action, "agents", len(hypervisors), "duration", duration)
-	if err := wait.Sleep(ctx, duration); err != nil {
-		return err
-	}
+	interruption := wait.Sleep(ctx, duration) // As in runFault, the fault is undone in any case.
 	event.End = time.Now()
 	if err := undo(); err != nil {
 		return fmt.Errorf("undo %s: %w", action, err)
@@ -263,5 +260,5 @@ func (i *Injector) InjectAgents(ctx context.Context, action Action, hypervisors,
 	event.Recovered = event.Available
 	i.logger.Info("fault ended", "action", action, "agents", len(hypervisors))
 	i.recordEvent(event)
-	return nil
+	return interruption
 }
