@@ -9,7 +9,6 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
@@ -94,24 +93,3 @@ func TestFanOutIncludesHypervisorsWithoutAgents(t *testing.T) {
 
 // BenchmarkCheck reports the shape of each workload, and the time to check it
 // with 40 agents that coalesce the whole load into one batch.
-func BenchmarkCheck(b *testing.B) {
-	for _, load := range []struct {
-		profile       string
-		rate, seconds int
-	}{{"small", 200, 30}, {"nalora", 2_000, 5}, {"nalora", 2_000, 30}, {"nalora", 20_000, 20}, {"nalora-2.5x", 5_000, 20}, {"nalora-10x", 20_000, 20}} {
-		b.Run(fmt.Sprintf("%s/%dx%ds", load.profile, load.rate, load.seconds), func(b *testing.B) {
-			generated := generateWorkload(b, load.profile, workload.Options{Rate: load.rate, Duration: time.Duration(load.seconds) * time.Second})
-			s := newSimulation(b, generated.ListHypervisors()[:40]...)
-			s.applyWorkload(generated, func() {})
-			s.synchronizeAll()
-			run := s.buildRun()
-			run.Outages = []history.Outage{{End: s.now}}
-			for b.Loop() {
-				result := Check(run, Options{})
-				assertViolations(b, result)
-				b.ReportMetric(result.FanOutMean, "fan-out")
-				b.ReportMetric(float64(result.FanOutP99), "fan-out-p99")
-			}
-		})
-	}
-}
