@@ -104,8 +104,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 	if r.report.DriverStallMs = report.ToMilliseconds(longestStall); longestStall > stallWarningLimit {
 		r.addWarning(fmt.Sprintf("the driver itself did not run for %v: the machine is overloaded, and the latencies include that", longestStall.Round(time.Millisecond)))
 	}
-	// Overload looks like a fault to the polls, and must not excuse the recovery from an injected one.
-	if r.cluster == nil && !r.Scenario.PartitionsAllAgents && r.Scenario.SelectLate == nil {
+	if r.cluster == nil {
 		if err := r.addExternalEvents(); err != nil {
 			return err
 		}
@@ -126,15 +125,25 @@ func (r *run) addFloodCalls(calls []history.Call) {
 	}
 }
 
-// addExternalEvents adds the faults that the polls detected, and those in FaultLog.
-func (r *run) addExternalEvents() error {
+// addExternalEvents adds the faults in FaultLog and, if the scenario expects them, the others that the polls
+// detected. Overload looks like a fault to the polls, so elsewhere it is a warning and excuses nothing.
+func (r *run) addExternalEvents() (err error) {
+	var declared, undeclared []fault.Event
 	for index, controller := range r.topology.Controllers {
-		r.events = append(r.events, fault.DetectEvents(controller, r.monitor.GetTransitions(index), r.loadInterval)...)
+		undeclared = append(undeclared, fault.DetectEvents(controller, r.monitor.GetTransitions(index), r.loadInterval)...)
 	}
 	if r.FaultLog != nil {
-		var err error
-		if r.events, err = fault.AddDeclaredEvents(r.events, r.FaultLog, r.topology.Controllers, r.monitor.GetLeaderAt); err != nil {
+		if declared, undeclared, err = fault.ReadDeclaredEvents(undeclared, r.FaultLog, r.topology.Controllers, r.monitor.GetLeaderAt); err != nil {
 			return fmt.Errorf("read the fault log: %w", err)
+		}
+	}
+	r.events = append(r.events, declared...)
+	for _, event := range undeclared {
+		if r.Scenario.DetectsFaults {
+			r.events = append(r.events, event)
+		} else {
+			r.addWarning(fmt.Sprintf("%s was %s from %v to %v of the load, without a declared fault", event.Controller, event.Action,
+				event.Start.Sub(r.loadInterval.Start).Round(time.Millisecond), event.Recovered.Sub(r.loadInterval.Start).Round(time.Millisecond)))
 		}
 	}
 	slices.SortFunc(r.events, func(a, b fault.Event) int { return a.Start.Compare(b.Start) })

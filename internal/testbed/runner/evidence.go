@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/testbed/checker"
@@ -49,9 +50,11 @@ func (r *run) collectEvidence(ctx context.Context) error {
 	if r.snapshots, err = r.fleets.FetchSnapshots(ctx, r.clockOffsets); err != nil {
 		return err
 	}
-	if r.evidence.Switches, err = r.fleets.FetchSwitchLogs(ctx, r.clockOffsets); err != nil {
+	var logs errgroup.Group
+	logs.Go(func() (err error) {
+		r.evidence.Switches, err = r.fleets.FetchSwitchLogs(ctx, r.clockOffsets)
 		return err
-	}
+	})
 	r.evidence.Hypervisors = r.hypervisors
 	// A cluster that has collapsed cannot be listed. The checker then reports the missing evidence.
 	if err := waitUntil(ctx, listTimeout, "the final intent", r.listResources); err != nil {
@@ -62,7 +65,11 @@ func (r *run) collectEvidence(ctx context.Context) error {
 		r.report.ClientRetries += statistics.Retries
 		r.report.ClientHedges += statistics.Hedges
 	}
-	return nil
+	if r.cluster == nil {
+		r.monitor.Close()
+		r.Logger.Info("the controllers are no longer needed")
+	}
+	return logs.Wait()
 }
 
 func (r *run) listResources(ctx context.Context) error {

@@ -93,11 +93,11 @@ var All = []Scenario{
 	},
 	{
 		Name: "external", Description: "With --topology: detect the faults that you inject.",
-		DefaultDuration: time.Minute, Remote: true, runScript: runNoFault,
+		DefaultDuration: time.Minute, Remote: true, DetectsFaults: true, runScript: runNoFault,
 	},
 	{
 		Name: "external-storm", Description: "As external; if controller-0 fails, its agents all stream full snapshots from controller-1.",
-		DefaultDuration: time.Minute, MinVoterCount: 3, Remote: true, FullSnapshots: true, runScript: prepareExternalStorm,
+		DefaultDuration: time.Minute, MinVoterCount: 3, Remote: true, DetectsFaults: true, FullSnapshots: true, runScript: prepareExternalStorm,
 	},
 }
 

@@ -19,7 +19,7 @@ const claimOrderTimeout = 10 * time.Millisecond
 
 // NewReplay returns the scenario that injects the faults of replayed.
 func NewReplay(replayed *workload.Workload) Scenario {
-	scenario := Scenario{Name: "replay", Remote: true}
+	scenario := Scenario{Name: "replay", Remote: true, DetectsFaults: true}
 	if len(replayed.Changes) > 0 {
 		scenario.DefaultDuration = replayed.Changes[len(replayed.Changes)-1].At + time.Millisecond
 	}

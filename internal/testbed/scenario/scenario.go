@@ -59,6 +59,8 @@ type Scenario struct {
 	SelectPartitionable func(hypervisors []string) []string
 	// Remote says that the scenario can run against controllers on other machines.
 	Remote bool
+	// DetectsFaults says that on other machines, each outage that the polls observe counts as a fault.
+	DetectsFaults bool
 
 	// Exactly one of runFault and runScript is set. runFault injects the fault
 	// once, in about faultDuration, and returns when all controllers are back.
