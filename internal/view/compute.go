@@ -30,6 +30,11 @@ func NewComputer(snapshot *intent.Snapshot) *Computer { return &Computer{snapsho
 
 // Compute returns what the function Compute does for the snapshot.
 func (v *Computer) Compute(hypervisor string) []entry.Record {
+	return slices.Concat(v.ComputePartitions(hypervisor)...)
+}
+
+// ComputePartitions returns the records of Compute by partition. The caller must not modify them.
+func (v *Computer) ComputePartitions(hypervisor string) [][]entry.Record {
 	snapshot := v.snapshot
 	registered := snapshot.FindResource(intent.KindHypervisor, hypervisor)
 	if registered == nil {
@@ -63,7 +68,7 @@ func (v *Computer) Compute(hypervisor string) []entry.Record {
 		}
 		parts = append(parts, records.([]entry.Record))
 	}
-	return slices.Concat(parts...)
+	return parts
 }
 
 // readPartition returns the entries of partition, sorted by key and without duplicates.

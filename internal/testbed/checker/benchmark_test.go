@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 func synthesizeSwitchLogs(run *history.Run) {
 	c := &checker{run: run}
 	c.orderCalls()
-	subscriptions := c.buildModel(c.replayTransactions(nil, nil))
+	subscriptions := c.buildModel(c.replayTransactions())
 	run.Switches = make([]history.SwitchLog, len(run.Hypervisors))
 	forEachIndex(len(run.Hypervisors), func(index int, expected *timeline) {
 		log := &run.Switches[index]
@@ -58,7 +59,10 @@ func BenchmarkCheck(b *testing.B) {
 			synthesizeSwitchLogs(run)
 			for b.Loop() {
 				start := time.Now()
-				result := Check(run, Options{OnDeliveries: func([]Delivery) { b.ReportMetric(time.Since(start).Seconds(), "s-to-latencies") }})
+				result := Check(run, Options{
+					Logger:       slog.New(slog.NewTextHandler(b.Output(), nil)),
+					OnDeliveries: func([]Delivery) { b.ReportMetric(time.Since(start).Seconds(), "s-to-latencies") },
+				})
 				assertViolations(b, result)
 				b.ReportMetric(float64(result.Coverage.Batches), "batches")
 			}

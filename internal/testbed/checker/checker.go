@@ -8,12 +8,13 @@ package checker
 
 import (
 	"cmp"
-	"context"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 )
 
@@ -33,52 +34,60 @@ type checker struct {
 	logs     map[string]*history.SwitchLog
 	tallies  []deliveryTally // Indexed by step.
 	phase    atomic.Pointer[progress]
+
+	samplesByStep       map[step][]*tableSample
+	samplesByHypervisor map[string][]*tableSample
 }
 
 // Check returns the verdict on run, which it does not modify. It uses all cores.
-func Check(run *history.Run, options Options) *Result {
-	c := &checker{run: run, options: options, grants: map[string][]uint64{}, logs: map[string]*history.SwitchLog{}}
-	ctx, stopLogging := context.WithCancel(context.Background())
-	var logging sync.WaitGroup
-	defer logging.Wait()
-	defer stopLogging()
-	logging.Go(func() { c.logProgress(ctx, progressInterval) })
+func Check(run *history.Run, options Options) *Result { return Start(run, options)() }
 
-	c.indexEvidence()
-	c.orderCalls()
-	c.checkMajorityLosses()
-	c.checkAvailability()
+// Start begins to derive the expected tables from run's Calls, Registers, Hypervisors and
+// InitialFeatureVersion. The caller may collect the rest of run until it calls finish.
+func Start(run *history.Run, options Options) (finish func() *Result) {
+	c := &checker{run: run, options: options, grants: map[string][]uint64{}, logs: map[string]*history.SwitchLog{}}
+	var final *intent.Snapshot
+	var subscriptions map[string][]subscription
+	var modeling sync.WaitGroup
+	modeling.Go(func() {
+		defer c.startLogging()()
+		c.orderCalls()
+		c.selectSamples()
+		replayed := c.replayTransactions()
+		final = replayed.final
+		subscriptions = c.buildModel(replayed)
+	})
+	return func() *Result {
+		modeling.Wait()
+		defer c.startLogging()()
+		c.indexEvidence()
+		c.checkSwitches(subscriptions)
+		subscriptions = nil // The model is most of the heap.
+		c.summarizeDeliveries()
+		if options.OnDeliveries != nil {
+			options.OnDeliveries(c.result.Deliveries)
+		}
+		c.checkRemainingPromises(final)
+		c.result.Violations, c.result.ViolationCounts = c.violations.listExamples(), c.violations.counts
+		return &c.result
+	}
+}
+
+// checkRemainingPromises runs the checks on which no latency depends.
+func (c *checker) checkRemainingPromises(final *intent.Snapshot) {
 	var background sync.WaitGroup
 	background.Go(c.checkRegisters)
-
-	samples := c.scanSwitchLogs()
-	c.result.Coverage.RecompiledTables = len(samples)
-	// Each snapshot that waits here retains the pages that the replay has replaced since.
-	sampledSteps := make(chan sampledStep, 4)
-	for range cap(sampledSteps) {
-		background.Go(func() {
-			for sampled := range sampledSteps {
-				c.recompileTables(sampled, &progress{})
-			}
-		})
-	}
-	replayed := c.replayTransactions(samples, sampledSteps)
-	close(sampledSteps)
-	background.Go(func() { c.checkFinalIntent(replayed.final) })
-	background.Go(func() { c.checkForwarding(replayed.final) })
-	c.checkSwitches(c.buildModel(replayed))
-	c.summarizeDeliveries()
-	if options.OnDeliveries != nil {
-		options.OnDeliveries(c.result.Deliveries)
-	}
-
-	c.recompileTables(sampledStep{replayed.final, replayed.finalSamples}, c.startPhase("recompile the final tables", len(replayed.finalSamples)))
+	background.Go(func() { c.checkFinalIntent(final) })
+	background.Go(func() { c.checkForwarding(final) })
+	c.checkMajorityLosses()
+	c.checkAvailability()
+	c.checkWaits()
+	samples := c.samplesByStep[step(len(c.transactions))]
+	recompileTables(final, samples, c.startPhase("recompile the final tables", len(samples)))
+	c.compareSamples()
 	c.startPhase("compare the final intent and trace packets", 1)
 	background.Wait()
-	c.checkWaits()
-	c.result.Coverage.RegisterCalls = len(run.Registers)
-	c.result.Violations, c.result.ViolationCounts = c.violations.listExamples(), c.violations.counts
-	return &c.result
+	c.result.Coverage.RegisterCalls = len(c.run.Registers)
 }
 
 func (c *checker) indexEvidence() {
@@ -102,61 +111,19 @@ func (c *checker) indexEvidence() {
 	}
 }
 
-// scanSwitchLogs runs the checks that need no model, and selects the tables to recompile.
-func (c *checker) scanSwitchLogs() []tableSample {
-	var mutex sync.Mutex
-	var candidates sampleCandidates
-	var flowCount uint64
-	phase := c.startPhase("scan the switch logs", len(c.run.Switches))
-	forEachIndex(len(c.run.Switches), func(index int, batches *[]history.Batch) {
-		defer phase.doneCount.Add(1)
-		log := &c.run.Switches[index]
-		var err error
-		if *batches, err = log.AppendBatches((*batches)[:0]); err != nil {
-			c.violations.addf(KindMissingEvidence, "%v", err)
-		}
-		c.checkCompleteness(log, *batches)
-		c.checkFencing(log.Hypervisor, *batches)
-		var sweeps []history.Batch
-		for position := 1; position < len(*batches); position++ {
-			if (*batches)[position].Epoch != (*batches)[position-1].Epoch {
-				sweeps = append(sweeps, (*batches)[position])
-			}
-		}
-
-		mutex.Lock()
-		defer mutex.Unlock()
-		candidates.add(log, *batches, sweeps, c.options.Seed+uint64(index))
-		for _, sweep := range sweeps {
-			c.result.Sweeps = append(c.result.Sweeps, Sweep{log.Hypervisor, sweep.Time, sweep.Epoch})
-		}
-		c.result.Coverage.Batches += len(*batches)
-		c.result.RejectedBatches += log.Final.RejectedBatches
-		flowCount += log.Final.FlowCount
-	})
-	slices.SortFunc(c.result.Sweeps, func(a, b Sweep) int { return cmp.Compare(a.Time, b.Time) })
-	c.result.FlowsPerSwitchMean = float64(flowCount) / float64(max(len(c.run.Switches), 1))
-	return candidates.selectSamples()
-}
-
 // checkSwitches compares each switch with its expected timeline. A hypervisor
 // without an agent only counts toward the fan-out.
 func (c *checker) checkSwitches(subscriptions map[string][]subscription) {
-	hypervisors := make([]string, 0, len(subscriptions))
-	for hypervisor := range subscriptions {
-		hypervisors = append(hypervisors, hypervisor)
-	}
-	for hypervisor := range c.logs {
-		if _, found := subscriptions[hypervisor]; !found {
-			hypervisors = append(hypervisors, hypervisor)
-		}
-	}
+	hypervisors := slices.Concat(slices.Collect(maps.Keys(subscriptions)), slices.Collect(maps.Keys(c.logs)), c.run.Hypervisors)
+	slices.Sort(hypervisors)
+	hypervisors = slices.Compact(hypervisors)
 	type buffers struct {
 		expected timeline
 		batches  []history.Batch
 	}
-	var redundantWrites atomic.Uint64
-	c.tallies = make([]deliveryTally, len(c.transactions)+1)
+	c.createTallies()
+	var mutex sync.Mutex
+	var flowCount uint64
 	phase := c.startPhase("compare the switches with the model", len(hypervisors))
 	forEachIndex(len(hypervisors), func(index int, own *buffers) {
 		defer phase.doneCount.Add(1)
@@ -165,13 +132,42 @@ func (c *checker) checkSwitches(subscriptions map[string][]subscription) {
 		for _, state := range own.expected.states[1:] {
 			c.tallies[state.step].fanOut.Add(1)
 		}
-		if log := c.logs[hypervisor]; log != nil {
-			own.batches, _ = log.AppendBatches(own.batches[:0]) // scanSwitchLogs reported the error.
-			redundantWrites.Add(c.checkWrites(hypervisor, own.batches, &own.expected))
-			c.checkDeliveries(hypervisor, own.batches, &own.expected)
+		for _, sample := range c.samplesByHypervisor[hypervisor] {
+			sample.modeled = own.expected.states[own.expected.findState(c.versions[sample.step], 0)].digest
 		}
+		log := c.logs[hypervisor]
+		if log == nil {
+			return
+		}
+		batches, err := log.AppendBatches(own.batches[:0])
+		if err != nil {
+			c.violations.addf(KindMissingEvidence, "%v", err)
+		}
+		own.batches = batches
+		c.checkCompleteness(log, batches)
+		c.checkFencing(hypervisor, batches)
+		c.checkDeliveries(hypervisor, batches, &own.expected)
+		redundantWrites, sweeps := c.checkWrites(hypervisor, batches, &own.expected), listSweeps(hypervisor, batches)
+
+		mutex.Lock()
+		defer mutex.Unlock()
+		c.result.Sweeps = append(c.result.Sweeps, sweeps...)
+		c.result.RedundantWrites += redundantWrites
+		c.result.Coverage.Batches += len(batches)
+		c.result.RejectedBatches += log.Final.RejectedBatches
+		flowCount += log.Final.FlowCount
 	})
-	c.result.RedundantWrites = redundantWrites.Load()
+	slices.SortFunc(c.result.Sweeps, func(a, b Sweep) int { return cmp.Compare(a.Time, b.Time) })
+	c.result.FlowsPerSwitchMean = float64(flowCount) / float64(max(len(c.logs), 1))
+}
+
+func listSweeps(hypervisor string, batches []history.Batch) (sweeps []Sweep) {
+	for position := 1; position < len(batches); position++ {
+		if batch := &batches[position]; batch.Epoch != batches[position-1].Epoch {
+			sweeps = append(sweeps, Sweep{hypervisor, batch.Time, batch.Epoch})
+		}
+	}
+	return sweeps
 }
 
 // forEachIndex calls visit for each index below count, on all cores. Each

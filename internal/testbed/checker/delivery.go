@@ -17,6 +17,17 @@ type deliveryTally struct {
 	arrived, arrivedApart atomic.Int64
 	fanOut                atomic.Int32
 	undelivered           atomic.Bool
+	// These are copies from the call, which would cost each delivery two more cache misses.
+	sent, returned history.Time
+	isSetup        bool
+}
+
+func (c *checker) createTallies() {
+	c.tallies = make([]deliveryTally, len(c.transactions)+1)
+	for position, index := range c.transactions {
+		tally, call := &c.tallies[position+1], &c.run.Calls[index]
+		tally.sent, tally.returned, tally.isSetup = call.Sent, call.Returned, call.Setup
+	}
 }
 
 func (t *deliveryTally) recordArrival(at history.Time, isTimedApart bool) {
@@ -43,21 +54,21 @@ func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, ex
 			report(KindUndeliveredChange, "version %d affects %s, which never applied it", state.version, hypervisor)
 			continue
 		}
-		call, arrived := c.getCall(state.step), batches[0].Time
-		c.tallies[state.step].recordArrival(arrived, isTimedApart)
-		if arrived.Add(c.options.ClockUncertainty+time.Microsecond) < call.Sent {
+		tally, arrived := &c.tallies[state.step], batches[0].Time
+		tally.recordArrival(arrived, isTimedApart)
+		if arrived.Add(c.options.ClockUncertainty+time.Microsecond) < tally.sent {
 			report(KindMissingEvidence, "%s applied version %d %s before it was sent: the clocks or the versions are wrong",
-				hypervisor, state.version, call.Sent.Sub(arrived))
+				hypervisor, state.version, tally.sent.Sub(arrived))
 		}
-		if call.Setup || arrived.Sub(call.Returned) <= deliveryBound {
+		if tally.isSetup || arrived.Sub(tally.returned) <= deliveryBound {
 			continue
 		}
 		if outages == nil {
 			outages = c.listOutages(hypervisor)
 		}
-		if deadline := computeDeadline(call.Returned, outages); arrived > deadline {
+		if deadline := computeDeadline(tally.returned, outages); arrived > deadline {
 			report(KindLateChange, "version %d reached %s %s after its acknowledgement, %s past the deadline",
-				state.version, hypervisor, arrived.Sub(call.Returned), arrived.Sub(deadline))
+				state.version, hypervisor, arrived.Sub(tally.returned), arrived.Sub(deadline))
 		}
 	}
 }

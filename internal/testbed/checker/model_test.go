@@ -7,6 +7,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
@@ -93,3 +94,23 @@ func TestFanOutIncludesHypervisorsWithoutAgents(t *testing.T) {
 
 // BenchmarkCheck reports the shape of each workload, and the time to check it
 // with 40 agents that coalesce the whole load into one batch.
+
+// A model and a switch that agree on a wrong table are found by the recompilation only.
+func TestRecompilationFindsAWrongModel(t *testing.T) {
+	s := newSimulation(t, "hv-0", "hv-1")
+	s.applyWorkload(generateWorkload(t, "small", workload.Options{Duration: time.Second}), func() {})
+	c := &checker{run: s.buildRun()}
+	c.orderCalls()
+	c.selectSamples()
+	replayed := c.replayTransactions()
+	final := step(len(c.transactions))
+	recompileTables(replayed.final, c.samplesByStep[final], &progress{})
+	subscriptions := c.buildModel(replayed)
+	// The surplus flow is gone by the final step.
+	subscriptions["hv-0"] = append(subscriptions["hv-0"], subscription{newFixedFragment([]flow.Flow{{Value: 1}}), span{1, final}})
+	c.checkSwitches(subscriptions)
+	c.compareSamples()
+	if count := c.violations.counts[KindWrongTable]; count != sampledStepCount {
+		t.Errorf("got %d wrong tables, expected one for each of the %d sampled steps", count, sampledStepCount)
+	}
+}

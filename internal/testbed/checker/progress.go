@@ -3,6 +3,7 @@ package checker
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,14 @@ func (c *checker) startPhase(name string, totalCount int) *progress {
 	phase := &progress{name: name, totalCount: totalCount}
 	c.phase.Store(phase)
 	return phase
+}
+
+// startLogging logs the progress until stop is called.
+func (c *checker) startLogging() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var logging sync.WaitGroup
+	logging.Go(func() { c.logProgress(ctx, progressInterval) })
+	return func() { cancel(); logging.Wait() }
 }
 
 // logProgress returns when ctx ends.

@@ -34,29 +34,19 @@ type replay struct {
 	// hypervisorIDs maps numbers, which a run never uses twice, to IDs.
 	hypervisorIDs map[uint32]string
 	final         *intent.Snapshot
-	// finalSamples are the tables that switches held at the last step.
-	finalSamples []tableSample
 }
 
-// replayTransactions sends each step but the last that has samples to sampledSteps as it passes it.
-func (c *checker) replayTransactions(samples []tableSample, sampledSteps chan<- sampledStep) *replay {
+// replayTransactions also recompiles the samples of each step but the last, as it passes that step.
+func (c *checker) replayTransactions() *replay {
 	result := &replay{tenants: map[uint32][]resourceEvent{}, hypervisorIDs: map[uint32]string{}}
-	samplesByStep := map[step][]tableSample{}
-	for _, sample := range samples {
-		sampled := c.findStep(sample.version)
-		samplesByStep[sampled] = append(samplesByStep[sampled], sample)
-	}
-	result.finalSamples = samplesByStep[step(len(c.transactions))]
-	delete(samplesByStep, step(len(c.transactions)))
 	phase := c.startPhase("replay the transactions", len(c.transactions))
 	state := intent.NewStateAt(cmp.Or(c.run.InitialFeatureVersion, intent.SupportedFeatureVersion))
-	sendSamples := func(current step) {
-		if stepSamples := samplesByStep[current]; stepSamples != nil {
-			sampledSteps <- sampledStep{state.Snapshot(), stepSamples}
-		}
-	}
-	sendSamples(0)
 	for current := step(1); int(current) <= len(c.transactions); current++ {
+		// A snapshot that outlived this step would make the later ones copy each page that they write.
+		if samples := c.samplesByStep[current-1]; samples != nil {
+			recompileTables(state.ShareSnapshot(), samples, &progress{})
+			state.ReleaseSnapshot()
+		}
 		call := c.getCall(current)
 		command := intent.NewTransactionCommand(&holdfastv1.ApplyRequest{Operations: call.Operations})
 		if call.FeatureVersion != 0 {
@@ -73,7 +63,6 @@ func (c *checker) replayTransactions(samples []tableSample, sampledSteps chan<- 
 		for _, change := range outcome.Changes {
 			result.addEvent(resourceEvent{change.New, current, false, change.NewFeatureVersion})
 		}
-		sendSamples(current)
 		phase.doneCount.Add(1)
 	}
 	result.final = state.Snapshot()

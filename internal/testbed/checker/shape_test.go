@@ -14,7 +14,7 @@ func measureShape(t testing.TB, generated *workload.Workload) (flowsPerSwitch fl
 	s.applyWorkload(generated, func() {})
 	c := &checker{run: s.buildRun()}
 	c.orderCalls()
-	subscriptions := c.buildModel(c.replayTransactions(nil, nil))
+	subscriptions := c.buildModel(c.replayTransactions())
 	c.checkSwitches(subscriptions)
 	c.summarizeDeliveries()
 

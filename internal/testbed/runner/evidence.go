@@ -47,6 +47,7 @@ func (r *run) collectEvidence(ctx context.Context) error {
 	for index, later := range laterOffsets {
 		r.clockOffsets[index] = r.clockOffsets[index].Merge(later)
 	}
+	r.startCheck()
 	if r.snapshots, err = r.fleets.FetchSnapshots(ctx, r.clockOffsets); err != nil {
 		return err
 	}
@@ -55,7 +56,6 @@ func (r *run) collectEvidence(ctx context.Context) error {
 		r.evidence.Switches, err = r.fleets.FetchSwitchLogs(ctx, r.clockOffsets)
 		return err
 	})
-	r.evidence.Hypervisors = r.hypervisors
 	// A cluster that has collapsed cannot be listed. The checker then reports the missing evidence.
 	if err := waitUntil(ctx, listTimeout, "the final intent", r.listResources); err != nil {
 		r.addWarning(err.Error())
@@ -121,6 +121,20 @@ func (r *run) addFaultsToEvidence() {
 	}
 }
 
+// startCheck lets the checker model the calls while the rest of the evidence is transferred.
+func (r *run) startCheck() {
+	var clockUncertainty time.Duration
+	for _, offset := range r.clockOffsets {
+		clockUncertainty = max(clockUncertainty, offset.Uncertainty)
+	}
+	r.report.ClockUncertaintyMs = report.ToMilliseconds(clockUncertainty)
+	r.evidence.Hypervisors = r.hypervisors
+	r.finishCheck = checker.Start(&r.evidence, checker.Options{
+		Seed: r.Seed, ClockUncertainty: clockUncertainty, TimedApart: r.listOpenVSwitchHypervisors(),
+		Logger: r.Logger, OnDeliveries: r.measureLatencies,
+	})
+}
+
 // checkEvidence completes the report.
 func (r *run) checkEvidence() {
 	r.Logger.Info("checking the promises")
@@ -128,14 +142,7 @@ func (r *run) checkEvidence() {
 	if slices.ContainsFunc(r.evidence.Calls, func(call history.Call) bool { return call.Outcome == history.Unknown }) {
 		r.addWarning("some changes have no outcome; the expected tables lack them, so wrong tables and redundant writes may follow from that")
 	}
-	var clockUncertainty time.Duration
-	for _, offset := range r.clockOffsets {
-		clockUncertainty = max(clockUncertainty, offset.Uncertainty)
-	}
-	verdict := checker.Check(&r.evidence, checker.Options{
-		Seed: r.Seed, ClockUncertainty: clockUncertainty, TimedApart: r.listOpenVSwitchHypervisors(),
-		Logger: r.Logger, OnDeliveries: r.measureLatencies,
-	})
+	verdict := r.finishCheck()
 
 	result := &r.report
 	result.Violations = append(result.Violations, verdict.Violations...)
@@ -145,7 +152,6 @@ func (r *run) checkEvidence() {
 	result.RedundantWrites, result.RejectedBatches, result.Coverage = verdict.RedundantWrites, verdict.RejectedBatches, verdict.Coverage
 	result.SwitchCount, result.FlowsPerSwitchMean = len(r.hypervisors), roundToHundredths(verdict.FlowsPerSwitchMean)
 	result.FanOutMean, result.FanOutP99 = roundToHundredths(verdict.FanOutMean), verdict.FanOutP99
-	result.ClockUncertaintyMs = report.ToMilliseconds(clockUncertainty)
 	err := r.Profile.ValidateShape(verdict.FlowsPerSwitchMean, verdict.FanOutMean, verdict.FanOutP99)
 	if result.ProfileValid = err == nil; err != nil && !r.Scenario.Idle {
 		r.addWarning(err.Error())

@@ -59,6 +59,7 @@ type run struct {
 
 	// collectionStart is the last time at which a change that the evidence lacks was certainly undelivered.
 	collectionStart history.Time
+	finishCheck     func() *checker.Result
 }
 
 // Run carries out one run. An error means that the run could not be
