@@ -70,14 +70,16 @@ type account struct {
 
 func (a account) getDebt(clock float64) float64 { return max(a.estimated, a.executed, clock) - clock }
 
-// meter has the mean rate of count, per second, in which each sample weighs half.
+// meter has the mean rate of count, per second. It rises fast and falls slowly, so
+// that a stall of the log does not lower the allowance for the burst that follows it.
 type meter struct {
 	count int
 	rate  float64
 }
 
 func (m *meter) addSample(elapsed time.Duration) {
-	m.rate, m.count = (m.rate+float64(m.count)/max(elapsed, sampleInterval).Seconds())/2, 0
+	difference := float64(m.count)/max(elapsed, sampleInterval).Seconds() - m.rate
+	m.rate, m.count = m.rate+max(difference/2, difference/16), 0
 }
 
 // loadEstimator derives the limits from the log, which has the transactions of all controllers, and from the backlog.
@@ -97,7 +99,7 @@ type loadEstimator struct {
 func (l *loadEstimator) advanceClocks(now time.Time) {
 	if elapsed := now.Sub(l.advancedAt).Seconds(); elapsed > 0 {
 		l.allowanceClock += elapsed * l.getAllowance()
-		l.heavyClock += elapsed * l.getHeavyRate() * l.rateFactor
+		l.heavyClock += elapsed * l.getPacedRate()
 		l.advancedAt = now
 	}
 }
@@ -129,7 +131,13 @@ func (l *loadEstimator) getHeavyLimits() heavyLimits {
 // isRateLimited is false while heavy tenants have the cluster to themselves, and the switches keep up.
 func (l *loadEstimator) isRateLimited() bool { return l.contendedFor > 0 || l.rateFactor < 1 }
 
-// getHeavyRate omits rateFactor. A tenant that has just passed its allowance is no slower than one within it.
+// getPacedRate is the rate at which heavy tenants start. A backlog does not lower it below their part
+// of the light work: an ordinary tenant that one burst has made heavy could never empty its queue.
+func (l *loadEstimator) getPacedRate() float64 {
+	return max(l.getHeavyRate()*l.rateFactor, l.lightWork.rate/2)
+}
+
+// getHeavyRate is getPacedRate without a backlog.
 func (l *loadEstimator) getHeavyRate() float64 {
 	rate := minHeavyRate * busyLightRate / max(l.lightTransactions.rate, 1)
 	return max(min(rate, maxHeavyRate), minHeavyRate, l.getAllowance())

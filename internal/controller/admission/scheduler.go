@@ -306,7 +306,7 @@ func (s *Scheduler[Item]) takeDueRequests() (due []*Request[Item], delay time.Du
 	if !s.load.isRateLimited() {
 		s.heavyAccount = account{}
 	}
-	window, rate := s.load.getHeavyLimits().window, s.load.getHeavyRate()*s.load.rateFactor
+	window, rate := s.load.getHeavyLimits().window, s.load.getPacedRate()
 	for len(s.waiting) > 0 && s.startedWork < window && s.startedCount < max(1, s.config.MaxQueuedCalls) {
 		owner := s.waiting[0]
 		request := owner.queue[0]

@@ -119,22 +119,26 @@ func (c *testCluster) startFlood(controller int, tenant uint32, callerCount int,
 	}
 }
 
+// recordLatency applies a transaction of tenant, and adds its latency to maxLatency[group].
+func (c *testCluster) recordLatency(group, tenant uint32, cost Cost) {
+	sent, latency := time.Now(), time.Hour
+	if c.applyTransaction(0, tenant, cost) {
+		latency = time.Since(sent)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if sent.After(c.measureFrom) && c.ctx.Err() == nil {
+		c.maxLatency[group] = max(c.maxLatency[group], latency)
+	}
+}
+
 // startLightLoad sends 1,000 transactions per second from 100 tenants, and records their latency.
 func (c *testCluster) startLightLoad() {
 	for offset := range uint32(100) {
 		c.tasks.Go(func() {
 			time.Sleep(time.Duration(offset) * time.Millisecond)
 			for ticks := time.Tick(100 * time.Millisecond); c.ctx.Err() == nil; <-ticks {
-				sent := time.Now()
-				latency := time.Hour
-				if c.applyTransaction(0, lightTenant+offset, smallCost) {
-					latency = time.Since(sent)
-				}
-				c.mutex.Lock()
-				if sent.After(c.measureFrom) && c.ctx.Err() == nil {
-					c.maxLatency[lightTenant] = max(c.maxLatency[lightTenant], latency)
-				}
-				c.mutex.Unlock()
+				c.recordLatency(lightTenant, lightTenant+offset, smallCost)
 			}
 		})
 	}
@@ -269,4 +273,23 @@ func TestQueuedRequestIsRefusedAtItsDeadlineOrWhenItsCallerLeaves(t *testing.T) 
 		require.Equal(t, "expired", <-refused)
 		require.Equal(t, MaxQueueDuration, time.Since(started))
 	})
+}
+
+func TestTenantWithinItsAllowanceRecoversFromABurstDuringABacklog(t *testing.T) {
+	wideCost := Cost{OperationCount: 1, SwitchCount: 4000}
+	c := runCluster(t, 1, 10*time.Second, func(c *testCluster) {
+		c.backlog, c.measureFrom = time.Second, c.measureFrom.Add(5*time.Second)
+		c.startLightLoad()
+		c.tasks.Go(func() {
+			time.Sleep(warmUpDuration / 4)
+			for range 40 {
+				c.tasks.Go(func() { c.applyTransaction(0, 1, wideCost) })
+			}
+			// This is a third of the light tenants' work.
+			for ticks := time.Tick(45 * time.Millisecond); c.ctx.Err() == nil; <-ticks {
+				c.tasks.Go(func() { c.recordLatency(1, 1, wideCost) })
+			}
+		})
+	})
+	assert.Less(t, c.maxLatency[1], 10*time.Millisecond)
 }
