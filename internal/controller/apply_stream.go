@@ -60,9 +60,14 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 			return newError(connect.CodeInvalidArgument, "ApplyStreamRequest has an unknown field")
 		}
 		queue.reserveResults(len(message.Calls))
-		commits := make([]*commit, 0, len(message.Calls))
-		for _, call := range message.Calls {
-			if transaction, err := s.admitCall(ctx, caller, call, queue); err != nil {
+		requests, commits := make([]*holdfastv1.ApplyRequest, len(message.Calls)), make([]*commit, 0, len(message.Calls))
+		for index, call := range message.Calls {
+			requests[index] = call.Request
+		}
+		charges := s.machine.estimateCharges(caller.Text, requests...)
+		for index, call := range message.Calls {
+			transaction, err := s.admitCall(ctx, caller, call, charges[index], queue)
+			if err != nil {
 				queue.addResult(call.CallId, 0, err)
 			} else if s.admitTransaction(transaction) {
 				commits = append(commits, transaction)
@@ -74,7 +79,7 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 }
 
 // admitCall authorizes, limits and counts call as a call of Apply. Its commit adds the result to queue.
-func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, call *holdfastv1.ApplyCall, queue *resultQueue) (transaction *commit, err error) {
+func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, call *holdfastv1.ApplyCall, charge tenantCharge, queue *resultQueue) (transaction *commit, err error) {
 	share, err := s.api.Admit(caller, api.IntentServiceApplyProcedure, int64(call.Request.SizeVT()))
 	if err != nil {
 		return nil, err
@@ -91,7 +96,7 @@ func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, 
 	case call.Request.DryRun:
 		err = newError(connect.CodeInvalidArgument, "dry_run is not supported by ApplyStream: call Apply")
 	default:
-		transaction, err = s.prepareTransaction(ctx, call.Request, func(version uint64, err error) {
+		transaction, err = s.prepareTransaction(ctx, call.Request, charge, func(version uint64, err error) {
 			endCall(err)
 			queue.addResult(callID, version, err)
 		})

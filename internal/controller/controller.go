@@ -45,7 +45,6 @@ type controller struct {
 	history      monitor.History
 	progress     progressTracker
 	callers      callerRegistry
-	owners       ownerCache
 
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}

@@ -1,11 +1,8 @@
 package controller
 
 import (
-	"context"
 	"errors"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,9 +17,8 @@ import (
 const (
 	// throttleRetryDelay is Refused.retry_after_ms.
 	throttleRetryDelay = 250 * time.Millisecond
-	// An ownerCache is emptied at either limit. A stale owner only misdirects a charge.
-	ownerCacheLifetime  = time.Second
-	maxCachedOwnerCount = 16384
+	// maxLookupsPerLock bounds how long an ownerReader blocks Apply, to about 0.2 ms.
+	maxLookupsPerLock = 64
 )
 
 // throttleError refuses a transaction that has not entered the log. It is encoded
@@ -68,46 +64,63 @@ type tenantCharge struct {
 	refusal *throttleError
 }
 
-// ownerCache keeps a flood of refused calls off the state machine's mutex.
-type ownerCache struct {
-	mutex  sync.Mutex
-	owners map[intent.OwnerReference]intent.Owner
-	expiry time.Time
+// ownerReader looks up owners in the local replica. It keeps the state machine's mutex between
+// lookups until release, because Apply usually holds it, and a wait takes far longer than a lookup.
+type ownerReader struct {
+	machine *stateMachine
+	// lookupCount is the number of lookups since the mutex was acquired, or 0 if it is not held.
+	lookupCount int
 }
 
-func (c *controller) findOwner(reference intent.OwnerReference) intent.Owner {
-	cache := &c.owners
-	cache.mutex.Lock()
-	if now := time.Now(); now.After(cache.expiry) || len(cache.owners) >= maxCachedOwnerCount {
-		cache.owners, cache.expiry = map[intent.OwnerReference]intent.Owner{}, now.Add(ownerCacheLifetime)
+func (r *ownerReader) findOwner(reference intent.OwnerReference) intent.Owner {
+	if r.lookupCount == maxLookupsPerLock {
+		r.release()
 	}
-	owner, found := cache.owners[reference]
-	cache.mutex.Unlock()
-	if found {
-		return owner
+	if r.lookupCount == 0 {
+		r.machine.mutex.Lock()
 	}
-	c.machine.inspect(func(replica *intent.Snapshot) { owner = replica.FindOwner(reference) })
-	// Only an existing ID is cached, which bounds its length, and lets a new tenant be found at once.
-	if owner.Tenant != 0 {
-		reference.ID = strings.Clone(reference.ID)
-		cache.mutex.Lock()
-		cache.owners[reference] = owner
-		cache.mutex.Unlock()
-	}
-	return owner
+	r.lookupCount++
+	return r.machine.state.Peek().FindOwner(reference)
 }
 
-// attributeRequest charges request, which is not validated yet, to the tenant of its first, middle and last
+func (r *ownerReader) release() {
+	if r.lookupCount > 0 {
+		r.lookupCount = 0
+		r.machine.mutex.Unlock()
+	}
+}
+
+// estimateCharges returns the charge of each request. The requests are not validated yet, and may be nil.
+func (m *stateMachine) estimateCharges(caller string, requests ...*holdfastv1.ApplyRequest) []tenantCharge {
+	reader := ownerReader{machine: m}
+	defer reader.release()
+	charges := make([]tenantCharge, len(requests))
+	for index, request := range requests {
+		charge := &charges[index]
+		*charge = reader.attributeRequest(caller, request)
+		charge.cost.EntryCount = charge.cost.SwitchCount * len(request.GetOperations())
+		for _, operation := range request.GetOperations() {
+			// Above that limit it has a window to itself, and its executed cost is charged before the next one starts.
+			if len(request.Operations)+charge.cost.OperationCount >= admission.MaxInlineOperationCount {
+				break
+			}
+			charge.cost.OperationCount += intent.EstimateIndirectOperations(operation, reader.findOwner)
+		}
+	}
+	return charges
+}
+
+// attributeRequest charges request to the tenant of its first, middle and last
 // operation. Without one such tenant, its caller pays: a new name must not come with a new allowance.
-func (c *controller) attributeRequest(ctx context.Context, request *holdfastv1.ApplyRequest) tenantCharge {
-	charge, operations := tenantCharge{refusal: errThrottledWithID}, request.Operations
-	if request.RequestId == "" {
+func (r *ownerReader) attributeRequest(caller string, request *holdfastv1.ApplyRequest) tenantCharge {
+	charge, operations := tenantCharge{refusal: errThrottledWithID}, request.GetOperations()
+	if request.GetRequestId() == "" {
 		charge.refusal = errThrottledWithoutID
 	}
 	class := "missing resources"
 	for index := 0; index < len(operations); index = max(index+1, min(index+len(operations)/2, len(operations)-1)) {
 		reference := intent.GetOwnerReference(operations[index])
-		owner := c.findOwner(reference)
+		owner := r.findOwner(reference)
 		charge.cost.SwitchCount = max(charge.cost.SwitchCount, owner.MaxFanOut)
 		switch {
 		case owner.Tenant == 0 && reference.IsTenant:
@@ -116,7 +129,7 @@ func (c *controller) attributeRequest(ctx context.Context, request *holdfastv1.A
 			class = hypervisorKey.Class
 		case owner.Tenant == 0: // The transaction may create the resource.
 		case charge.key.Tenant != 0 && charge.key.Tenant != owner.Tenant:
-			charge.key = admission.Key{Class: "several tenants", Caller: apiserver.GetCaller(ctx).Text}
+			charge.key = admission.Key{Class: "several tenants", Caller: caller}
 			return charge
 		default:
 			charge.key.Tenant = owner.Tenant
@@ -125,27 +138,13 @@ func (c *controller) attributeRequest(ctx context.Context, request *holdfastv1.A
 	if charge.key.Tenant == 0 && class == hypervisorKey.Class {
 		charge.key = hypervisorKey
 	} else if charge.key.Tenant == 0 {
-		charge.key = admission.Key{Class: class, Caller: apiserver.GetCaller(ctx).Text}
+		charge.key = admission.Key{Class: class, Caller: caller}
 	}
 	return charge
 }
 
 // hypervisorKey has no caller, so that the log can charge it too.
 var hypervisorKey = admission.Key{Class: "hypervisors"}
-
-// estimateCost completes charge for a valid request whose command has byteCount bytes.
-func (c *controller) estimateCost(charge *tenantCharge, request *holdfastv1.ApplyRequest, proposal intent.Proposal, byteCount int) {
-	cost := &charge.cost
-	cost.OperationCount = max(proposal.OperationCount, byteCount/admission.BytesPerOperation)
-	cost.EntryCount = cost.SwitchCount * len(request.Operations)
-	for _, operation := range request.Operations {
-		// Above that limit it has a window to itself, and its executed cost is charged before the next one starts.
-		if cost.OperationCount >= admission.MaxInlineOperationCount {
-			break
-		}
-		cost.OperationCount += intent.EstimateIndirectOperations(operation, c.findOwner)
-	}
-}
 
 // describeExecution returns what admission charges for a log entry of byteCount bytes.
 func describeExecution(prepared *intent.Prepared, cost intent.Cost, byteCount int) admission.Execution {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -44,7 +45,8 @@ func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfast
 // commitTransaction consumes the operations of request.
 func (s intentService) commitTransaction(ctx context.Context, request *holdfastv1.ApplyRequest) (version uint64, err error) {
 	waiter := make(commitWaiter, 1)
-	transaction, err := s.prepareTransaction(ctx, request, waiter.finish)
+	charge := s.machine.estimateCharges(apiserver.GetCaller(ctx).Text, request)[0]
+	transaction, err := s.prepareTransaction(ctx, request, charge, waiter.finish)
 	request.Operations = nil // Only the encoded command has to stay in memory.
 	if err != nil {
 		return 0, err
@@ -56,8 +58,8 @@ func (s intentService) commitTransaction(ctx context.Context, request *holdfastv
 
 // prepareTransaction validates request and returns its commit, whose outcome is
 // audited and then passed to finish. Apply and ApplyStream share it.
-func (s intentService) prepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, finish func(uint64, error)) (*commit, error) {
-	started, charge := time.Now(), s.attributeRequest(ctx, request)
+func (s intentService) prepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, charge tenantCharge, finish func(uint64, error)) (*commit, error) {
+	started := time.Now()
 	if s.scheduler.IsFull(charge.key) {
 		return nil, charge.refusal
 	}
@@ -71,7 +73,7 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	if err != nil {
 		return nil, err
 	}
-	s.estimateCost(&charge, request, proposal, len(command))
+	charge.cost.OperationCount += max(proposal.OperationCount, len(command)/admission.BytesPerOperation)
 	requestID, operations := request.RequestId, describeOperations(request.Operations)
 	needsPreflight := proposal.ExceedsBudget || proposal.NeedsRaise || s.failsInlinePreflight(request)
 	return &commit{ctx: ctx, command: command, requestID: requestID, charge: charge, needsPreflight: needsPreflight, blocker: s.machine.findBlocker(request), finish: func(version uint64, err error) {
