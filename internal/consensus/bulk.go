@@ -23,9 +23,6 @@ const (
 	// catchUpGain is the least rate of a catch-up, as a multiple of the log's growth. A budget that
 	// mistakes a busy CPU for a queue would otherwise leave the member behind for ever.
 	catchUpGain = 1.5
-	// A load has what the budget sends in sliceDuration, and at least minSliceSize, so that it builds no queue itself.
-	sliceDuration = 4 * time.Millisecond
-	minSliceSize  = 4 << 10
 	// maxBulkDebt lets current entries overtake the transfers, which wait until there is no debt.
 	maxBulkDebt = 25 * time.Millisecond
 )
@@ -49,11 +46,11 @@ func (n *Node) runLoader() (err error) {
 	for loads := n.loads.takeAll(n.ctx); loads != nil; loads = n.loads.takeAll(n.ctx) {
 		for _, load := range loads {
 			if load.Urgency != replica.UrgencyBlocking {
-				load.MaxBytes = uint64(min(max(n.config.Egress.GetRate(egress.ClassBulk)*sliceDuration.Seconds(), minSliceSize), egress.SliceSize))
+				load.MaxBytes = egress.SliceSize
 			}
 			load.Entries, load.Err = n.directory.log.ReadEntries(load.Low, load.High, load.MaxBytes)
 			if c := catchUps[load.Name]; c == nil || time.Since(c.turnAt) > catchUpIdleTimeout {
-				catchUps[load.Name] = &catchUp{transfer: n.config.Egress.NewReplicationTransfer(), spentLogBytes: n.logBytes.Load()}
+				catchUps[load.Name] = &catchUp{transfer: n.config.Egress.NewReplicationTransfer(nil), spentLogBytes: n.logBytes.Load()}
 			}
 			c := catchUps[load.Name]
 			n.workers.Go(func() { n.completeLoad(load, c) })
@@ -87,18 +84,9 @@ func (n *Node) waitForRoom(c *catchUp, size int, usesGrowth bool) (grantedSize i
 	return size
 }
 
-func (h host) TryChargeBulk(byteCount int) bool {
-	now := time.Now()
-	if h.config.Egress.GetWaitTime(now, egress.ClassBulk) > maxBulkDebt {
-		return false
-	}
-	h.config.Egress.Charge(now, egress.ClassBulk, byteCount, egress.CountPackets(byteCount))
-	return true
-}
+func (h host) TryChargeBulk(int) bool { return h.config.Egress.HasRoom() }
 
-func (h host) ReportRoundTrip(roundTrip, baseline time.Duration) {
-	h.config.Egress.AddSample(time.Now(), egress.Sample{RoundTrip: roundTrip, MinRoundTrip: baseline})
-}
+func (h host) ReportRoundTrip(_, _ time.Duration) {}
 
 func (h host) SendCheckpoint(name string, message *raftpb.Message) {
 	h.startWorker(func() error {

@@ -97,8 +97,12 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	for cause, size := range hub.BytesByCause {
 		scrape.WithLabels(map[string]string{"cause": cause}).AddCounter("agent_sent_bytes_by_cause", "Bytes sent to agents, by cause.", size)
 	}
-	scrape.AddGauge("bulk_rate_limit_bytes", "The bytes per second that snapshots, large deltas and checkpoints may take, with 512 added per packet.", hub.BulkRate)
-	scrape.AddGauge("waiting_transfers", "Snapshots, large deltas and checkpoints that wait for their turn.", float64(hub.WaitingTransfers))
+	scrape.AddGauge("bulk_window_bytes", "The unacknowledged bytes that snapshots, large deltas and checkpoints may have.", float64(hub.Bulk.WindowSize))
+	scrape.AddGauge("bulk_in_flight_bytes", "The unacknowledged bytes that they have.", float64(hub.Bulk.InFlightSize))
+	scrape.AddGauge("bulk_delivery_rate_bytes", "The highest recent rate at which they were acknowledged, per second.", hub.Bulk.Rate)
+	scrape.AddGauge("bulk_base_delay_seconds", "The delay on the link that they do not cause.", hub.Bulk.BaseDelay.Seconds())
+	scrape.AddCounter("bulk_wait_milliseconds", "The time that they have waited for their turns.", uint64(hub.Bulk.WaitTime.Milliseconds()))
+	scrape.AddGauge("waiting_transfers", "Snapshots, large deltas and checkpoints that wait for their turn.", float64(hub.Bulk.WaitingCount))
 	scrape.AddGauge("session_backlog_seconds", "The 90th percentile over the sessions of the age of their oldest unsent or unapplied change.", c.hub.GetBacklog().Age.Seconds())
 	scrape.AddGauge("datagram_sessions", "Mastered agents whose deltas are sent over UDP. The others use TCP.", float64(hub.DatagramSessions))
 	scrape.AddCounter("datagrams_sent", "UDP datagrams sent to agents.", hub.DatagramsSent)

@@ -34,14 +34,6 @@ func (b *Batch) addMessage(cause Cause, size uint64) {
 	b.ByCause[cause].Bytes += int(size)
 }
 
-// GetOverheadSize returns the bytes of all causes.
-func (b *Batch) GetOverheadSize() (size int) {
-	for _, count := range b.ByCause {
-		size += count.Bytes
-	}
-	return size
-}
-
 // Reset empties the batch and keeps its memory.
 func (b *Batch) Reset() {
 	clear(b.Packets)

@@ -59,9 +59,9 @@ type Sender struct {
 	lossProbeCount int
 	lastSent       time.Time
 
-	request                 request
-	roundTrip, minRoundTrip time.Duration
-	lostCount               uint64
+	request   request
+	roundTrip time.Duration
+	lostCount uint64
 	// repairNumber is the packet number of the last retransmission.
 	repairNumber uint64
 	// probeNumber is that of the first unanswered path probe to route, or 0.
@@ -98,8 +98,8 @@ func NewRepairPolicy(isRedundant bool, queueTime time.Duration) RepairPolicy {
 // Feedback is what one acknowledgement says about the network.
 type Feedback struct {
 	// RoundTrip is 0 without a sample.
-	RoundTrip, MinRoundTrip time.Duration
-	LostCount               int
+	RoundTrip time.Duration
+	LostCount int
 }
 
 // NewSender returns a sender for the connection between localAddress and peerAddress.
@@ -118,11 +118,10 @@ func (s *Sender) GetSessionID() uint64 { return s.sealer.sessionID }
 func (s *Sender) IsActive() bool { return s.isActive.Load() }
 
 // Start begins the stream with an empty segment. Until then, frames go to the connection unchanged.
-// minRoundTrip is that of the connection, or 0 if it is unknown.
-func (s *Sender) Start(minRoundTrip time.Duration) {
+func (s *Sender) Start() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isStarted, s.minRoundTrip = true, minRoundTrip
+	s.isStarted = true
 	s.writeSegments(nil)
 }
 
@@ -298,7 +297,7 @@ func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrP
 		s.roundTrip, s.request.number = now.Sub(s.request.lastSent), 0
 		// Without the agent's own delay, a busy hypervisor does not look like a queue in the network.
 		networkRoundTrip := s.roundTrip - time.Duration(min(received.readDelay, uint64(max(0, s.roundTrip))))
-		feedback.RoundTrip, feedback.MinRoundTrip = max(networkRoundTrip, time.Microsecond), s.minRoundTrip
+		feedback.RoundTrip = max(networkRoundTrip, time.Microsecond)
 	}
 	// An answer without progress leaves the request open, so a path that drops only large datagrams fails too.
 	// An offset below base waits for the connection.

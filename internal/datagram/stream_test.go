@@ -59,7 +59,7 @@ func newPair(t testing.TB) *pair {
 		p.frames = append(p.frames, delivery{p.now.Add(p.segmentDelay), func() { require.NoError(t, p.receiver.insertSegment(frame, p.now)) }})
 		return true
 	})
-	p.sender.Start(0)
+	p.sender.Start()
 	return p
 }
 

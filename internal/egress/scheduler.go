@@ -1,3 +1,11 @@
+// Package egress divides a controller's outgoing link, so that replication never
+// waits long behind deltas, nor deltas behind snapshots and checkpoints.
+//
+// Thousands of connections that each have a packet in flight do not back off together,
+// so their sum is limited, without a configured link rate. A Scheduler bounds the
+// unacknowledged bytes of bulk transfers, and a PacketLimiter the packet rate of deltas.
+// Replication is not limited, and meets only the queue that those two leave.
+// See journal/egress-budget.md.
 package egress
 
 import (
@@ -11,129 +19,209 @@ import (
 )
 
 const (
-	// SliceSize is about the number of bytes that a transfer sends in one turn.
-	SliceSize = 48 << 10
+	// A transfer sends a quarter of the window in one turn, from minSliceSize to SliceSize bytes.
+	minSliceSize = minWindow / 4
+	SliceSize    = 48 << 10
 	// overtakingFactor bounds the wait of a transfer: later, smaller ones overtake it by at most this multiple of its size.
 	overtakingFactor = 8
-	// A transfer of one slice may exceed the rate by smallTransferCredit. The short snapshots
-	// of one failover then leave at once, and a longer series of them follows the rate.
-	smallTransferCredit = 64 * time.Millisecond
+	// pollInterval is the time between two readings of the acknowledgements, which the kernel does not signal.
+	pollInterval = time.Millisecond
 )
 
-// Scheduler gives the turns of ClassBulk to transfers, smallest first. A transfer keeps its position
-// to its end, and does not queue while its receiver blocks it, so a slow receiver delays no other.
+// Scheduler gives turns to bulk transfers while the window has room, smallest first. A transfer keeps its
+// position to its end, and is passed over while its receiver lags, so a slow receiver delays no other.
 type Scheduler struct {
-	*Budget
 	// sentBytes is the clock by which transfers age.
 	sentBytes atomic.Uint64
 
-	mutex sync.Mutex
-	// waiting is sorted by position, the next transfer last.
-	waiting []*Transfer
+	mutex  sync.Mutex
+	window window
+	// waiting is sorted by position, and active has the transfers with a turn or with bytes in flight.
+	waiting, active []*Transfer
 	// freeTurnCount leaves half of the cores to replication and to deltas.
-	freeTurnCount int
-	timer         *time.Timer
+	freeTurnCount   int
+	timer           *time.Timer
+	isTimerSet      bool
+	lastLimitedTime time.Time
+	waitTime        time.Duration
 }
 
-// NewScheduler returns a scheduler with a new Budget.
+// NewScheduler returns a scheduler whose window is at its minimum.
 func NewScheduler() *Scheduler {
-	return &Scheduler{Budget: NewBudget(), freeTurnCount: max(1, runtime.GOMAXPROCS(0)/2)}
+	return &Scheduler{freeTurnCount: max(1, runtime.GOMAXPROCS(0)/2)}
+}
+
+// Statistics describe a Scheduler.
+type Statistics struct {
+	// WindowSize applies to paths with a short round trip.
+	WindowSize, InFlightSize, WaitingCount int
+	// Rate is the highest recent rate of acknowledgements, in bytes per second.
+	Rate float64
+	// BaseDelay is the delay on the link that bulk does not cause, and QueueDelay the most that it expects now.
+	BaseDelay, QueueDelay time.Duration
+	// WaitTime is the sum of all waits for a turn.
+	WaitTime time.Duration
+}
+
+// GetStatistics returns the current statistics.
+func (s *Scheduler) GetStatistics() Statistics {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, w := time.Now(), &s.window
+	statistics := Statistics{
+		WindowSize: w.getSize(), InFlightSize: s.getLoad(now).byteCount, WaitingCount: len(s.waiting),
+		Rate: w.rate, BaseDelay: w.baseDelay, WaitTime: s.waitTime,
+	}
+	if now.Sub(s.lastLimitedTime) < w.getStallTimeout(0) {
+		statistics.QueueDelay = 2 * w.getFlightTime(0)
+	}
+	return statistics
 }
 
 // GetProgress returns a number above 0 that grows while any transfer advances.
 func (s *Scheduler) GetProgress() uint64 { return 1 + s.sentBytes.Load()/1024 }
 
-// GetWaitingCount returns the number of transfers that wait for a turn.
-func (s *Scheduler) GetWaitingCount() int {
+// HasRoom reports whether the window admits more bytes.
+func (s *Scheduler) HasRoom() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.waiting)
+	return s.window.hasRoom(s.getLoad(time.Now()))
 }
 
-// Transfer is one snapshot, large delta or checkpoint. One goroutine alternates WaitForTurn and EndTurn.
-type Transfer struct {
-	scheduler *Scheduler
-	position  uint64
-	// turnSize is what a turn is charged in advance.
-	turnSize int
-	granted  chan struct{}
-}
-
-// NewTransfer returns a transfer of about size bytes, which is ordered as if it had weight times as many.
-func (s *Scheduler) NewTransfer(size, weight int) *Transfer {
-	position := s.sentBytes.Load() + uint64(size)*uint64(weight)*overtakingFactor
-	return &Transfer{scheduler: s, position: position, turnSize: min(size, SliceSize), granted: make(chan struct{}, 1)}
-}
-
-// NewReplicationTransfer returns a transfer of any size to another controller.
-// That restores the cluster's redundancy, so it does not wait for a fleet's snapshots.
-func (s *Scheduler) NewReplicationTransfer() *Transfer { return s.NewTransfer(SliceSize, 1) }
+// GetSliceSize returns the number of bytes that the current turn should send.
+func (t *Transfer) GetSliceSize() int { return cmp.Or(t.reservedSize, SliceSize) }
 
 // WaitForTurn returns nil once the transfer may prepare and send a slice. The caller must not block before EndTurn.
 func (t *Transfer) WaitForTurn(ctx context.Context) error {
-	s := t.scheduler
+	s, start := t.scheduler, time.Now()
 	s.mutex.Lock()
-	index, _ := slices.BinarySearchFunc(s.waiting, t, func(a, b *Transfer) int { return cmp.Compare(b.position, a.position) })
-	s.waiting = slices.Insert(s.waiting, index, t)
-	s.grantTurns()
+	// Transfers with the same position keep their order.
+	index, _ := slices.BinarySearchFunc(s.waiting, t.position+1, func(other *Transfer, position uint64) int { return cmp.Compare(other.position, position) })
+	s.waiting, t.isWaiting = slices.Insert(s.waiting, index, t), true
+	if len(s.active) == 0 {
+		s.window.updateRate(start)
+	}
+	t.pollSocket(start)
+	if t.getInFlightSize() > 0 {
+		s.activate(t)
+	}
+	s.grantTurns(start)
 	s.mutex.Unlock()
 	select {
 	case <-t.granted:
-		return nil
 	case <-ctx.Done():
 	}
 	s.mutex.Lock()
-	index = slices.Index(s.waiting, t)
-	if index >= 0 {
-		s.waiting = slices.Delete(s.waiting, index, index+1)
-	}
-	s.mutex.Unlock()
-	if index < 0 {
-		<-t.granted
-		t.EndTurn(0)
+	defer s.mutex.Unlock()
+	s.waitTime += time.Since(start)
+	switch {
+	case ctx.Err() == nil:
+		return nil
+	case t.isWaiting:
+		s.removeWaiting(slices.Index(s.waiting, t))
+	default:
+		t.granted = make(chan struct{}, 1)
+		s.endTurn(t, 0)
 	}
 	return ctx.Err()
 }
 
 // EndTurn ends a turn in which byteCount bytes were sent.
 func (t *Transfer) EndTurn(byteCount int) {
-	s := t.scheduler
-	s.sentBytes.Add(uint64(byteCount))
-	s.Charge(time.Now(), ClassBulk, byteCount-t.turnSize, CountPackets(byteCount)-CountPackets(t.turnSize))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.freeTurnCount++
-	s.grantTurns()
+	t.scheduler.mutex.Lock()
+	defer t.scheduler.mutex.Unlock()
+	t.scheduler.endTurn(t, byteCount)
 }
 
-// grantTurns requires mutex.
-func (s *Scheduler) grantTurns() {
-	for s.freeTurnCount > 0 && len(s.waiting) > 0 {
-		now, last := time.Now(), len(s.waiting)-1
-		next := s.waiting[last]
-		waitTime := s.GetWaitTime(now, ClassBulk)
-		if next.turnSize < SliceSize {
-			waitTime -= smallTransferCredit
+// The following methods require mutex.
+
+func (s *Scheduler) endTurn(t *Transfer, byteCount int) {
+	now := time.Now()
+	s.sentBytes.Add(uint64(byteCount))
+	t.addSlice(now, byteCount)
+	t.reservedSize = 0
+	s.freeTurnCount++
+	s.grantTurns(now)
+}
+
+func (s *Scheduler) removeWaiting(index int) {
+	s.waiting[index].isWaiting = false
+	s.waiting = slices.Delete(s.waiting, index, index+1)
+}
+
+func (s *Scheduler) activate(t *Transfer) {
+	if !t.isActive {
+		s.active, t.isActive = append(s.active, t), true
+	}
+	if !s.isTimerSet {
+		s.setTimer()
+	}
+}
+
+func (s *Scheduler) setTimer() {
+	s.isTimerSet = true
+	if s.timer == nil {
+		s.timer = time.AfterFunc(pollInterval, s.pollSockets)
+	} else {
+		s.timer.Reset(pollInterval)
+	}
+}
+
+func (s *Scheduler) getLoad(now time.Time) (inFlight load) {
+	for _, t := range s.active {
+		if !t.isStalled(now) {
+			size := t.getInFlightSize() + t.reservedSize
+			inFlight.byteCount += size
+			inFlight.rate += float64(size) / s.window.getFlightTime(t.minRoundTrip).Seconds()
 		}
-		if waitTime > 0 {
-			s.setTimer(waitTime)
+	}
+	return inFlight
+}
+
+func (s *Scheduler) grantTurns(now time.Time) {
+	sliceSize := min(s.window.getSize()/4, SliceSize)
+	for s.freeTurnCount > 0 && len(s.waiting) > 0 {
+		if s.waiting[0].position > 0 && !s.window.hasRoom(s.getLoad(now)) {
+			s.window.sample.isLimited, s.lastLimitedTime = true, now
 			return
 		}
-		s.Charge(now, ClassBulk, next.turnSize, CountPackets(next.turnSize))
-		s.waiting = slices.Delete(s.waiting, last, last+1)
+		// A transfer gets more than two slices in flight only if no other can use them.
+		index := slices.IndexFunc(s.waiting, func(t *Transfer) bool { return t.getInFlightSize() < sliceSize && !t.isStalled(now) })
+		if index < 0 {
+			index = slices.IndexFunc(s.waiting, func(t *Transfer) bool { return !t.isStalled(now) })
+		}
+		if index < 0 {
+			return
+		}
+		next := s.waiting[index]
+		s.removeWaiting(index)
 		s.freeTurnCount--
+		if next.socket != nil {
+			next.pollSocket(now) // What was acknowledged during the wait is not of this slice.
+			next.reservedSize = sliceSize
+			s.activate(next)
+		}
 		next.granted <- struct{}{}
 	}
 }
 
-func (s *Scheduler) setTimer(delay time.Duration) {
-	if s.timer != nil {
-		s.timer.Reset(delay)
-		return
-	}
-	s.timer = time.AfterFunc(delay, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.grantTurns()
+// pollSockets runs while a transfer is active. It locks mutex.
+func (s *Scheduler) pollSockets() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	s.active = slices.DeleteFunc(s.active, func(t *Transfer) bool {
+		// The polls of a stalled transfer back off.
+		if !t.isStalled(now) || now.Sub(t.lastPoll) > now.Sub(t.lastProgress)/8 {
+			t.pollSocket(now)
+		}
+		t.isActive = t.reservedSize > 0 || t.getInFlightSize() > 0 && (t.isWaiting || !t.isStalled(now))
+		return !t.isActive
 	})
+	s.window.updateRate(now)
+	s.grantTurns(now)
+	s.isTimerSet = false
+	if len(s.active) > 0 {
+		s.setTimer()
+	}
 }

@@ -3,7 +3,6 @@ package egress
 import (
 	"bytes"
 	"context"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,76 +10,72 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// sendAll takes the turns for size bytes.
-func sendAll(t *testing.T, transfer *Transfer, size int) {
+// sendAll takes the turns for size bytes, on a new path of l.
+func sendAll(t *testing.T, l *link, size int) time.Duration {
 	t.Helper()
-	for ; size > 0; size -= SliceSize {
-		if err := transfer.WaitForTurn(t.Context()); err != nil {
-			t.Error(err)
-			return
-		}
-		transfer.EndTurn(min(size, SliceSize))
-	}
+	start := time.Now()
+	l.runTransfer(t.Context(), size)
+	return time.Since(start)
 }
 
 func TestSmallTransfersOvertakeALargeOneWithinABound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const largeSize, smallSize = 8 * SliceSize, 2 * SliceSize
-		s := NewScheduler()
-		s.Charge(time.Now(), ClassBulk, SliceSize*10, 0)
-		large, finished := s.NewTransfer(largeSize, 1), make(chan struct{})
-		var group sync.WaitGroup
-		for range 2 {
-			group.Go(func() {
-				for {
-					select {
-					case <-finished:
-						return
-					default:
-						sendAll(t, s.NewTransfer(smallSize, 1), smallSize)
-					}
-				}
-			})
-		}
-		sendAll(t, large, largeSize)
-		overtakenSize := int(s.sentBytes.Load()) - largeSize
-		close(finished)
-		group.Wait()
-		require.Greater(t, overtakenSize, largeSize)
-		require.LessOrEqual(t, overtakenSize, largeSize*overtakingFactor)
+		const largeSize, smallSize, smallCount = 64 * SliceSize, 2 * SliceSize, 40
+		l := newLink(t.Context(), newLinkConfig(), smallCount, smallSize)
+		l.measure(time.Second, nil)
+		overtakenSize := sendAll(t, l, largeSize).Seconds()*l.getSpareRate() - largeSize
+		require.Greater(t, overtakenSize, float64(largeSize))
+		require.Less(t, overtakenSize, float64(2*largeSize*overtakingFactor))
 	})
 }
 
-func TestEqualTransfersRunOneAfterTheOther(t *testing.T) {
+func TestEqualTransfersRunAFewAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const transferCount, size = 10, 40 * SliceSize
-		s, start := NewScheduler(), time.Now()
-		durations := make(chan time.Duration)
-		for index := range transferCount {
-			transfer := s.NewTransfer(size+index, 1)
-			go func() {
-				sendAll(t, transfer, size)
-				durations <- time.Since(start)
-			}()
+		const transferCount, size = 100, 10 * SliceSize
+		l, durations := newLink(t.Context(), newLinkConfig(), 0, 0), make(chan time.Duration)
+		for range transferCount {
+			go func() { durations <- sendAll(t, l, size) }()
 		}
 		first, last := <-durations, time.Duration(0)
 		for range transferCount - 1 {
 			last = <-durations
 		}
-		require.InEpsilon(t, transferCount*(size+packetCost*CountPackets(size)), s.GetRate(ClassBulk)*last.Seconds(), 0.05)
+		require.InEpsilon(t, transferCount*size, l.getSpareRate()*last.Seconds(), 0.05)
 		require.Less(t, first, last/5)
 	})
 }
 
+func TestPatchOfAFailoverDoesNotWait(t *testing.T) {
+	runOnLink(t, "beside snapshots", newLinkConfig(), func(t *testing.T, l *link) {
+		l.measure(time.Second, nil)
+		for range 100 {
+			require.Zero(t, sendAll(t, l, minSliceSize))
+		}
+	})
+}
+
+func TestCheckpointFillsTheLinkAndIsNotStarvedBySnapshots(t *testing.T) {
+	for transferCount, minShare := range map[int]float64{0: 0.9, 400: 0.15} {
+		synctest.Test(t, func(t *testing.T) {
+			l, data := newLink(t.Context(), newLinkConfig(), transferCount, 100<<10), make([]byte, 32<<20)
+			socket, start := &modelSocket{link: l, roundTrip: l.roundTrips[0]}, time.Now()
+			_, err := l.scheduler.NewWriter(t.Context(), socketWriter{socket}, socket).Write(data)
+			require.NoError(t, err)
+			require.Greater(t, float64(len(data))/time.Since(start).Seconds(), minShare*l.getSpareRate())
+		})
+	}
+}
+
 func TestCanceledWriterLeavesTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, data := NewScheduler(), bytes.Repeat([]byte("abc"), 1<<20)
+		l, data := newLink(t.Context(), newLinkConfig(), 0, 0), bytes.Repeat([]byte("abc"), 1<<20)
+		s := l.scheduler
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		defer cancel()
 		var destination bytes.Buffer
-		count, err := s.NewWriter(ctx, &destination, nil).Write(data)
+		count, err := s.NewWriter(ctx, &destination, &modelSocket{link: l, isDead: true}).Write(data)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		require.Zero(t, s.GetWaitingCount())
+		require.Zero(t, s.GetStatistics().WaitingCount)
 		require.Greater(t, s.GetProgress(), uint64(1))
 		_, err = s.NewWriter(t.Context(), &destination, nil).Write(data[count:])
 		require.NoError(t, err)

@@ -1,12 +1,8 @@
 package session
 
 import (
-	"runtime"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
@@ -18,9 +14,8 @@ const (
 	// retryDelay is the advice in a refusal. Agents add their own backoff and jitter.
 	retryDelay = 250 * time.Millisecond
 
-	// handshakeCost is that of a handshake's packets in the egress budget.
-	handshakeCost                    = 5 << 10
-	minHandshakeRate, handshakeBurst = 100, 16
+	// A handshake takes about a millisecond, so handshakes get a third of the cores, and at most four.
+	handshakeRatePerCore, maxHandshakeRate, handshakeBurst = 333, 4000, 16
 )
 
 // getSessionLimit returns the number of sessions at which the controller is full. The caller holds mutex.
@@ -50,7 +45,7 @@ func (h *Hub) admitSession(hello *protocol.Hello) *protocol.Refusal {
 	if h.hasRoom(h.verdicts.Load()) || h.sessions[hello.Hypervisor] != nil {
 		return nil
 	}
-	keepsUp := !h.isLagging() && h.GetBacklog().Age < protocol.LagLimit && h.config.Egress.GetWaitingCount() < spareSessionCount
+	keepsUp := !h.isLagging() && h.GetBacklog().Age < protocol.LagLimit && h.config.Egress.GetStatistics().WaitingCount < spareSessionCount
 	if hello.LastResort && keepsUp && h.returnLimiter.Allow() {
 		return nil
 	}
@@ -58,13 +53,4 @@ func (h *Hub) admitSession(hello *protocol.Hello) *protocol.Refusal {
 		Reason: protocol.Refusal_REASON_OVERLOADED, RetryAfterMs: uint32(retryDelay.Milliseconds()),
 		Detail: "the controller has more than its share of the agents",
 	}
-}
-
-// updateAdmission is called periodically. The caller holds mutex.
-func (h *Hub) updateAdmission(status *protocol.Status) {
-	h.isFull.Store(!h.hasRoom(status))
-	// A handshake takes about a millisecond, so handshakes get a third of the cores, and at most four.
-	// Their bytes follow the bulk rate without being charged to it, since anyone can start one.
-	cpuLimit, linkLimit := float64(min(4000, 333*runtime.GOMAXPROCS(0))), h.config.Egress.GetRate(egress.ClassBulk)/handshakeCost
-	h.handshakeLimiter.SetLimit(rate.Limit(max(minHandshakeRate, min(cpuLimit, linkLimit))))
 }

@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/egress"
+)
 
 // DefaultMessageRate is the number of deltas per second up to which a change
 // is sent at once. A message costs far more than its bytes, so above this rate
@@ -9,11 +13,9 @@ const DefaultMessageRate = 20_000
 
 const (
 	// holdTime is how long the last delivery of a change waits above the message rate.
-	holdTime = 14 * time.Millisecond
+	holdTime = egress.MinQueueTime
 	// roundInterval is the time between two rounds while changes wait.
 	roundInterval = time.Millisecond
-	// minRoundSize is the number of messages that a round may always send, which is one system call.
-	minRoundSize = 64
 	// messageBurst lets a controller with little load send one change to all its agents without a hold.
 	messageBurst = 1000
 )
@@ -26,26 +28,32 @@ const (
 type coalescer struct {
 	// messageRate is 0 without coalescing.
 	messageRate, messageTokens float64
-	// roundSize is the number of messages per roundInterval.
-	roundSize int
-	lastRound time.Time
+	// packetTokens is negative after a delta of more packets than the round had left.
+	packetRate, packetTokens float64
+	lastRound                time.Time
 }
 
-// startRound returns the number of messages that the round may send. A late round makes up for one other.
-func (c *coalescer) startRound(now time.Time, sessionCount int) (messageCount int) {
-	elapsed := now.Sub(c.lastRound)
-	c.messageTokens = min(c.messageTokens+elapsed.Seconds()*c.messageRate, messageBurst)
-	c.lastRound, c.roundSize = now, max(minRoundSize, sessionCount/int(holdTime/roundInterval))
-	return int(time.Duration(c.roundSize) * min(elapsed, 2*roundInterval) / roundInterval)
+// startRound adds the tokens since the last round. A late round makes up for one other.
+func (c *coalescer) startRound(now time.Time, packetRate float64) {
+	elapsed := now.Sub(c.lastRound).Seconds()
+	c.messageTokens = min(c.messageTokens+elapsed*c.messageRate, messageBurst)
+	c.packetTokens = min(c.packetTokens+elapsed*packetRate, 2*roundInterval.Seconds()*packetRate)
+	c.lastRound, c.packetRate = now, packetRate
 }
+
+func (c *coalescer) hasBudget() bool { return c.packetTokens > 0 }
 
 // isDue reports whether a change that has waited for age is sent now. A long queue starts early, so that its end is in time.
 func (c *coalescer) isDue(age time.Duration, queueLength int) bool {
-	drainTime := roundInterval * time.Duration(queueLength) / time.Duration(c.roundSize)
+	drainTime := time.Duration(float64(queueLength) / c.packetRate * float64(time.Second))
 	return c.messageRate == 0 || c.messageTokens >= 1 || age+drainTime >= holdTime
 }
 
-func (c *coalescer) addDelta() { c.messageTokens = max(0, c.messageTokens-1) }
+// addDelta bounds the debt, because deltas that have waited for egress.MaxQueueTime are sent regardless of it.
+func (c *coalescer) addDelta(packetCount int) {
+	c.messageTokens = max(0, c.messageTokens-1)
+	c.packetTokens = max(c.packetTokens-float64(packetCount), -c.packetRate*holdTime.Seconds())
+}
 
 // timedQueue holds connections in the order of their arrival.
 type timedQueue struct{ items []timedConnection }

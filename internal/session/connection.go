@@ -15,7 +15,6 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/datagram"
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -85,8 +84,9 @@ type connection struct {
 	probedVersion uint64
 	// sampleStart is zero unless a round trip is being measured.
 	sampleStart, nextSample time.Time
-	path                    *egress.Path
-	lag                     lagState
+	// lostCount is the number of lost segments at the last sample.
+	lostCount int
+	lag       lagState
 
 	release      Release // From the last Hello.
 	inventory    *view.Inventory
@@ -112,7 +112,7 @@ func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
 	repair := lossrepair.Wrap(transport)
 	c := &connection{
 		hub: h, ctx: ctx, address: raw.RemoteAddr().String(), transport: transport, repair: repair, tls: tls.Server(repair, h.tlsConfig),
-		probe: &protocol.Probe{}, lastProbe: time.Now(), querySlot: semaphore.NewWeighted(1), path: egress.NewPath(transport.socket),
+		probe: &protocol.Probe{}, lastProbe: time.Now(), querySlot: semaphore.NewWeighted(1),
 	}
 	err := c.register()
 	if err == nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
-	"github.com/nalora-cloud/holdfast/internal/egress"
 )
 
 // datagramServer receives the acknowledgements of all sessions. It never takes Hub.mutex.
@@ -33,14 +32,12 @@ func (h *Hub) startDatagrams(c *connection) {
 	h.mutex.Lock()
 	// Under this lock, the stream is not added after unregister has removed it.
 	usesDatagrams := h.datagrams.socket != nil && c.acceptsDatagrams && c.state == stateStreaming
-	var sample egress.Sample
 	if usesDatagrams {
 		h.datagrams.addStream(c.stream)
-		sample, _ = c.path.Measure()
 	}
 	h.mutex.Unlock()
 	if usesDatagrams {
-		c.stream.Start(sample.MinRoundTrip)
+		c.stream.Start()
 	}
 }
 
@@ -79,23 +76,18 @@ func (h *Hub) receiveDatagrams(ctx context.Context) {
 		}
 		now := time.Now()
 		feedback := stream.HandleDatagram(now.Add(-datagram.GetReadDelay(d.socket, now)), buffer[:size], source, &batch)
-		h.config.Egress.AddLoss(feedback.LostCount)
-		if feedback.RoundTrip > 0 {
-			h.config.Egress.AddSample(now, egress.Sample{RoundTrip: feedback.RoundTrip, MinRoundTrip: feedback.MinRoundTrip})
-		}
-		h.config.Egress.Charge(now, egress.ClassDelta, 0, len(batch.Packets))
-		h.flushBatch(now, &batch)
+		h.packetLimiter.AddFeedback(now, feedback.RoundTrip, feedback.LostCount)
+		h.flushBatch(&batch)
 	}
 }
 
-// flushBatch sends and empties batch. It charges the bytes that the datagrams add to their messages.
-func (h *Hub) flushBatch(now time.Time, batch *datagram.Batch) {
+// flushBatch sends and empties batch.
+func (h *Hub) flushBatch(batch *datagram.Batch) {
 	if len(batch.Packets) > 0 {
 		// The socket's buffer is full while any interface of this host queues. A connection has its own.
 		for _, unsent := range h.datagrams.socket.WritePackets(batch.Packets) {
 			unsent.Stream.FlushToConnection()
 		}
-		h.config.Egress.Charge(now, egress.ClassDelta, batch.GetOverheadSize(), 0)
 	}
 	h.traffic.addBatch(batch)
 	batch.Reset()

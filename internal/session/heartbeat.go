@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
@@ -13,8 +14,6 @@ const (
 	receiptBurst = 20
 	// reportedStaleness is the staleness from which heartbeats are frequent, so that an agent sees it pass its limit.
 	reportedStaleness = 200 * time.Millisecond
-	// maxSilence keeps a session whose changes wait for the budget from looking silent, which takes 100 ms.
-	maxSilence = 80 * time.Millisecond
 )
 
 // isHeartbeatDue reports whether c's heartbeat cannot wait for the next scan.
@@ -36,7 +35,7 @@ func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status) bool
 // isSilentTooLong reports whether a connection whose changes have waited for queueTime gets a heartbeat without them.
 // An agent that relies on its own timer counts from its last heartbeat, which may precede those changes.
 func isSilentTooLong(queueTime, heartbeatAge time.Duration, needsFrequentHeartbeats bool) bool {
-	return heartbeatAge >= maxSilence && (needsFrequentHeartbeats || queueTime >= maxSilence)
+	return heartbeatAge >= egress.MaxQueueTime && (needsFrequentHeartbeats || queueTime >= egress.MaxQueueTime)
 }
 
 // needsFrequentHeartbeats reports whether c's agent relies on its own timer, may be about to move, or expects a transfer

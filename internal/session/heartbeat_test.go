@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/egress"
 )
 
 func TestLongQueueKeepsTheHeartbeatGap(t *testing.T) {
-	for age := time.Duration(0); age <= 2*maxSilence; age += time.Millisecond {
+	for age := time.Duration(0); age <= 2*egress.MaxQueueTime; age += time.Millisecond {
 		for queueTime := time.Duration(0); queueTime <= age; queueTime += time.Millisecond {
 			if !isSilentTooLong(queueTime, age, true) {
 				require.Less(t, age+tickInterval+150*time.Millisecond, 250*time.Millisecond, "age %s, queue time %s", age, queueTime)

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -81,6 +82,7 @@ type Hub struct {
 	tlsConfig        *tls.Config
 	sender           *sender
 	datagrams        datagramServer
+	packetLimiter    egress.PacketLimiter
 	traffic          trafficCounters
 	holdDown         holdDown
 	versionReports   versionReportTable
@@ -139,7 +141,7 @@ func NewHub(config Config) *Hub {
 		returnLimiter:    rate.NewLimiter(handoverRate, handoverRate/50),
 		leaveLimiter:     rate.NewLimiter(handoverRate, handoverRate/50),
 		receiptLimiter:   rate.NewLimiter(receiptRate, receiptBurst),
-		handshakeLimiter: rate.NewLimiter(minHandshakeRate, handshakeBurst),
+		handshakeLimiter: rate.NewLimiter(rate.Limit(min(maxHandshakeRate, handshakeRatePerCore*runtime.GOMAXPROCS(0))), handshakeBurst),
 		processID:        rand.Uint64() | 1,
 		switchWrites:     writeCounter{reports: map[string][]*protocol.WriteReport{}},
 		acquireSignal:    make(chan struct{}, 1),

@@ -36,9 +36,8 @@ type Statistics struct {
 	DatagramSessions int
 	// Slowdown is the factor, at least 1, by which congestion lowers the packet rate.
 	Slowdown float64
-	// BulkRate is the limit of egress.ClassBulk, and WaitingTransfers counts the transfers that wait for it.
-	BulkRate         float64
-	WaitingTransfers int
+	// Bulk describes the window of snapshots, large deltas and checkpoints.
+	Bulk egress.Statistics
 
 	SessionsStarted uint64
 	HellosRefused   uint64
@@ -84,8 +83,7 @@ func (h *Hub) GetStatistics() Statistics {
 	defer h.mutex.Unlock()
 	statistics := h.statistics
 	statistics.SwitchWrites = h.switchWrites.getTotal()
-	statistics.Sessions, statistics.Slowdown = len(h.sessions), h.config.Egress.GetSlowdown()
-	statistics.BulkRate, statistics.WaitingTransfers = h.config.Egress.GetRate(egress.ClassBulk), h.config.Egress.GetWaitingCount()
+	statistics.Sessions, statistics.Slowdown, statistics.Bulk = len(h.sessions), h.packetLimiter.GetSlowdown(), h.config.Egress.GetStatistics()
 	statistics.Connections = len(h.sender.connections)
 	for _, c := range h.sessions {
 		if c.stream.IsActive() {

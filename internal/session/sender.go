@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -42,6 +41,8 @@ type sender struct {
 	nextScan, nextBacklog time.Time
 	backlogAges           []time.Duration
 	roundNumber           uint64
+	// packetCount counts the packets of the last round.
+	packetCount int
 
 	// The output of one round.
 	frames  []byte
@@ -91,8 +92,10 @@ func (s *sender) run(ctx context.Context) {
 			return
 		}
 		now := time.Now()
+		packetRate, isRedundant := s.hub.packetLimiter.AddSent(now, s.packetCount)
+		s.coalescer.startRound(now, packetRate)
 		queueTime, hasBacklog := s.prepareRound(now)
-		s.writeRound(datagram.NewRepairPolicy(s.hub.config.Egress.ShouldSendRedundancy(now), queueTime))
+		s.writeRound(datagram.NewRepairPolicy(isRedundant, queueTime))
 
 		nextRound := s.nextScan
 		if len(s.lossProbes) > 0 && s.lossProbes[0].time.Before(nextRound) {
@@ -110,7 +113,7 @@ func (s *sender) run(ctx context.Context) {
 // prepareRound encodes the frames that are due. It returns how long the oldest change has waited, and whether others remain.
 func (s *sender) prepareRound(now time.Time) (queueTime time.Duration, hasBacklog bool) {
 	clear(s.outputs)
-	s.frames, s.outputs = s.frames[:0], s.outputs[:0]
+	s.frames, s.outputs, s.packetCount = s.frames[:0], s.outputs[:0], 0
 	h := s.hub
 	h.lockInTurn()
 	defer h.mutex.Unlock()
@@ -119,16 +122,15 @@ func (s *sender) prepareRound(now time.Time) (queueTime time.Duration, hasBacklo
 	if !s.scheduled.isEmpty() {
 		queueTime = now.Sub(s.scheduled.getFirstTime())
 	}
-	messageCount := s.coalescer.startRound(now, len(h.sessions))
-	for !s.urgent.isEmpty() && len(s.outputs) < messageCount {
+	for !s.urgent.isEmpty() && len(s.outputs) < maxWriterCount*outputsPerWriter {
 		c := s.urgent.pop().connection
 		c.isUrgent = false
-		s.appendOutput(c, now, status, s.hasBudget(now))
+		s.appendOutput(c, now, status, s.coalescer.hasBudget())
 	}
-	for len(s.lossProbes) > 0 && !s.lossProbes[0].time.After(now) && len(s.outputs) < messageCount && s.hasBudget(now) {
+	for len(s.lossProbes) > 0 && !s.lossProbes[0].time.After(now) && s.coalescer.hasBudget() {
 		s.appendLossProbe(now, status)
 	}
-	for !s.scheduled.isEmpty() && len(s.outputs) < messageCount && s.hasBudget(now) &&
+	for !s.scheduled.isEmpty() && s.coalescer.hasBudget() &&
 		s.coalescer.isDue(now.Sub(s.scheduled.getFirstTime()), len(s.scheduled.items)) {
 		if next := s.scheduled.pop(); next.time.Equal(next.connection.scheduledTime) {
 			next.connection.scheduledTime = time.Time{}
@@ -139,10 +141,6 @@ func (s *sender) prepareRound(now time.Time) (queueTime time.Duration, hasBacklo
 		s.scanConnections(now, status)
 	}
 	return queueTime, !s.urgent.isEmpty() || !s.scheduled.isEmpty()
-}
-
-func (s *sender) hasBudget(now time.Time) bool {
-	return s.hub.config.Egress.GetWaitTime(now, egress.ClassDelta) <= 0
 }
 
 // appendLossProbe serves the first entry of lossProbes. A probe takes the connection's queued changes along.
@@ -160,7 +158,8 @@ func (s *sender) appendLossProbe(now time.Time, status *protocol.Status) {
 	}
 	s.appendOutput(c, now, status, true)
 	if c.roundNumber != s.roundNumber {
-		s.addOutput(c, now, len(s.frames), datagram.DeliveryDeferred)
+		s.coalescer.packetTokens--
+		s.addOutput(c, len(s.frames), datagram.DeliveryDeferred)
 	}
 }
 
@@ -168,20 +167,21 @@ func (s *sender) scanConnections(now time.Time, status *protocol.Status) {
 	h := s.hub
 	s.nextScan = now.Add(tickInterval)
 	h.holdDown.observe(now, status.GetStaleness(), status.IsFailing(h.config.Name))
-	h.config.Egress.SetSessionCount(len(h.sessions))
+	h.packetLimiter.SetLoad(len(h.sessions), h.config.Egress.GetStatistics().QueueDelay)
 	if !now.Before(s.nextBacklog) {
 		s.nextBacklog = now.Add(protocol.HeartbeatInterval)
 		s.measureBacklog(now)
-		h.updateAdmission(status)
+		h.isFull.Store(!h.hasRoom(status))
 	}
 	for _, c := range s.connections {
 		switch {
 		case c.state == stateStandby && len(c.frames) == 0:
 		case c.scheduledTime.IsZero():
-			s.appendOutput(c, now, status, s.hasBudget(now))
+			s.appendOutput(c, now, status, s.coalescer.hasBudget())
 		case isSilentTooLong(now.Sub(c.scheduledTime), now.Sub(c.lastStatus), c.needsFrequentHeartbeats(status)):
+			// The heartbeat takes along changes that cost no further packet.
 			c.hasPendingStatus = true
-			s.appendOutput(c, now, status, false)
+			s.appendOutput(c, now, status, c.subscriber != nil && c.subscriber.GetQueuedSize() < datagram.MaxSize)
 		}
 	}
 }
@@ -197,7 +197,7 @@ func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Sta
 	probedVersion := c.probedVersion
 	if s.appendSessionFrames(c, now, status, hasBudget) {
 		delivery, reason = datagram.DeliveryUrgent, causeDelta
-		s.coalescer.addDelta()
+		s.coalescer.addDelta(countPackets(len(s.frames) - start))
 	}
 	if c.probedVersion != probedVersion {
 		delivery = datagram.DeliveryUrgent
@@ -208,15 +208,16 @@ func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Sta
 	}
 	if len(s.frames) > start {
 		s.hub.traffic.addMessage(reason, len(s.frames)-start)
-		s.addOutput(c, now, start, delivery)
+		s.addOutput(c, start, delivery)
 	}
 }
 
-func (s *sender) addOutput(c *connection, now time.Time, start int, delivery datagram.Delivery) {
+func (s *sender) addOutput(c *connection, start int, delivery datagram.Delivery) {
 	s.outputs, c.roundNumber = append(s.outputs, output{c, start, len(s.frames), delivery}), s.roundNumber
-	size := len(s.frames) - start
-	s.hub.config.Egress.Charge(now, egress.ClassDelta, size, max(1, egress.CountPackets(size)))
+	s.packetCount += countPackets(len(s.frames) - start)
 }
+
+func countPackets(byteCount int) int { return 1 + byteCount/datagram.MaxSize }
 
 func (s *sender) writeRound(policy datagram.RepairPolicy) {
 	writerCount := min(len(s.batches), (len(s.outputs)+outputsPerWriter-1)/outputsPerWriter)
@@ -231,7 +232,7 @@ func (s *sender) writeRound(policy datagram.RepairPolicy) {
 				c.protectWrite()
 			}
 		}
-		s.hub.flushBatch(now, batch)
+		s.hub.flushBatch(batch)
 	}
 	var writers sync.WaitGroup
 	for writer := 1; writer < writerCount; writer++ {

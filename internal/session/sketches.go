@@ -24,7 +24,7 @@ func (h *Hub) reconcileSnapshot(c *connection) {
 	if !needsSketches {
 		return
 	}
-	turns := h.config.Egress.NewTransfer(size, snapshotWeight)
+	turns := h.config.Egress.NewTransfer(c.transport.socket, size, snapshotWeight)
 	if turns.WaitForTurn(c.ctx) != nil {
 		return
 	}
@@ -38,8 +38,7 @@ func (h *Hub) reconcileSnapshot(c *connection) {
 		if turns.WaitForTurn(c.ctx) != nil {
 			return
 		}
-		// Charging the answer paces the agents' upstream too.
-		defer turns.EndTurn(answer.SizeVT())
+		defer turns.EndTurn(0)
 		reconciliation.ComputePatches(answer)
 		c.accessSnapshot(func() { h.store.FinishReconciliation(c.subscriber, reconciliation) })
 	case <-time.After(sketchTimeout):

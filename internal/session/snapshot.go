@@ -12,10 +12,15 @@ type transferContent struct {
 	chunks      []entry.Chunk
 }
 
-// appendNext appends the next whole frames, at most about 64 KiB, and reports whether they are the last.
-func (t *transferContent) appendNext(buffer []byte) (frames []byte, isLast bool) {
-	buffer, t.chunks = protocol.AppendBlocks(append(buffer, t.first...), t.chunks)
-	if t.first = nil; len(t.chunks) > 0 {
+// appendNext appends the next whole frames, about size bytes, and reports whether they are the last.
+func (t *transferContent) appendNext(buffer []byte, size int) (frames []byte, isLast bool) {
+	count := 0
+	for ; count < len(t.chunks) && size > 0; count++ {
+		size -= len(t.chunks[count])
+	}
+	buffer, rest := protocol.AppendBlocks(append(buffer, t.first...), t.chunks[:count])
+	t.first, t.chunks = nil, t.chunks[count-len(rest):]
+	if len(t.chunks) > 0 {
 		return buffer, false
 	}
 	return append(buffer, t.last...), true

@@ -1,12 +1,12 @@
 package session
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/egress"
+	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
 )
 
 const (
@@ -46,10 +46,9 @@ func (h *Hub) takeLargeDelta(c *connection) *transferContent {
 // transfer sends about size bytes as bulk, returns c to the sender, and reports success.
 // It calls take in its first turn, so that a wait costs no memory and sends nothing twice.
 func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(*connection) *transferContent) bool {
-	turns := h.config.Egress.NewTransfer(size, weight)
+	turns := h.config.Egress.NewTransfer(c.transport.socket, size, weight)
 	var content *transferContent
 	for isLast := false; !isLast; {
-		// The socket holds at most one unsent slice, so the budget sees what enters the network.
 		c.transport.waitUntilDrained()
 		c.hasTurn.Store(false)
 		if turns.WaitForTurn(c.ctx) != nil {
@@ -64,7 +63,7 @@ func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(
 			return false
 		}
 		buffer := transferBuffers.Get().(*[]byte)
-		*buffer, isLast = content.appendNext(h.appendSampleRequest((*buffer)[:0], c, size))
+		*buffer, isLast = content.appendNext((*buffer)[:0], turns.GetSliceSize())
 		isWritten := c.write(*buffer)
 		h.traffic.addMessage(reason, len(*buffer))
 		turns.EndTurn(len(*buffer))
@@ -82,22 +81,6 @@ func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(
 	return true
 }
 
-// appendSampleRequest measures a round trip ahead of a slice, so the budget gets samples in proportion to
-// the bulk rate, even without a streaming session. A short snapshot is spared the cost, because a failover waits for it.
-func (h *Hub) appendSampleRequest(buffer []byte, c *connection, transferSize int) []byte {
-	if transferSize < egress.SliceSize/2 {
-		return buffer
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if !c.sampleStart.IsZero() {
-		return buffer
-	}
-	status := h.getStatus()
-	c.sampleStart, status.RequestsProbe = time.Now(), true
-	return c.appendStatus(buffer, status, c.sampleStart)
-}
-
 // startSample reports whether c's round trip is to be measured from now, by a probe.
 // Datagrams have their own samples. The caller holds Hub.mutex.
 func (c *connection) startSample(now time.Time) bool {
@@ -113,10 +96,10 @@ func (c *connection) finishSample(now time.Time) {
 	if c.sampleStart.IsZero() {
 		return
 	}
-	sample, lostCount := c.path.Measure()
-	// A busy agent inflates the probe's round trip, and delayed acknowledgements the kernel's. A queue inflates both.
-	roundTrip := now.Sub(c.sampleStart)
-	sample.RoundTrip, c.sampleStart = min(roundTrip, cmp.Or(sample.RoundTrip, roundTrip)), time.Time{}
-	c.hub.config.Egress.AddLoss(lostCount)
-	c.hub.config.Egress.AddSample(now, sample)
+	previousCount := c.lostCount
+	if info, err := tcpinfo.Get(c.transport.socket); err == nil {
+		c.lostCount = max(previousCount, int(info.Total_retrans)-int(info.Dsack_dups))
+	}
+	c.hub.packetLimiter.AddFeedback(now, now.Sub(c.sampleStart), c.lostCount-previousCount)
+	c.sampleStart = time.Time{}
 }

@@ -13,6 +13,9 @@ type Simulated interface{ GetTCPInfo() (*unix.TCPInfo, error) }
 
 // Get returns TCP_INFO. It fails unless socket is an open TCP socket.
 func Get(socket syscall.RawConn) (info *unix.TCPInfo, err error) {
+	if socket == nil {
+		return nil, unix.ENOTSOCK
+	}
 	if simulated, isSimulated := socket.(Simulated); isSimulated {
 		return simulated.GetTCPInfo()
 	}

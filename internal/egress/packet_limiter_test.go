@@ -1,0 +1,128 @@
+package egress
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// bottleneck is a link with a drop-tail queue, which 800 sessions offer 40,000 packets per second.
+type bottleneck struct {
+	packetRate, queueLimit float64
+	lossRatio              float64
+	baseRoundTrip          time.Duration
+	// slowShare of the agents answer 30 ms late.
+	slowShare float64
+	// maxStall bounds a delay of all packets that changes every 30 ms, as on a host that lacks CPU time.
+	maxStall, stall time.Duration
+	// bulkDelay is the queue that a Scheduler has announced.
+	bulkDelay time.Duration
+
+	limiter     PacketLimiter
+	now         time.Time
+	queueLength float64
+}
+
+const offeredRate = 40_000
+
+// run returns the packets per second that passed, the mean queueing delay and the share that the queue dropped.
+func (b *bottleneck) run(duration time.Duration) (throughput float64, delay time.Duration, dropRatio float64) {
+	random, stepCount := rand.New(rand.NewPCG(1, 2)), float64(duration/time.Millisecond)
+	var sent, dropped, totalDelay, sentCount float64
+	for range int(stepCount) {
+		b.now = b.now.Add(time.Millisecond)
+		b.limiter.SetLoad(800, b.bulkDelay)
+		rate, _ := b.limiter.AddSent(b.now, int(sentCount))
+		sentCount = float64(int(min(rate, offeredRate)/1000 + random.Float64()))
+		b.queueLength = max(0, b.queueLength+sentCount-b.packetRate/1000)
+		overflow := max(0, b.queueLength-b.queueLimit)
+		b.queueLength -= overflow
+		for range int(overflow + sentCount*b.lossRatio + random.Float64()) {
+			b.limiter.AddFeedback(b.now, 0, 1)
+		}
+		if b.now.UnixMilli()%30 == 0 {
+			b.stall = time.Duration(random.Float64() * float64(b.maxStall))
+		}
+		for range 2 {
+			roundTrip := b.baseRoundTrip + b.stall + time.Duration((b.queueLength/b.packetRate+random.Float64()/1000)*float64(time.Second))
+			if random.Float64() < b.slowShare {
+				roundTrip += 30 * time.Millisecond
+			}
+			b.limiter.AddFeedback(b.now, roundTrip, 0)
+		}
+		sent, dropped, totalDelay = sent+sentCount, dropped+overflow, totalDelay+b.queueLength/b.packetRate
+	}
+	return (sent - dropped) / duration.Seconds(), time.Duration(totalDelay / stepCount * float64(time.Second)), dropped / sent
+}
+
+func newBottleneck() *bottleneck {
+	b := &bottleneck{packetRate: 1e6, queueLimit: 500, baseRoundTrip: time.Millisecond, now: time.Unix(1e9, 0)}
+	b.run(time.Second)
+	return b
+}
+
+func TestLimitedLinkKeepsAShortQueue(t *testing.T) {
+	for _, queueLimit := range []float64{20, 500, 5000} {
+		for _, packetRate := range []float64{15_000, 30_000} {
+			b := newBottleneck()
+			b.packetRate, b.queueLimit = packetRate, queueLimit
+			b.run(2 * time.Second)
+			throughput, delay, dropRatio := b.run(time.Minute)
+			require.Greater(t, throughput, 0.8*packetRate, "queue limit %v", queueLimit)
+			require.Less(t, delay, 2*maxQueueingDelay, "queue limit %v", queueLimit)
+			require.Less(t, dropRatio, 0.02, "queue limit %v", queueLimit)
+
+			b.packetRate = 1e6
+			b.run(4 * time.Second)
+			require.Equal(t, 1.0, b.limiter.GetSlowdown())
+		}
+	}
+}
+
+func TestJitterDoesNotHoldTheLowestRate(t *testing.T) {
+	for _, maxStall := range []time.Duration{4 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond} {
+		b := newBottleneck()
+		b.maxStall = maxStall
+		b.run(5 * time.Second)
+		throughput, _, _ := b.run(time.Minute)
+		require.Greater(t, throughput, 0.8*offeredRate, "stalls of up to %s", maxStall)
+	}
+}
+
+func TestOtherCausesDoNotLowerTheRate(t *testing.T) {
+	for name, change := range map[string]func(*bottleneck){
+		"0.5% random loss": func(b *bottleneck) { b.lossRatio = 0.005 },
+		"10% random loss":  func(b *bottleneck) { b.lossRatio = 0.1 },
+		"slow agents":      func(b *bottleneck) { b.slowShare = 0.5 },
+		"a longer path":    func(b *bottleneck) { b.baseRoundTrip = 80 * time.Millisecond },
+	} {
+		b := newBottleneck()
+		change(b)
+		b.run(time.Second)
+		throughput, _, _ := b.run(time.Minute)
+		require.Greater(t, throughput, 0.97*offeredRate, name)
+	}
+}
+
+func TestQueueOfBulkTransfersDoesNotLowerTheRate(t *testing.T) {
+	b := newBottleneck()
+	b.baseRoundTrip, b.bulkDelay = b.baseRoundTrip+targetDelay, 2*targetDelay
+	throughput, _, _ := b.run(500 * time.Millisecond)
+	require.Greater(t, throughput, 0.99*offeredRate)
+}
+
+func TestRedundancyFollowsOnlyRandomLoss(t *testing.T) {
+	b := newBottleneck()
+	runAndCheckRedundancy := func() bool {
+		b.run(2 * time.Second)
+		_, isRedundant := b.limiter.AddSent(b.now, 0)
+		return isRedundant
+	}
+	require.False(t, runAndCheckRedundancy())
+	b.lossRatio = 0.005
+	require.True(t, runAndCheckRedundancy())
+	b.packetRate = 20_000
+	require.False(t, runAndCheckRedundancy(), "the link is full")
+}

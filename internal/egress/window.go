@@ -1,0 +1,99 @@
+package egress
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// targetDelay is the queue that bulk may keep on the link.
+	targetDelay = 10 * time.Millisecond
+	// roundTripGain lets the window grow on a path whose round trip is far above targetDelay.
+	roundTripGain = 1.25
+	// minWindow is the number of bytes that may always be in flight.
+	minWindow = 16 << 10
+	// The rate halves in rateHalfLife samples that the window has limited, and otherwise in idleHalfLife.
+	rateHalfLife = 16
+	idleHalfLife = time.Second
+)
+
+// window bounds the unacknowledged bytes of all transfers. It performs no I/O and reads no clock.
+//
+// A path may hold bytes for its flight time: its round trip without queues, plus targetDelay. The bytes in
+// flight, each divided by that time, must not exceed the highest recent rate of acknowledgements. Without a
+// queue, acknowledgements return sooner and the rate rises. A stall or a loss only gives a low sample,
+// which a maximum ignores. Other traffic lowers every sample, so bulk yields to it.
+type window struct {
+	// rate is a decaying maximum of the samples, in bytes per second.
+	rate float64
+	// baseDelay is the part of the round trips, above their paths' minimum, that even minWindow does not end.
+	baseDelay time.Duration
+	// lastDelay is the last such delay that was measured, with the queue.
+	lastDelay time.Duration
+	sample    rateSample
+}
+
+// rateSample collects the acknowledgements of two flight times, so a burst of them adds at most half to the rate.
+type rateSample struct {
+	start                   time.Time
+	byteCount               int
+	maxFlightTime, minDelay time.Duration
+	hasDelay, isLimited     bool
+}
+
+// load is what is in flight. rate is the sum of each path's bytes divided by its flight time.
+type load struct {
+	byteCount int
+	rate      float64
+}
+
+func (w *window) getFlightTime(minRoundTrip time.Duration) time.Duration {
+	return time.Duration(roundTripGain*float64(minRoundTrip+w.baseDelay)) + targetDelay
+}
+
+// getStallTimeout returns the time without an acknowledgement after which a path's bytes are in no shared queue.
+func (w *window) getStallTimeout(minRoundTrip time.Duration) time.Duration {
+	return 2 * (w.getFlightTime(minRoundTrip) + w.lastDelay)
+}
+
+// getSize returns the window in bytes, if all paths are short.
+func (w *window) getSize() int { return max(minWindow, int(w.rate*w.getFlightTime(0).Seconds())) }
+
+func (w *window) hasRoom(inFlight load) bool {
+	return inFlight.byteCount < minWindow || inFlight.rate < w.rate
+}
+
+func (w *window) addAcknowledgement(byteCount int, minRoundTrip time.Duration) {
+	s := &w.sample
+	s.byteCount, s.maxFlightTime = s.byteCount+byteCount, max(s.maxFlightTime, w.getFlightTime(minRoundTrip))
+}
+
+// addDelay records by how much a round trip exceeded its path's minimum.
+func (w *window) addDelay(delay time.Duration) {
+	w.lastDelay, w.baseDelay = delay, min(w.baseDelay, delay)
+	if s := &w.sample; !s.hasDelay || delay < s.minDelay {
+		s.minDelay, s.hasDelay = delay, true
+	}
+}
+
+// updateRate follows the acknowledgements up to now.
+func (w *window) updateRate(now time.Time) {
+	s := &w.sample
+	elapsed, duration := now.Sub(s.start), 2*max(s.maxFlightTime, w.getFlightTime(0))
+	if elapsed >= duration {
+		halvingCount := elapsed.Seconds() / idleHalfLife.Seconds()
+		if s.isLimited {
+			halvingCount = max(halvingCount, 1.0/rateHalfLife)
+		}
+		w.rate *= math.Exp2(-halvingCount)
+	}
+	w.rate = max(w.rate, float64(s.byteCount)/max(elapsed, duration).Seconds())
+	if elapsed < duration {
+		return
+	}
+	// Above minWindow, the window's own queue would raise baseDelay without limit.
+	if s.isLimited && s.hasDelay && w.getSize() == minWindow {
+		w.baseDelay = s.minDelay
+	}
+	*s = rateSample{start: now}
+}
