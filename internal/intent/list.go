@@ -1,7 +1,9 @@
 package intent
 
 import (
+	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -19,6 +21,7 @@ const (
 // Filter selects the resources that match all of its nonzero fields.
 type Filter struct {
 	Kind     Kind
+	ID       string
 	IDPrefix string
 	// Tenant matches every resource of that tenant.
 	Tenant string
@@ -37,27 +40,20 @@ type Filter struct {
 // from another snapshot; nextPageToken is "" on the last page. A pageSize of 0
 // means DefaultPageSize, and one above MaxPageSize is reduced. The error is an *Error.
 func (s *Snapshot) List(filter Filter, pageToken string, pageSize int) (page []*holdfastv1.Resource, nextPageToken string, err error) {
-	if pageSize <= 0 {
-		pageSize = DefaultPageSize
+	first, err := ParsePageToken(pageToken)
+	if err != nil {
+		return nil, "", err
 	}
-	pageSize = min(pageSize, MaxPageSize)
-	firstKind, firstID := KindHypervisor, ""
-	if pageToken != "" {
-		var kindName string
-		kindName, firstID, _ = strings.Cut(pageToken, "/")
-		if firstKind, err = ParseKind(kindName); err != nil || firstID == "" {
-			return nil, "", newError(Code_INVALID_ARGUMENT, "page_token", pageToken, "is not a token from an earlier page")
-		}
-	}
+	pageSize = NormalizePageSize(pageSize)
 	pageBytes := 0
 	selection, satisfiable := s.resolveFilter(filter)
-	for kind := firstKind; satisfiable && kind < kindLimit; kind, firstID = kind+1, "" {
+	for kind, firstID := first.Kind, first.ID; satisfiable && kind < kindLimit; kind, firstID = kind+1, "" {
 		if filter.Kind != 0 && filter.Kind != kind {
 			continue
 		}
-		for resource := range s.scanCandidates(selection, kind, max(firstID, filter.IDPrefix)) {
+		for resource := range s.scanCandidates(selection, kind, max(firstID, filter.IDPrefix, filter.ID), pageSize) {
 			id := resource.GetMetadata().ID
-			if !strings.HasPrefix(id, filter.IDPrefix) {
+			if !strings.HasPrefix(id, filter.IDPrefix) || filter.ID != "" && id != filter.ID {
 				break
 			}
 			if !selection.matches(resource) || !resource.GetMetadata().Labels.containsAll(filter.Labels) {
@@ -65,12 +61,47 @@ func (s *Snapshot) List(filter Filter, pageToken string, pageSize int) (page []*
 			}
 			exported := s.Export(resource)
 			if pageBytes += exported.SizeVT(); len(page) == pageSize || len(page) > 0 && pageBytes > MaxPageBytes {
-				return page, kind.String() + "/" + id, nil
+				return page, Position{kind, id}.GetPageToken(), nil
 			}
 			page = append(page, exported)
 		}
 	}
 	return page, "", nil
+}
+
+// NormalizePageSize applies the default and the limit of List.
+func NormalizePageSize(pageSize int) int {
+	if pageSize <= 0 {
+		return DefaultPageSize
+	}
+	return min(pageSize, MaxPageSize)
+}
+
+// Position is a key in the order of List.
+type Position struct {
+	Kind Kind
+	ID   string
+}
+
+// Compare orders positions as List does.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Kind, other.Kind), strings.Compare(p.ID, other.ID))
+}
+
+// GetPageToken returns the token of the page that starts at p.
+func (p Position) GetPageToken() string { return p.Kind.String() + "/" + p.ID }
+
+// ParsePageToken returns the first position of a page. The error is an *Error.
+func ParsePageToken(pageToken string) (Position, error) {
+	if pageToken == "" {
+		return Position{Kind: KindHypervisor}, nil
+	}
+	kindName, id, _ := strings.Cut(pageToken, "/")
+	kind, err := ParseKind(kindName)
+	if err != nil || id == "" {
+		return Position{}, newError(Code_INVALID_ARGUMENT, "page_token", pageToken, "is not a token from an earlier page")
+	}
+	return Position{kind, id}, nil
 }
 
 // selection is a Filter whose names are resolved.
@@ -102,12 +133,20 @@ func (s *Snapshot) resolveFilter(filter Filter) (resolved selection, satisfiable
 }
 
 // scanCandidates iterates in ID order, from firstID, over a superset of the selected resources of kind.
-func (s *Snapshot) scanCandidates(selected selection, kind Kind, firstID string) iter.Seq[Resource] {
+func (s *Snapshot) scanCandidates(selected selection, kind Kind, firstID string, pageSize int) iter.Seq[Resource] {
 	if len(selected.targets) == 0 {
 		return s.scanResourcesFrom(kind, firstID)
 	}
 	target := selected.targets[0]
-	ids := slices.Collect(s.scanReferrers(target.GetKind(), target.GetMetadata().Number, kind))
+	// With R of N resources selected, a page takes R steps through the unordered index, and
+	// pageSize*N/R through the table. The index is the faster one up to this R.
+	maxIndexedCount := int(math.Sqrt(float64(pageSize * s.CountResources(kind))))
+	var ids []string
+	for id := range s.scanReferrers(target.GetKind(), target.GetMetadata().Number, kind) {
+		if ids = append(ids, id); len(ids) > maxIndexedCount {
+			return s.scanResourcesFrom(kind, firstID)
+		}
+	}
 	if target.GetKind() == kind {
 		ids = append(ids, target.GetMetadata().ID)
 	}

@@ -20,7 +20,7 @@ func (s *Snapshot) listRaiseChanges(previousVersion uint32) (changes []Change) {
 			continue
 		}
 		for resource := range s.ScanResources(kind) {
-			changes = append(changes, Change{resource, resource, previousVersion, s.GetFeatureVersion()})
+			changes = append(changes, Change{Old: resource, New: resource, OldFeatureVersion: previousVersion, NewFeatureVersion: s.GetFeatureVersion()})
 		}
 	}
 	return changes

@@ -43,6 +43,8 @@ type Change struct {
 	// The feature versions before and after. A raise has a Change for each resource
 	// whose entries depend on them, with equal Old and New.
 	OldFeatureVersion, NewFeatureVersion uint32
+	// tenantName is the name of New's tenant if the request states it. Names has no other source.
+	tenantName string
 }
 
 // Outcome is the effect of one log entry.

@@ -285,6 +285,7 @@ func (t *transaction) storeChange(current *operation) *Error {
 	}
 	t.value.reset().writeResource(change.New)
 	t.putKey(change.New.GetKind().getTable(), []byte(change.New.GetMetadata().ID), t.value.buffer)
+	change.tenantName = getStatedTenant(source)
 	t.changes = append(t.changes, change)
 	return nil
 }
