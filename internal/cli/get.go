@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
@@ -19,8 +21,12 @@ func newGetCommand() *cobra.Command {
 		Short: "Print resources",
 		Long: `Print resources. KIND is one of ` + strings.Join(intentfile.Kinds, ", ") + `.
 apply and import read the YAML and JSON output. JSON output is one object for
-a single ID and an array otherwise.`,
-		Example:           "  holdfast get ports --hypervisor hv-7\n  holdfast get port web-1 -o yaml\n  holdfast get all --tenant acme -o yaml",
+a single ID and an array otherwise.
+
+--watch prints the resources, with the action "list", and then each change until
+it is interrupted: version, action, kind, ID and the new form. Its JSON output
+has one transaction per line.`,
+		Example:           "  holdfast get ports --hypervisor hv-7\n  holdfast get port web-1 -o yaml\n  holdfast get all --tenant acme -o yaml\n  holdfast get ports --network web --watch",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: completeKind,
 	}
@@ -33,6 +39,8 @@ a single ID and an array otherwise.`,
 	labels := flags.StringArray("label", nil, "list only resources with this `KEY=VALUE`; may be repeated")
 	flags.StringVar(&filter.PageToken, "page-token", "", "continue a listing that --limit ended")
 	limit := flags.Uint32("limit", 0, "list at most this many resources, and print the next --page-token to standard error (default: all)")
+	isWatch := flags.BoolP("watch", "w", false, "also print each later change, until interrupted")
+	fromVersion := flags.Uint64("from-version", 0, "with --watch: list nothing, and start with the changes after this `version`")
 	return defineOperatorCommand(command, operatorOptions{extraFormats: []string{formatYAML}}, func(o *operator, arguments []string) error {
 		if flags.Changed("limit") && *limit == 0 {
 			return newExitError(exitInvalid, "--limit is 0: give it a positive value, or omit it to list all")
@@ -47,15 +55,25 @@ a single ID and an array otherwise.`,
 			if err != nil {
 				return err
 			}
-			kinds = []string{kind}
+			kinds, filter.Kind = []string{kind}, kind
 		} else if len(ids) > 0 || *limit > 0 || filter.PageToken != "" {
 			return newExitError(exitInvalid, "IDs, --limit and --page-token need one KIND, not all")
 		}
-		if len(ids) == 0 {
-			return o.listResources(kinds, &filter, *limit)
+		if !flags.Changed("from-version") {
+			fromVersion = nil
 		}
-		if filter.SizeVT() > 0 || *limit > 0 {
+		switch {
+		case len(ids) > 0 && (!proto.Equal(&filter, &holdfastv1.ListRequest{Kind: filter.Kind}) || *limit > 0):
 			return newExitError(exitInvalid, "filters, --limit and --page-token cannot be combined with IDs")
+		case fromVersion != nil && !*isWatch:
+			return newExitError(exitInvalid, "--from-version needs --watch")
+		case *isWatch && (len(ids) > 1 || *limit > 0 || filter.PageToken != "" || o.format == formatYAML):
+			return newExitError(exitInvalid, "--watch cannot be combined with several IDs, --limit, --page-token or --output yaml")
+		case *isWatch:
+			filter.Id = strings.Join(ids, "")
+			return o.watchResources(&filter, fromVersion)
+		case len(ids) == 0:
+			return o.listResources(kinds, &filter, *limit)
 		}
 		return o.getResources(kinds[0], ids)
 	})
@@ -113,6 +131,8 @@ func (o *operator) getResources(kind string, ids []string) error {
 func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest, limit uint32) error {
 	printer := resourcePrinter{output: o.output, format: o.format}
 	var nextPageToken string
+	// version is that of the first page, so that all kinds and pages are of one state.
+	var version uint64
 	for _, kind := range kinds {
 		request := filter.CloneVT()
 		request.Kind, request.PageSize = kind, listPageSize
@@ -120,10 +140,16 @@ func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest,
 			if limit > 0 {
 				request.PageSize = min(listPageSize, limit-printer.resourceCount)
 			}
+			request.Version = version
 			page, err := callAPI(o, o.client.Intent().List, request)
-			if err != nil {
+			if connect.CodeOf(err) == connect.CodeOutOfRange && version != 0 {
+				o.printNotice("version %d is compacted: the remaining resources are of a later version", version)
+				version = 0
+				continue
+			} else if err != nil {
 				return err
 			}
+			version = page.GetVersion()
 			if err := printer.printPage(page.GetResources()); err != nil {
 				return err
 			}

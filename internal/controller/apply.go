@@ -159,6 +159,7 @@ func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byt
 		outcome := m.executeCommand(entry, &group.prepared[position])
 		// The slices of outcome are valid only until the next command.
 		group.changes[position] = slices.Clone(outcome.Changes)
+		m.feed.Append(entry.Index, group.changes[position])
 		group.speculated[position], isWriting = outcome.Speculated, outcome.Speculated != nil
 		group.executions[position] = describeExecution(&group.prepared[position], outcome.Cost, len(entry.Command))
 		publication := &group.publications[position]

@@ -19,7 +19,7 @@ import (
 
 func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 1})
-	reads := strings.Fields("GetStatus GetLocalStatus WatchRouting Get List WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
+	reads := strings.Fields("GetStatus GetLocalStatus WatchRouting Get List Watch WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
 	expectedMethods := map[pki.Role][]string{
 		pki.RoleAgent:      nil,
 		pki.RoleController: strings.Fields("GetStatus GetLocalStatus WatchRouting GetReport FindCaller WaitForSwitches QuerySwitches ListWitnesses"),
@@ -37,7 +37,11 @@ func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 			service := file.Services().Get(0)
 			for index := range service.Methods().Len() {
 				name := string(service.Methods().Get(index).Name())
-				status, body := f.postJSON(httpClient, f.Controllers[0], fmt.Sprintf("/%s/%s", service.FullName(), name), "{}")
+				request := "{}"
+				if strings.HasPrefix(name, "Watch") {
+					request = `{"unknown_field": 1}` // The stream would not end.
+				}
+				status, body := f.postJSON(httpClient, f.Controllers[0], fmt.Sprintf("/%s/%s", service.FullName(), name), request)
 				if status >= http.StatusInternalServerError || (status != http.StatusForbidden) != slices.Contains(expected, name) {
 					t.Errorf("role %s calling %s got HTTP status %d: %s", role, name, status, body)
 				}

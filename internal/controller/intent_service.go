@@ -178,26 +178,6 @@ func (s intentService) Get(ctx context.Context, call *connect.Request[holdfastv1
 	return connect.NewResponse(&response), nil
 }
 
-func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
-	request := call.Msg
-	filter := intent.Filter{Tenant: request.Tenant, Network: request.Network, Hypervisor: request.Hypervisor, SecurityGroup: request.SecurityGroup, Labels: request.Labels}
-	if request.Kind != "" {
-		var err error
-		if filter.Kind, err = intent.ParseKind(request.Kind); err != nil {
-			return nil, convertError(err)
-		}
-	}
-	snapshot, err := s.readSnapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	page, nextPageToken, err := snapshot.List(filter, request.PageToken, int(request.PageSize))
-	if err != nil {
-		return nil, convertError(err)
-	}
-	return connect.NewResponse(&holdfastv1.ListResponse{Resources: page, NextPageToken: nextPageToken, Version: snapshot.GetVersion()}), nil
-}
-
 func newError(code connect.Code, format string, arguments ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, arguments...))
 }

@@ -13,6 +13,7 @@ import (
 
 const (
 	maxConcurrentReads = 4096
+	maxWatches         = 1024
 	maxApplyStreams    = 1024
 	// maxNameListBytes limits a request that lists hypervisors or resources.
 	maxNameListBytes = 8 << 20
@@ -25,10 +26,10 @@ const (
 // journal/bounded-reads.md has the measurements.
 type callLimits struct {
 	writePool, streamPool, readPool, waitPool, statusPool, localStatusPool, maintenancePool apiserver.Pool
-	reportPool, peerWaitPool, peerQueryPool                                                 apiserver.Pool
+	watchPool, reportPool, peerWaitPool, peerQueryPool                                      apiserver.Pool
 
-	// scanGate and compileGate each take a quarter of the cores, which leaves the rest to replication and deltas.
-	scanGate, compileGate *apiserver.Gate
+	// These gates each take at most a quarter of the cores, which leaves the rest to replication and deltas.
+	scanGate, compileGate, watchGate *apiserver.Gate
 	// lookupGate and waitGate admit the readers that compete with Apply for the lock of the state machine and of the hub.
 	lookupGate, waitGate                *apiserver.Gate
 	verifyGate, listingGate, backupGate *apiserver.Gate
@@ -42,6 +43,7 @@ func newCallLimits(maxConcurrentWrites int64) *callLimits {
 		streamPool:      apiserver.Pool{MaxCalls: maxApplyStreams, MaxBytes: 32 << 20},
 		readPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20, Limiter: rate.NewLimiter(5000, 256)},
 		waitPool:        apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 64 << 20, Limiter: rate.NewLimiter(5000, 256)},
+		watchPool:       apiserver.Pool{MaxCalls: maxWatches, MaxBytes: 8 << 20},
 		statusPool:      apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20, Limiter: rate.NewLimiter(1000, 256)},
 		localStatusPool: apiserver.Pool{MaxCalls: 512, MaxBytes: 2 << 20, Limiter: rate.NewLimiter(2000, 256)},
 		maintenancePool: apiserver.Pool{MaxCalls: 256, MaxBytes: 32 << 20},
@@ -51,6 +53,7 @@ func newCallLimits(maxConcurrentWrites int64) *callLimits {
 
 		scanGate:      apiserver.NewGate("lists and dry runs", coreCount),
 		compileGate:   apiserver.NewGate("traces and desired tables", coreCount),
+		watchGate:     apiserver.NewGate("watches", coreCount),
 		lookupGate:    apiserver.NewGate("reads", 1),
 		waitGate:      apiserver.NewGate("waits", coreCount),
 		verifyGate:    apiserver.NewGate("verifications", maxConcurrentSwitchQueries),

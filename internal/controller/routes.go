@@ -34,8 +34,9 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 	admins, controllers, limits := []pki.Role{pki.RoleAdmin}, []pki.Role{pki.RoleController}, c.limits
 	status := apiserver.Policy{Roles: monitors, Pool: &limits.statusPool, Diagnostic: true}
 	localStatus := apiserver.Policy{Roles: monitors, Pool: &limits.localStatusPool, Diagnostic: true}
-	watch := apiserver.Policy{Roles: monitors, Pool: &apiserver.Pool{MaxCalls: maxRoutingWatches, MaxBytes: 8 << 20}, Diagnostic: true}
+	routing := apiserver.Policy{Roles: monitors, Pool: &apiserver.Pool{MaxCalls: maxRoutingWatches, MaxBytes: 8 << 20}, Diagnostic: true}
 	read := apiserver.Policy{Roles: readers, Pool: &limits.readPool}
+	watch := apiserver.Policy{Roles: readers, Pool: &limits.watchPool}
 	verify := apiserver.Policy{Roles: readers, Pool: &limits.readPool, MaxRequestBytes: maxNameListBytes}
 	wait := apiserver.Policy{Roles: readers, Pool: &limits.waitPool, MaxRequestBytes: maxNameListBytes}
 	write := apiserver.Policy{Roles: writers, Pool: &limits.writePool, MaxRequestBytes: apiserver.MaxRequestBytes, HoldsDecodeGate: true, HasEffect: true}
@@ -51,11 +52,12 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		api.IntentServiceApplyStreamProcedure:    stream,
 		api.IntentServiceGetProcedure:            read,
 		api.IntentServiceListProcedure:           read,
+		api.IntentServiceWatchProcedure:          watch,
 		api.IntentServiceWaitForVersionProcedure: wait,
 
 		api.ClusterServiceGetStatusProcedure:      status,
 		api.ClusterServiceGetLocalStatusProcedure: localStatus,
-		api.ClusterServiceWatchRoutingProcedure:   watch,
+		api.ClusterServiceWatchRoutingProcedure:   routing,
 		api.ClusterServiceDrainProcedure:          maintenance,
 		api.ClusterServiceSetWeightProcedure:      maintenance,
 		api.ClusterServiceAddMemberProcedure:      maintenance,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/admission"
+	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/session"
@@ -34,6 +35,8 @@ type stateMachine struct {
 	clusterBacklog         atomic.Int64
 	// withdrawals tells a wait which switches held a resource before it moved or was deleted.
 	withdrawals view.WithdrawalLog
+	// feed has been given every version that a reader of state can see.
+	feed *watch.Feed
 
 	// A reader holds mutex only for State.ShareSnapshot or a single lookup.
 	mutex   sync.Mutex
@@ -54,7 +57,7 @@ type stateMachine struct {
 
 func newStateMachine() *stateMachine {
 	// A cluster at a later feature version has a checkpoint or a log entry that says so.
-	m := &stateMachine{state: intent.NewStateAt(intent.FeatureVersion1)}
+	m := &stateMachine{state: intent.NewStateAt(intent.FeatureVersion1), feed: watch.NewFeed(watch.DefaultRetainedBytes)}
 	m.state.SetCommandDecoder(decodeCommand)
 	m.publishSettings()
 	return m
@@ -126,6 +129,7 @@ func (m *stateMachine) Restore(index uint64, reader io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = state
+	m.feed.Reset(state.Peek())
 	m.publishState()
 	return nil
 }

@@ -86,16 +86,30 @@ func CheckMessage(message protoreflect.Message, fields *Fields, allowsZeroValues
 			return err
 		}
 		return written.rejectBlank("select every held agent", "hypervisors")
-	case *holdfastv1.ListRequest:
-		if len(typed.Labels) > 0 {
-			return nil
-		}
-		if err := written.rejectBlank("list without this filter", "labels"); err != nil {
+	case *holdfastv1.WatchRequest:
+		if err := written.rejectBlank("start at the current version", "from_version"); err != nil {
 			return err
 		}
-		return written.rejectBlankSelection(allowsZeroValues, "list without this filter", "tenant", "network", "hypervisor", "security_group")
+		return checkFilters(typed.Labels, written, allowsZeroValues, "watch without this filter")
+	case *holdfastv1.ListRequest:
+		return checkFilters(typed.Labels, written, allowsZeroValues, "list without this filter")
 	}
 	return nil
+}
+
+func checkFilters(labels map[string]string, written writtenMessage, allowsZeroValues bool, purposeOfOmission string) *Error {
+	if len(labels) > 0 {
+		return nil
+	}
+	if err := written.rejectBlank(purposeOfOmission, "labels"); err != nil {
+		return err
+	}
+	names := []string{"tenant", "network", "hypervisor", "security_group"}
+	// An encoder of the first release does not write id.
+	if written.getState("id") != Absent {
+		names = append(names, "id")
+	}
+	return written.rejectBlankSelection(allowsZeroValues, purposeOfOmission, names...)
 }
 
 func checkRule(rule *holdfastv1.SecurityRule, written writtenMessage, allowsZeroValues bool) *Error {

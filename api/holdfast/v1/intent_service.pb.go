@@ -411,8 +411,11 @@ type ResourceChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// One of create, update and delete.
-	Action        string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
+	// One of create, update and delete. A filtered Watch also has enter and
+	// leave, for an update by which the resource starts or stops matching.
+	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
+	// Watch only: the new form. Absent for delete and leave.
+	Resource      *Resource `protobuf:"bytes,4,opt,name=resource,proto3" json:"resource,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +469,13 @@ func (x *ResourceChange) GetAction() string {
 		return x.Action
 	}
 	return ""
+}
+
+func (x *ResourceChange) GetResource() *Resource {
+	if x != nil {
+		return x.Resource
+	}
+	return nil
 }
 
 type GetRequest struct {
@@ -587,7 +597,10 @@ type ListRequest struct {
 	Hypervisor    string `protobuf:"bytes,6,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
 	SecurityGroup string `protobuf:"bytes,7,opt,name=security_group,json=securityGroup,proto3" json:"security_group,omitempty"`
 	// Matches a resource that has each of these keys with that value.
-	Labels        map[string]string `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Labels map[string]string `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Id     string            `protobuf:"bytes,9,opt,name=id,proto3" json:"id,omitempty"`
+	// If set, the page is read at this recent version, or the call fails with out_of_range.
+	Version       uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,13 +691,30 @@ func (x *ListRequest) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *ListRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ListRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type ListResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Resources []*Resource            `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The intent version that was read.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The intent version that was read. Unless the request sets version, it is later than the
+	// first page's if the controller no longer has that one, and below feature version 3.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// As in WatchResponse.
+	HistoryId     uint64 `protobuf:"fixed64,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +770,251 @@ func (x *ListResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *ListResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of a List, or of the last WatchResponse. Absent means the current version.
+	FromVersion *uint64 `protobuf:"varint,1,opt,name=from_version,json=fromVersion,proto3,oneof" json:"from_version,omitempty"`
+	// Optional. The history_id that came with from_version. With it, the call fails
+	// with out_of_range if the cluster has since been restored to an earlier state.
+	HistoryId uint64 `protobuf:"fixed64,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// Filters, as in ListRequest.
+	Kind          string            `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Tenant        string            `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Network       string            `protobuf:"bytes,5,opt,name=network,proto3" json:"network,omitempty"`
+	Hypervisor    string            `protobuf:"bytes,6,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
+	SecurityGroup string            `protobuf:"bytes,7,opt,name=security_group,json=securityGroup,proto3" json:"security_group,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Id            string            `protobuf:"bytes,9,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WatchRequest) GetFromVersion() uint64 {
+	if x != nil && x.FromVersion != nil {
+		return *x.FromVersion
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetHypervisor() string {
+	if x != nil {
+		return x.Hypervisor
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetSecurityGroup() string {
+	if x != nil {
+		return x.SecurityGroup
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// WatchResponse is sent at the start, for new transactions, and otherwise once a second.
+type WatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that change a matching resource, with only those changes.
+	Transactions []*WatchedTransaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Every transaction up to this version has been sent whole. Resume from it.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Identifies the log that led to version. 0 at feature version 1.
+	HistoryId     uint64 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *WatchResponse) GetTransactions() []*WatchedTransaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+type WatchedTransaction struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Each resource occurs once.
+	Changes []*ResourceChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The next response has more changes of this transaction.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchedTransaction) Reset() {
+	*x = WatchedTransaction{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchedTransaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchedTransaction) ProtoMessage() {}
+
+func (x *WatchedTransaction) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchedTransaction.ProtoReflect.Descriptor instead.
+func (*WatchedTransaction) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WatchedTransaction) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *WatchedTransaction) GetChanges() []*ResourceChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *WatchedTransaction) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 type WaitForVersionRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -758,7 +1033,7 @@ type WaitForVersionRequest struct {
 
 func (x *WaitForVersionRequest) Reset() {
 	*x = WaitForVersionRequest{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +1045,7 @@ func (x *WaitForVersionRequest) String() string {
 func (*WaitForVersionRequest) ProtoMessage() {}
 
 func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +1058,7 @@ func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionRequest.ProtoReflect.Descriptor instead.
 func (*WaitForVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WaitForVersionRequest) GetVersion() uint64 {
@@ -840,7 +1115,7 @@ type WaitForVersionResponse struct {
 
 func (x *WaitForVersionResponse) Reset() {
 	*x = WaitForVersionResponse{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1127,7 @@ func (x *WaitForVersionResponse) String() string {
 func (*WaitForVersionResponse) ProtoMessage() {}
 
 func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1140,7 @@ func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionResponse.ProtoReflect.Descriptor instead.
 func (*WaitForVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{13}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WaitForVersionResponse) GetReached() bool {
@@ -930,18 +1205,19 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\arefused\x18\x03 \x01(\v2\x14.holdfast.v1.RefusedR\arefused\"G\n" +
 	"\aRefused\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"L\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\x7f\n" +
 	"\x0eResourceChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06action\x18\x03 \x01(\tR\x06action\"0\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action\x121\n" +
+	"\bresource\x18\x04 \x01(\v2\x15.holdfast.v1.ResourceR\bresource\"0\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"Z\n" +
 	"\vGetResponse\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.holdfast.v1.ResourceR\bresource\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcf\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf9\x02\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -953,14 +1229,45 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"hypervisor\x18\x06 \x01(\tR\n" +
 	"hypervisor\x12%\n" +
 	"\x0esecurity_group\x18\a \x01(\tR\rsecurityGroup\x12<\n" +
-	"\x06labels\x18\b \x03(\v2$.holdfast.v1.ListRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\b \x03(\v2$.holdfast.v1.ListRequest.LabelsEntryR\x06labels\x12\x0e\n" +
+	"\x02id\x18\t \x01(\tR\x02id\x12\x18\n" +
+	"\aversion\x18\n" +
+	" \x01(\x04R\aversion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa4\x01\n" +
 	"\fListResponse\x123\n" +
 	"\tresources\x18\x01 \x03(\v2\x15.holdfast.v1.ResourceR\tresources\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xde\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x04 \x01(\x06R\thistoryId\"\xfd\x02\n" +
+	"\fWatchRequest\x12&\n" +
+	"\ffrom_version\x18\x01 \x01(\x04H\x00R\vfromVersion\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\x06R\thistoryId\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x18\n" +
+	"\anetwork\x18\x05 \x01(\tR\anetwork\x12\x1e\n" +
+	"\n" +
+	"hypervisor\x18\x06 \x01(\tR\n" +
+	"hypervisor\x12%\n" +
+	"\x0esecurity_group\x18\a \x01(\tR\rsecurityGroup\x12=\n" +
+	"\x06labels\x18\b \x03(\v2%.holdfast.v1.WatchRequest.LabelsEntryR\x06labels\x12\x0e\n" +
+	"\x02id\x18\t \x01(\tR\x02id\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
+	"\r_from_version\"\x8d\x01\n" +
+	"\rWatchResponse\x12C\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x1f.holdfast.v1.WatchedTransactionR\ftransactions\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\x06R\thistoryId\"\x8a\x01\n" +
+	"\x12WatchedTransaction\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
+	"\achanges\x18\x02 \x03(\v2\x1b.holdfast.v1.ResourceChangeR\achanges\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xde\x01\n" +
 	"\x15WaitForVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -973,12 +1280,13 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\x0eaffected_count\x18\x02 \x01(\rR\raffectedCount\x12/\n" +
 	"\x13lagging_hypervisors\x18\x03 \x03(\tR\x12laggingHypervisors\x123\n" +
 	"\x15duplicate_hypervisors\x18\x04 \x03(\tR\x14duplicateHypervisors\x126\n" +
-	"\bproblems\x18\x05 \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems2\xf7\x02\n" +
+	"\bproblems\x18\x05 \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems2\xb9\x03\n" +
 	"\rIntentService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12T\n" +
 	"\vApplyStream\x12\x1f.holdfast.v1.ApplyStreamRequest\x1a .holdfast.v1.ApplyStreamResponse(\x010\x01\x128\n" +
 	"\x03Get\x12\x17.holdfast.v1.GetRequest\x1a\x18.holdfast.v1.GetResponse\x12;\n" +
-	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12Y\n" +
+	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12@\n" +
+	"\x05Watch\x12\x19.holdfast.v1.WatchRequest\x1a\x1a.holdfast.v1.WatchResponse0\x01\x12Y\n" +
 	"\x0eWaitForVersion\x12\".holdfast.v1.WaitForVersionRequest\x1a#.holdfast.v1.WaitForVersionResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
 
 var (
@@ -993,7 +1301,7 @@ func file_api_holdfast_v1_intent_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_intent_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
 	(*ApplyResponse)(nil),          // 0: holdfast.v1.ApplyResponse
 	(*ApplyStreamRequest)(nil),     // 1: holdfast.v1.ApplyStreamRequest
@@ -1007,41 +1315,51 @@ var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
 	(*GetResponse)(nil),            // 9: holdfast.v1.GetResponse
 	(*ListRequest)(nil),            // 10: holdfast.v1.ListRequest
 	(*ListResponse)(nil),           // 11: holdfast.v1.ListResponse
-	(*WaitForVersionRequest)(nil),  // 12: holdfast.v1.WaitForVersionRequest
-	(*WaitForVersionResponse)(nil), // 13: holdfast.v1.WaitForVersionResponse
-	nil,                            // 14: holdfast.v1.ListRequest.LabelsEntry
-	(*ApplyRequest)(nil),           // 15: holdfast.v1.ApplyRequest
-	(*Resource)(nil),               // 16: holdfast.v1.Resource
-	(*ResourceReference)(nil),      // 17: holdfast.v1.ResourceReference
-	(*SwitchProblem)(nil),          // 18: holdfast.v1.SwitchProblem
+	(*WatchRequest)(nil),           // 12: holdfast.v1.WatchRequest
+	(*WatchResponse)(nil),          // 13: holdfast.v1.WatchResponse
+	(*WatchedTransaction)(nil),     // 14: holdfast.v1.WatchedTransaction
+	(*WaitForVersionRequest)(nil),  // 15: holdfast.v1.WaitForVersionRequest
+	(*WaitForVersionResponse)(nil), // 16: holdfast.v1.WaitForVersionResponse
+	nil,                            // 17: holdfast.v1.ListRequest.LabelsEntry
+	nil,                            // 18: holdfast.v1.WatchRequest.LabelsEntry
+	(*ApplyRequest)(nil),           // 19: holdfast.v1.ApplyRequest
+	(*Resource)(nil),               // 20: holdfast.v1.Resource
+	(*ResourceReference)(nil),      // 21: holdfast.v1.ResourceReference
+	(*SwitchProblem)(nil),          // 22: holdfast.v1.SwitchProblem
 }
 var file_api_holdfast_v1_intent_service_proto_depIdxs = []int32{
 	7,  // 0: holdfast.v1.ApplyResponse.changes:type_name -> holdfast.v1.ResourceChange
 	2,  // 1: holdfast.v1.ApplyStreamRequest.calls:type_name -> holdfast.v1.ApplyCall
-	15, // 2: holdfast.v1.ApplyCall.request:type_name -> holdfast.v1.ApplyRequest
+	19, // 2: holdfast.v1.ApplyCall.request:type_name -> holdfast.v1.ApplyRequest
 	4,  // 3: holdfast.v1.ApplyStreamResponse.results:type_name -> holdfast.v1.ApplyResult
 	5,  // 4: holdfast.v1.ApplyResult.error:type_name -> holdfast.v1.ApplyError
 	6,  // 5: holdfast.v1.ApplyError.refused:type_name -> holdfast.v1.Refused
-	16, // 6: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
-	14, // 7: holdfast.v1.ListRequest.labels:type_name -> holdfast.v1.ListRequest.LabelsEntry
-	16, // 8: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
-	17, // 9: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
-	18, // 10: holdfast.v1.WaitForVersionResponse.problems:type_name -> holdfast.v1.SwitchProblem
-	15, // 11: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
-	1,  // 12: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
-	8,  // 13: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
-	10, // 14: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
-	12, // 15: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
-	0,  // 16: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 17: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
-	9,  // 18: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
-	11, // 19: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
-	13, // 20: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 6: holdfast.v1.ResourceChange.resource:type_name -> holdfast.v1.Resource
+	20, // 7: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
+	17, // 8: holdfast.v1.ListRequest.labels:type_name -> holdfast.v1.ListRequest.LabelsEntry
+	20, // 9: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
+	18, // 10: holdfast.v1.WatchRequest.labels:type_name -> holdfast.v1.WatchRequest.LabelsEntry
+	14, // 11: holdfast.v1.WatchResponse.transactions:type_name -> holdfast.v1.WatchedTransaction
+	7,  // 12: holdfast.v1.WatchedTransaction.changes:type_name -> holdfast.v1.ResourceChange
+	21, // 13: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
+	22, // 14: holdfast.v1.WaitForVersionResponse.problems:type_name -> holdfast.v1.SwitchProblem
+	19, // 15: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
+	1,  // 16: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
+	8,  // 17: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
+	10, // 18: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
+	12, // 19: holdfast.v1.IntentService.Watch:input_type -> holdfast.v1.WatchRequest
+	15, // 20: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
+	0,  // 21: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 22: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
+	9,  // 23: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
+	11, // 24: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
+	13, // 25: holdfast.v1.IntentService.Watch:output_type -> holdfast.v1.WatchResponse
+	16, // 26: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_intent_service_proto_init() }
@@ -1051,13 +1369,14 @@ func file_api_holdfast_v1_intent_service_proto_init() {
 	}
 	file_api_holdfast_v1_resources_proto_init()
 	file_api_holdfast_v1_switch_service_proto_init()
+	file_api_holdfast_v1_intent_service_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_intent_service_proto_rawDesc), len(file_api_holdfast_v1_intent_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

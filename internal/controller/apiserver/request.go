@@ -169,7 +169,7 @@ func (b *requestBody) admitMessage(share *Reservation, message []byte) (err erro
 	if b.isJSON {
 		err = counter.scanJSON(message)
 	} else {
-		err = counter.scanBinary(message, b.call.route.input)
+		err = counter.scanBinary(message, b.call.route.method.Input())
 	}
 	if err != nil {
 		return err

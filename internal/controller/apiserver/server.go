@@ -48,7 +48,7 @@ type Policy struct {
 // route is a served procedure.
 type route struct {
 	Policy
-	input protoreflect.MessageDescriptor
+	method protoreflect.MethodDescriptor
 }
 
 const (
@@ -106,7 +106,7 @@ func New(config Config) *Server {
 		policy.MaxRequestBytes = cmp.Or(policy.MaxRequestBytes, defaultMaxRequestBytes)
 		// A procedure is the generated name of a registered method.
 		method, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(procedure[1:], "/", ".")))
-		s.routes[procedure] = route{policy, method.(protoreflect.MethodDescriptor).Input()}
+		s.routes[procedure] = route{policy, method.(protoreflect.MethodDescriptor)}
 	}
 	for index, class := range decodeClasses {
 		s.decodeGates[index] = NewGate("requests of its size", class.maxConcurrent)
@@ -203,7 +203,11 @@ func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) 
 		// The handler's next read fails, and it returns once it has answered what it has read.
 		defer context.AfterFunc(s.streamContext, func() { _ = body.Close() })()
 	}
-	s.config.Handler.ServeHTTP(writer, request)
+	if route.method.IsStreamingServer() && !route.Streaming && body.isJSON && !body.isEnveloped {
+		s.serveJSONLines(writer, request)
+	} else {
+		s.config.Handler.ServeHTTP(writer, request)
+	}
 	// After this function, nothing would count a call that waits for its client. HTTP/1 has one call per connection.
 	if writer.needsFlush && request.ProtoMajor > 1 {
 		writer.Flush()

@@ -42,6 +42,8 @@ const (
 	IntentServiceGetProcedure = "/holdfast.v1.IntentService/Get"
 	// IntentServiceListProcedure is the fully-qualified name of the IntentService's List RPC.
 	IntentServiceListProcedure = "/holdfast.v1.IntentService/List"
+	// IntentServiceWatchProcedure is the fully-qualified name of the IntentService's Watch RPC.
+	IntentServiceWatchProcedure = "/holdfast.v1.IntentService/Watch"
 	// IntentServiceWaitForVersionProcedure is the fully-qualified name of the IntentService's
 	// WaitForVersion RPC.
 	IntentServiceWaitForVersionProcedure = "/holdfast.v1.IntentService/WaitForVersion"
@@ -65,8 +67,12 @@ type IntentServiceClient interface {
 	ApplyStream(context.Context) *connect.BidiStreamForClient[v1.ApplyStreamRequest, v1.ApplyStreamResponse]
 	// Get reads one resource, linearizably. It fails with not_found if there is none.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
-	// List reads one page of resources ordered by kind and id. Each page is linearizable.
+	// List reads one page of resources ordered by kind and id. The first page is
+	// linearizable, and the later ones are read at its version, on any controller.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
+	// Watch streams the transactions after from_version, in order, each once. It fails with
+	// out_of_range if this controller no longer has them all: try another, and then list again.
+	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error)
 	// WaitForVersion returns when every switch that a version affects has
 	// applied it, or when the timeout expires.
 	WaitForVersion(context.Context, *connect.Request[v1.WaitForVersionRequest]) (*connect.Response[v1.WaitForVersionResponse], error)
@@ -107,6 +113,12 @@ func NewIntentServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(intentServiceMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
+		watch: connect.NewClient[v1.WatchRequest, v1.WatchResponse](
+			httpClient,
+			baseURL+IntentServiceWatchProcedure,
+			connect.WithSchema(intentServiceMethods.ByName("Watch")),
+			connect.WithClientOptions(opts...),
+		),
 		waitForVersion: connect.NewClient[v1.WaitForVersionRequest, v1.WaitForVersionResponse](
 			httpClient,
 			baseURL+IntentServiceWaitForVersionProcedure,
@@ -122,6 +134,7 @@ type intentServiceClient struct {
 	applyStream    *connect.Client[v1.ApplyStreamRequest, v1.ApplyStreamResponse]
 	get            *connect.Client[v1.GetRequest, v1.GetResponse]
 	list           *connect.Client[v1.ListRequest, v1.ListResponse]
+	watch          *connect.Client[v1.WatchRequest, v1.WatchResponse]
 	waitForVersion *connect.Client[v1.WaitForVersionRequest, v1.WaitForVersionResponse]
 }
 
@@ -143,6 +156,11 @@ func (c *intentServiceClient) Get(ctx context.Context, req *connect.Request[v1.G
 // List calls holdfast.v1.IntentService.List.
 func (c *intentServiceClient) List(ctx context.Context, req *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
 	return c.list.CallUnary(ctx, req)
+}
+
+// Watch calls holdfast.v1.IntentService.Watch.
+func (c *intentServiceClient) Watch(ctx context.Context, req *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error) {
+	return c.watch.CallServerStream(ctx, req)
 }
 
 // WaitForVersion calls holdfast.v1.IntentService.WaitForVersion.
@@ -168,8 +186,12 @@ type IntentServiceHandler interface {
 	ApplyStream(context.Context, *connect.BidiStream[v1.ApplyStreamRequest, v1.ApplyStreamResponse]) error
 	// Get reads one resource, linearizably. It fails with not_found if there is none.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
-	// List reads one page of resources ordered by kind and id. Each page is linearizable.
+	// List reads one page of resources ordered by kind and id. The first page is
+	// linearizable, and the later ones are read at its version, on any controller.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
+	// Watch streams the transactions after from_version, in order, each once. It fails with
+	// out_of_range if this controller no longer has them all: try another, and then list again.
+	Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error
 	// WaitForVersion returns when every switch that a version affects has
 	// applied it, or when the timeout expires.
 	WaitForVersion(context.Context, *connect.Request[v1.WaitForVersionRequest]) (*connect.Response[v1.WaitForVersionResponse], error)
@@ -206,6 +228,12 @@ func NewIntentServiceHandler(svc IntentServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(intentServiceMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
+	intentServiceWatchHandler := connect.NewServerStreamHandler(
+		IntentServiceWatchProcedure,
+		svc.Watch,
+		connect.WithSchema(intentServiceMethods.ByName("Watch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	intentServiceWaitForVersionHandler := connect.NewUnaryHandler(
 		IntentServiceWaitForVersionProcedure,
 		svc.WaitForVersion,
@@ -222,6 +250,8 @@ func NewIntentServiceHandler(svc IntentServiceHandler, opts ...connect.HandlerOp
 			intentServiceGetHandler.ServeHTTP(w, r)
 		case IntentServiceListProcedure:
 			intentServiceListHandler.ServeHTTP(w, r)
+		case IntentServiceWatchProcedure:
+			intentServiceWatchHandler.ServeHTTP(w, r)
 		case IntentServiceWaitForVersionProcedure:
 			intentServiceWaitForVersionHandler.ServeHTTP(w, r)
 		default:
@@ -247,6 +277,10 @@ func (UnimplementedIntentServiceHandler) Get(context.Context, *connect.Request[v
 
 func (UnimplementedIntentServiceHandler) List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.IntentService.List is not implemented"))
+}
+
+func (UnimplementedIntentServiceHandler) Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.IntentService.Watch is not implemented"))
 }
 
 func (UnimplementedIntentServiceHandler) WaitForVersion(context.Context, *connect.Request[v1.WaitForVersionRequest]) (*connect.Response[v1.WaitForVersionResponse], error) {

@@ -1,0 +1,156 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// ErrCompacted means that no reachable controller has the changes after a version,
+// or that the cluster has been restored since. List again, and watch from that version.
+var ErrCompacted = errors.New("the version is no longer available")
+
+// List returns all pages of request as one response, at one version, from which Watch can continue.
+// It starts again if that version is compacted before the last page, unless request sets the version.
+func (c *Client) List(ctx context.Context, request *holdfastv1.ListRequest) (*holdfastv1.ListResponse, error) {
+	const largestPageSize = 10_000
+	all, next := new(holdfastv1.ListResponse), request.CloneVT()
+	for {
+		if next.PageSize == 0 {
+			next.PageSize = largestPageSize
+		}
+		page, err := c.Intent().List(ctx, connect.NewRequest(next))
+		switch {
+		case connect.CodeOf(err) == connect.CodeOutOfRange && request.Version == 0:
+			all, next = new(holdfastv1.ListResponse), request.CloneVT()
+			continue
+		case connect.CodeOf(err) == connect.CodeOutOfRange:
+			return nil, fmt.Errorf("%w: %w", ErrCompacted, err)
+		case err != nil:
+			return nil, err
+		case next.Version != 0 && page.Msg.Version != next.Version:
+			return nil, fmt.Errorf("a page has version %d, expected %d: the controller's release cannot list at one version", page.Msg.Version, next.Version)
+		}
+		all.Resources, all.Version, all.HistoryId = append(all.Resources, page.Msg.Resources...), page.Msg.Version, page.Msg.HistoryId
+		if next.PageToken, next.Version = page.Msg.NextPageToken, page.Msg.Version; next.PageToken == "" {
+			return all, nil
+		}
+	}
+}
+
+// Watch passes the transactions after request.FromVersion to handle: whole, in order and each once, also while
+// controllers fail. A response without transactions only advances the version from which a later Watch can resume.
+//
+// It returns the error of handle or of ctx, ErrCompacted, a rejection of the request, or
+// the last failure after no controller has served it for DefaultTimeout.
+func (c *Client) Watch(ctx context.Context, request *holdfastv1.WatchRequest, handle func(*holdfastv1.WatchResponse) error) error {
+	request = request.CloneVT()
+	// incomplete has the changes so far of a transaction that spans responses.
+	var incomplete []*holdfastv1.ResourceChange
+	open := func(ctx context.Context, stub api.IntentServiceClient) (*connect.ServerStreamForClient[holdfastv1.WatchResponse], error) {
+		incomplete = nil
+		return stub.Watch(ctx, connect.NewRequest(request))
+	}
+	return followStream(ctx, c.pool, open, func(response *holdfastv1.WatchResponse) error {
+		if count := len(response.Transactions); count > 0 {
+			first, last := response.Transactions[0], response.Transactions[count-1]
+			first.Changes, incomplete = append(incomplete, first.Changes...), nil
+			if last.IsIncomplete {
+				incomplete, response.Transactions = last.Changes, response.Transactions[:count-1]
+			}
+		}
+		request.FromVersion, request.HistoryId = new(response.Version), response.HistoryId
+		return handle(response)
+	})
+}
+
+type streamOpener[Response any] func(context.Context, api.IntentServiceClient) (*connect.ServerStreamForClient[Response], error)
+
+// followStream passes the responses of one stream after another to handle, and returns as Client.Watch does.
+func followStream[Response any](ctx context.Context, owner *pool, open streamOpener[Response], handle func(*Response) error) error {
+	if err := owner.waitUntilStarted(ctx); err != nil {
+		return err
+	}
+	// tried has the endpoints that have failed since the last response or pause.
+	var tried []*endpoint
+	var failure, handlerError error
+	lastResponse, pause := time.Now(), minimumProbeInterval
+	for ctx.Err() == nil && owner.ctx.Err() == nil {
+		// Watches avoid the leader, which has the most work.
+		target := owner.selectEndpoint(func(e *endpoint) bool {
+			return slices.Contains(tried, e) || e == owner.leader.Load() || !e.isResponsive()
+		})
+		if target == nil {
+			target = owner.selectEndpoint(func(e *endpoint) bool { return slices.Contains(tried, e) })
+		}
+		if target == nil {
+			if len(tried) == 0 {
+				failure = connect.NewError(connect.CodeUnavailable, owner.getConnectError())
+			}
+			if connect.CodeOf(failure) == connect.CodeOutOfRange {
+				return fmt.Errorf("%w: %w", ErrCompacted, failure)
+			}
+			if connect.CodeOf(failure) == connect.CodeUnimplemented || time.Since(lastResponse) > DefaultTimeout {
+				return failure
+			}
+			_ = wait.Sleep(ctx, pause) // The loop checks ctx.
+			tried, failure, pause = nil, nil, min(2*pause, maximumProbeInterval)
+			continue
+		}
+		err := receiveStream(ctx, owner, target, open, func(response *Response) bool {
+			handlerError = handle(response)
+			tried, failure, lastResponse, pause = nil, nil, time.Now(), minimumProbeInterval
+			return handlerError == nil
+		})
+		switch code := connect.CodeOf(err); {
+		case handlerError != nil:
+			return handlerError
+		case connect.IsWireError(err) && (code == connect.CodeInvalidArgument || code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated):
+			return err
+		case failure == nil || connect.CodeOf(failure) == connect.CodeUnimplemented || code == connect.CodeOutOfRange:
+			failure = err
+		}
+		tried = append(tried, target)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return errClosed
+}
+
+// receiveStream passes responses to handle until that returns false, the stream fails or target is to be avoided.
+func receiveStream[Response any](ctx context.Context, owner *pool, target *endpoint, open streamOpener[Response], handle func(*Response) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for changed := owner.getChangeSignal(); ctx.Err() == nil && !owner.isAvoided(target); {
+			select {
+			case <-changed:
+				changed = owner.getChangeSignal()
+			case <-ctx.Done():
+			}
+		}
+	}()
+	stream, err := open(ctx, api.NewIntentServiceClient(target, "https://"+target.address, connectOptions))
+	if err != nil {
+		return err
+	}
+	for stream.Receive() && handle(stream.Msg()) {
+	}
+	err = stream.Err()
+	cancel()
+	_ = stream.Close() // The stream has ended already.
+	if err == nil {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the stream has ended"))
+	}
+	return err
+}

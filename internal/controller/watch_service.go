@@ -1,0 +1,175 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/watch"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// watchHeartbeatInterval is the longest time between two responses of a watch.
+const watchHeartbeatInterval = time.Second
+
+// filteredRequest is a ListRequest or a WatchRequest.
+type filteredRequest interface {
+	GetKind() string
+	GetId() string
+	GetTenant() string
+	GetNetwork() string
+	GetHypervisor() string
+	GetSecurityGroup() string
+	GetLabels() map[string]string
+}
+
+func parseFilter(request filteredRequest) (filter intent.Filter, err error) {
+	filter = intent.Filter{
+		ID: request.GetId(), Tenant: request.GetTenant(), Network: request.GetNetwork(), Hypervisor: request.GetHypervisor(),
+		SecurityGroup: request.GetSecurityGroup(), Labels: request.GetLabels(),
+	}
+	if request.GetKind() != "" {
+		if filter.Kind, err = intent.ParseKind(request.GetKind()); err != nil {
+			return filter, convertError(err)
+		}
+	}
+	return filter, nil
+}
+
+// splitPageToken separates the version from a token of the form VERSION/KIND/ID. It returns 0 for one of the form KIND/ID.
+func splitPageToken(pageToken string) (version uint64, position string) {
+	prefix, position, _ := strings.Cut(pageToken, "/")
+	version, err := strconv.ParseUint(prefix, 10, 64)
+	if err != nil || position == "" {
+		return 0, pageToken
+	}
+	return version, position
+}
+
+func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
+	request, feed := call.Msg, s.machine.feed
+	filter, err := parseFilter(request)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := s.readSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if request.Version > snapshot.GetVersion() {
+		return nil, newError(connect.CodeOutOfRange, "version is %d, expected at most the current version %d", request.Version, snapshot.GetVersion())
+	}
+	tokenVersion, position := splitPageToken(request.PageToken)
+	response := &holdfastv1.ListResponse{Version: min(cmp.Or(request.Version, tokenVersion, snapshot.GetVersion()), snapshot.GetVersion())}
+	response.Resources, response.NextPageToken, err = feed.List(snapshot, response.Version, filter, position, int(request.PageSize))
+	// A token alone never expires, as in the first release.
+	if _, isCompacted := errors.AsType[*watch.CompactedError](err); isCompacted && request.Version == 0 {
+		response.Version = snapshot.GetVersion()
+		response.Resources, response.NextPageToken, err = snapshot.List(filter, position, int(request.PageSize))
+	}
+	if err != nil {
+		return nil, convertWatchError(err)
+	}
+	// The next page may come from a controller of an earlier release until the feature version is raised.
+	if response.NextPageToken != "" && s.machine.settings.Load().FeatureVersion >= intent.FeatureVersion3 {
+		response.NextPageToken = fmt.Sprintf("%d/%s", response.Version, response.NextPageToken)
+	}
+	response.HistoryId = s.getHistoryID(response.Version)
+	return connect.NewResponse(response), nil
+}
+
+func (c *controller) getHistoryID(version uint64) uint64 {
+	return uint64(c.machine.history.Load().GetID(version))
+}
+
+func convertWatchError(err error) error {
+	if _, isCompacted := errors.AsType[*watch.CompactedError](err); isCompacted {
+		return connect.NewError(connect.CodeOutOfRange, err)
+	}
+	return convertError(err)
+}
+
+// startWatch returns the filter of request, and the version after which the watch starts.
+func (c *controller) startWatch(ctx context.Context, request *holdfastv1.WatchRequest) (filter intent.Filter, version uint64, err error) {
+	apiserver.FinishDecoding(ctx)
+	if filter, err = parseFilter(request); err != nil {
+		return filter, 0, err
+	}
+	if request.FromVersion == nil && request.HistoryId != 0 {
+		return filter, 0, newError(connect.CodeInvalidArgument, "history_id is set, but from_version is absent")
+	}
+	if err := c.waitForRead(ctx); err != nil {
+		return filter, 0, err
+	}
+	currentVersion := c.machine.feed.Flush()
+	switch version = request.GetFromVersion(); {
+	case request.FromVersion == nil:
+		version = currentVersion
+	case version > currentVersion:
+		err = newError(connect.CodeOutOfRange, "from_version is %d, expected at most the current version %d", version, currentVersion)
+	case request.HistoryId != 0 && request.HistoryId != c.getHistoryID(version):
+		err = newError(connect.CodeOutOfRange, "history_id %d is not that of version %d: the cluster has been restored since", request.HistoryId, version)
+	}
+	return filter, version, err
+}
+
+// waitForWatchEvent returns when changed or heartbeat is ready. It fails if another controller should serve the watch.
+func (c *controller) waitForWatchEvent(ctx context.Context, changed <-chan struct{}, heartbeat <-chan time.Time) (isHeartbeat bool, err error) {
+	select {
+	case <-changed:
+	case <-heartbeat:
+		isHeartbeat = true
+	case <-c.api.GetShutdownSignal():
+		return false, apiserver.NewRefusal(apiserver.ReasonShuttingDown, errors.New("the controller is shutting down"))
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	if c.node.GetReplicaLag().Staleness > staleAfter {
+		return false, apiserver.NewRefusal(apiserver.ReasonNotReady, fmt.Errorf("the controller has not been current for %s", staleAfter))
+	}
+	return isHeartbeat, nil
+}
+
+func (s intentService) Watch(ctx context.Context, call *connect.Request[holdfastv1.WatchRequest], stream *connect.ServerStream[holdfastv1.WatchResponse]) error {
+	filter, version, err := s.startWatch(ctx, call.Msg)
+	if err != nil {
+		return err
+	}
+	watcher, isJSON := s.machine.feed.NewWatcher(version, filter), strings.Contains(call.Header().Get("Content-Type"), "json")
+	heartbeat := time.NewTicker(watchHeartbeatInterval)
+	defer heartbeat.Stop()
+	for isHeartbeat := true; ; {
+		// The gate covers the encoding, and not the transfer, which a slow watcher prolongs.
+		if err := s.limits.watchGate.EnterUntilResponse(ctx); err != nil {
+			return err
+		}
+		transactions, changed, err := watcher.Read()
+		if err != nil {
+			return convertWatchError(err)
+		}
+		if len(transactions) > 0 || isHeartbeat {
+			response := &holdfastv1.WatchResponse{Version: watcher.GetVersion(), HistoryId: s.getHistoryID(watcher.GetVersion())}
+			if isJSON {
+				err = response.UnmarshalVT(transactions)
+			} else {
+				response.ProtoReflect().SetUnknown(transactions) // The binary codec copies unknown fields as they are.
+			}
+			if err = cmp.Or(err, stream.Send(response)); err != nil {
+				return err
+			}
+			heartbeat.Reset(watchHeartbeatInterval)
+		}
+		apiserver.ReleaseEarly(ctx)
+		if isHeartbeat, err = s.waitForWatchEvent(ctx, changed, heartbeat.C); err != nil {
+			return err
+		}
+	}
+}
