@@ -46,7 +46,7 @@ type Config struct {
 	FileSystem vfs.FS
 	// DialerAdapter is nil on the operating system's network.
 	DialerAdapter dial.DialerAdapter
-	// Egress paces catch-up and checkpoints. Nil means a budget of the node's own.
+	// Egress paces checkpoints. Nil means a budget of the node's own.
 	Egress *egress.Scheduler
 	// ObserveSync, if set, receives the duration of each write and sync of the log.
 	ObserveSync func(time.Duration)

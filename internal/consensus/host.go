@@ -20,14 +20,7 @@ func (h host) TakeSegmentCounts(name string) health.SegmentCounts {
 	return h.transport.TakeSegmentCounts(name)
 }
 
-func (h host) Write(write *replica.Write) {
-	h.logBytes.Add(int64(getPayloadSize(write.Entries)))
-	h.writes.push(write)
-}
-
-func getPayloadSize(entries []*raftpb.Entry) int {
-	return schema.Message{Raft: &raftpb.Message{Entries: entries}}.GetPayloadSize()
-}
+func (h host) Write(write *replica.Write) { h.writes.push(write) }
 
 func (h host) Apply(task replica.Task) { h.tasks.push(task) }
 

@@ -49,9 +49,6 @@ type Node struct {
 	// checkpointSlots limits the checkpoints being sent at once.
 	checkpointSlots chan struct{}
 
-	// logBytes counts the bytes of all entries that were written.
-	logBytes atomic.Int64
-
 	pendingCount, pendingBytes atomic.Int64
 	replicaLag                 atomic.Pointer[replica.ReplicaLag]
 	clusterID                  atomic.Pointer[string]

@@ -131,7 +131,7 @@ type Status struct {
 	Members []Member
 	// Leader is the leader's name, or empty when none is known.
 	Leader string
-	// Upstream is the follower that replicates to this non-voter, or "" if the leader does.
+	// Upstream is the member that replicates to this non-voter, or "" if the leader does.
 	Upstream        string
 	Term            uint64
 	FirstIndex      uint64

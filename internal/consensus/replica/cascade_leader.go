@@ -1,46 +1,110 @@
 package replica
 
 import (
+	"slices"
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-// cascadeProgress is the leader's state for a non-voter that may have an upstream.
+const (
+	// relaySilenceTimeout takes a member that has missed one heartbeat out of the tree.
+	// A move costs one round
+	// trip and no agent, so it needs no verdict, and may be wrong.
+	relaySilenceTimeout = tickInterval * 3 / 2
+	// minPlanInterval lets one plan answer the reports of all the members that one fault affects.
+	minPlanInterval = time.Millisecond
+)
+
+// treeState says when the leader plans the replication tree, apart from every tick.
+type treeState struct {
+	needsPlan  bool
+	nextPlanAt time.Duration
+}
+
+// cascadeProgress is the leader's state for a member of the replication tree.
 //
-// The leader drops its appends to such a member and withholds the member's responses
+// The leader drops its appends to a member that has an upstream, and withholds the member's responses
 // from Raft, which then stays paused on one probe and builds no more appends. To Raft
 // that is message loss and delay, so direct replication can resume at any time.
 type cascadeProgress struct {
-	// hasReportedUpstream is set by the member's first read request to this leader.
-	hasReportedUpstream bool
-	hasUpstream         bool
+	// request is the member's last read request to this leader.
+	request *schema.ReadRequest
+	// upstream is the one in request, or the one assigned since.
+	upstream              string
+	hasUpstream, isBehind bool
 	// withheldAcknowledgement is the member's latest.
 	withheldAcknowledgement *raftpb.Message
 	hasWithheldCheckpoint   bool
 }
 
-// isCascaded reports whether a follower replicates to p in place of this leader.
+// isCascaded reports whether another member replicates to p in place of this leader.
 func (r *Replica) isCascaded(p *peer) bool {
 	return p.cascade.hasUpstream && !p.isVoter && r.role == raft.StateLeader
 }
 
-// shouldHaveUpstream reports whether this leader replicates to p only as a fallback. That is bulk traffic:
-// what makes the followers late would otherwise put every non-voter's entries in front of the voters'.
-func (r *Replica) shouldHaveUpstream(p *peer) bool {
-	return !p.isVoter && r.isCascadeEnabled() && r.canSubscribe(p) && len(r.voterSets[0]) > 1
+// planTree sends an Assignment to each non-voter that must move. It returns its next deadline.
+func (r *Replica) planTree(isTick bool) time.Duration {
+	if r.role != raft.StateLeader || (!isTick && !r.tree.needsPlan) {
+		return never
+	}
+	if !isTick && r.now < r.tree.nextPlanAt {
+		return r.tree.nextPlanAt
+	}
+	isLive := func(p *peer) bool {
+		return p != nil && p.isMember && p.cascade.request != nil && !p.isDisconnected && r.now-p.heardAt <= relaySilenceTimeout
+	}
+	// If most voters appear silent, this member has stalled, or has not heard from them yet.
+	if !hasMajority(r.voterSets, func(id uint64) bool { return id == r.self.id || isLive(r.peersByID[id]) }) {
+		return never
+	}
+	r.tree = treeState{nextPlanAt: r.now + minPlanInterval}
+	var members []cascade.Member
+	for _, p := range r.peers {
+		status := p.cascade.request.GetDownstream()
+		if p == r.self || !isLive(p) || (!p.isVoter && (status == nil || !r.canSubscribe(p))) {
+			continue
+		}
+		members = append(members, cascade.Member{
+			Name: p.name, Upstream: p.cascade.upstream, AvoidedUpstreams: status.GetAvoidedUpstreams(), TimeoutCount: int(status.GetTimeoutCount()),
+			CommitIndex: p.cascade.request.CommitIndex, IsVoter: p.isVoter, IsBehind: p.cascade.isBehind, IsSuspected: r.isSuspected(p),
+		})
+	}
+	if !slices.ContainsFunc(members, func(member cascade.Member) bool { return member.IsVoter }) {
+		for i := range members { // Waiting for a connection to a follower is pointless.
+			members[i].AvoidedUpstreams = slices.DeleteFunc(slices.Clone(members[i].AvoidedUpstreams), func(name string) bool { return name == r.Name })
+		}
+	}
+	cascade.Plan(r.Name, members)
+	for _, member := range members {
+		if p := r.getPeer(member.Name); member.Upstream != p.cascade.upstream {
+			p.cascade.upstream = member.Upstream
+			r.sendControl(p, &schema.Control{Body: &schema.Control_Assignment{Assignment: &schema.Assignment{Upstream: member.Upstream}}})
+		}
+	}
+	return never
 }
 
-// recordUpstream stops or resumes direct replication to from, as its read request asks.
-func (r *Replica) recordUpstream(from *peer, hasUpstream bool) {
+// recordUpstream keeps the input of planTree, and stops or resumes direct replication to from as request asks.
+func (r *Replica) recordUpstream(from *peer, request *schema.ReadRequest) {
 	previous := from.cascade
-	if hasUpstream && r.canSubscribe(from) {
-		from.cascade.hasReportedUpstream, from.cascade.hasUpstream = true, true
+	r.tree.needsPlan = r.tree.needsPlan || previous.request == nil || request.Downstream.GetTimeoutCount() > previous.request.Downstream.GetTimeoutCount() ||
+		!slices.Equal(request.Downstream.GetAvoidedUpstreams(), previous.request.Downstream.GetAvoidedUpstreams())
+	// A member stays behind until it has all that was confirmed. Release abd0186 reports no commit index.
+	isBehind := (request.CommitIndex > 0 && request.CommitIndex < r.oldIndex) || (previous.isBehind && request.CommitIndex < request.ConfirmedIndex)
+	from.cascade = cascadeProgress{request: request, upstream: request.Downstream.GetUpstream(), isBehind: isBehind}
+	if request.HasUpstream && r.canSubscribe(from) {
+		from.cascade.hasUpstream = true
+		from.cascade.withheldAcknowledgement, from.cascade.hasWithheldCheckpoint = previous.withheldAcknowledgement, previous.hasWithheldCheckpoint
 		if !previous.hasUpstream {
 			r.raft.ReportUnreachable(from.id)
 		}
 		return
 	}
-	from.cascade = cascadeProgress{hasReportedUpstream: true}
 	if previous.hasWithheldCheckpoint {
 		r.raft.ReportSnapshot(from.id, raft.SnapshotFailure)
 	}
@@ -64,7 +128,7 @@ func (r *Replica) withholdResponse(from *peer, message *raftpb.Message) bool {
 // withholdCheckpoint reports whether the checkpoint for to is left to its upstream. A returning
 // non-voter answers a heartbeat before it sends a read request, so the leader waits for that.
 func (r *Replica) withholdCheckpoint(to *peer, message *raftpb.Message) bool {
-	maySubscribe := !to.cascade.hasReportedUpstream && r.isCascadeEnabled() && r.canSubscribe(to)
+	maySubscribe := to.cascade.request == nil && r.isCascadeEnabled() && r.canSubscribe(to)
 	if to.id != message.GetTo() || (!r.isCascaded(to) && !maySubscribe) {
 		return false
 	}

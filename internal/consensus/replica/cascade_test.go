@@ -9,11 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-const cascadeVoterCount = 5
+const (
+	cascadeVoterCount = 5
+	// A late entry shows at the next read round, and the failure timeout starts then.
+	timeoutLag = tickInterval + health.DefaultFailureTimeout + 10*time.Millisecond
+)
 
 // sentCounts counts what one node has sent to non-voters.
 type sentCounts struct{ entryCount, byteCount, checkpointCount int }
@@ -114,8 +119,6 @@ func TestSubscribersSurviveUpstreamFaults(t *testing.T) {
 			alter(s.getLink(from, to))
 		}
 	}
-	// A late entry shows at the next read round, and the failure timeout starts then.
-	const timeoutLag = tickInterval + health.DefaultFailureTimeout + 10*time.Millisecond
 	for name, c := range map[string]struct {
 		inject func(s *cascadeSimulation, upstream *simulatedNode)
 		maxLag time.Duration
@@ -197,50 +200,25 @@ func TestReturningSiteCatchesUpFromFollowers(t *testing.T) {
 	}
 }
 
-// startPacedCatchUp returns six subscribers that each lack 12 MB of cached entries, and their only upstream.
-func startPacedCatchUp(t *testing.T, loadTimePerByte time.Duration) (s *cascadeSimulation, leader, upstream *simulatedNode) {
-	s = startCascade(t, 6, nil)
-	s.checkpointInterval, s.loadTimePerByte = 2000, loadTimePerByte
-	s.commandPadding = strings.Repeat("x", 16<<10)
-	leader, upstream = s.findLeader(), s.findUpstream(s.nonVoters[0])
-	for _, n := range slices.Concat(s.nonVoters, s.nodes[:cascadeVoterCount]) {
-		if slices.Contains(s.nonVoters, n) {
-			n.crash(true)
-			continue
-		}
-		for _, subscriber := range s.nonVoters {
-			s.getLink(n, subscriber).isBlocked = n != leader && n != upstream
-		}
-	}
-	s.runFor(1500 * time.Millisecond)
-	s.commandPadding = ""
-	s.runFor(2 * catchUpTimeout)
+// Each slice waits 300 ms for its sync, and the log passes several checkpoints meanwhile.
+func TestSlowCatchUpNeedsNeitherTheLeaderNorACheckpoint(t *testing.T) {
+	s := startCascade(t, 6, nil)
+	s.checkpointInterval, s.maxEntriesPerLoad = 2000, 200
 	for _, n := range s.nonVoters {
+		n.crash(true)
+	}
+	s.runFor(3 * time.Second)
+	for _, n := range s.nonVoters {
+		n.extraSyncDuration = 300 * time.Millisecond
 		n.start()
-		for _, voter := range s.nodes[:cascadeVoterCount] {
-			n.replica.getPeer(voter.name).isDisconnected = s.getLink(voter, n).isBlocked
-		}
 	}
 	s.runFor(100 * time.Millisecond)
 	s.resetCounts()
-	return s, leader, upstream
-}
-
-func TestCatchUpIsPaced(t *testing.T) {
-	s, leader, upstream := startPacedCatchUp(t, 10*time.Nanosecond)
-	s.runFor(400 * time.Millisecond)
-	require.InDelta(t, 36e6, s.sent[upstream].byteCount, 5e6, "six subscribers share 100 MB/s")
-	require.Zero(t, s.sent[leader].byteCount)
-	s.runFor(time.Second)
-	require.LessOrEqual(t, s.measureLag(100*time.Millisecond, s.nonVoters), 5*time.Millisecond)
-}
-
-// Each subscriber waits 300 ms for its turn, and the log passes several checkpoints meanwhile.
-func TestSlowCatchUpNeedsNeitherTheLeaderNorACheckpoint(t *testing.T) {
-	s, leader, upstream := startPacedCatchUp(t, 400*time.Nanosecond)
 	s.runFor(31 * time.Second)
-	require.Zero(t, *s.sent[leader])
-	require.Zero(t, s.sent[upstream].checkpointCount)
+	require.Zero(t, *s.sent[s.findLeader()])
+	for _, sent := range s.sent {
+		require.Zero(t, sent.checkpointCount)
+	}
 	require.LessOrEqual(t, s.measureLag(100*time.Millisecond, s.nonVoters), 5*time.Millisecond)
 }
 
@@ -260,10 +238,10 @@ func TestSubscribersStayBehindAGrowingQueue(t *testing.T) {
 	require.Zero(t, *s.sent[s.findLeader()])
 }
 
-func TestLeaderServesFallbacksOnlyFromItsBudget(t *testing.T) {
+func TestLeaderServesFewFallbacks(t *testing.T) {
 	s := startCascade(t, 12, nil)
 	leader := s.findLeader()
-	s.commandPadding, s.loadTimePerByte = strings.Repeat("x", 1000), time.Microsecond
+	s.commandPadding = strings.Repeat("x", 1000)
 	setBlackHole := func(isSet bool) {
 		for _, voter := range s.nodes[:cascadeVoterCount] {
 			for _, n := range s.nonVoters {
@@ -272,8 +250,8 @@ func TestLeaderServesFallbacksOnlyFromItsBudget(t *testing.T) {
 		}
 	}
 	setBlackHole(true)
-	s.runFor(time.Second)
-	require.InDelta(t, 0.75e6, s.sent[leader].byteCount, 0.4e6, "the non-voters need 6 MB/s, and the budget is 1 MB/s")
+	require.Less(t, s.measureLag(2*time.Second, s.nonVoters), 200*time.Millisecond)
+	require.InDelta(t, cascade.LeaderFanOut*1e6, s.sent[leader].byteCount, 0.4e6, "the log grows by 1 MB, and the non-voters need 12")
 	setBlackHole(false)
 	s.commandPadding = ""
 	s.runFor(12 * time.Second)
@@ -282,15 +260,16 @@ func TestLeaderServesFallbacksOnlyFromItsBudget(t *testing.T) {
 	require.Zero(t, *s.sent[leader])
 }
 
-func TestSubscribersWorkBesideFirstRelease(t *testing.T) {
+func TestSubscribersWorkBesidePreviousRelease(t *testing.T) {
 	for name, isOldLeader := range map[string]bool{"old leader": true, "old followers": false} {
 		t.Run(name, func(t *testing.T) {
 			s := startCascade(t, 4, func(s *simulation) {
-				s.isFirstRelease = func(n *simulatedNode) bool { return (n == s.findLeader()) == isOldLeader }
+				s.isPreviousRelease = func(n *simulatedNode) bool { return n.replica.self.isVoter && (n == s.findLeader()) == isOldLeader }
 			})
 			require.LessOrEqual(t, s.measureLag(time.Second, s.nonVoters), 5*time.Millisecond)
-			require.Equal(t, isOldLeader, s.nonVoters[0].replica.upstream != nil)
-			require.NotZero(t, s.sent[s.findLeader()].entryCount)
+			require.Zero(t, s.sent[s.findLeader()].entryCount)
+			s.findUpstream(s.nonVoters[0]).pause(time.Second)
+			require.LessOrEqual(t, s.measureLag(time.Second, s.nonVoters), timeoutLag)
 		})
 	}
 }
@@ -316,7 +295,7 @@ func TestSubscriberIsPromotedAndReplaced(t *testing.T) {
 	replaced.disk = simulatedDisk{state: &schema.DiskState{}}
 	replaced.start()
 	require.True(t, s.runUntil(5*time.Second, func() bool {
-		return promoted.replica.self.isVoter && promoted.isHealthy() && replaced.isHealthy() && replaced.replica.upstream != nil
+		return promoted.replica.self.isVoter && promoted.isHealthy() && replaced.isHealthy() && replaced.replica.GetStatus().Upstream != ""
 	}))
 	require.Empty(t, promoted.replica.GetStatus().Upstream)
 	s.runFor(500 * time.Millisecond)
@@ -334,11 +313,12 @@ func TestCascadedEntriesOfAnotherLeaderAreIgnored(t *testing.T) {
 			Index: &commitIndex, LogTerm: new(r.term), Entries: []*raftpb.Entry{entry}, Commit: entry.Index,
 		}})
 	}
-	send(r.upstream.name, r.leader.id, r.term+1)
-	send(r.upstream.name, r.upstream.id+100, r.term)
-	send(s.nonVoters[1].name, r.leader.id, r.term)
+	upstream := r.GetStatus().Upstream
+	send(upstream, r.leader.id, r.term+1)
+	send(upstream, r.leader.id+100, r.term)
+	send("non-member", r.leader.id, r.term)
 	require.Equal(t, commitIndex, r.state.CommitIndex)
-	send(r.upstream.name, r.leader.id, r.term)
+	send(upstream, r.leader.id, r.term)
 	require.Equal(t, commitIndex+1, r.state.CommitIndex)
 }
 
@@ -347,8 +327,20 @@ func TestRandomCascadeSchedules(t *testing.T) {
 	runSchedules(t, 400, func(seed uint64) (*simulation, func() error) {
 		s := newScheduleWithLearners(seed, correctRules, minCascadedNonVoters+int(seed/4%2))
 		if seed%5 == 0 {
-			s.isFirstRelease = func(n *simulatedNode) bool { return n == s.nodes[0] || n == s.nodes[2] }
+			s.isPreviousRelease = func(n *simulatedNode) bool { return n == s.nodes[0] || n == s.nodes[2] }
 		}
 		return s.simulation, s.run
 	})
+}
+
+// TestRandomTreeSchedules has more non-voters than two followers can serve.
+func TestRandomTreeSchedules(t *testing.T) {
+	runSchedules(t, 100, func(seed uint64) (*simulation, func() error) {
+		s := newTreeSchedule(seed, correctRules)
+		return s.simulation, s.run
+	})
+}
+
+func newTreeSchedule(seed uint64, rule wrongRule) *schedule {
+	return newScheduleWithLearners(seed, rule, 3*cascade.FanOut)
 }

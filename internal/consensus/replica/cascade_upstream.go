@@ -7,17 +7,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-const (
-	// subscriptionLifetime ends a subscription that is not renewed.
-	subscriptionLifetime = leaderSilenceTimeout
-	// maxUpstreamLag is how long a follower may lack a confirmed entry before it refuses subscriptions.
-	maxUpstreamLag = 2 * tickInterval
-)
+// subscriptionLifetime ends a subscription that is not renewed.
+const subscriptionLifetime = leaderSilenceTimeout
 
-// subscriber is a follower's state for one non-voter that it replicates to.
+// subscriber is an upstream's state for one non-voter that it replicates to.
 type subscriber struct {
 	peer *peer
 	// request is the latest renewal, received at renewedAt.
@@ -27,12 +24,13 @@ type subscriber struct {
 	// inflights bounds what is sent and not yet durable at the subscriber.
 	inflights  *tracker.Inflights
 	nextSendAt time.Duration
+	window     cascade.Window
 	// Until it has the large entry at busyIndex, or until busyUntil, the subscriber is told to wait beyond its failure timeout.
 	busyIndex uint64
 	busyUntil time.Duration
 }
 
-// upstreamState is a follower's side of cascading replication.
+// upstreamState is an upstream's side of cascading replication.
 type upstreamState struct {
 	// checkpointReceiver is the subscriber that is being sent the checkpoint at sentCheckpointIndex.
 	// There is one at a time, so that transfers do not fill the link.
@@ -61,18 +59,32 @@ func (r *Replica) receiveSubscription(from *peer, request *schema.Subscription) 
 	from.subscriber, s.request, s.renewedAt = s, request, r.now
 	s.nextIndex = max(s.nextIndex, request.CommitIndex+1)
 	s.inflights.FreeLE(request.DurableIndex)
+	from.neededIndex = max(from.neededIndex, request.DurableIndex+1)
 
 	needsCheckpoint := s.nextIndex <= r.log.compactedIndex
-	isBehind := r.getReplicationLag() > maxUpstreamLag
-	isRefused := r.raft == nil || isBehind || (needsCheckpoint && r.now < r.refusesCheckpointsUntil)
+	isRefused := r.raft == nil || (needsCheckpoint && r.now < r.refusesCheckpointsUntil)
 	if isRefused {
 		from.subscriber = nil
 	}
-	// A subscriber that waits for the link stays. Another upstream is no less busy, and the leader must not become one.
-	isQueued := r.isCatchUp(s.nextIndex) && !s.inflights.Full() && r.canServeSubscribers() && r.getWriteAge() < diskStallTimeout
-	if isRefused || isQueued || (r.now < s.busyUntil && request.CommitIndex < s.busyIndex) || (needsCheckpoint && (r.checkpointReceiver != nil || r.canServeSubscribers())) {
-		r.sendControl(from, &schema.Control{Body: &schema.Control_SubscriptionStatus{SubscriptionStatus: &schema.SubscriptionStatus{IsRefused: isRefused}}})
+	isBusy := r.isBusyForSubscriber(s, needsCheckpoint)
+	isWaiting := !isBusy && !r.self.isVoter && request.CommitIndex >= r.state.CommitIndex && r.getReplicationLag() > 0
+	if isRefused || isBusy || isWaiting {
+		status := &schema.SubscriptionStatus{IsRefused: isRefused, IsWaiting: isWaiting}
+		r.sendControl(from, &schema.Control{Body: &schema.Control_SubscriptionStatus{SubscriptionStatus: status}})
 	}
+}
+
+// isBusyForSubscriber reports whether s waits for something that another upstream would not deliver sooner.
+func (r *Replica) isBusyForSubscriber(s *subscriber, needsCheckpoint bool) bool {
+	if needsCheckpoint {
+		return r.checkpointReceiver != nil || r.canServeSubscribers()
+	}
+	hasReceivedAll := s.request.CommitIndex+1 >= s.nextIndex
+	awaitsOwnSync := hasReceivedAll && r.requiresLoad(s.nextIndex) && s.inflights.Count() > 0
+	awaitsLargeEntry := r.now < s.busyUntil && s.request.CommitIndex < s.busyIndex
+	// This member waits too. Only a voter's word is passed on, so that a transient cycle cannot sustain itself.
+	awaitsUpstream := hasReceivedAll && s.nextIndex > r.state.CommitIndex && r.downstream.IsBusy(r.now) && r.getPeer(r.downstream.GetUpstream()).isVoter
+	return awaitsOwnSync || awaitsLargeEntry || awaitsUpstream
 }
 
 // serveSubscribers sends what is due to each subscriber, and returns its next deadline.
@@ -100,31 +112,41 @@ func (r *Replica) serveSubscriber(s *subscriber) {
 	case s.request.Term != r.term || s.nextIndex > r.state.CommitIndex || s.inflights.Full() || s.peer == r.checkpointReceiver:
 	case s.nextIndex <= r.log.compactedIndex:
 		r.sendCascadedCheckpoint(s)
-	case s.nextIndex > r.committedIndex:
-		r.sendCascadedEntries(s, r.findUnsyncedEntries(s.nextIndex))
-	case !r.isCatchUp(s.nextIndex):
-		entries, _ := r.readEntries(s.nextIndex, r.committedIndex+1, maxAppendBytes) // The cache has them.
-		if s.nextIndex+uint64(len(entries)) > r.committedIndex {
-			entries = append(entries, r.findUnsyncedEntries(r.committedIndex+1)...)
-		}
-		r.sendCascadedEntries(s, entries)
-	case !s.peer.isLoading:
-		r.startLoad(s.peer, &Load{Low: s.nextIndex, Urgency: UrgencyGaining})
+	case s.nextIndex > r.committedIndex || !r.requiresLoad(s.nextIndex):
+		s.window = cascade.Window{}
+		r.sendCascadedEntries(s, r.findRecentEntries(s.nextIndex), maxAppendBytes)
+	case !s.peer.isLoading && s.inflights.Count() == 0:
+		r.startLoad(s.peer, &Load{Low: s.nextIndex, MaxBytes: s.window.StartSlice(r.now, r.logBytes)})
 	}
+}
+
+// findRecentEntries returns committed entries from index low on, from the cache and then from the writes in flight.
+func (r *Replica) findRecentEntries(low uint64) (entries []*raftpb.Entry) {
+	if low <= r.committedIndex {
+		entries, _ = r.readEntries(low, r.committedIndex+1, maxAppendBytes) // The cache has them.
+	}
+	for low+uint64(len(entries)) > r.committedIndex {
+		unsynced := r.findUnsyncedEntries(low + uint64(len(entries)))
+		if len(unsynced) == 0 {
+			break
+		}
+		entries = append(entries, unsynced...)
+	}
+	return entries
 }
 
 // sendLoadedEntries passes the result of load to its subscriber, if that still needs it.
 func (r *Replica) sendLoadedEntries(load *Load) {
 	if s := r.getPeer(load.Name).subscriber; s != nil && s.nextIndex == load.Low && s.request.Term == r.term && !s.inflights.Full() && r.canServeSubscribers() {
-		r.sendCascadedEntries(s, load.Entries)
-		s.nextSendAt = r.now // The host paces the loads.
+		r.sendCascadedEntries(s, load.Entries, load.MaxBytes)
+		s.nextSendAt = r.now // The acknowledgements pace the loads.
 	}
 }
 
 // sendCascadedEntries sends a prefix of entries, which are committed and start at s.nextIndex.
-func (r *Replica) sendCascadedEntries(s *subscriber, entries []*raftpb.Entry) {
+func (r *Replica) sendCascadedEntries(s *subscriber, entries []*raftpb.Entry, maxBytes uint64) {
 	count, size := 0, 0
-	for count < len(entries) && (count == 0 || size+len(entries[count].Data) <= maxAppendBytes) {
+	for count < len(entries) && (count == 0 || uint64(size+len(entries[count].Data)) <= maxBytes) {
 		size += len(entries[count].Data)
 		count++
 	}
@@ -156,8 +178,7 @@ func (r *Replica) sendCascadedCheckpoint(s *subscriber) {
 	message := r.buildCascadedMessage(s, raftpb.MsgSnap)
 	message.Snapshot, _ = raftStorage{r}.Snapshot() // It always returns nil.
 	r.checkpointReceiver, r.checkpointReceiverID, r.sentCheckpointIndex = s.peer, message.GetTo(), message.Snapshot.Metadata.GetIndex()
-	r.checkpointSendCount++
-	r.Host.SendCheckpoint(s.peer.name, message)
+	r.sendCheckpoint(s.peer, message)
 }
 
 // finishCascadedCheckpoint handles the end of the transfer to checkpointReceiver.
@@ -165,7 +186,7 @@ func (r *Replica) finishCascadedCheckpoint(succeeded bool) {
 	if s := r.checkpointReceiver.subscriber; s != nil && succeeded {
 		s.nextIndex = max(s.nextIndex, r.sentCheckpointIndex+1)
 	} else if !succeeded {
-		r.refusesCheckpointsUntil = r.now + refusalHoldDown
+		r.refusesCheckpointsUntil = r.now + cascade.RefusalHoldDown
 	}
 	r.checkpointReceiver = nil
 }

@@ -2,27 +2,18 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
 )
 
 // maxDeferredCompactions bounds the log that is kept for members that catch up, at about two checkpoints' size.
 const maxDeferredCompactions = 8
-
-// Urgency says how long a Load may wait for room on the link.
-type Urgency int
-
-const (
-	// UrgencySpare waits for any time.
-	UrgencySpare Urgency = iota
-	// UrgencyGaining gets more than the log grows, which the link would carry anyway if the member were current.
-	UrgencyGaining
-	// UrgencyBlocking does not wait: nothing can commit until the member has caught up.
-	UrgencyBlocking
-)
 
 // Load is an asynchronous read of committed entries for a member that catches up.
 // The host sets Entries and Err to the result of ReadEntries(Low, High, MaxBytes), or to a prefix.
@@ -30,7 +21,6 @@ type Load struct {
 	Low, High, MaxBytes uint64
 	// Name is the member's.
 	Name    string
-	Urgency Urgency
 	Entries []*raftpb.Entry
 	Err     error
 
@@ -42,10 +32,12 @@ type Load struct {
 // read and send a whole window of maxInflightBytes, and a few lagging members would stall this
 // loop and fill the link. Raft is given no entries instead, and is asked again when a Load has completed.
 type catchUpState struct {
-	// oldIndex was committed at least catchUpTimeout ago. nextOldIndex replaces it at nextOldIndexAt.
+	// oldIndex was committed at least cascade.CatchUpTimeout ago. nextOldIndex replaces it at nextOldIndexAt.
 	oldIndex, nextOldIndex uint64
 	nextOldIndexAt         time.Duration
-	// lastBulkAt is the end of the last Load, checkpoint transfer or other bulk traffic, or 0.
+	// logBytes counts the bytes of all entries that this process has appended.
+	logBytes uint64
+	// lastBulkAt is the end of the last Load or checkpoint transfer, or 0.
 	lastBulkAt              time.Duration
 	loadCount               int
 	deferredCompactionCount int
@@ -57,24 +49,32 @@ type catchUpState struct {
 
 func (r *Replica) ageEntries() {
 	if r.now >= r.nextOldIndexAt {
-		r.oldIndex, r.nextOldIndex, r.nextOldIndexAt = r.nextOldIndex, r.committedIndex, r.now+catchUpTimeout
+		r.oldIndex, r.nextOldIndex, r.nextOldIndexAt = r.nextOldIndex, r.committedIndex, r.now+cascade.CatchUpTimeout
 	}
 }
 
-// isCatchUp reports whether the entry at index is sent only through a Load. Raft has
-// applied such an entry, so it reads it only to send it, and it can no longer change.
-func (r *Replica) isCatchUp(index uint64) bool {
-	return index > r.log.compactedIndex && index <= r.committedIndex && (index <= r.oldIndex || index < r.log.getFirstCachedIndex())
-}
-
+// requiresLoad reports whether the entry at index is sent only through a Load. Raft has applied such an entry,
+// so it reads it only to send it, and it can no longer change. A catch-up continues to the end of the log,
+// because the entries after oldIndex would otherwise leave in one burst.
 func (r *Replica) requiresLoad(index uint64) bool {
-	return r.role == raft.StateLeader && r.isCatchUp(index)
+	return index > r.log.compactedIndex && index <= r.committedIndex && (index <= r.oldIndex || index < r.log.getFirstCachedIndex() ||
+		slices.ContainsFunc(r.peers, func(p *peer) bool { return p.nextLoadIndex == index }))
 }
 
-// shouldDeferCompaction keeps the log for a member that is catching up. On a slow link, it
-// would otherwise need a checkpoint, and after that one the next, and never finish.
-func (r *Replica) shouldDeferCompaction() bool {
-	return r.hasBulkTraffic(requestTimeout) && r.deferredCompactionCount < maxDeferredCompactions
+// shouldDeferCompaction reports whether a member that catches up from this one needs an entry up to index.
+// On a slow link, it would otherwise need a checkpoint, and after that one the next, and never finish.
+func (r *Replica) shouldDeferCompaction(index uint64) bool {
+	return r.deferredCompactionCount < maxDeferredCompactions && slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return r.now < p.neededUntil && p.neededIndex > r.log.compactedIndex && p.neededIndex <= index
+	})
+}
+
+// sendCheckpoint keeps the entries after the checkpoint until ReportCheckpointSent.
+func (r *Replica) sendCheckpoint(to *peer, message *raftpb.Message) {
+	to.neededIndex, to.neededUntil = message.Snapshot.Metadata.GetIndex()+1, never
+	to.checkpointMemberID = message.GetTo()
+	r.checkpointSendCount++
+	r.Host.SendCheckpoint(to.name, message)
 }
 
 // hasBulkTraffic reports whether there is some, or has been within maxAge.
@@ -83,7 +83,8 @@ func (r *Replica) hasBulkTraffic(maxAge time.Duration) bool {
 }
 
 func (r *Replica) startLoad(p *peer, load *Load) {
-	p.isLoading, load.Name, load.High, load.MaxBytes = true, p.name, r.committedIndex+1, maxAppendBytes
+	p.isLoading, load.Name, load.High = true, p.name, r.committedIndex+1
+	p.neededIndex, p.neededUntil = load.Low, r.now+requestTimeout
 	r.loadCount++
 	r.Host.Load(load)
 }
@@ -104,30 +105,32 @@ func (r *Replica) startLoads() {
 		return
 	}
 	r.needsLoads = false
-	var loads []*Load
-	isBehind := map[uint64]bool{}
+	waiting, isBehind := map[uint64]tracker.Progress{}, map[uint64]bool{}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isBehind[id] = progress.State == tracker.StateSnapshot || r.requiresLoad(progress.Next)
-		if progress.State == tracker.StateReplicate && !progress.IsPaused() && isBehind[id] && r.isResponsive(id) && !r.peersByID[id].isLoading {
-			loads = append(loads, &Load{Low: progress.Next, memberID: id})
+		if progress.State == tracker.StateReplicate && !progress.IsPaused() && isBehind[id] && r.isResponsive(id) {
+			waiting[id] = progress
 		}
 	})
 	canCommit := hasMajority(r.voterSets, func(id uint64) bool { return r.isResponsive(id) && !isBehind[id] })
-	for _, load := range loads {
-		p := r.peersByID[load.memberID]
+	for _, p := range r.peers {
+		progress, isWaiting := waiting[p.id]
 		switch {
-		case p.isVoter && !canCommit:
-			load.Urgency = UrgencyBlocking
-		case !r.shouldHaveUpstream(p):
-			load.Urgency = UrgencyGaining
+		case !isWaiting:
+			p.window = cascade.Window{}
+		case p.isLoading:
+		case p.isVoter && !canCommit: // There is no other traffic to protect until it has caught up.
+			r.startLoad(p, &Load{Low: progress.Next, MaxBytes: maxAppendBytes, memberID: p.id})
+		case progress.Match+1 >= progress.Next:
+			r.startLoad(p, &Load{Low: progress.Next, MaxBytes: p.window.StartSlice(r.now, r.logBytes), memberID: p.id})
 		}
-		r.startLoad(p, load)
 	}
 }
 
 // CompleteLoad reports that the host has read the entries of load.
 func (r *Replica) CompleteLoad(load *Load) {
-	r.getPeer(load.Name).isLoading, r.needsLoads = false, true
+	p := r.getPeer(load.Name)
+	p.isLoading, r.needsLoads = false, true
 	r.loadCount, r.lastBulkAt = r.loadCount-1, r.now
 	if load.Low <= r.state.CompactedIndex {
 		return // The read may have overlapped the deletion of its entries.
@@ -135,6 +138,13 @@ func (r *Replica) CompleteLoad(load *Load) {
 	if load.Err != nil {
 		panic(fmt.Errorf("read committed entry %d: %w", load.Low, load.Err))
 	}
+	// Raft and sendLoadedEntries see the new value only after they have taken these entries.
+	defer func() {
+		p.nextLoadIndex = load.Low + uint64(len(load.Entries))
+		if p.nextLoadIndex == load.High {
+			p.nextLoadIndex = 0
+		}
+	}()
 	if load.memberID == raft.None {
 		r.sendLoadedEntries(load)
 		return
@@ -143,7 +153,7 @@ func (r *Replica) CompleteLoad(load *Load) {
 		return
 	}
 	// A heartbeat response makes Raft send one append. Without a context, it confirms no read.
-	r.loadedEntries, r.getPeer(load.Name).hasLoadedEntries = load.Entries, true
+	r.loadedEntries = load.Entries
 	r.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(load.memberID), Term: new(r.term)})
 	r.loadedEntries = nil
 }

@@ -47,16 +47,42 @@ func TestLoadThatOverlapsACompactionIsFollowedByACheckpoint(t *testing.T) {
 
 func TestCatchUpThatCommitsDependOnIsNotPaced(t *testing.T) {
 	s, leader, lagging := startCatchUp(t)
-	s.loadTimePerByte = time.Second
+	lagging.extraSyncDuration = 100 * time.Millisecond
 	s.runFor(200 * time.Millisecond)
-	require.Less(t, lagging.appliedIndex, leader.appliedIndex)
+	require.Less(t, lagging.appliedIndex, leader.appliedIndex, "each load waits for the acknowledgement of the last")
 
 	s, leader, lagging = startCatchUp(t)
-	s.loadTimePerByte = time.Second
+	lagging.extraSyncDuration = 100 * time.Millisecond
+	for _, n := range slices.DeleteFunc(slices.Clone(s.nodes), func(n *simulatedNode) bool { return n == leader || n == lagging })[:2] {
+		n.crash(true)
+	}
+	require.True(t, s.runUntil(2*tickInterval, func() bool { return lagging.replica.state.LastIndex >= leader.appliedIndex }))
+
+	s, leader, lagging = startCatchUp(t)
 	for _, n := range slices.DeleteFunc(slices.Clone(s.nodes), func(n *simulatedNode) bool { return n == leader || n == lagging })[:2] {
 		n.crash(true)
 	}
 	require.Less(t, s.measureOutage(leader), 2*tickInterval)
+}
+
+func TestCompactionIsDeferredOnlyForANeededIndex(t *testing.T) {
+	s, leader, lagging := startCatchUp(t)
+	proposeCheckpoints := func() {
+		for range 3 * simulatedCheckpointInterval {
+			require.NoError(t, s.proposeAndWait(leader))
+			s.runFor(2 * time.Millisecond)
+		}
+	}
+	lagging.extraSyncDuration = 400 * time.Millisecond
+	compactedIndex := leader.replica.state.CompactedIndex
+	proposeCheckpoints()
+	require.Equal(t, compactedIndex, leader.replica.state.CompactedIndex)
+
+	lagging.extraSyncDuration = 0
+	s.runFor(time.Second)
+	require.Equal(t, leader.appliedIndex, lagging.appliedIndex)
+	proposeCheckpoints()
+	require.Greater(t, leader.replica.state.CompactedIndex, compactedIndex, "the member's last load was less than requestTimeout ago")
 }
 
 // The member answers heartbeats, and its appends wait in a queue.

@@ -122,7 +122,7 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 }
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	if s.requiresLoad(low) {
+	if s.role == raft.StateLeader && s.requiresLoad(low) {
 		return s.getLoadedEntries(low, high), nil
 	}
 	return s.readEntries(low, high, maxBytes)

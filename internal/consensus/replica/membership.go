@@ -17,6 +17,7 @@ func (r *Replica) setMembership(membership *schema.Membership) {
 		return
 	}
 	r.membership, r.voterSets = membership, membership.GetVoterSets()
+	r.nonVoterCount = len(membership.Members) - len(membership.GetVoters())
 	clear(r.peersByID)
 	for _, p := range r.peers {
 		p.isMember, p.isVoter = false, false

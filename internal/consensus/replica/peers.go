@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -56,16 +57,22 @@ type peer struct {
 
 	cascade    cascadeProgress
 	subscriber *subscriber
-	// The peer is no upstream before avoidedUntil, after a timeout or a refusal,
-	// nor before unreachableUntil, after a subscription could not be sent.
-	avoidedUntil, unreachableUntil time.Duration
 
-	// hasLoadedEntries is set while the next entries for the peer are those of a Load, which has had its turn.
-	isLoading, hasLoadedEntries bool
-	readRequest                 *schema.ReadRequest
-	joinRequest                 *schema.JoinRequest
-	report                      *schema.Report
-	reportAt                    time.Duration
+	isLoading bool
+	// nextLoadIndex follows the last Load, unless that reached the end of the log.
+	nextLoadIndex uint64
+	// window paces the loads for Raft's own replication.
+	window cascade.Window
+	// The peer catches up from neededIndex, unless it has stopped by neededUntil.
+	neededIndex uint64
+	neededUntil time.Duration
+	// checkpointMemberID is the ID for which the last checkpoint was sent.
+	checkpointMemberID uint64
+
+	readRequest *schema.ReadRequest
+	joinRequest *schema.JoinRequest
+	report      *schema.Report
+	reportAt    time.Duration
 	// confirmedNonce names the peer's process whose disk an operator has confirmed.
 	confirmedNonce uint64
 	// hasOtherMembership is set by a message that suggests another membership, until the next probe.
@@ -128,6 +135,8 @@ func (r *Replica) ReportDisconnected(name string) {
 	p := r.getPeer(name)
 	p.isDisconnected, p.respondedTerm = true, 0
 	r.detector.ReportDisconnected(name)
+	r.downstream.ReportDisconnected(r.now, name)
+	r.tree.needsPlan = true
 	if p == r.leader && p != r.self && !r.DisableFastElection {
 		r.forgetLeader("its connection closed")
 	}
@@ -159,8 +168,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgSnap:
 		if !r.withholdCheckpoint(to, message) {
-			r.checkpointSendCount++
-			r.Host.SendCheckpoint(to.name, message)
+			r.sendCheckpoint(to, message)
 		}
 	case raftpb.MsgApp:
 		if r.isCascaded(to) {
@@ -219,24 +227,11 @@ func (r *Replica) holdAppend(to *peer, message *raftpb.Message) {
 		to.heldAppendBytes += size
 		return
 	}
-	if held != nil && !r.transmitHeldAppend(to) && r.role == raft.StateLeader {
-		r.raft.ReportUnreachable(held.GetTo()) // It is dropped, and the member catches up through loads.
+	if held != nil {
+		r.transmit(to, held)
 	}
 	message.Entries = slices.Clip(message.Entries)
 	to.heldAppend, to.heldAppendBytes = message, size
-}
-
-// transmitHeldAppend returns false if the append is bulk traffic for which the link has no room.
-func (r *Replica) transmitHeldAppend(to *peer) bool {
-	if to.heldAppendBytes > 0 && !to.hasLoadedEntries && r.shouldHaveUpstream(to) {
-		r.lastBulkAt = r.now
-		if !r.Host.TryChargeBulk(to.heldAppendBytes) {
-			return false
-		}
-	}
-	r.transmit(to, to.heldAppend)
-	to.heldAppend, to.hasLoadedEntries = nil, to.hasLoadedEntries && to.heldAppendBytes == 0
-	return true
 }
 
 // holdAcknowledgement drops an acknowledgement that another one implies.
@@ -264,24 +259,21 @@ func (r *Replica) flushPeers() time.Duration {
 	learnerAppendInterval := min(max(time.Duration(len(r.peersByID))*appendIntervalPerMember, minLearnerAppendInterval), maxLearnerAppendInterval)
 	for _, p := range r.peers {
 		// With an upstream, the leader needs the acknowledgements only to resume replication.
-		if p.heldAcknowledgement != nil && (r.upstream == nil || r.now >= p.nextAcknowledgementAt) {
+		if p.heldAcknowledgement != nil && (r.downstream.GetUpstream() == "" || r.now >= p.nextAcknowledgementAt) {
 			r.transmit(p, p.heldAcknowledgement)
 			p.heldAcknowledgement, p.nextAcknowledgementAt = nil, r.nextTickAt
 		}
 		if p.heldAppend == nil {
 			continue
 		}
-		if !p.isVoter && !p.hasLoadedEntries && r.now < p.nextAppendAt {
+		if !p.isVoter && r.now < p.nextAppendAt {
 			wakeAt = min(wakeAt, p.nextAppendAt)
 			continue
 		}
 		// Aligned deadlines let one wake-up serve all non-voting members.
 		p.nextAppendAt = (r.now + learnerAppendInterval).Truncate(learnerAppendInterval)
-		if r.transmitHeldAppend(p) || r.isCascaded(p) {
-			p.heldAppend = nil
-		} else {
-			wakeAt = min(wakeAt, p.nextAppendAt)
-		}
+		r.transmit(p, p.heldAppend)
+		p.heldAppend = nil
 	}
 	return wakeAt
 }

@@ -95,7 +95,7 @@ func (r *Replica) startReadRound(isTick bool) {
 	r.lastRoundSequence++
 	r.readRounds = append(r.readRounds, readRound{sequence: r.lastRoundSequence, startedAt: r.realNow})
 	request := &schema.ReadRequest{Nonce: r.nonce, Sequence: r.lastRoundSequence, Urgent: r.needsReadRound, HasBacklog: r.getBacklogAge() > backlogThreshold}
-	request.HasUpstream = r.upstream != nil || r.isAwaitingUpstream
+	r.downstream.FillRequest(r.getDownstreamState(), request)
 	r.needsReadRound = false
 	if r.leader == r.self {
 		r.receiveReadRequest(r.self, request)
@@ -112,7 +112,10 @@ func (r *Replica) receiveReadResponse(response *schema.ReadResponse) {
 	if response.Nonce != r.nonce {
 		return
 	}
-	r.confirmedIndex = max(r.confirmedIndex, response.Index)
+	r.downstream.ConfirmIndex(response.Index)
+	if !response.AssignsUpstreams {
+		r.assignUpstreamByRank()
+	}
 	for i := range r.readRounds {
 		round := &r.readRounds[i]
 		if round.sequence > response.Sequence {
@@ -164,7 +167,7 @@ func (r *Replica) expireReads() {
 func (r *Replica) receiveReadRequest(from *peer, request *schema.ReadRequest) {
 	if r.role == raft.StateLeader && from.isMember {
 		from.readRequest, r.hasReadRequests = request, true
-		r.recordUpstream(from, request.HasUpstream)
+		r.recordUpstream(from, request)
 		if request.HasBacklog {
 			from.backlogExpiresAt = r.now + leaderBacklogTimeout
 		}
@@ -213,7 +216,7 @@ func (r *Replica) answerReads(states []raft.ReadState) {
 			continue
 		}
 		for _, waiting := range r.confirming {
-			response := &schema.ReadResponse{Nonce: waiting.request.Nonce, Sequence: waiting.request.Sequence, Index: state.Index}
+			response := &schema.ReadResponse{Nonce: waiting.request.Nonce, Sequence: waiting.request.Sequence, Index: state.Index, AssignsUpstreams: true}
 			if waiting.from == r.self {
 				r.receiveReadResponse(response)
 			} else {

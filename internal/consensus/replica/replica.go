@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
@@ -53,10 +54,6 @@ type Host interface {
 	ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	// Load fills in load from another goroutine, then calls CompleteLoad.
 	Load(load *Load)
-	// TryChargeBulk reports whether the link has room for byteCount bytes, and if so takes it.
-	TryChargeBulk(byteCount int) bool
-	// ReportRoundTrip passes the result of a health probe while there is bulk traffic, whose queue it shows.
-	ReportRoundTrip(roundTrip, baseline time.Duration)
 	// SetMembership announces the newest membership that the replica has seen.
 	SetMembership(clusterID string, membership *schema.Membership)
 	// GetWallTime returns the time to stamp on entries.
@@ -99,6 +96,7 @@ type Replica struct {
 	membership, newestMembership *schema.Membership
 	newestClusterID              string
 	voterSets                    [][]*schema.Member
+	nonVoterCount                int
 	// hasPendingMembership is set while this leader's membership entry is not applied.
 	hasPendingMembership bool
 
@@ -112,8 +110,9 @@ type Replica struct {
 	readState
 	recoveryState
 	suspicionState
-	downstreamState
 	upstreamState
+	downstream cascade.Downstream
+	tree       treeState
 }
 
 // New returns a replica at time 0. It takes ownership of disk. record is nil
@@ -125,6 +124,7 @@ func New(config Config, disk Disk, record *Record) *Replica {
 	r.detector = health.New(health.Config{
 		Name: config.Name, Host: config.Host, Nonce: r.nonce, FailureTimeout: config.FailureTimeout, HoldDown: config.HoldDown,
 	})
+	r.downstream = cascade.Downstream{Logger: config.Logger, Send: r.sendSubscription, Stream: r.nonce}
 	r.state, r.log = disk.State, disk.Log
 	r.state.Name = config.Name
 	r.durableState = r.state.CloneVT()
@@ -182,7 +182,7 @@ func (r *Replica) Flush() (deadline time.Duration) {
 	r.processReady()
 	r.deliverEntries()
 	r.startLoads()
-	wakeAt = min(wakeAt, r.serveSubscribers(), r.flushPeers())
+	wakeAt = min(wakeAt, r.planTree(isTick), r.serveSubscribers(), r.flushPeers())
 	r.deadline = r.realNow + max(0, wakeAt-r.now)
 	return r.deadline
 }
@@ -269,9 +269,7 @@ func (r *Replica) processReady() {
 // snapshot message, the checkpoint must already be durable.
 func (r *Replica) Receive(name string, message schema.Message) {
 	if message.IsHealthProbe() {
-		if roundTrip, baseline := r.detector.Receive(r.realNow, name, message.Control); roundTrip > 0 && r.hasBulkTraffic(catchUpTimeout) {
-			r.Host.ReportRoundTrip(roundTrip, baseline)
-		}
+		r.detector.Receive(r.realNow, name, message.Control)
 		return
 	}
 	r.recordTransfer(message)
@@ -313,7 +311,11 @@ func (r *Replica) Receive(name string, message schema.Message) {
 	case *schema.Control_Subscription:
 		r.receiveSubscription(from, body.Subscription)
 	case *schema.Control_SubscriptionStatus:
-		r.receiveSubscriptionStatus(from, body.SubscriptionStatus)
+		r.downstream.ReceiveStatus(r.now, name, body.SubscriptionStatus)
+	case *schema.Control_Assignment:
+		if from == r.leader {
+			r.assignUpstream(body.Assignment.Upstream)
+		}
 	}
 }
 
@@ -337,6 +339,9 @@ func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
 				return
 			}
 			from.respondedAt, from.respondedTerm = r.now, r.term
+			if !message.GetReject() {
+				from.neededIndex = max(from.neededIndex, message.GetIndex()+1)
+			}
 			if r.withholdResponse(from, message) {
 				return
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	simulatedCheckpointInterval = 40
-	simulatedEntriesPerLoad     = 8
+	simulatedCheckpointInterval    = 40
+	simulatedEntriesPerLoad        = 8
+	packetOverhead, fullPacketSize = 150, 1500
 )
 
 // simulatedDisk is immutable, so assigning it makes a copy.
@@ -27,9 +29,14 @@ type simulatedDisk struct {
 
 func (d simulatedDisk) withWrite(write *Write) simulatedDisk {
 	firstWritten := write.State.LastIndex + 1 - uint64(len(write.Entries))
-	d.entries = slices.DeleteFunc(slices.Clone(d.entries), func(entry *raftpb.Entry) bool {
-		return entry.GetIndex() <= write.State.CompactedIndex || entry.GetIndex() >= firstWritten
-	})
+	findIndex := func(index uint64) int {
+		return sort.Search(len(d.entries), func(i int) bool { return d.entries[i].GetIndex() >= index })
+	}
+	d.entries = d.entries[:findIndex(firstWritten)]
+	d.entries = d.entries[findIndex(write.State.CompactedIndex+1):]
+	if count := len(d.entries); count < cap(d.entries) && d.entries[:count+1][count] != nil {
+		d.entries = slices.Clip(d.entries) // Another copy of the disk uses that capacity.
+	}
 	d.state, d.entries = write.State, append(d.entries, write.Entries...)
 	checkInvariant(uint64(len(d.entries)) == d.state.LastIndex-d.state.CompactedIndex, "%d stored entries do not match %v", len(d.entries), d.state)
 	if write.Membership != nil {
@@ -60,6 +67,8 @@ type simulatedNode struct {
 	isForked bool
 	// extraSyncDuration makes this node's disk slow.
 	extraSyncDuration time.Duration
+	// linkRate, unless 0, is the bytes per second that the node sends through one FIFO queue.
+	linkRate float64
 
 	process
 }
@@ -192,12 +201,16 @@ func (n *simulatedNode) Send(name string, message schema.Message) bool {
 	if to.replica == nil && n.replica.getPeer(name).isDisconnected {
 		return false
 	}
-	if n.isFirstRelease != nil && n.isFirstRelease(to) {
-		if message.Control.GetSubscription() != nil {
-			return false
+	if n.isPreviousRelease != nil && n.isPreviousRelease(n) {
+		// Such a leader assigns no upstreams, and such a member reports no position.
+		if message.Control.GetAssignment() != nil {
+			return true
 		}
-		if request := message.Control.GetReadRequest(); request != nil {
-			request.HasUpstream = false
+		if response := message.Control.GetReadResponse(); response != nil {
+			response.AssignsUpstreams = false
+		}
+		if request := message.Control.GetReadRequest(); request != nil && request.Downstream == nil {
+			request.CommitIndex, request.ConfirmedIndex = 0, 0
 		}
 	}
 	if n.onSend != nil {
@@ -211,10 +224,12 @@ func (n *simulatedNode) Send(name string, message schema.Message) bool {
 	if n.getLink(n, to).dropsLargePackets && (message.IsBulk() || message.Control.GetPaddedProbe() != nil) {
 		return true
 	}
-	transmit(n, to, func() {
-		if (hasCluster && to.replica.state.ClusterId != "") || message.Control.GetProbe() != nil || message.Control.GetReport() != nil {
-			to.replica.Receive(n.name, n.rule.alterMessage(n, to, message))
-		}
+	n.enqueue(message, func() {
+		transmit(n, to, func() {
+			if (hasCluster && to.replica.state.ClusterId != "") || message.Control.GetProbe() != nil || message.Control.GetReport() != nil {
+				to.replica.Receive(n.name, n.rule.alterMessage(n, to, message))
+			}
+		})
 	})
 	return true
 }
@@ -300,26 +315,31 @@ func (n *simulatedNode) ReadEntries(low, high, _ uint64) ([]*raftpb.Entry, error
 
 func (n *simulatedNode) Load(load *Load) {
 	n.scheduleStep(max(0, n.diskStalledUntil-n.now)+n.syncDuration, func() {
-		load.Entries, load.Err = n.disk.readEntries(load.Low, min(load.High, load.Low+simulatedEntriesPerLoad))
-		size := schema.Message{Raft: &raftpb.Message{Entries: load.Entries}}.GetPayloadSize()
-		if n.loadTimePerByte == 0 || load.Urgency == UrgencyBlocking {
-			n.replica.CompleteLoad(load)
-			return
+		load.Entries, load.Err = n.disk.readEntries(load.Low, min(load.High, load.Low+n.maxEntriesPerLoad))
+		size := uint64(0)
+		for i, entry := range load.Entries {
+			if size += uint64(len(entry.Data)); i > 0 && size > load.MaxBytes {
+				load.Entries = load.Entries[:i]
+				break
+			}
 		}
-		n.linkFreeAt = max(n.linkFreeAt, n.now) + time.Duration(size)*n.loadTimePerByte
-		n.scheduleStep(n.linkFreeAt-n.now, func() { n.replica.CompleteLoad(load) })
+		n.replica.CompleteLoad(load)
 	})
 }
 
-func (n *simulatedNode) TryChargeBulk(byteCount int) bool {
-	if n.linkFreeAt > n.now+tickInterval {
-		return false
+// enqueue runs send once the node's link has carried message, after everything before it.
+func (n *simulatedNode) enqueue(message schema.Message, send func()) {
+	if n.linkRate == 0 {
+		send()
+		return
 	}
-	n.linkFreeAt = max(n.linkFreeAt, n.now) + time.Duration(byteCount)*n.loadTimePerByte
-	return true
+	size := packetOverhead + message.GetPayloadSize()
+	if message.Control.GetPaddedProbe() != nil {
+		size = fullPacketSize
+	}
+	n.linkFreeAt = max(n.linkFreeAt, n.now) + time.Duration(float64(size)/n.linkRate*float64(time.Second))
+	n.schedule(n.linkFreeAt-n.now, send)
 }
-
-func (n *simulatedNode) ReportRoundTrip(_, _ time.Duration) {}
 
 func (n *simulatedNode) TakeSegmentCounts(string) health.SegmentCounts { return health.SegmentCounts{} }
 

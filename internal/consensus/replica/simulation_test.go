@@ -37,10 +37,9 @@ type simulation struct {
 	checkpointInterval uint64
 	// onSend, if set, observes every message and checkpoint.
 	onSend func(from, to *simulatedNode, message schema.Message)
-	// isFirstRelease, if set, selects the nodes that lack cascading replication.
-	isFirstRelease func(*simulatedNode) bool
-	// loadTimePerByte stands for the egress budget of each node.
-	loadTimePerByte time.Duration
+	// isPreviousRelease, if set, selects the nodes whose messages are those of abd0186.
+	isPreviousRelease func(*simulatedNode) bool
+	maxEntriesPerLoad uint64
 	// commandPadding lengthens every command.
 	commandPadding string
 
@@ -96,8 +95,8 @@ func newSimulation(seed uint64, voterCount, learnerCount int) *simulation {
 		logger:      slog.New(slog.DiscardHandler),
 		links:       map[[2]*simulatedNode]*link{},
 		oneWayDelay: 100 * time.Microsecond, syncDuration: 500 * time.Microsecond,
-		checkpointInterval: simulatedCheckpointInterval,
-		history:            map[uint64]appliedEntry{}, commandIndexes: map[string]uint64{},
+		checkpointInterval: simulatedCheckpointInterval, maxEntriesPerLoad: simulatedEntriesPerLoad,
+		history: map[uint64]appliedEntry{}, commandIndexes: map[string]uint64{},
 	}
 	membership := &schema.Membership{Index: 1}
 	for i := range voterCount + learnerCount {

@@ -18,7 +18,7 @@ type Status struct {
 	IsProven, IsJoining bool
 	Detail              string
 	Leader              string
-	// Upstream is the follower that replicates to this non-voter, if any.
+	// Upstream is the member that replicates to this non-voter, if any.
 	Upstream          string
 	Term              uint64
 	FirstIndex        uint64
@@ -58,6 +58,7 @@ func (r *Replica) GetStatus() Status {
 		IsProven:          r.isProven(),
 		IsJoining:         r.newestMembership.FindMember(r.Name).GetId() != r.state.MemberId || r.membership.FindMember(r.Name).GetId() != r.state.MemberId,
 		Detail:            r.recoveryDetail,
+		Upstream:          r.downstream.GetUpstream(),
 		Term:              r.term,
 		FirstIndex:        r.log.compactedIndex + 1,
 		LastIndex:         r.log.lastIndex,
@@ -78,9 +79,6 @@ func (r *Replica) GetStatus() Status {
 	}
 	if r.leader != nil {
 		status.Leader = r.leader.name
-	}
-	if r.upstream != nil {
-		status.Upstream = r.upstream.name
 	}
 	matchIndexes := map[uint64]uint64{}
 	if r.role == raft.StateLeader {

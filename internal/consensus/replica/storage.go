@@ -90,6 +90,7 @@ func (r *Replica) handleStorageAppend(message *raftpb.Message) {
 		if count := len(message.Entries); count > 0 {
 			r.state.LastIndex = message.Entries[count-1].GetIndex()
 		}
+		r.logBytes += uint64(schema.Message{Raft: message}.GetPayloadSize())
 		r.issueWrite(write)
 	case len(r.writes) > 0:
 		// A new commit index alone is not worth a sync; the next write carries it.
@@ -190,7 +191,7 @@ func (r *Replica) RecordCheckpoint(index, term uint64) {
 		r.earlyCheckpoint = position{term, index}
 		return
 	}
-	if r.shouldDeferCompaction() {
+	if r.shouldDeferCompaction(r.durableState.CheckpointIndex) {
 		r.deferredCompactionCount++
 	} else {
 		r.state.CompactedIndex, r.state.CompactedTerm = r.durableState.CheckpointIndex, r.durableState.CheckpointTerm
@@ -204,6 +205,11 @@ func (r *Replica) RecordCheckpoint(index, term uint64) {
 // ReportCheckpointSent reports the end of the SendCheckpoint call for member id.
 func (r *Replica) ReportCheckpointSent(id uint64, succeeded bool) {
 	r.checkpointSendCount, r.lastBulkAt = r.checkpointSendCount-1, r.now
+	for _, p := range r.peers {
+		if p.checkpointMemberID == id {
+			p.neededUntil = r.now + requestTimeout
+		}
+	}
 	if r.checkpointReceiver != nil && id == r.checkpointReceiverID {
 		r.finishCascadedCheckpoint(succeeded)
 		return

@@ -100,10 +100,7 @@ func (r *Replica) measureProgress() health.Progress {
 
 // getReplicationLag returns for how long this replica has lacked an entry that a leader confirmed as committed.
 func (r *Replica) getReplicationLag() time.Duration {
-	if r.state.CommitIndex >= r.expectedIndex {
-		return 0
-	}
-	return r.now - r.expectedAt
+	return r.downstream.GetLag(r.now, r.state.CommitIndex)
 }
 
 // recordTransfer notes a message that was sent or received.

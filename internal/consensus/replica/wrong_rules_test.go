@@ -2,10 +2,12 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
@@ -24,6 +26,8 @@ const (
 	noFence          wrongRule = "no_fence"
 	// outvoteOneOldDisk resumes on n - majority + 2 answers, whoever is absent.
 	outvoteOneOldDisk wrongRule = "outvote_one_old_disk"
+	// relayUncommittedEntries is a rule of replication: an upstream sends its whole log.
+	relayUncommittedEntries wrongRule = "relay_uncommitted_entries"
 )
 
 func (rule wrongRule) alterStart(n *simulatedNode) {
@@ -38,6 +42,9 @@ func (rule wrongRule) alterStart(n *simulatedNode) {
 }
 
 func (rule wrongRule) alterMessage(from, to *simulatedNode, message schema.Message) schema.Message {
+	if rule == relayUncommittedEntries {
+		return appendUncommittedEntries(from, message)
+	}
 	if rule == correctRules || message.Control == nil {
 		return message
 	}
@@ -68,13 +75,28 @@ func (rule wrongRule) alterMessage(from, to *simulatedNode, message schema.Messa
 	return schema.Message{Control: control}
 }
 
+func appendUncommittedEntries(from *simulatedNode, message schema.Message) schema.Message {
+	if !message.IsCascaded() || len(message.Raft.Entries) == 0 {
+		return message
+	}
+	last, extended := message.Raft.Entries[len(message.Raft.Entries)-1], proto.CloneOf(message.Raft)
+	if index := slices.Index(from.disk.entries, last); index >= 0 {
+		extended.Entries = append(extended.Entries, from.disk.entries[index+1:]...)
+	}
+	return schema.Message{Raft: extended}
+}
+
 func TestSimulationCatchesWrongRules(t *testing.T) {
 	if isRaceDetectorEnabled() {
 		t.Skip("the search is too slow under the race detector, and each schedule is one goroutine")
 	}
-	for _, rule := range []wrongRule{trustEveryDisk, emptyDiskKeepsID, majoritySuffices, lostDisksCount, noVoteFloor} {
+	for _, rule := range []wrongRule{trustEveryDisk, emptyDiskKeepsID, majoritySuffices, lostDisksCount, noVoteFloor, relayUncommittedEntries} {
+		create := newSchedule
+		if rule == relayUncommittedEntries {
+			create = newTreeSchedule
+		}
 		t.Run(string(rule), func(t *testing.T) {
-			err := findFailure(20000, func(seed uint64) error { return newSchedule(seed, rule).run() }, func(err error) bool { return errors.As(err, &invariantViolation{}) })
+			err := findFailure(20000, func(seed uint64) error { return create(seed, rule).run() }, func(err error) bool { return errors.As(err, &invariantViolation{}) })
 			require.Error(t, err)
 			t.Log(err)
 		})

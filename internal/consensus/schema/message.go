@@ -28,7 +28,7 @@ func (m Message) IsHealthProbe() bool {
 	return m.Control.GetHealthProbe() != nil || m.Control.GetPaddedProbe() != nil
 }
 
-// CascadedContext marks an append or a snapshot message that a follower sends in the name of the leader.
+// CascadedContext marks an append or a snapshot message that an upstream sends in the name of the leader.
 var CascadedContext = []byte("cascaded")
 
 // IsCascaded reports whether the message has CascadedContext.

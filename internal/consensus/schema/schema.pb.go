@@ -611,6 +611,7 @@ type Control struct {
 	//	*Control_PaddedProbe
 	//	*Control_Subscription
 	//	*Control_SubscriptionStatus
+	//	*Control_Assignment
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -779,6 +780,15 @@ func (x *Control) GetSubscriptionStatus() *SubscriptionStatus {
 	return nil
 }
 
+func (x *Control) GetAssignment() *Assignment {
+	if x != nil {
+		if x, ok := x.Body.(*Control_Assignment); ok {
+			return x.Assignment
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -839,6 +849,10 @@ type Control_SubscriptionStatus struct {
 	SubscriptionStatus *SubscriptionStatus `protobuf:"bytes,14,opt,name=subscription_status,json=subscriptionStatus,proto3,oneof"`
 }
 
+type Control_Assignment struct {
+	Assignment *Assignment `protobuf:"bytes,15,opt,name=assignment,proto3,oneof"`
+}
+
 func (*Control_Hello) isControl_Body() {}
 
 func (*Control_Relay) isControl_Body() {}
@@ -867,6 +881,8 @@ func (*Control_Subscription) isControl_Body() {}
 
 func (*Control_SubscriptionStatus) isControl_Body() {}
 
+func (*Control_Assignment) isControl_Body() {}
+
 // Hello opens a connection, and is repeated when cluster_id changes.
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -880,8 +896,10 @@ type Hello struct {
 	Lane uint32 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"`
 	// Always true. Release abd0186 sends HealthProbe, PaddedProbe and Subscription only to a peer that sets it.
 	AcceptsHealthProbes bool `protobuf:"varint,6,opt,name=accepts_health_probes,json=acceptsHealthProbes,proto3" json:"accepts_health_probes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Always true. Release abd0186 closes the connection at a compressed frame.
+	AcceptsCompression bool `protobuf:"varint,7,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -952,6 +970,13 @@ func (x *Hello) GetLane() uint32 {
 func (x *Hello) GetAcceptsHealthProbes() bool {
 	if x != nil {
 		return x.AcceptsHealthProbes
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
 	}
 	return false
 }
@@ -1254,8 +1279,13 @@ type ReadRequest struct {
 	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// The sender's state machine is behind, so it is a poor successor.
 	HasBacklog bool `protobuf:"varint,4,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
-	// A follower replicates to the sender, so the leader need not.
-	HasUpstream   bool `protobuf:"varint,5,opt,name=has_upstream,json=hasUpstream,proto3" json:"has_upstream,omitempty"`
+	// Another member replicates to the sender, or will, so the leader need not.
+	HasUpstream bool `protobuf:"varint,5,opt,name=has_upstream,json=hasUpstream,proto3" json:"has_upstream,omitempty"`
+	// The sender's commit index, and the highest that a leader has confirmed to it. Release abd0186 sets neither.
+	CommitIndex    uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	ConfirmedIndex uint64 `protobuf:"varint,7,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	// Set by a non-voter that accepts an Assignment.
+	Downstream    *DownstreamStatus `protobuf:"bytes,8,opt,name=downstream,proto3" json:"downstream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,7 +1355,137 @@ func (x *ReadRequest) GetHasUpstream() bool {
 	return false
 }
 
-// Subscription asks a follower for committed entries. A non-voter renews it on every tick.
+func (x *ReadRequest) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetDownstream() *DownstreamStatus {
+	if x != nil {
+		return x.Downstream
+	}
+	return nil
+}
+
+// DownstreamStatus is a non-voter's position in the replication tree.
+type DownstreamStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the sender has none.
+	Upstream         string   `protobuf:"bytes,1,opt,name=upstream,proto3" json:"upstream,omitempty"`
+	AvoidedUpstreams []string `protobuf:"bytes,2,rep,name=avoided_upstreams,json=avoidedUpstreams,proto3" json:"avoided_upstreams,omitempty"`
+	// The number of upstreams in a row that were late, or 0 if none was recently.
+	TimeoutCount  uint32 `protobuf:"varint,3,opt,name=timeout_count,json=timeoutCount,proto3" json:"timeout_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DownstreamStatus) Reset() {
+	*x = DownstreamStatus{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DownstreamStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DownstreamStatus) ProtoMessage() {}
+
+func (x *DownstreamStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DownstreamStatus.ProtoReflect.Descriptor instead.
+func (*DownstreamStatus) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DownstreamStatus) GetUpstream() string {
+	if x != nil {
+		return x.Upstream
+	}
+	return ""
+}
+
+func (x *DownstreamStatus) GetAvoidedUpstreams() []string {
+	if x != nil {
+		return x.AvoidedUpstreams
+	}
+	return nil
+}
+
+func (x *DownstreamStatus) GetTimeoutCount() uint32 {
+	if x != nil {
+		return x.TimeoutCount
+	}
+	return 0
+}
+
+// Assignment is the leader's choice of the receiver's upstream.
+type Assignment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if no member has the capacity.
+	Upstream      string `protobuf:"bytes,1,opt,name=upstream,proto3" json:"upstream,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Assignment) GetUpstream() string {
+	if x != nil {
+		return x.Upstream
+	}
+	return ""
+}
+
+// Subscription asks an upstream for committed entries. A non-voter renews it on every tick.
 type Subscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's term, or 0 to end the subscription.
@@ -1342,7 +1502,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1514,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1527,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Subscription) GetTerm() uint64 {
@@ -1408,15 +1568,17 @@ func (x *Subscription) GetDurableIndex() uint64 {
 // SubscriptionStatus answers a Subscription whose next entries will not arrive at once.
 type SubscriptionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender cannot serve it. Otherwise a checkpoint, a large entry or a disk read is under way.
-	IsRefused     bool `protobuf:"varint,1,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// The sender cannot serve it. Otherwise a checkpoint, a large entry or the receiver's own sync is under way.
+	IsRefused bool `protobuf:"varint,1,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// Instead, the sender lacks the next entries itself. Only non-voters set it, to which release abd0186 never subscribes.
+	IsWaiting     bool `protobuf:"varint,2,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscriptionStatus) Reset() {
 	*x = SubscriptionStatus{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1590,7 @@ func (x *SubscriptionStatus) String() string {
 func (*SubscriptionStatus) ProtoMessage() {}
 
 func (x *SubscriptionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1603,7 @@ func (x *SubscriptionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionStatus.ProtoReflect.Descriptor instead.
 func (*SubscriptionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubscriptionStatus) GetIsRefused() bool {
@@ -1451,18 +1613,27 @@ func (x *SubscriptionStatus) GetIsRefused() bool {
 	return false
 }
 
+func (x *SubscriptionStatus) GetIsWaiting() bool {
+	if x != nil {
+		return x.IsWaiting
+	}
+	return false
+}
+
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Nonce    uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Index    uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Always true. Release abd0186 sends no Assignment.
+	AssignsUpstreams bool `protobuf:"varint,4,opt,name=assigns_upstreams,json=assignsUpstreams,proto3" json:"assigns_upstreams,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1645,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1658,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadResponse) GetNonce() uint64 {
@@ -1511,6 +1682,13 @@ func (x *ReadResponse) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetAssignsUpstreams() bool {
+	if x != nil {
+		return x.AssignsUpstreams
+	}
+	return false
+}
+
 // Resignation says that the sender stopped leading term.
 type Resignation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1521,7 +1699,7 @@ type Resignation struct {
 
 func (x *Resignation) Reset() {
 	*x = Resignation{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1711,7 @@ func (x *Resignation) String() string {
 func (*Resignation) ProtoMessage() {}
 
 func (x *Resignation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1724,7 @@ func (x *Resignation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resignation.ProtoReflect.Descriptor instead.
 func (*Resignation) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resignation) GetTerm() uint64 {
@@ -1565,7 +1743,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1755,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1768,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferRequest) GetName() string {
@@ -1614,7 +1792,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1804,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1817,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1698,7 +1876,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1888,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1901,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -1858,7 +2036,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2048,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2061,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinRequest) GetId() uint64 {
@@ -1938,7 +2116,7 @@ type HealthProbe struct {
 
 func (x *HealthProbe) Reset() {
 	*x = HealthProbe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2128,7 @@ func (x *HealthProbe) String() string {
 func (*HealthProbe) ProtoMessage() {}
 
 func (x *HealthProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2141,7 @@ func (x *HealthProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthProbe.ProtoReflect.Descriptor instead.
 func (*HealthProbe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HealthProbe) GetTimestamp() uint64 {
@@ -2070,7 +2248,7 @@ type SuspicionVote struct {
 
 func (x *SuspicionVote) Reset() {
 	*x = SuspicionVote{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2260,7 @@ func (x *SuspicionVote) String() string {
 func (*SuspicionVote) ProtoMessage() {}
 
 func (x *SuspicionVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2273,7 @@ func (x *SuspicionVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspicionVote.ProtoReflect.Descriptor instead.
 func (*SuspicionVote) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SuspicionVote) GetName() string {
@@ -2131,7 +2309,7 @@ type PaddedProbe struct {
 
 func (x *PaddedProbe) Reset() {
 	*x = PaddedProbe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2321,7 @@ func (x *PaddedProbe) String() string {
 func (*PaddedProbe) ProtoMessage() {}
 
 func (x *PaddedProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2334,7 @@ func (x *PaddedProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaddedProbe.ProtoReflect.Descriptor instead.
 func (*PaddedProbe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PaddedProbe) GetTimestamp() uint64 {
@@ -2221,7 +2399,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xde\a\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa3\b\n" +
 	"\aControl\x124\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1c.holdfast.consensus.v1.HelloH\x00R\x05hello\x124\n" +
 	"\x05relay\x18\x02 \x01(\v2\x1c.holdfast.consensus.v1.RelayH\x00R\x05relay\x12:\n" +
@@ -2237,8 +2415,11 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\fhealth_probe\x18\v \x01(\v2\".holdfast.consensus.v1.HealthProbeH\x00R\vhealthProbe\x12G\n" +
 	"\fpadded_probe\x18\f \x01(\v2\".holdfast.consensus.v1.PaddedProbeH\x00R\vpaddedProbe\x12I\n" +
 	"\fsubscription\x18\r \x01(\v2#.holdfast.consensus.v1.SubscriptionH\x00R\fsubscription\x12\\\n" +
-	"\x13subscription_status\x18\x0e \x01(\v2).holdfast.consensus.v1.SubscriptionStatusH\x00R\x12subscriptionStatusB\x06\n" +
-	"\x04body\"\xe5\x01\n" +
+	"\x13subscription_status\x18\x0e \x01(\v2).holdfast.consensus.v1.SubscriptionStatusH\x00R\x12subscriptionStatus\x12C\n" +
+	"\n" +
+	"assignment\x18\x0f \x01(\v2!.holdfast.consensus.v1.AssignmentH\x00R\n" +
+	"assignmentB\x06\n" +
+	"\x04body\"\x96\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -2246,7 +2427,8 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\apurpose\x18\x03 \x01(\x0e2\x1e.holdfast.consensus.v1.PurposeR\apurpose\x12!\n" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04lane\x18\x05 \x01(\rR\x04lane\x122\n" +
-	"\x15accepts_health_probes\x18\x06 \x01(\bR\x13acceptsHealthProbes\"{\n" +
+	"\x15accepts_health_probes\x18\x06 \x01(\bR\x13acceptsHealthProbes\x12/\n" +
+	"\x13accepts_compression\x18\a \x01(\bR\x12acceptsCompression\"{\n" +
 	"\x06Change\x121\n" +
 	"\x03add\x18\x01 \x01(\v2\x1d.holdfast.consensus.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\x02 \x01(\tH\x00R\apromote\x12\x18\n" +
@@ -2264,27 +2446,42 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x125\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1d.holdfast.consensus.v1.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x9b\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xb0\x02\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vhas_backlog\x18\x04 \x01(\bR\n" +
 	"hasBacklog\x12!\n" +
-	"\fhas_upstream\x18\x05 \x01(\bR\vhasUpstream\"\x9f\x01\n" +
+	"\fhas_upstream\x18\x05 \x01(\bR\vhasUpstream\x12!\n" +
+	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12'\n" +
+	"\x0fconfirmed_index\x18\a \x01(\x04R\x0econfirmedIndex\x12G\n" +
+	"\n" +
+	"downstream\x18\b \x01(\v2'.holdfast.consensus.v1.DownstreamStatusR\n" +
+	"downstream\"\x80\x01\n" +
+	"\x10DownstreamStatus\x12\x1a\n" +
+	"\bupstream\x18\x01 \x01(\tR\bupstream\x12+\n" +
+	"\x11avoided_upstreams\x18\x02 \x03(\tR\x10avoidedUpstreams\x12#\n" +
+	"\rtimeout_count\x18\x03 \x01(\rR\ftimeoutCount\"(\n" +
+	"\n" +
+	"Assignment\x12\x1a\n" +
+	"\bupstream\x18\x01 \x01(\tR\bupstream\"\x9f\x01\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\x04R\x06stream\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
-	"\rdurable_index\x18\x05 \x01(\x04R\fdurableIndex\"3\n" +
+	"\rdurable_index\x18\x05 \x01(\x04R\fdurableIndex\"R\n" +
 	"\x12SubscriptionStatus\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x01 \x01(\bR\tisRefused\"V\n" +
+	"is_refused\x18\x01 \x01(\bR\tisRefused\x12\x1d\n" +
+	"\n" +
+	"is_waiting\x18\x02 \x01(\bR\tisWaiting\"\x83\x01\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"!\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12+\n" +
+	"\x11assigns_upstreams\x18\x04 \x01(\bR\x10assignsUpstreams\"!\n" +
 	"\vResignation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"%\n" +
 	"\x0fTransferRequest\x12\x12\n" +
@@ -2381,7 +2578,7 @@ func file_internal_consensus_schema_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_schema_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(Condition)(0),             // 0: holdfast.consensus.v1.Condition
 	(Purpose)(0),               // 1: holdfast.consensus.v1.Purpose
@@ -2397,17 +2594,19 @@ var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(*Relay)(nil),              // 11: holdfast.consensus.v1.Relay
 	(*Refusal)(nil),            // 12: holdfast.consensus.v1.Refusal
 	(*ReadRequest)(nil),        // 13: holdfast.consensus.v1.ReadRequest
-	(*Subscription)(nil),       // 14: holdfast.consensus.v1.Subscription
-	(*SubscriptionStatus)(nil), // 15: holdfast.consensus.v1.SubscriptionStatus
-	(*ReadResponse)(nil),       // 16: holdfast.consensus.v1.ReadResponse
-	(*Resignation)(nil),        // 17: holdfast.consensus.v1.Resignation
-	(*TransferRequest)(nil),    // 18: holdfast.consensus.v1.TransferRequest
-	(*Probe)(nil),              // 19: holdfast.consensus.v1.Probe
-	(*Report)(nil),             // 20: holdfast.consensus.v1.Report
-	(*JoinRequest)(nil),        // 21: holdfast.consensus.v1.JoinRequest
-	(*HealthProbe)(nil),        // 22: holdfast.consensus.v1.HealthProbe
-	(*SuspicionVote)(nil),      // 23: holdfast.consensus.v1.SuspicionVote
-	(*PaddedProbe)(nil),        // 24: holdfast.consensus.v1.PaddedProbe
+	(*DownstreamStatus)(nil),   // 14: holdfast.consensus.v1.DownstreamStatus
+	(*Assignment)(nil),         // 15: holdfast.consensus.v1.Assignment
+	(*Subscription)(nil),       // 16: holdfast.consensus.v1.Subscription
+	(*SubscriptionStatus)(nil), // 17: holdfast.consensus.v1.SubscriptionStatus
+	(*ReadResponse)(nil),       // 18: holdfast.consensus.v1.ReadResponse
+	(*Resignation)(nil),        // 19: holdfast.consensus.v1.Resignation
+	(*TransferRequest)(nil),    // 20: holdfast.consensus.v1.TransferRequest
+	(*Probe)(nil),              // 21: holdfast.consensus.v1.Probe
+	(*Report)(nil),             // 22: holdfast.consensus.v1.Report
+	(*JoinRequest)(nil),        // 23: holdfast.consensus.v1.JoinRequest
+	(*HealthProbe)(nil),        // 24: holdfast.consensus.v1.HealthProbe
+	(*SuspicionVote)(nil),      // 25: holdfast.consensus.v1.SuspicionVote
+	(*PaddedProbe)(nil),        // 26: holdfast.consensus.v1.PaddedProbe
 }
 var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	3,  // 0: holdfast.consensus.v1.Membership.members:type_name -> holdfast.consensus.v1.Member
@@ -2418,29 +2617,31 @@ var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	11, // 5: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
 	12, // 6: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
 	13, // 7: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
-	16, // 8: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
-	17, // 9: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
-	18, // 10: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
-	19, // 11: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
-	20, // 12: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
-	21, // 13: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
-	22, // 14: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
-	24, // 15: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
-	14, // 16: holdfast.consensus.v1.Control.subscription:type_name -> holdfast.consensus.v1.Subscription
-	15, // 17: holdfast.consensus.v1.Control.subscription_status:type_name -> holdfast.consensus.v1.SubscriptionStatus
-	1,  // 18: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
-	3,  // 19: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
-	9,  // 20: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
-	10, // 21: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
-	2,  // 22: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
-	4,  // 23: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
-	4,  // 24: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
-	23, // 25: holdfast.consensus.v1.HealthProbe.votes:type_name -> holdfast.consensus.v1.SuspicionVote
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 8: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
+	19, // 9: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
+	20, // 10: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
+	21, // 11: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
+	22, // 12: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
+	23, // 13: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
+	24, // 14: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
+	26, // 15: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
+	16, // 16: holdfast.consensus.v1.Control.subscription:type_name -> holdfast.consensus.v1.Subscription
+	17, // 17: holdfast.consensus.v1.Control.subscription_status:type_name -> holdfast.consensus.v1.SubscriptionStatus
+	15, // 18: holdfast.consensus.v1.Control.assignment:type_name -> holdfast.consensus.v1.Assignment
+	1,  // 19: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
+	3,  // 20: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
+	9,  // 21: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
+	10, // 22: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
+	2,  // 23: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
+	14, // 24: holdfast.consensus.v1.ReadRequest.downstream:type_name -> holdfast.consensus.v1.DownstreamStatus
+	4,  // 25: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
+	4,  // 26: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
+	25, // 27: holdfast.consensus.v1.HealthProbe.votes:type_name -> holdfast.consensus.v1.SuspicionVote
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_schema_schema_proto_init() }
@@ -2463,6 +2664,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 		(*Control_PaddedProbe)(nil),
 		(*Control_Subscription)(nil),
 		(*Control_SubscriptionStatus)(nil),
+		(*Control_Assignment)(nil),
 	}
 	file_internal_consensus_schema_schema_proto_msgTypes[6].OneofWrappers = []any{
 		(*Change_Add)(nil),
@@ -2475,7 +2677,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_schema_schema_proto_rawDesc), len(file_internal_consensus_schema_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

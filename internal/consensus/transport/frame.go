@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +24,10 @@ const (
 
 	kindRaft    = 1
 	kindControl = 2
+	// kindCompressedRaft is kindRaft as one S2 block.
+	kindCompressedRaft = 3
+	// A smaller payload fits in a packet. A larger one would delay the messages behind it.
+	minCompressedSize, maxCompressedSize = 1 << 10, 2 << 20
 )
 
 var errMalformedFrame = errors.New("malformed frame")
@@ -41,6 +46,20 @@ func appendFrame(buffer []byte, message schema.Message) ([]byte, error) {
 	return buffer, nil
 }
 
+// compressFrame compresses the frame at the end of buffer, which begins at start, if that gains. It reuses scratch.
+func compressFrame(buffer []byte, start int, scratch *[]byte) []byte {
+	payload := buffer[start+frameHeaderSize:]
+	if buffer[start+frameHeaderSize-1] != kindRaft || len(payload) < minCompressedSize || len(payload) > maxCompressedSize {
+		return buffer
+	}
+	*scratch = s2.Encode(*scratch, payload)
+	if len(*scratch) >= len(payload) {
+		return buffer
+	}
+	buffer = binary.LittleEndian.AppendUint32(buffer[:start], uint32(len(*scratch)))
+	return append(append(buffer, kindCompressedRaft), *scratch...)
+}
+
 func writeFrames(writer io.Writer, messages ...schema.Message) (err error) {
 	var buffer []byte
 	for _, message := range messages {
@@ -53,9 +72,24 @@ func writeFrames(writer io.Writer, messages ...schema.Message) (err error) {
 }
 
 type frameReader struct {
-	reader io.Reader
-	header [frameHeaderSize]byte
-	buffer []byte
+	reader               io.Reader
+	header               [frameHeaderSize]byte
+	buffer, decompressed []byte
+}
+
+func (r *frameReader) decompress(payload []byte) ([]byte, error) {
+	size, err := s2.DecodedLen(payload)
+	if err != nil {
+		return nil, err
+	}
+	if size > maxCompressedSize {
+		return nil, fmt.Errorf("compressed payload has %d bytes; the limit is %d", size, maxCompressedSize)
+	}
+	payload, err = s2.Decode(r.decompressed, payload)
+	if size <= bufferSize {
+		r.decompressed = payload
+	}
+	return payload, err
 }
 
 // readMessage returns the next message, validated. It does not alias the reader's buffer.
@@ -64,7 +98,7 @@ func (r *frameReader) readMessage() (message schema.Message, err error) {
 		return message, err
 	}
 	size, kind := binary.LittleEndian.Uint32(r.header[:]), r.header[4]
-	if size > maxFrameSize || (kind != kindRaft && kind != kindControl) {
+	if size > maxFrameSize || kind < kindRaft || kind > kindCompressedRaft {
 		return message, fmt.Errorf("%w: kind %d with %d bytes; the limit is %d", errMalformedFrame, kind, size, maxFrameSize)
 	}
 	payload := r.buffer
@@ -78,7 +112,12 @@ func (r *frameReader) readMessage() (message schema.Message, err error) {
 	if _, err := io.ReadFull(r.reader, payload); err != nil {
 		return message, err
 	}
-	if kind == kindRaft {
+	if kind == kindCompressedRaft {
+		if payload, err = r.decompress(payload); err != nil {
+			return message, fmt.Errorf("%w: %w", errMalformedFrame, err)
+		}
+	}
+	if kind != kindControl {
 		message.Raft = &raftpb.Message{}
 		err = proto.Unmarshal(payload, message.Raft)
 	} else {

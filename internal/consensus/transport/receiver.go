@@ -158,6 +158,7 @@ func (t *Transport) registerStream(key streamKey, conn *tls.Conn, hello *schema.
 	}
 	// The peer is up, so the reverse stream need not wait for its redial delay.
 	if s := t.getSender(key); s != nil {
+		s.acceptsCompression.Store(hello.AcceptsCompression)
 		wait.Signal(s.wakeUp)
 	}
 }
@@ -170,6 +171,9 @@ func (t *Transport) unregisterStream(key streamKey, conn *tls.Conn) bool {
 		return false
 	}
 	delete(t.inboundStreams, key)
+	if s := t.senders[key]; s != nil {
+		s.acceptsCompression.Store(false)
+	}
 	if key.lane == controlLane {
 		delete(t.advertisedAddresses, key.name)
 	}

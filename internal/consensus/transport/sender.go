@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
@@ -26,6 +27,8 @@ type sender struct {
 	key       streamKey
 	// wakeUp signals queued messages, or a reason to redial at once.
 	wakeUp chan struct{}
+	// acceptsCompression is from the hello of the peer's reverse stream, while that lasts.
+	acceptsCompression atomic.Bool
 
 	mutex       sync.Mutex
 	isConnected bool
@@ -173,6 +176,7 @@ func (s *sender) stream(conn connection) error {
 				probe.Padding = segmentPadding
 			}
 		}
+		writer.compresses = s.acceptsCompression.Load()
 		if err := writer.writeMessages(messages...); err != nil {
 			return err
 		}

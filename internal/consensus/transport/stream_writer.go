@@ -24,6 +24,8 @@ type streamWriter struct {
 	repair        lossRepairer
 	lane          uint32
 	detectsStalls bool
+	compresses    bool
+	scratch       []byte
 	// buffer has the held frames between calls. The caller must then call writeMessages again.
 	buffer    []byte
 	isStalled bool
@@ -36,10 +38,17 @@ func (w *streamWriter) writeMessages(messages ...schema.Message) (err error) {
 		flushSize = maxMirroredBytes
 	}
 	for _, message := range messages {
-		if w.buffer, err = appendFrame(w.buffer, message); err == nil && len(w.buffer) >= flushSize {
-			err = w.flushBuffer()
+		start := len(w.buffer)
+		if w.buffer, err = appendFrame(w.buffer, message); err != nil {
+			return err
 		}
-		if err != nil {
+		if w.compresses {
+			w.buffer = compressFrame(w.buffer, start, &w.scratch)
+		}
+		if len(w.buffer) < flushSize {
+			continue
+		}
+		if err := w.flushBuffer(); err != nil {
 			return err
 		}
 	}
@@ -55,6 +64,9 @@ func (w *streamWriter) writeMessages(messages ...schema.Message) (err error) {
 	w.isStalled = w.detectsStalls && w.repair.IsStalled()
 	if cap(w.buffer) > 16*bufferSize {
 		w.buffer = nil
+	}
+	if cap(w.scratch) > bufferSize {
+		w.scratch = nil
 	}
 	return nil
 }

@@ -117,8 +117,8 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-// SetMembership sets the cluster ID and the peers' addresses. Voters connect to
-// everyone in advance, so that an election needs no handshake.
+// SetMembership sets the cluster ID and the peers' addresses. Members connect to everyone in
+// advance, so that neither an election nor a change of upstream needs a handshake. Non-voters exchange no probes.
 func (t *Transport) SetMembership(clusterID string, membership *schema.Membership) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -126,8 +126,8 @@ func (t *Transport) SetMembership(clusterID string, membership *schema.Membershi
 	t.closeRevokedConnections()
 	isVoter := membership.FindMember(t.name).GetVoter()
 	for _, member := range membership.GetMembers() {
-		if member.Name != t.name && (isVoter || member.Voter) {
-			for lane := range uint32(laneCount) {
+		for lane := range uint32(laneCount) {
+			if member.Name != t.name && (lane != paddedLane || isVoter || member.Voter) {
 				t.getSender(streamKey{member.Name, lane})
 			}
 		}
@@ -164,6 +164,7 @@ func (t *Transport) buildHello(purpose schema.Purpose, lane uint32) schema.Messa
 		PeerAddress: t.membership.FindMember(t.name).GetPeerAddress(),
 
 		AcceptsHealthProbes: true,
+		AcceptsCompression:  true,
 	}}}}
 }
 
