@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,19 @@ func (d *Detector) GetTimeout() time.Duration { return d.voters.timeout }
 
 // GetBackoff returns the time by which recent verdicts have lengthened the detection of a voter's fault.
 func (d *Detector) GetBackoff() time.Duration { return d.getBackoff(&d.voters) }
+
+// DescribeEvidence returns the silence and the delaySignals of the member called name, for the log.
+func (d *Detector) DescribeEvidence(name string) string {
+	m := d.membersByName[name]
+	if m == nil || m.report == nil {
+		return "no probe"
+	}
+	text := fmt.Sprintf("silence=%v cpu_cores=%.1f is_transferring=%t", (d.now - m.heardAt).Round(time.Millisecond), m.report.CpuCores, m.report.IsTransferring)
+	for index, signal := range delaySignals {
+		text += fmt.Sprintf(" %s=%.3g/%.3g", signal.cause, signal.getValue(m), d.getGroup(m).medians[index])
+	}
+	return text
+}
 
 // tally holds the votes on one member. cause is the most frequent one.
 type tally struct {

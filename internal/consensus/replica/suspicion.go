@@ -33,6 +33,8 @@ type suspicionState struct {
 	// watchedMembership is the one that detector has.
 	watchedMembership *schema.Membership
 	suspects          []health.Suspect
+	// measuredAt is the real time of the detector's last tick.
+	measuredAt time.Duration
 	// verdictCounts counts the starts of suspicions by their first cause.
 	verdictCounts map[health.Cause]uint64
 	// overrideSuspects, which only simulations set, replaces the detector's verdicts.
@@ -90,6 +92,10 @@ func (r *Replica) runDetector() time.Duration {
 }
 
 func (r *Replica) measureProgress() health.Progress {
+	if duration := r.realNow - r.measuredAt; r.measuredAt > 0 && duration > r.detector.FailureTimeout {
+		r.Logger.Warn("this process was stalled", "duration", duration.Round(time.Millisecond))
+	}
+	r.measuredAt = r.realNow
 	r.sampleBacklog()
 	return health.Progress{
 		SyncDelay: r.getWriteAge(), ApplyDelay: max(r.getBacklogAge(), r.getReplicationLag()),
@@ -122,7 +128,11 @@ func (r *Replica) setSuspects(suspects []health.Suspect) {
 			r.verdictCounts[suspect.Cause]++
 		}
 		if previous.Cause != suspect.Cause {
-			r.Logger.Warn("member is suspected", "member", suspect.Name, "cause", suspect.Cause, "failure_timeout", r.detector.GetTimeout())
+			r.Logger.Warn("member is suspected", "member", suspect.Name, "cause", suspect.Cause, "failure_timeout", r.detector.GetTimeout(),
+				"evidence", r.detector.DescribeEvidence(suspect.Name))
+		}
+		if suspect.IsRecovering && !previous.IsRecovering {
+			r.Logger.Info("suspected member appears healthy; its hold-down starts", "member", suspect.Name)
 		}
 	}
 	for _, previous := range r.suspects {
