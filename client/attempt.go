@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -21,43 +22,34 @@ type attempt struct {
 	leaderTerm uint64
 	// isAbandoned is set once the call no longer waits for the result.
 	isAbandoned atomic.Bool
-	// cancelUnary is set while a unary call is in progress.
-	cancelUnary atomic.Pointer[context.CancelFunc]
+	// cancelRequest is nil while the attempt has no HTTP request of its own.
+	cancelRequest atomic.Pointer[context.CancelFunc]
 	// result is set once, before call.resultSignal.
 	result atomic.Pointer[attemptResult]
 }
 
 type attemptResult struct {
-	response *holdfastv1.ApplyResponse
-	outcome  attemptOutcome
-	err      error
+	// An Apply has response, and a stub's call has stubResponse.
+	response     *holdfastv1.ApplyResponse
+	stubResponse *http.Response
+	outcome      attemptOutcome
+	err          error
 }
 
-// send prefers the endpoint's stream. It does not block.
-func (a *attempt) send() {
-	if stream := a.target.stream.Load(); stream == nil || a.call.isDryRun || !stream.enqueue(a) {
-		go a.sendUnary()
-	}
-}
-
-func (a *attempt) sendUnary() {
+// newContext returns the context of the attempt's own HTTP request, which abandon cancels.
+func (a *attempt) newContext() (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(a.call.ctx)
-	defer cancel()
-	if a.cancelUnary.Store(&cancel); a.isAbandoned.Load() {
-		return
+	a.cancelRequest.Store(&cancel)
+	if a.isAbandoned.Load() {
+		cancel()
 	}
-	response, err := a.target.applyStub.CallUnary(ctx, connect.NewRequest(&a.call.payload))
-	if err != nil {
-		a.finish(attemptResult{outcome: classifyAttempt(err), err: err}, "")
-		return
-	}
-	a.finish(attemptResult{response: response.Msg}, response.Header().Get(leaderHeader))
+	return ctx, cancel
 }
 
 // abandon prevents the transmission if it can. An attempt that was sent may still take effect.
 func (a *attempt) abandon() {
 	a.isAbandoned.Store(true)
-	if cancel := a.cancelUnary.Load(); cancel != nil {
+	if cancel := a.cancelRequest.Load(); cancel != nil {
 		(*cancel)()
 	}
 }
@@ -70,23 +62,11 @@ func (a *attempt) expire(cause error) {
 }
 
 // finish updates the endpoint's health and passes result to the call. It does not block.
-func (a *attempt) finish(result attemptResult, leaderAddress string) {
-	now, owner := getMonotonicTime(), a.call.client.pool
-	if result.outcome == outcomeFinal {
-		a.target.lastCompletedStart.Store(int64(a.start))
-		a.target.lastCompletion.Store(int64(now))
-	}
+func (a *attempt) finish(result attemptResult) {
 	switch {
 	case a.isAbandoned.Load():
 		return
-	case result.outcome == outcomeFinal:
-		owner.latency.addSample(a.start, now)
-		if result.err == nil {
-			owner.recordSuccess(a.target, leaderAddress)
-		}
 	case a.call.ctx.Err() != nil: // The call has ended, which says nothing about the endpoint.
-	case result.outcome == outcomeRefused:
-		a.target.demote(healthDegraded)
 	case result.outcome == outcomeNotSent:
 		a.target.demote(healthDisconnected)
 	case result.outcome == outcomeUnknown && !connect.IsWireError(result.err):

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // clientConstructors is keyed by how the client's first calls travel.
@@ -252,6 +254,32 @@ func TestStubFailsOverAndReportsLastRefusal(t *testing.T) {
 	cluster.controllers[2].setBehavior(refuseWithReason("not_ready"))
 	_, err = stub.Get(t.Context(), connect.NewRequest(&holdfastv1.GetRequest{}))
 	assert.ErrorContains(t, err, "unavailable: not_ready")
+}
+
+// delayingDialer takes delays[address] to connect.
+type delayingDialer struct{ delays map[string]time.Duration }
+
+func (d delayingDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if err := wait.Sleep(ctx, d.delays[address]); err != nil {
+		return nil, err
+	}
+	return (&net.Dialer{}).DialContext(ctx, network, address)
+}
+
+func TestCallUsesTheFirstConnectionHoweverSlowTheOthersAre(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, 2)
+	credentials, err := cluster.authority.Issue(pki.Identity{Role: pki.RoleOperator, Name: "test"})
+	require.NoError(t, err)
+	silent, slow := cluster.controllers[0].member.ApiAddress, cluster.controllers[1].member.ApiAddress
+	apiClient, err := client.New(client.Config{
+		Endpoints: []string{silent, slow}, TLS: credentials.NewClientConfig(""),
+		Dialer: delayingDialer{map[string]time.Duration{silent: time.Hour, slow: 2500 * time.Millisecond}},
+	})
+	require.NoError(t, err)
+	defer apiClient.Close()
+	require.NoError(t, applyWithTimeout(t, apiClient, 20*time.Second))
+	assert.Positive(t, waitForVersion(t, apiClient))
 }
 
 func TestNewRejectsInvalidEndpoint(t *testing.T) {

@@ -17,7 +17,10 @@ import (
 )
 
 const (
-	// probeTimeout includes connecting.
+	// connectTimeout includes the handshake and the first response. It is long enough for a slow machine or
+	// link, and delays a call only while no controller has answered: all endpoints connect at once.
+	connectTimeout = 10 * time.Second
+	// probeTimeout applies on an established connection.
 	probeTimeout = 2 * time.Second
 	// An endpoint that is not healthy is probed at intervals that double from
 	// minimumProbeInterval; a healthy one at maximumProbeInterval.
@@ -164,14 +167,16 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 // controller reported no status. Calls use a connection only after its first
 // response, because TLS 1.3 reports a rejected client certificate no earlier.
 func (e *endpoint) probe(ctx context.Context, owner *pool) *holdfastv1.LocalStatus {
-	// The resolver needs longer than probeTimeout to reach its second name server.
+	timeout := probeTimeout
 	if e.getOpenConnection() == nil {
+		timeout = connectTimeout
+		// The resolver has its own timeout for each name server.
 		if _, err := dial.Resolve(ctx, e.address); err != nil {
 			e.disconnect(err)
 			return nil
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if e.getOpenConnection() == nil {
 		e.closeConnections()

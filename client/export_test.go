@@ -3,7 +3,7 @@ package client
 // The bounds on speculative hedges.
 const (
 	HedgeBudgetPerSecond = hedgeBudgetPerSecond
-	HedgeBudgetBurst     = hedgeBudgetBurst
+	HedgeBudgetBurst     = speculativeHedgeBurst
 )
 
 // MaxStreamedRequestBytes is the size above which a request uses a unary call.

@@ -30,28 +30,6 @@ var (
 // a response other than "unavailable". A read also leaves a controller that is stuck.
 type failoverTransport struct{ client *Client }
 
-// stubCall is the state of one call through a failoverTransport.
-type stubCall struct {
-	client  *Client
-	request *http.Request
-	body    []byte
-	start   time.Time
-	results chan *stubAttempt
-	// done is closed when nothing receives from results any more.
-	done chan struct{}
-
-	tried   []*endpoint
-	pending []*stubAttempt
-}
-
-// stubAttempt has response or err once it has been sent to stubCall.results.
-type stubAttempt struct {
-	target   *endpoint
-	cancel   context.CancelFunc
-	response *http.Response
-	err      error
-}
-
 // Do implements connect.HTTPClient.
 func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
 	body, err := readRequestBody(request)
@@ -61,115 +39,57 @@ func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
 	if err := t.client.pool.waitUntilStarted(request.Context()); err != nil {
 		return nil, err
 	}
-	state := &stubCall{client: t.client, request: request, body: body, start: time.Now(), results: make(chan *stubAttempt), done: make(chan struct{})}
-	defer state.abandonAttempts()
-	return state.run()
+	path := request.URL.Path
+	state := &call{
+		client: t.client, ctx: request.Context(), stubRequest: request, payload: body, attemptTimeout: minimumHedgeDelay,
+		isRepeatable: slices.Contains(unaryReads, path) || slices.Contains(streamingReads, path),
+	}
+	switch result := state.run(); {
+	case result != nil:
+		return result.stubResponse, nil
+	case state.lastRefusal != nil:
+		return state.lastRefusal, nil
+	}
+	return nil, state.getError()
 }
 
-func (c *stubCall) run() (unavailable *http.Response, err error) {
-	ctx, owner, interval := c.request.Context(), c.client.pool, minimumHedgeDelay
-	isRead := slices.Contains(unaryReads, c.request.URL.Path) || slices.Contains(streamingReads, c.request.URL.Path)
-	timer := time.NewTimer(interval)
-	defer timer.Stop()
-	for ctx.Err() == nil {
-		changed := owner.getChangeSignal()
-		isStuck := !slices.ContainsFunc(c.pending, func(a *stubAttempt) bool { return !isRead || !owner.isAvoided(a.target) })
-		target := c.selectTarget()
-		if target != nil && (isStuck || isRead && c.shouldHedge(target)) {
-			c.startAttempt(target)
-		} else if isStuck && (len(c.pending) == 0 || unavailable != nil) {
-			break
-		}
-		select {
-		case finished := <-c.results:
-			c.pending = slices.DeleteFunc(c.pending, func(a *stubAttempt) bool { return a == finished })
-			if err = finished.err; err != nil {
-				if ctx.Err() == nil {
-					finished.target.demote(healthDisconnected)
-				}
-			} else if finished.response.StatusCode == http.StatusServiceUnavailable {
-				unavailable = finished.response
-			} else {
-				return finished.response, nil
-			}
-		case <-timer.C: // A call may take long by its nature, so only a probe shows whether its endpoint is stuck.
-			if interval = min(2*interval, maximumProbeInterval); interval < maximumProbeInterval {
-				for _, pending := range c.pending {
-					pending.target.requestProbe()
-				}
-			}
-			timer.Reset(interval)
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-	if unavailable != nil {
-		return unavailable, nil
-	}
-	if err = cmp.Or(ctx.Err(), err); err != nil {
-		return nil, err
-	}
-	return nil, owner.getConnectError()
-}
-
-// selectTarget prefers the endpoints that answer their probes in time.
-func (c *stubCall) selectTarget() *endpoint {
-	isTried := func(e *endpoint) bool { return slices.Contains(c.tried, e) }
-	if target := c.client.pool.selectEndpoint(func(e *endpoint) bool { return isTried(e) || !e.isResponsive() }); target != nil {
-		return target
-	}
-	return c.client.pool.selectEndpoint(isTried)
-}
-
-// shouldHedge reports whether target is responsive while no pending endpoint is, within the budget of speculative hedges.
-func (c *stubCall) shouldHedge(target *endpoint) bool {
-	return target.isResponsive() && !slices.ContainsFunc(c.pending, func(a *stubAttempt) bool { return a.target.isResponsive() }) &&
-		c.client.hedgeBudget.takeToken()
-}
-
-func (c *stubCall) startAttempt(target *endpoint) {
-	ctx, cancel := context.WithCancel(c.request.Context())
-	request, body := c.request.Clone(ctx), c.body
-	if len(c.tried) > 0 && request.URL.Path == api.IntentServiceWaitForVersionProcedure {
-		body = shortenWait(body, time.Since(c.start))
+// sendStubRequest takes the time since the call's first attempt.
+func (a *attempt) sendStubRequest(elapsed time.Duration) {
+	ctx, cancel := a.newContext()
+	request, body := a.call.stubRequest.Clone(ctx), []byte(a.call.payload)
+	if elapsed > 0 && request.URL.Path == api.IntentServiceWaitForVersionProcedure {
+		body = shortenWait(body, elapsed)
 		request.ContentLength = int64(len(body))
 	}
-	request.URL.Host, request.Host = target.address, target.address
+	request.URL.Host, request.Host = a.target.address, a.target.address
 	request.Body, request.GetBody = io.NopCloser(bytes.NewReader(body)), nil
-	started := &stubAttempt{target: target, cancel: cancel}
-	c.tried, c.pending = append(c.tried, target), append(c.pending, started)
-	go func() {
-		started.response, started.err = started.send(request) //nolint:bodyclose // Canceling the attempt releases the body.
-		select {
-		case c.results <- started:
-		case <-c.done:
-		}
-	}()
+	switch response, err := a.exchange(request, cancel); { //nolint:bodyclose // Canceling the attempt releases the body.
+	case err != nil:
+		a.finish(attemptResult{outcome: classifyAttempt(err), err: err})
+	case response.StatusCode == http.StatusServiceUnavailable:
+		a.finish(attemptResult{outcome: outcomeRefused, stubResponse: response})
+	default:
+		a.finish(attemptResult{stubResponse: response})
+	}
 }
 
-// send reads the whole response of a unary read, because an endpoint can get stuck after the header.
-func (a *stubAttempt) send(request *http.Request) (*http.Response, error) {
+// exchange reads the whole response of a unary read, because an endpoint can get stuck after the header.
+// cancel ends the context of request.
+func (a *attempt) exchange(request *http.Request, cancel context.CancelFunc) (*http.Response, error) {
 	response, err := a.target.Do(request)
 	if err != nil {
-		a.cancel()
+		cancel()
 		return nil, err
 	}
 	if response.StatusCode != http.StatusServiceUnavailable && !slices.Contains(unaryReads, request.URL.Path) {
-		response.Body = cancelingBody{response.Body, a.cancel}
+		response.Body = cancelingBody{response.Body, cancel}
 		return response, nil
 	}
-	defer a.cancel()
+	defer cancel()
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, err
-}
-
-func (c *stubCall) abandonAttempts() {
-	close(c.done)
-	for _, pending := range c.pending {
-		pending.cancel()
-	}
 }
 
 // cancelingBody releases the context of its request when it is closed.

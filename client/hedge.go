@@ -1,6 +1,8 @@
 package client
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,58 +24,95 @@ const (
 	// unhedgedAttemptTimeout ends an attempt when hedging is disabled.
 	unhedgedAttemptTimeout = 2 * time.Second
 
-	// The budget of speculative hedges; see call.selectHedgeTarget.
-	hedgeBudgetPerSecond = 100
-	hedgeBudgetBurst     = 50
-	// Hedges with evidence spend credit, of which callsPerCredit calls earn one unit.
-	callsPerCredit     = 10
-	initialHedgeCredit = 512
-	maximumHedgeCredit = 4096
+	// All hedges spend the tokens of one bucket. Speculative ones may take only its
+	// first speculativeHedgeBurst, so that they cannot use up what a failover needs.
+	hedgeBudgetPerSecond  = 100
+	hedgeBudgetCapacity   = 4096
+	speculativeHedgeBurst = 50
 )
 
-// hedgeBudget bounds the load that hedges add. Its mutex also serializes limiter: Allow reads
-// the clock before it locks, so concurrent callers move its time backward and mint extra tokens.
+// hedgeBudget bounds the load that hedges add.
 type hedgeBudget struct {
 	mutex   sync.Mutex
 	limiter *rate.Limiter
-	credit  uint64
-	// creditedCalls is the number of calls that credit accounts for.
-	creditedCalls uint64
 }
 
 func newHedgeBudget() *hedgeBudget {
-	return &hedgeBudget{limiter: rate.NewLimiter(hedgeBudgetPerSecond, hedgeBudgetBurst), credit: initialHedgeCredit}
+	return &hedgeBudget{limiter: rate.NewLimiter(hedgeBudgetPerSecond, hedgeBudgetCapacity)}
 }
 
-func (b *hedgeBudget) takeToken() bool {
+// takeToken reads the clock under the mutex: an earlier time after a later one would mint tokens.
+func (b *hedgeBudget) takeToken(hasEvidence bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.limiter.Allow()
+	return (hasEvidence || b.limiter.Tokens() >= hedgeBudgetCapacity-speculativeHedgeBurst+1) && b.limiter.Allow()
 }
 
-// takeCredit reports whether a client that has made callCount calls may send another hedge with evidence.
-func (b *hedgeBudget) takeCredit(callCount uint64) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	earned := (max(callCount, b.creditedCalls) - b.creditedCalls) / callsPerCredit
-	b.creditedCalls += earned * callsPerCredit
-	if b.credit = min(b.credit+earned, maximumHedgeCredit); b.credit == 0 {
-		return false
+// startHedge does nothing if target is nil, or the budget is spent.
+func (c *call) startHedge(target *endpoint, hasEvidence bool) {
+	if target == nil || !c.client.hedgeBudget.takeToken(hasEvidence) {
+		return
 	}
-	b.credit--
-	return true
+	if c.isApply() {
+		c.client.hedgeCount.Add(1)
+	}
+	c.startAttempt(target)
 }
 
-// selectHedgeTarget runs after the hedge delay, and then every minimumHedgeDelay. It
-// steers new calls away from silent endpoints, and returns the endpoint for an
-// additional attempt, or nil. An endpoint that completes other calls is only slow.
+// followRouting ends the attempts on avoided endpoints, so that the call is retried as after a closed
+// connection. That needs no budget: verdicts are damped, and overload causes none. It also hedges
+// a read whose endpoints are all unresponsive, and an Apply that waits only for a former leader.
+func (c *call) followRouting() {
+	if !c.isRepeatable {
+		return
+	}
+	owner := c.client.pool
+	for _, pending := range c.pending {
+		if owner.isAvoided(pending.target) {
+			pending.expire(errSuspected)
+		}
+	}
+	switch first := c.pending[0]; {
+	case c.denial != nil || slices.ContainsFunc(c.pending, hasResult):
+	case !c.isApply():
+		if !slices.ContainsFunc(c.pending, func(a *attempt) bool { return a.target.isResponsive() }) {
+			c.startHedge(owner.selectEndpoint(func(e *endpoint) bool { return c.isPendingOrFailed(e) || !e.isResponsive() }), true)
+		}
+	case len(c.pending) == 1 && !c.client.disableHedging && first.leaderTerm != 0 && first.leaderTerm < owner.leaderTerm.Load() && owner.leader.Load() != first.target:
+		c.startHedge(c.selectTarget(), true)
+	}
+}
+
+// handleTimeout follows attemptTimeout, and returns the time until its next call.
+func (c *call) handleTimeout() time.Duration {
+	switch {
+	case !c.isApply():
+		// A read may take long by its nature, so only a probe shows whether its endpoint is stuck.
+		age := getMonotonicTime() - c.lastAttemptStart
+		for _, pending := range c.pending {
+			if age < maximumProbeInterval {
+				pending.target.requestProbe()
+			}
+		}
+		return min(max(age, minimumHedgeDelay), maximumProbeInterval)
+	case c.denial != nil || slices.ContainsFunc(c.pending, hasResult):
+	case c.client.disableHedging:
+		c.pending[0].target.demote(healthSilent)
+		c.pending[0].expire(fmt.Errorf("no response within %v", c.attemptTimeout))
+	default:
+		c.startHedge(c.selectHedgeTarget())
+	}
+	return minimumHedgeDelay + c.sizeDelay
+}
+
+// selectHedgeTarget steers new calls away from silent endpoints, and returns the endpoint for an
+// additional attempt of an Apply, or nil. An endpoint that completes other calls is only slow.
 //
 // There is evidence that a hedge helps if another endpoint has served a whole
 // call, from request to response, during which this call's endpoints completed
 // nothing. Under overload a whole call takes long, so a gap between two batches
-// of responses is no evidence. Any other hedge is speculative. Each kind has its
-// own budget, so that speculation cannot use up what a failover needs.
-func (c *call) selectHedgeTarget() *endpoint {
+// of responses is no evidence. Any other hedge is speculative.
+func (c *call) selectHedgeTarget() (target *endpoint, hasEvidence bool) {
 	now, silentSince := getMonotonicTime(), c.lastAttemptStart
 	for _, pending := range c.pending {
 		lastCompletion := pending.target.getLastCompletion()
@@ -90,15 +129,10 @@ func (c *call) selectHedgeTarget() *endpoint {
 			for _, pending := range c.pending {
 				pending.target.demote(healthSilent)
 			}
-			if c.client.hedgeBudget.takeCredit(c.client.callCount.Load()) {
-				return target
-			}
+			return target, true
 		}
 	} else if now-c.lastAttemptStart < lostAttemptTimeout+c.sizeDelay {
-		return nil
+		return nil, false
 	}
-	if target := c.client.pool.selectEndpoint(c.isPendingOrFailed); target != nil && c.client.hedgeBudget.takeToken() {
-		return target
-	}
-	return nil
+	return c.selectTarget(), false
 }

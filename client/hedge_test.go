@@ -8,18 +8,21 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestHedgeCreditIsProportionalToCallsAndBounded(t *testing.T) {
-	budget := newHedgeBudget()
-	countHedges := func(callCount uint64) (hedgeCount int) {
-		for budget.takeCredit(callCount) {
-			hedgeCount++
+func TestSpeculativeHedgesLeaveTheBudgetOfAFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := newHedgeBudget()
+		countHedges := func(hasEvidence bool) (hedgeCount int) {
+			for budget.takeToken(hasEvidence) {
+				hedgeCount++
+			}
+			return hedgeCount
 		}
-		return hedgeCount
-	}
-	assert.Equal(t, initialHedgeCredit, countHedges(9))
-	assert.Equal(t, 100, countHedges(1000))
-	assert.Zero(t, countHedges(990), "a concurrent caller's older count earns nothing")
-	assert.Equal(t, maximumHedgeCredit, countHedges(1_000_000))
+		assert.Equal(t, speculativeHedgeBurst, countHedges(false))
+		assert.Equal(t, hedgeBudgetCapacity-speculativeHedgeBurst, countHedges(true))
+		time.Sleep(time.Second)
+		assert.Zero(t, countHedges(false))
+		assert.Equal(t, hedgeBudgetPerSecond, countHedges(true))
+	})
 }
 
 func TestHedgeAndDemotionDependOnSilence(t *testing.T) {
@@ -49,7 +52,9 @@ func TestHedgeAndDemotionDependOnSilence(t *testing.T) {
 				pending: []*attempt{{target: leader, start: now - test.attemptAge}}, lastAttemptStart: now - test.attemptAge,
 			}
 			subject.client.pool.endpoints.Store(&[]*endpoint{leader, follower})
-			assert.Equal(t, test.expectsHedge, subject.selectHedgeTarget() == follower, name)
+			target, hasEvidence := subject.selectHedgeTarget()
+			assert.Equal(t, test.expectsHedge, target == follower, name)
+			assert.Equal(t, test.hasEvidence, hasEvidence, name)
 			assert.Equal(t, test.expectsDemotion, leader.getHealth() == healthSilent, name)
 		})
 	}

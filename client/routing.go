@@ -115,24 +115,3 @@ func (p *pool) isAvoided(e *endpoint) bool {
 func (p *pool) getChangeSignal() <-chan struct{} { return *p.changeSignal.Load() }
 
 func (p *pool) signalChange() { close(*p.changeSignal.Swap(new(make(chan struct{})))) }
-
-// followRouting ends the attempts on avoided endpoints, so that the call is retried as after
-// a closed connection. That needs no budget: verdicts are damped, and overload causes none.
-// It also hedges a call whose only attempt is on a leader that has been replaced.
-func (c *call) followRouting() {
-	owner := c.client.pool
-	for _, pending := range c.pending {
-		if owner.isAvoided(pending.target) {
-			pending.expire(errSuspected)
-		}
-	}
-	if len(c.pending) != 1 || hasResult(c.pending[0]) || c.denialError != nil || c.client.disableHedging {
-		return
-	}
-	if term := c.pending[0].leaderTerm; term != 0 && term < owner.leaderTerm.Load() && owner.leader.Load() != c.pending[0].target {
-		if target := owner.selectEndpoint(c.isPendingOrFailed); target != nil && c.client.hedgeBudget.takeCredit(c.client.callCount.Load()) {
-			c.client.hedgeCount.Add(1)
-			c.startAttempt(target)
-		}
-	}
-}

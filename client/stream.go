@@ -116,7 +116,7 @@ func (s *applyStream) isOpen() bool {
 	return !s.isClosed
 }
 
-// enqueue returns false if the stream cannot take added. Otherwise it calls added.finish later.
+// enqueue returns false if the stream cannot take added. Otherwise it calls added.finishApply later.
 func (s *applyStream) enqueue(added *attempt) bool {
 	size := len(added.call.payload)
 	s.mutex.Lock()
@@ -207,7 +207,7 @@ func (s *applyStream) receiveResults(responses *responseReader) error {
 			if answered == nil {
 				return fmt.Errorf("call_id %d has no outstanding call", result.CallId)
 			}
-			answered.finish(convertResult(result), response.LeaderAddress)
+			answered.finishApply(convertResult(result), response.LeaderAddress)
 		}
 	}
 }
@@ -231,7 +231,7 @@ func (s *applyStream) failAttempts(cause error) {
 	s.sent, s.queued = nil, nil
 	s.mutex.Unlock()
 	for _, failed := range sent {
-		failed.finish(attemptResult{outcome: outcomeUnknown, err: fmt.Errorf("ApplyStream ended: %w", cause)}, "")
+		failed.finishApply(attemptResult{outcome: outcomeUnknown, err: fmt.Errorf("ApplyStream ended: %w", cause)}, "")
 	}
 	for _, unsent := range queued {
 		go unsent.sendUnary()
