@@ -23,13 +23,11 @@ const (
 	pathTimeout    = time.Second
 	abandonTimeout = 3 * time.Second
 	// progressTimeout limits the wait for a snapshot, a large delta or an echo, and the
-	// staleness of a master that still advances. Arriving bytes extend it at minTransferRate per second.
+	// staleness of a master that reaches a leader. Arriving bytes extend it at minTransferRate per second.
 	progressTimeout = 2 * time.Second
 	minTransferRate = 64 << 10
-	// minCurrentDuration is two of a controller's ReadIndex rounds, and
-	// steadyCurrentDuration shows that it keeps up with the load.
-	minCurrentDuration    = 50 * time.Millisecond
-	steadyCurrentDuration = 3 * time.Second
+	// minCurrentDuration is two of a controller's ReadIndex rounds.
+	minCurrentDuration = 50 * time.Millisecond
 	// The agent follows verdictBurst verdicts in a row, and then one per verdictInterval.
 	verdictBurst    = 4
 	verdictInterval = 5 * time.Second
@@ -153,7 +151,7 @@ func (s *selector) diagnoseMaster() *leaveReason {
 		return errStalled
 	case !hasProgress:
 		return errLate
-	case m.status.GetStaleness() > s.getMasterTimeout():
+	case s.isMasterStale():
 		return errStale
 	case s.hasVerdict():
 		return errSuspected
@@ -169,9 +167,11 @@ func (s *selector) hasVerdict() bool {
 	})) && s.isDue(s.nextVerdict)
 }
 
-// isMasterAdvancing reports whether a stale master is probably overloaded, like all the others. Handshakes and moves would make that worse.
-func (s *selector) isMasterAdvancing() bool {
-	return s.master.status.GetStaleness() < progressTimeout && !s.isDue(s.master.lastDelta+s.getMasterTimeout()-answerTimeout)
+// isMasterStale is prompt only for a master that is cut off. A wide transaction or an overload
+// makes all controllers late, each until another time, and moves would add to their work.
+func (s *selector) isMasterStale() bool {
+	status, timeout := &s.master.status, s.getMasterTimeout()
+	return status.GetStaleness() > max(progressTimeout, timeout) || status.GetLeaderlessTime() > timeout && s.isDue(s.master.lastDelta+timeout-answerTimeout)
 }
 
 // changeMaster reports whether it has ended or started a session.
@@ -235,12 +235,8 @@ func (s *selector) outperformsMaster(c *contact, fault *leaveReason) bool {
 		_, leave := s.getSilenceDeadlines()
 		return s.isDue(leave)
 	case errStale:
-		required := minCurrentDuration
-		if s.isMasterAdvancing() {
-			required = steadyCurrentDuration
-		}
 		// After an election all become current within one round, so the master must be stale later than c is current.
-		return time.Duration(c.status.CurrentMs)*time.Millisecond >= required && s.master.statusTime > c.statusTime
+		return time.Duration(c.status.CurrentMs)*time.Millisecond >= minCurrentDuration && s.master.statusTime > c.statusTime
 	}
 	return true
 }

@@ -108,8 +108,8 @@ func (s *selector) findEvictable() *contact {
 }
 
 // maintainStandby keeps one connection, to the best usable controller besides the
-// master. It dials at most once per reviewInterval, and not during a recovery.
-func (s *selector) maintainStandby(fault *leaveReason) {
+// master. It dials at most once per reviewInterval.
+func (s *selector) maintainStandby() {
 	if len(s.contacts) > 1 {
 		s.closeSpareContacts()
 	}
@@ -118,15 +118,15 @@ func (s *selector) maintainStandby(fault *leaveReason) {
 	}
 	s.nextReview = s.now + s.addJitter(reviewInterval)
 	s.scheduleWakeUp(s.nextReview)
-	isSettled := fault == nil && s.getRank(s.master.peerName) == 0
+	isSettled := s.getRank(s.master.peerName) == 0
 	if isSettled && s.config.Tuning.DisableStandby {
 		for len(s.contacts) > 0 {
 			s.close(s.contacts[0], errEvicted, 0)
 		}
 		return
 	}
-	if s.master.isSwept() && (fault == nil || len(s.contacts) == 0) {
-		s.dialBetterStandby(fault == nil)
+	if s.master.isSwept() {
+		s.dialBetterStandby()
 	}
 	for _, c := range s.contacts {
 		// A standby that detects failures reports a verdict unasked, once it knows the master.
@@ -137,12 +137,12 @@ func (s *selector) maintainStandby(fault *leaveReason) {
 	}
 }
 
-func (s *selector) dialBetterStandby(isHealthy bool) {
+func (s *selector) dialBetterStandby() {
 	if s.now-s.master.sweepTime > s.master.getHoldDown() {
 		s.master.stallCount = 0
 	}
 	for _, c := range s.candidates {
-		if isHealthy && s.now-c.lastAttempt > c.getHoldDown() {
+		if s.now-c.lastAttempt > c.getHoldDown() {
 			c.lastAttempt = 0
 		}
 	}

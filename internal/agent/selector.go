@@ -201,8 +201,8 @@ func (s *selector) decide() time.Duration {
 	for s.changeMaster(fault) {
 		fault = s.findFault()
 	}
-	if fault == nil || fault == errStale && s.isMasterAdvancing() {
-		s.maintainStandby(fault)
+	if fault == nil {
+		s.maintainStandby()
 	} else {
 		s.search(fault)
 	}

@@ -28,6 +28,7 @@ const (
 	behaviorQueuing            // The snapshot waits in a queue that advances.
 	behaviorStuck              // The queue advances, but this snapshot's bytes never arrive.
 	behaviorSlowPath           // The snapshot arrives at 8 KiB/s.
+	behaviorExecuting          // It reaches a leader, and has applied nothing since model.executionStart.
 )
 
 const (
@@ -51,6 +52,7 @@ type model struct {
 	elapsed, wakeTime time.Duration
 	behaviors         map[string]behavior
 	heartbeatInterval time.Duration
+	executionStart    time.Duration
 	connections       []*modelConnection
 
 	dials, hellos       []string
@@ -143,6 +145,9 @@ func (m *model) sendStatus(s *selector, c *modelConnection, current behavior) {
 	switch current {
 	case behaviorLagging:
 		c.status.StalenessMs, c.status.CurrentMs = 10_000, 0
+	case behaviorExecuting:
+		backlogMs := uint32((m.elapsed - m.executionStart).Milliseconds())
+		c.status.StalenessMs, c.status.BacklogMs, c.status.CurrentMs = backlogMs+30, backlogMs, 0
 	case behaviorQueuing, behaviorStuck:
 		c.status.TransferProgress, c.status.IsTransferring = uint64(m.elapsed), current == behaviorStuck
 	case behaviorSlowPath:
@@ -314,4 +319,22 @@ func TestMasterThatBecomesIdleIsAskedOnce(t *testing.T) {
 	m.heartbeatInterval = protocol.RareHeartbeatInterval
 	m.runFor(time.Minute)
 	require.Equal(t, 1, m.statusRequestCount)
+}
+
+func TestWideTransactionMovesNobodyButAStuckStateMachineIsLeft(t *testing.T) {
+	m := newSettledModel(t, 1, 5)
+	m.executionStart = m.elapsed
+	m.setBehavior(0, 5, behaviorExecuting)
+	for rank := 4; rank >= 0; rank-- { // The master finishes last.
+		m.runFor(300 * time.Millisecond)
+		m.setBehavior(rank, rank+1, behaviorHealthy)
+	}
+	m.runFor(time.Second)
+	require.Empty(t, m.reasons)
+	require.Empty(t, m.dials)
+
+	m.executionStart = m.elapsed
+	m.setBehavior(0, 1, behaviorExecuting)
+	m.waitUntil(progressTimeout+minBackoff, m.isServed)
+	require.Equal(t, []error{errStale}, m.reasons)
 }

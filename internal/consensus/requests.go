@@ -142,7 +142,7 @@ func (n *Node) GetReplicaLag() ReplicaLag {
 	if !replicaLag.IsValid {
 		return ReplicaLag{Staleness: neverCurrentStaleness}
 	}
-	result := ReplicaLag{Staleness: now - replicaLag.RoundStartedAt}
+	result := ReplicaLag{Staleness: now - replicaLag.RoundStartedAt, Backlog: replicaLag.AnsweredRoundStartedAt - replicaLag.RoundStartedAt}
 	if result.Staleness <= replica.MaxStaleness {
 		result.CurrentFor = max(1, now-replicaLag.CurrentSince)
 	}

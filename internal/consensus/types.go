@@ -91,6 +91,8 @@ type ReplicaLag struct {
 	// Staleness is the time since the start of the last ReadIndex round that
 	// completed and was applied.
 	Staleness time.Duration
+	// Backlog is the part of Staleness that only waits for entries to arrive and be applied.
+	Backlog time.Duration
 	// CurrentFor is how long rounds have been completing promptly without a
 	// gap; it is 0 while the node is not current.
 	CurrentFor time.Duration

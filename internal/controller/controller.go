@@ -98,6 +98,7 @@ func runOnce(ctx context.Context, config Config) error {
 		DatagramSocket: openDatagramSocket(&config, sockets.agent), Egress: egressScheduler,
 		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.history.Load, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
+		GetBacklog: func() time.Duration { return c.node.GetReplicaLag().Backlog },
 	})
 	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c}, config.Network.DialerAdapter)
 	c.api = c.newAPIServer()

@@ -71,5 +71,6 @@ func (c *controller) collectSuspectMetrics(scrape monitor.Scrape, members []cons
 		scrape.WithLabels(map[string]string{"controller": name}).
 			AddGauge("peer_round_trip_seconds", "The latest round trip of a health probe to the controller.", roundTrip.Seconds())
 	}
+	scrape.AddCounter("announced_transfer_bytes", "Estimated bulk traffic, during which a slow link gets no verdict.", statistics.TransferByteCount)
 	scrape.AddGauge("failure_timeout_seconds", "The silence after which a voter is suspected, as adapted to the jitter.", statistics.FailureTimeout.Seconds())
 }

@@ -23,6 +23,11 @@ const LagLimit = 500 * time.Millisecond
 // GetStaleness returns StalenessMs as a duration.
 func (s *Status) GetStaleness() time.Duration { return time.Duration(s.StalenessMs) * time.Millisecond }
 
+// GetLeaderlessTime returns the part of the staleness in which the controller had no answer from a leader.
+func (s *Status) GetLeaderlessTime() time.Duration {
+	return s.GetStaleness() - time.Duration(s.BacklogMs)*time.Millisecond
+}
+
 // IsLagging reports whether a controller with staleness is too far behind to serve.
 func IsLagging(staleness time.Duration) bool { return staleness > LagLimit }
 

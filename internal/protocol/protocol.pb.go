@@ -669,7 +669,10 @@ type Status struct {
 	// Version 3. On a standby connection: a Hello would now get REASON_OVERLOADED. An agent keeps its master then.
 	IsFull bool `protobuf:"varint,40,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	// Version 3. With receipt: the number of the controller's agents. The more, the less often each saves its receipt.
-	SessionCount  uint32 `protobuf:"varint,60,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	SessionCount uint32 `protobuf:"varint,60,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	// Version 3. The part of staleness_ms for which a leader has confirmed entries that are not applied yet.
+	// The rest is the time without contact with a leader.
+	BacklogMs     uint32 `protobuf:"varint,11,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +801,13 @@ func (x *Status) GetIsFull() bool {
 func (x *Status) GetSessionCount() uint32 {
 	if x != nil {
 		return x.SessionCount
+	}
+	return 0
+}
+
+func (x *Status) GetBacklogMs() uint32 {
+	if x != nil {
+		return x.BacklogMs
 	}
 	return 0
 }
@@ -1988,7 +1998,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xf8\x03\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\x97\x04\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -2005,7 +2015,9 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x11transfer_progress\x18\x14 \x01(\x04R\x10transferProgress\x12'\n" +
 	"\x0fis_transferring\x18\x15 \x01(\bR\x0eisTransferring\x12\x17\n" +
 	"\ais_full\x18( \x01(\bR\x06isFull\x12#\n" +
-	"\rsession_count\x18< \x01(\rR\fsessionCount\"B\n" +
+	"\rsession_count\x18< \x01(\rR\fsessionCount\x12\x1d\n" +
+	"\n" +
+	"backlog_ms\x18\v \x01(\rR\tbacklogMs\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xae\x04\n" +

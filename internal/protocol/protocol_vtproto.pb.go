@@ -155,6 +155,7 @@ func (m *Status) CloneVT() *Status {
 	r.IsTransferring = m.IsTransferring
 	r.IsFull = m.IsFull
 	r.SessionCount = m.SessionCount
+	r.BacklogMs = m.BacklogMs
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -757,6 +758,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		}
 	}
 	if this.DetectsFailures != that.DetectsFailures {
+		return false
+	}
+	if this.BacklogMs != that.BacklogMs {
 		return false
 	}
 	if this.TransferProgress != that.TransferProgress {
@@ -1738,6 +1742,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.BacklogMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogMs))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.DetectsFailures {
 		i--
@@ -2996,6 +3005,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.DetectsFailures {
 		n += 2
+	}
+	if m.BacklogMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogMs))
 	}
 	if m.TransferProgress != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransferProgress))
@@ -4550,6 +4562,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DetectsFailures = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogMs", wireType)
+			}
+			m.BacklogMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransferProgress", wireType)

@@ -222,8 +222,13 @@ func (h *Hub) getStatus() *protocol.Status {
 	if !h.hasState.Load() {
 		staleness, currentFor = time.Hour, 0
 	}
+	var backlog time.Duration
+	if staleness > reportedStaleness && h.config.GetBacklog != nil {
+		backlog = min(h.config.GetBacklog(), staleness, time.Hour)
+	}
 	verdicts := h.verdicts.Load()
 	return &protocol.Status{
+		BacklogMs:       uint32(backlog.Milliseconds()),
 		Suspects:        verdicts.GetSuspects(),
 		DetectsFailures: verdicts.GetDetectsFailures(),
 		StalenessMs:     uint32(min(staleness, time.Hour).Milliseconds()),

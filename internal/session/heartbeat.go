@@ -42,7 +42,7 @@ func isSilentTooLong(queueTime, heartbeatAge time.Duration, needsFrequentHeartbe
 // to begin. One that knows that its transfer is queued does not, so a long queue adds little to a full link.
 func (c *connection) needsFrequentHeartbeats(status *protocol.Status) bool {
 	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || c.state == stateAcquiring || c.transferring && !c.isKnownAsQueued || c.leaving ||
-		status.GetStaleness() > reportedStaleness || status.IsFailing(c.hub.config.Name)
+		status.GetLeaderlessTime() > reportedStaleness || status.IsFailing(c.hub.config.Name)
 }
 
 func (c *connection) getHeartbeatInterval(status *protocol.Status) time.Duration {

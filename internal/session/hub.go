@@ -48,6 +48,8 @@ type Config struct {
 	// GetReplicaLag returns the time since the replica was last proved current,
 	// and for how long it has been current without a gap. It must not block.
 	GetReplicaLag func() (staleness, currentFor time.Duration)
+	// GetBacklog, unless nil, returns protocol.Status.BacklogMs.
+	GetBacklog func() time.Duration
 	// ProposeAcquire commits the requests as one log entry. After an error it is called again.
 	ProposeAcquire func(ctx context.Context, requests []Acquire) error
 	// DatagramSocket has the port of the listener, and Serve closes it. If it is nil, sessions use only TCP.

@@ -46,6 +46,8 @@ type SegmentCounts struct{ Sent, Lost int }
 type Progress struct {
 	// SyncDelay and ApplyDelay are the ages of the oldest unfinished write, and of the oldest committed entry that is not applied.
 	SyncDelay, ApplyDelay time.Duration
+	// ReplicationDelay is the time since the replica last had every committed entry, as a leader confirmed it.
+	ReplicationDelay time.Duration
 	// IsTransferring is set while large entries, a catch-up, a checkpoint or snapshots may fill the member's link.
 	IsTransferring bool
 	// CanVote is set if the member could vote in an election now.
@@ -73,7 +75,7 @@ type Detector struct {
 	now, tickedAt, nextTickAt, probedAt time.Duration
 	tickCount                           int
 	cpuTime                             time.Duration
-	canVote                             bool
+	canVote, hasNewLoss                 bool
 
 	// members is sorted by name, and includes self if that is a member.
 	members           []*member
@@ -93,8 +95,9 @@ type member struct {
 	// report is the member's last probe. It is nil until the first.
 	report *schema.HealthProbe
 	link
-	// peaks has the recent maximum of each of delaySignals.
+	// For each of delaySignals, peaks has its recent maximum, and normalAt the last time at which it was no outlier.
 	peaks         [signalCount]peak
+	normalAt      [signalCount]time.Duration
 	observedFault fault
 	history
 }
@@ -200,13 +203,16 @@ func (d *Detector) getProbeInterval(m *member) time.Duration {
 	return probeInterval * time.Duration(1+(len(d.nonVoters.members)-1)/nonVotersPerInterval)
 }
 
-// sendProbes spreads the members with long intervals over the ticks. New votes go to all at once.
+// sendProbes spreads a voter's probes of the non-voters over the ticks. New votes go to all at once.
 func (d *Detector) sendProbes(isTick, hasNewVotes bool) {
 	d.probedAt = d.now
 	for index, m := range d.members {
 		period := int(d.getProbeInterval(m) / probeInterval)
 		if period == 0 {
 			continue
+		}
+		if !d.self.isVoter {
+			index = 0 // One burst of losses then shows in one sample.
 		}
 		isDue := isTick && (d.tickCount+index)%period == 0
 		if isDue || hasNewVotes || (!isTick && m.isVoter) {

@@ -33,9 +33,10 @@ var faults = map[string]injectedFault{
 	"loss_received": {
 		func(n *simulatedNode) { n.changeInbound(func(p *path) { p.lossRate = 0.1 }) }, CauseLossyLink, 1500 * ms,
 	},
-	"starved":    {func(n *simulatedNode) { n.runInterval = 25 * ms }, CauseStarved, 300 * ms},
-	"slow_disk":  {func(n *simulatedNode) { n.progress.SyncDelay = 100 * ms }, CauseSlowDisk, 1100 * ms},
-	"slow_apply": {func(n *simulatedNode) { n.progress.ApplyDelay = 200 * ms }, CauseSlowApply, 350 * ms},
+	"starved":          {func(n *simulatedNode) { n.runInterval = 25 * ms }, CauseStarved, 300 * ms},
+	"slow_disk":        {func(n *simulatedNode) { n.progress.SyncDelay = 100 * ms }, CauseSlowDisk, 1100 * ms},
+	"slow_apply":       {func(n *simulatedNode) { n.progress.ApplyDelay = 200 * ms }, CauseSlowApply, 350 * ms},
+	"slow_replication": {func(n *simulatedNode) { n.progress.ReplicationDelay = 300 * ms }, CauseSlowApply, 150 * ms},
 }
 
 func TestFaultIsDetectedNamedAndReleased(t *testing.T) {
@@ -121,6 +122,27 @@ func TestSharedConditionsCauseNoVerdict(t *testing.T) {
 			s.heal()
 		},
 		"one_short_stall": func(s *simulation) { s.nodes[0].pause(45 * ms) },
+		"wide_transaction_without_a_speculation_on_one": func(s *simulation) {
+			for _, n := range s.nodes {
+				n.cpuCores = 3 // They send its changes.
+			}
+			s.nodes[1].cpuCores, s.nodes[1].progress.ApplyDelay = 1.2, time.Second
+			s.runFor(2 * time.Second)
+			s.heal()
+		},
+		"short_delay_during_a_slow_sync": func(s *simulation) {
+			faults["slow_disk"].inject(s.nodes[0])
+			s.runFor(500 * ms)
+			s.nodes[0].changeOutbound(func(p *path) { p.delay = 35 * ms })
+			s.runFor(30 * ms)
+			s.heal()
+		},
+		"overflow_of_a_queue": func(s *simulation) {
+			for range 4 {
+				s.nodes[1].changeOutbound(func(p *path) { p.counts.Lost += 20 })
+				s.runFor(probeInterval)
+			}
+		},
 		"entry_is_slow_on_all_and_slowest_on_one": func(s *simulation) {
 			applyToAll("slow_apply")(s)
 			s.runFor(500 * ms)

@@ -22,6 +22,9 @@ const (
 	toleratedLossRate = 0.035
 	// maxLinkLossScore is the most that one link adds to a member's score.
 	maxLinkLossScore = 4
+	// maxLossScoreStep is the most that one sample adds to a link's or a member's score. A queue
+	// that overflows drops many segments at once, and only losses that continue are a fault.
+	maxLossScoreStep = 1.5
 )
 
 // link is what this member measures about its path to another.
@@ -72,8 +75,11 @@ func (d *Detector) measureSelf(progress Progress) {
 	}
 	d.cpuTime, d.canVote, report.IsTransferring = cpuTime, progress.CanVote, progress.IsTransferring
 
-	report.LinkDelay, report.LossScore = 0, 0
-	linkCount := 0
+	maxLossScore, linkCount := report.LossScore, 0
+	if d.hasNewLoss {
+		maxLossScore += maxLossScoreStep
+	}
+	report.ReplicationDelay, report.LinkDelay, report.LossScore, d.hasNewLoss = int64(progress.ReplicationDelay), 0, 0, false
 	for _, m := range d.members {
 		if lateness > probeInterval {
 			m.subtractLocalStall(d.now, lateness)
@@ -92,7 +98,7 @@ func (d *Detector) measureSelf(progress Progress) {
 		}
 		linkCount++
 		if !m.isSuspected {
-			report.LossScore += min(m.lossScore, maxLinkLossScore)
+			report.LossScore = min(report.LossScore+min(m.lossScore, maxLinkLossScore), maxLossScore)
 		}
 	}
 	report.IsIsolated = !d.reachesMajority(d.isReached)
@@ -144,7 +150,8 @@ func (d *Detector) countLosses(m *member, counts SegmentCounts) {
 		m.stalledAt = d.now
 	}
 	if d.now-m.stalledAt > paddedProbeRatio*interval {
-		m.lossScore = min(max(m.lossScore+float32(counts.Lost)-toleratedLossRate*float32(counts.Sent), 0), 2*maxLinkLossScore)
+		step := min(float32(counts.Lost)-toleratedLossRate*float32(counts.Sent), maxLossScoreStep)
+		m.lossScore, d.hasNewLoss = min(max(m.lossScore+step, 0), 2*maxLinkLossScore), d.hasNewLoss || m.isVoter && step > 0
 	}
 }
 

@@ -165,3 +165,17 @@ func TestTransfersThatFollowAFailureDoNotSuspendItsVerdict(t *testing.T) {
 	s.runFor(50 * ms)
 	require.Equal(t, []Suspect{{Name: "node-00", Cause: CauseSilent}}, s.observer.detector.GetSuspects())
 }
+
+// Each stall is below the timeout, and its host retransmits on every link while its queues overflow.
+func TestShortStallsInALargeClusterCauseNoVerdict(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 5, 40, func(s *simulation) { s.forEachPath(func(p *path) { p.lossRate = 0.005 }) })
+	for range 60 {
+		n := s.nodes[s.random.IntN(len(s.nodes))]
+		n.pause(time.Duration(5+s.random.IntN(40)) * ms)
+		n.changeOutbound(func(p *path) { p.counts.Lost += 10 })
+		n.changeInbound(func(p *path) { p.counts.Lost += 10 })
+		s.runFor(time.Duration(100+s.random.IntN(100)) * ms)
+	}
+	require.Empty(t, s.verdicts)
+}

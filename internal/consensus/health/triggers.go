@@ -16,7 +16,7 @@ const (
 	maxJitter = 150 * time.Millisecond
 	// usualJitterTimeConstant is the memory for a machine on which stalls recur.
 	usualJitterTimeConstant = time.Minute
-	// A member that uses more than minBusyCores, and more than its peers, may be slow from its load.
+	// A member that uses more than minBusyCores may be slow from its load.
 	minBusyCores = 0.75
 )
 
@@ -28,20 +28,34 @@ type delaySignal struct {
 	// confirmationTime is the longer the less the fault delays changes.
 	confirmationTime time.Duration
 	getValue         func(*member) float64
+	// isExplained reports whether the member's own load may cause the delay.
+	isExplained func(*member, *group) bool
 }
 
-const signalCount = 5
+const signalCount = 6
 
 // delaySignals is in the order of precedence: a member without a CPU also measures long round trips.
 var delaySignals = [signalCount]delaySignal{
-	{CauseStarved, float64(6 * time.Millisecond), 100 * time.Millisecond, func(m *member) float64 { return float64(m.report.SchedulingDelay) }},
+	{CauseStarved, float64(6 * time.Millisecond), 100 * time.Millisecond, func(m *member) float64 { return float64(m.report.SchedulingDelay) }, isBusiest},
 	// One lossy link of m scores 0. What m does not receive shows only on this member's link to it.
-	{CauseLossyLink, 3.5, 0, func(m *member) float64 { return float64(max(m.report.LossScore, m.lossScore*1.5) - maxLinkLossScore) }},
-	{CauseSlowLink, float64(20 * time.Millisecond), 60 * time.Millisecond, func(m *member) float64 { return float64(m.report.LinkDelay) }},
+	{CauseLossyLink, 3.5, 0, func(m *member) float64 { return float64(max(m.report.LossScore, m.lossScore*1.25) - maxLinkLossScore) }, isTransferring},
+	{CauseSlowLink, float64(20 * time.Millisecond), 60 * time.Millisecond, func(m *member) float64 { return float64(m.report.LinkDelay) }, isTransferring},
+	{CauseSlowApply, float64(100 * time.Millisecond), 100 * time.Millisecond, func(m *member) float64 { return float64(m.report.ReplicationDelay) }, isTransferring},
 	// A member applies what a majority has synced, without waiting for its own disk.
-	{CauseSlowDisk, float64(20 * time.Millisecond), time.Second, func(m *member) float64 { return float64(m.report.SyncDelay) }},
-	{CauseSlowApply, float64(50 * time.Millisecond), 250 * time.Millisecond, func(m *member) float64 { return float64(m.report.ApplyDelay) }},
+	{CauseSlowDisk, float64(20 * time.Millisecond), time.Second, func(m *member) float64 { return float64(m.report.SyncDelay) }, nil},
+	{CauseSlowApply, float64(50 * time.Millisecond), 250 * time.Millisecond, func(m *member) float64 { return float64(m.report.ApplyDelay) }, isExecuting},
 }
+
+func isTransferring(m *member, _ *group) bool { return m.wasLoaded }
+
+// isBusiest tells an overloaded process from a starved one.
+func isBusiest(m *member, g *group) bool {
+	return float64(m.report.CpuCores) > max(minBusyCores, g.medianCPUCores)
+}
+
+// isExecuting tells a state machine that works from one that is blocked. It does not compare with the peers:
+// they execute the same transaction, and those that have finished it are busy sending its changes.
+func isExecuting(m *member, _ *group) bool { return m.report.CpuCores > minBusyCores || m.wasLoaded }
 
 // group is the voters or the non-voters. Each has its own limits, so that no number of
 // faulty non-voters can keep the voters from replacing their leader.
@@ -154,36 +168,40 @@ func (d *Detector) diagnoseMembers() {
 			m.observedFault = fault{}
 			continue
 		}
-		signal := d.findOutlier(m)
+		signal, since := d.findOutlier(m)
+		// The transfers that a failure causes do not explain it.
+		isLoaded := m.wasLoaded && (m.observedFault.cause == "" || m.observedFault.beganUnderLoad)
 		switch {
 		case d.isSilent(m) && signal.cause == CauseStarved && d.now-m.heardAt < connectTimeout && !m.isDisconnected:
-			d.recordFault(m, CauseStarved, true, 0) // A CPU quota stops a process for most of each period.
+			d.recordFault(m, CauseStarved, true, isLoaded, 0, 0) // A CPU quota stops a process for most of each period.
 		case d.isSilent(m):
-			d.recordFault(m, CauseSilent, true, 0)
+			d.recordFault(m, CauseSilent, true, isLoaded, 0, 0)
 		case hasBulkMajority && d.isBulkStalled(m, 0):
-			d.recordFault(m, CauseBulkStalled, true, 0)
+			d.recordFault(m, CauseBulkStalled, true, isLoaded, 0, 0)
 		case hasBulkMajority && m.report.GetIsIsolated():
 			// This voter may be the only one that m reaches, and its vote is then needed for a majority.
-			d.recordFault(m, cmp.Or(signal.cause, CauseSlowLink), true, DefaultFailureTimeout)
+			d.recordFault(m, cmp.Or(signal.cause, CauseSlowLink), true, isLoaded, 0, DefaultFailureTimeout)
 		default:
-			d.recordFault(m, signal.cause, false, signal.confirmationTime)
+			d.recordFault(m, signal.cause, false, signal.isExplained != nil && signal.isExplained(m, d.getGroup(m)), since, signal.confirmationTime)
 		}
 	}
 }
 
-// findOutlier returns the first signal in which m is an outlier, or the zero value.
-func (d *Detector) findOutlier(m *member) delaySignal {
+// findOutlier returns the first signal in which m is an outlier, and since when, or zero values.
+func (d *Detector) findOutlier(m *member) (first delaySignal, since time.Duration) {
 	for index, signal := range delaySignals {
-		if m.report != nil && signal.getValue(m) > signal.limit+outlierFactor*d.getGroup(m).medians[index] {
-			return signal
+		if m.report == nil || signal.getValue(m) <= signal.limit+outlierFactor*d.getGroup(m).medians[index] {
+			m.normalAt[index] = d.now
+		} else if first.cause == "" {
+			first, since = signal, m.normalAt[index]
 		}
 	}
-	return delaySignal{}
+	return first, since
 }
 
-// recordFault computes when the fault of m is confirmed. While the member's own load can explain it,
-// the confirmation does not begin, because that load would follow a move. That ends after a bounded time.
-func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive bool, confirmationTime time.Duration) {
+// recordFault computes when the fault of m is confirmed: confirmationTime after since, at the earliest. While the member's
+// own load explains it, the confirmation does not begin, because that load would follow a move. That ends after a bounded time.
+func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive, isExplained bool, since, confirmationTime time.Duration) {
 	f, g := &m.observedFault, d.getGroup(m)
 	if f.cause == "" {
 		f.startedAt, f.explainedAt, f.backoff, f.beganUnderLoad = d.now, d.now, d.getBackoff(g), m.wasLoaded
@@ -192,16 +210,9 @@ func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive bool, conf
 		f.cause, f.causeStartedAt = cause, d.now
 	}
 	f.isUnresponsive = isUnresponsive
-
-	var isExplained bool
 	maxDelay := 2 * d.HoldDown
-	switch {
-	case isUnresponsive: // The transfers that a failure causes do not explain it.
-		isExplained, maxDelay = f.beganUnderLoad && m.wasLoaded && !m.isDisconnected, persistenceTime
-	case cause == CauseLossyLink || cause == CauseSlowLink:
-		isExplained = m.wasLoaded
-	case cause == CauseStarved || cause == CauseSlowApply:
-		isExplained = float64(m.report.CpuCores) > max(minBusyCores, g.medianCPUCores) || (cause == CauseSlowApply && m.wasLoaded)
+	if isUnresponsive {
+		maxDelay = persistenceTime
 	}
 	if isExplained {
 		f.explainedAt = d.now + probeInterval
@@ -209,7 +220,7 @@ func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive bool, conf
 	if confirmationTime > 0 {
 		confirmationTime += max(0, g.timeout-DefaultFailureTimeout) // What delays probes also delays reports.
 	}
-	f.confirmedAt = min(f.explainedAt, f.startedAt+maxDelay) + confirmationTime
+	f.confirmedAt = max(since, min(f.explainedAt, f.startedAt+maxDelay)) + confirmationTime
 	if m.isDisconnected {
 		f.confirmedAt, f.backoff = d.now-persistenceTime, 0 // A closed connection leaves no doubt.
 	}

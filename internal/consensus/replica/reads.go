@@ -43,6 +43,8 @@ type ReplicaLag struct {
 	IsValid bool
 	// RoundStartedAt is a time at which nothing was committed that is not applied now.
 	RoundStartedAt time.Duration
+	// AnsweredRoundStartedAt is the start of the last round that a leader has answered, applied or not.
+	AnsweredRoundStartedAt time.Duration
 	// CurrentSince is the last time that staleness fell below MaxStaleness.
 	CurrentSince time.Duration
 }
@@ -122,7 +124,7 @@ func (r *Replica) receiveReadResponse(response *schema.ReadResponse) {
 			break
 		}
 		if round.index == 0 {
-			round.index = response.Index
+			round.index, r.replicaLag.AnsweredRoundStartedAt = response.Index, round.startedAt
 		}
 		// The minimum follows the network, not the wait for a batched confirmation.
 		if sample := min(r.realNow-round.startedAt, maxRoundTripSample); round.sequence == response.Sequence {

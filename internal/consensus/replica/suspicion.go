@@ -48,6 +48,7 @@ type suspicionState struct {
 	attempts [2]replacementAttempt
 
 	transferringUntil   time.Duration
+	transferByteCount   uint64
 	checkpointSendCount int
 }
 
@@ -67,11 +68,13 @@ type HealthStatistics struct {
 	RoundTrips map[string]time.Duration
 	// FailureTimeout is adapted to the jitter.
 	FailureTimeout time.Duration
+	// TransferByteCount is the sum of the arguments of ReportTransfer.
+	TransferByteCount uint64
 }
 
 // GetHealthStatistics returns a copy.
 func (r *Replica) GetHealthStatistics() HealthStatistics {
-	return HealthStatistics{maps.Clone(r.verdictCounts), r.detector.GetRoundTrips(), r.detector.GetTimeout()}
+	return HealthStatistics{maps.Clone(r.verdictCounts), r.detector.GetRoundTrips(), r.detector.GetTimeout(), r.transferByteCount}
 }
 
 // runDetector acts on the current verdicts, and returns the time of its next deadline.
@@ -98,10 +101,21 @@ func (r *Replica) measureProgress() health.Progress {
 	r.measuredAt = r.realNow
 	r.sampleBacklog()
 	return health.Progress{
-		SyncDelay: r.getWriteAge(), ApplyDelay: max(r.getBacklogAge(), r.getReplicationLag()),
+		SyncDelay: r.getWriteAge(), ApplyDelay: r.getBacklogAge(), ReplicationDelay: r.getReplicationDelay(),
 		IsTransferring: r.now < r.transferringUntil || r.hasBulkTraffic(tickInterval),
 		CanVote:        r.raft != nil && r.isVotingMember(),
 	}
+}
+
+// getReplicationDelay is the staleness that this replica would have if it applied entries at once.
+func (r *Replica) getReplicationDelay() time.Duration {
+	confirmedAt := r.replicaLag.RoundStartedAt
+	for _, round := range r.readRounds {
+		if round.index != 0 && round.index <= r.state.CommitIndex {
+			confirmedAt = round.startedAt
+		}
+	}
+	return r.realNow - confirmedAt
 }
 
 // getReplicationLag returns for how long this replica has lacked an entry that a leader confirmed as committed.
@@ -118,6 +132,7 @@ func (r *Replica) recordTransfer(message schema.Message) {
 
 // ReportTransfer tells the detector that byteCount bytes of bulk traffic load the member's link.
 func (r *Replica) ReportTransfer(byteCount int) {
+	r.transferByteCount += uint64(byteCount)
 	r.transferringUntil = min(max(r.transferringUntil, r.now)+time.Duration(byteCount)*linkTimePerByte, r.now+transferGracePeriod)
 }
 

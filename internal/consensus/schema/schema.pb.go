@@ -2109,9 +2109,11 @@ type HealthProbe struct {
 	// Sorted by name. Only voters vote.
 	Votes []*SuspicionVote `protobuf:"bytes,12,rep,name=votes,proto3" json:"votes,omitempty"`
 	// The sender exchanges no full-size probes with a majority of the voters.
-	IsIsolated    bool `protobuf:"varint,13,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIsolated bool `protobuf:"varint,13,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// The time since the sender last had every committed entry, as a leader confirmed it.
+	ReplicationDelay int64 `protobuf:"varint,14,opt,name=replication_delay,json=replicationDelay,proto3" json:"replication_delay,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HealthProbe) Reset() {
@@ -2233,6 +2235,13 @@ func (x *HealthProbe) GetIsIsolated() bool {
 		return x.IsIsolated
 	}
 	return false
+}
+
+func (x *HealthProbe) GetReplicationDelay() int64 {
+	if x != nil {
+		return x.ReplicationDelay
+	}
+	return 0
 }
 
 // SuspicionVote is one voter's vote to suspect a member.
@@ -2522,7 +2531,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\x04R\n" +
 	"expectedId\x12.\n" +
-	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId\"\xf9\x03\n" +
+	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId\"\xa6\x04\n" +
 	"\vHealthProbe\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10echoed_timestamp\x18\x02 \x01(\x06R\x0fechoedTimestamp\x12\x1d\n" +
@@ -2543,7 +2552,8 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x0fis_transferring\x18\v \x01(\bR\x0eisTransferring\x12:\n" +
 	"\x05votes\x18\f \x03(\v2$.holdfast.consensus.v1.SuspicionVoteR\x05votes\x12\x1f\n" +
 	"\vis_isolated\x18\r \x01(\bR\n" +
-	"isIsolated\"Z\n" +
+	"isIsolated\x12+\n" +
+	"\x11replication_delay\x18\x0e \x01(\x03R\x10replicationDelay\"Z\n" +
 	"\rSuspicionVote\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1f\n" +

@@ -689,6 +689,7 @@ func (m *HealthProbe) CloneVT() *HealthProbe {
 	r.CpuCores = m.CpuCores
 	r.IsTransferring = m.IsTransferring
 	r.IsIsolated = m.IsIsolated
+	r.ReplicationDelay = m.ReplicationDelay
 	if rhs := m.Votes; rhs != nil {
 		tmpContainer := make([]*SuspicionVote, len(rhs))
 		for k, v := range rhs {
@@ -1980,6 +1981,9 @@ func (this *HealthProbe) EqualVT(that *HealthProbe) bool {
 		}
 	}
 	if this.IsIsolated != that.IsIsolated {
+		return false
+	}
+	if this.ReplicationDelay != that.ReplicationDelay {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3818,6 +3822,11 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicationDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicationDelay))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsIsolated {
 		i--
 		if m.IsIsolated {
@@ -4827,6 +4836,9 @@ func (m *HealthProbe) SizeVT() (n int) {
 	}
 	if m.IsIsolated {
 		n += 2
+	}
+	if m.ReplicationDelay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicationDelay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9303,6 +9315,25 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIsolated = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicationDelay", wireType)
+			}
+			m.ReplicationDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicationDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,6 +64,9 @@ func (w *responseWriter) Write(data []byte) (count int, err error) {
 	w.needsFlush = true
 	w.runTransfer(func(recordProgress func(int)) {
 		for chunk := range slices.Chunk(data, writeChunkBytes) {
+			if observe := w.call.server.config.OnBulkWrite; observe != nil && len(data)-count > writeChunkBytes {
+				observe(len(data) - count)
+			}
 			var written int
 			written, err = w.ResponseWriter.Write(chunk)
 			if count += written; err != nil {

@@ -73,7 +73,9 @@ type Config struct {
 	OnAuthenticated func(*Caller)
 	// OnRejected observes each call that does not reach Handler.
 	OnRejected func(caller *Caller, procedure string, err error)
-	Logger     *slog.Logger
+	// OnBulkWrite, if set, observes the unsent size of a large response before each of its chunks.
+	OnBulkWrite func(byteCount int)
+	Logger      *slog.Logger
 }
 
 // Server is the API listener of a controller.

@@ -316,7 +316,9 @@ func (t *Timeline) isFalseFailover(snapshot Snapshot, previousSweep time.Time) b
 	hasStalledMaster := t.hasStall(snapshot.SweptAt, func(stall fault.Event) bool {
 		return stall.Controller != "" && stall.Controller == snapshot.PreviousMaster
 	})
-	return !snapshot.Upgrade && !hasStalledMaster && !slices.ContainsFunc(t.Events, func(event fault.Event) bool {
+	// An agent that leaves for a fault may also reach a controller that it prefers. The first release gives no reason.
+	isRebalancing := snapshot.Upgrade && (snapshot.Reason == "returning" || snapshot.Reason == "")
+	return !isRebalancing && !hasStalledMaster && !slices.ContainsFunc(t.Events, func(event fault.Event) bool {
 		isFirstAfter := event.Controller == "" && fault.Interval{Start: previousSweep, End: snapshot.SweptAt}.Contains(event.Start)
 		return (isFirstAfter || getEffectPeriod(event).Contains(snapshot.SweptAt)) &&
 			(event.Controller == snapshot.PreviousMaster || slices.Contains(event.Hypervisors, snapshot.Hypervisor))
