@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -174,7 +175,7 @@ func splitBatches(items []intentfile.Item, batchSize int) iter.Seq[[]intentfile.
 }
 
 // importBatch halves a batch that exceeds a budget, which also depends on the
-// resources that it replaces and on their referrers.
+// resources that it replaces and on their referrers. At a quota, that ends with the first operation above it.
 func (o *operator) importBatch(ctx context.Context, batch []intentfile.Item, recordBatch func(version uint64, operationCount int)) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -183,7 +184,7 @@ func (o *operator) importBatch(ctx context.Context, batch []intentfile.Item, rec
 	switch {
 	case err == nil:
 		recordBatch(response.GetVersion(), len(batch))
-	case intent.IsBudgetError(err) && len(batch) > 1:
+	case connect.CodeOf(err) == connect.CodeResourceExhausted && len(batch) > 1:
 		if err = o.importBatch(ctx, batch[:len(batch)/2], recordBatch); err == nil {
 			err = o.importBatch(ctx, batch[len(batch)/2:], recordBatch)
 		}

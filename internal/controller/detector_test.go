@@ -3,7 +3,9 @@ package controller_test
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -92,6 +94,34 @@ func TestFollowerThatCannotRelayIsNotCurrent(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestSessionsAndLargeResponsesAreAnnouncedToTheDetector(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	controller, _ := f.findRoles()
+	requireGrowth := func(minByteCount float64, action func()) {
+		getByteCount := func() float64 {
+			_, metrics := f.fetchMonitor(controller, "/metrics")
+			value, err := strconv.ParseFloat(regexp.MustCompile(`(?m)^holdfast_announced_transfer_bytes_total (.*)$`).FindStringSubmatch(metrics)[1], 64)
+			f.requireNoError(err)
+			return value
+		}
+		before := getByteCount()
+		action()
+		require.GreaterOrEqual(t, getByteCount()-before, minByteCount)
+	}
+	for first := 0; first < 5000; first += 250 {
+		var operations []*holdfastv1.Operation
+		for index := range 250 {
+			operations = append(operations, putNetwork(fmt.Sprintf("%060d", first+index), "10.8.0.0/24"))
+		}
+		f.apply(operations...)
+	}
+	requireGrowth(128<<10, func() {
+		mustCall(f, f.dial(controller).List, &holdfastv1.ListRequest{Kind: "network", PageSize: 5000})
+	})
+	requireGrowth(3*128<<10, func() { f.startFleet(3) })
 }
 
 func TestDrainedVotersDoNotKeepElectingASlowOne(t *testing.T) {

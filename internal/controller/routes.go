@@ -24,6 +24,7 @@ func (c *controller) newAPIServer() *apiserver.Server {
 	return apiserver.New(apiserver.Config{
 		Credentials: c.config.Credentials, Handler: mux, Policies: c.newPolicies(),
 		CheckAvailable: c.checkAvailable, OnAuthenticated: c.recordCaller, OnRejected: c.recordRejection, Logger: c.logger,
+		OnBulkWrite: c.node.ReportTransfer,
 	})
 }
 

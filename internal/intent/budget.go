@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
@@ -23,7 +22,6 @@ const (
 	smallResourceWork = 48
 	typicalPortWork   = 17
 	labelBytesPerWork = 128
-	budgetAdvice      = "; split the transaction or raise the budget"
 )
 
 // countWork returns the work of one old or new form, which may be nil.
@@ -47,12 +45,8 @@ func EstimateWork(source *holdfastv1.Operation) int {
 }
 
 func newBudgetError(budget *quotaDefinition, value, limit int) *Error {
-	return newError(Code_RESOURCE_EXHAUSTED, budget.name, value, "exceeds the budget of %d"+budgetAdvice, limit)
+	return newError(Code_RESOURCE_EXHAUSTED, budget.name, value, "exceeds the budget of %d; split the transaction or raise the budget", limit)
 }
-
-// IsBudgetError reports whether err, from this package or from the API, refuses
-// a transaction whose operations may be admitted in several transactions.
-func IsBudgetError(err error) bool { return err != nil && strings.Contains(err.Error(), budgetAdvice) }
 
 // Proposal describes a request that passes CheckRequest.
 type Proposal struct {

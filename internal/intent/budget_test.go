@@ -43,7 +43,7 @@ func requireExhausted(t *testing.T, state *intent.State, message string, operati
 	require.EqualError(t, preflightError, err.Error())
 	require.True(t, isViolation)
 	require.Equal(t, before, state.CountTableItems())
-	require.Equal(t, strings.HasPrefix(message, "transaction_"), intent.IsBudgetError(err))
+	require.Equal(t, strings.HasPrefix(message, "transaction_"), strings.Contains(err.Reason, "split the transaction"))
 }
 
 func deletePorts(count int) []*holdfastv1.Operation {
@@ -238,7 +238,7 @@ func TestFeatureVersion1OnlyRefusesInPreflightChecks(t *testing.T) {
 	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets()))
 	request, checkpoint := intenttest.NewRequest(tenant.PutPorts(0, 100)...), writeCheckpoint(t, state.Snapshot())
 	_, err := state.Snapshot().DryRun(request)
-	require.True(t, intent.IsBudgetError(err))
+	require.ErrorContains(t, err, "exceeds the budget")
 	_, err = state.TryRequest(request, 1000)
 	require.ErrorIs(t, err, intent.ErrPreflightTooLarge)
 	_, err = state.TryRequest(intenttest.NewRequest(tenant.PutPorts(0, 1)...), math.MaxInt)

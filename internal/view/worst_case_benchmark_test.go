@@ -90,7 +90,7 @@ func BenchmarkWorstTransactions(b *testing.B) {
 			if err := intenttest.Apply(state, intenttest.NewRequest(batch...)).Result.Error; err == nil {
 				operations = operations[len(batch):]
 			} else {
-				require.True(b, len(batch) > 1 && intent.IsBudgetError(err), err.Error())
+				require.True(b, len(batch) > 1 && err.Code == intent.Code_RESOURCE_EXHAUSTED, err.Error())
 				batchSize = len(batch) / 2
 			}
 		}

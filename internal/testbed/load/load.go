@@ -4,7 +4,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
-	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
@@ -65,11 +63,11 @@ func (g *Generator) Import(ctx context.Context, operations []*holdfastv1.Operati
 	for start, count := 0, importOperationCount; start < len(operations); {
 		call := history.Call{Operations: operations[start:min(start+count, len(operations))], Setup: true, Scheduled: history.Now()}
 		g.sentCount.Add(1)
-		g.sendCall(ctx, &call)
+		code := g.sendCall(ctx, &call)
 		switch {
 		case call.Outcome == history.Acknowledged:
 			calls, start, count = append(calls, call), start+len(call.Operations), min(2*count, importOperationCount)
-		case len(call.Operations) > 1 && intent.IsBudgetError(errors.New(call.Error)):
+		case len(call.Operations) > 1 && code == connect.CodeResourceExhausted:
 			count = len(call.Operations) / 2
 		default:
 			return nil, fmt.Errorf("the transaction that starts at initial operation %d is %s: %s", start+1, call.Outcome, call.Error)
@@ -137,13 +135,15 @@ func (g *Generator) Run(ctx context.Context, schedule Schedule, start history.Ti
 	return calls
 }
 
-// sendCall sends a transaction until it is acknowledged or rejected, or ctx ends.
-func (g *Generator) sendCall(ctx context.Context, call *history.Call) {
+// sendCall sends a transaction until it is acknowledged or rejected, or ctx ends. It returns the code of a rejection.
+func (g *Generator) sendCall(ctx context.Context, call *history.Call) connect.Code {
 	defer g.settledCount.Add(1)
-	deadline := time.Now().Add(g.ConflictTimeout)
 	// The outcome of a request ID is final, so a conflict needs a new request.
-	for connect.CodeOf(g.sendRequest(ctx, call)) == connect.CodeFailedPrecondition && time.Now().Before(deadline) {
-		time.Sleep(retryInterval)
+	for deadline := time.Now().Add(g.ConflictTimeout); ; time.Sleep(retryInterval) {
+		code := connect.CodeOf(g.sendRequest(ctx, call))
+		if code != connect.CodeFailedPrecondition || time.Now().After(deadline) {
+			return code
+		}
 	}
 }
 

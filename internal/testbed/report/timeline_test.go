@@ -61,6 +61,15 @@ func TestWindows(t *testing.T) {
 	}
 }
 
+func TestOnlyAReturnExcusesAMoveToAPreferredController(t *testing.T) {
+	for reason, expected := range map[string]bool{"returning": false, "": false, "stale": true, "suspected": true} {
+		move := Snapshot{SweptAt: toTime(1000), PreviousMaster: "b", Master: "a", Upgrade: true, Reason: reason}
+		if isFalse := (&Timeline{}).isFalseFailover(move, toTime(0)); isFalse != expected {
+			t.Errorf("isFalseFailover is %t for reason %q, expected %t", isFalse, reason, expected)
+		}
+	}
+}
+
 func TestFailoverFigures(t *testing.T) {
 	result := newCrashReport()
 	crash := result.Faults[0]
