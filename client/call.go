@@ -167,7 +167,10 @@ func (c *call) recordResult(source *endpoint, result *attemptResult) (decisive *
 	if result.outcome == outcomeFinal {
 		return result, true
 	}
-	c.failed, c.lastRefusal = append(c.failed, source), cmp.Or(result.stubResponse, c.lastRefusal)
+	c.failed = append(c.failed, source)
+	if result.stubResponse != nil {
+		c.lastRefusal = result.stubResponse
+	}
 	if result.err != nil && (result.outcome != outcomeNotSent || c.lastError == nil) {
 		c.lastError = fmt.Errorf("%s: %w", source.address, result.err)
 	}

@@ -33,8 +33,8 @@ type suspicionState struct {
 	// watchedMembership is the one that detector has.
 	watchedMembership *schema.Membership
 	suspects          []health.Suspect
-	// measuredAt is the real time of the detector's last tick.
-	measuredAt time.Duration
+	// measuredAt is the real time of the detector's last tick. Stalls are logged at most once a second.
+	measuredAt, nextStallLogAt time.Duration
 	// verdictCounts counts the starts of suspicions by their first cause.
 	verdictCounts map[health.Cause]uint64
 	// overrideSuspects, which only simulations set, replaces the detector's verdicts.
@@ -95,8 +95,9 @@ func (r *Replica) runDetector() time.Duration {
 }
 
 func (r *Replica) measureProgress() health.Progress {
-	if duration := r.realNow - r.measuredAt; r.measuredAt > 0 && duration > r.detector.FailureTimeout {
+	if duration := r.realNow - r.measuredAt; r.measuredAt > r.nextStallLogAt && duration > r.detector.FailureTimeout {
 		r.Logger.Warn("this process was stalled", "duration", duration.Round(time.Millisecond))
+		r.nextStallLogAt = r.realNow + time.Second
 	}
 	r.measuredAt = r.realNow
 	r.sampleBacklog()
