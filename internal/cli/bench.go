@@ -131,7 +131,8 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.StringVar(&f.plotFile, "plot", "", "write latency over time to an SVG `file`")
 	flags.StringVar(&f.Local.Directory, "keep-directory", "", "run in `directory` and keep its logs and data")
 	flags.StringVar(&f.ProfileDirectory, "cpu-profile-directory", "", "write a CPU profile of every process into `directory`")
-	flags.DurationVar(&f.ProfileDuration, "cpu-profile-duration", 10*time.Second, "length of the CPU profiles, from the start of the load")
+	flags.DurationVar(&f.ProfileDuration, "cpu-profile-duration", 10*time.Second, "length of the CPU profiles, after --cpu-profile-delay")
+	flags.DurationVar(&f.ProfileDelay, "cpu-profile-delay", 0, "time from the start of the load to the start of the CPU profiles")
 	return f
 }
 

@@ -58,8 +58,8 @@ type Options struct {
 
 	// ProfileDirectory, if set, receives a CPU profile of every process, of the
 	// first ProfileDuration of the load.
-	ProfileDirectory string
-	ProfileDuration  time.Duration
+	ProfileDirectory              string
+	ProfileDelay, ProfileDuration time.Duration
 	// Logger receives progress. Default: none.
 	Logger *slog.Logger
 }

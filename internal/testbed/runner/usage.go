@@ -133,6 +133,9 @@ func (r *run) recordTraffic(before, after usage) {
 
 // captureProfiles writes a CPU profile of every process. A controller that is killed meanwhile yields none.
 func (r *run) captureProfiles(ctx context.Context) {
+	if wait.Sleep(ctx, r.ProfileDelay) != nil {
+		return
+	}
 	seconds := max(1, int(r.ProfileDuration.Seconds()))
 	var group errgroup.Group
 	capture := func(name string, write func(io.Writer) error) {
