@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -31,6 +33,9 @@ type linkConfig struct {
 	stallDuration time.Duration
 	// deadShare of the receivers acknowledge nothing.
 	deadShare float64
+	// slowShare of the receivers acknowledge their first segment after two seconds, and a turn takes up to maxTurnDuration.
+	slowShare       float64
+	maxTurnDuration time.Duration
 }
 
 func (c linkConfig) getSpareRate() float64 { return c.byteRate * (1 - c.usedShare) }
@@ -70,6 +75,10 @@ func newLink(ctx context.Context, config linkConfig, transferCount, transferSize
 func (l *link) runTransfer(ctx context.Context, size int) {
 	l.mutex.Lock()
 	socket := &modelSocket{link: l, roundTrip: l.roundTrips[l.random.IntN(len(l.roundTrips))], isDead: l.random.Float64() < l.deadShare}
+	maxTurnDuration := l.maxTurnDuration
+	if l.random.Float64() < l.slowShare {
+		socket.readDelay = 2 * time.Second
+	}
 	l.mutex.Unlock()
 	if socket.isDead {
 		var cancel context.CancelFunc
@@ -79,6 +88,7 @@ func (l *link) runTransfer(ctx context.Context, size int) {
 	transfer := l.scheduler.NewTransfer(socket, size, 1)
 	for size > 0 && transfer.WaitForTurn(ctx) == nil {
 		sliceSize := min(size, transfer.GetSliceSize())
+		_ = wait.Sleep(ctx, rand.N(maxTurnDuration+1))
 		socket.write(sliceSize)
 		transfer.EndTurn(sliceSize)
 		size -= sliceSize
@@ -120,6 +130,8 @@ type modelSocket struct {
 	link      *link
 	roundTrip time.Duration
 	isDead    bool
+	// readDelay defers the acknowledgement of the next segment.
+	readDelay time.Duration
 
 	segments         []modelSegment
 	acknowledgedSize int
@@ -139,7 +151,8 @@ func (s *modelSocket) write(size int) {
 	l.sentSize += size
 	for ; size > 0; size -= segmentSize {
 		segment := modelSegment{size: min(size, segmentSize)}
-		segment.acknowledgedAt = l.sendSegment(segment.size, s.roundTrip)
+		segment.acknowledgedAt = l.sendSegment(segment.size, s.roundTrip+s.readDelay)
+		s.readDelay = 0
 		switch isLost := l.random.Float64() < l.lossRatio; {
 		case isLost && size <= segmentSize:
 			segment.acknowledgedAt = segment.acknowledgedAt.Add(retransmissionTimeout)

@@ -68,6 +68,8 @@ type PacketLimiter struct {
 
 	recentLossCount int
 	lastLoss        time.Time
+	// hasQueue means that most round trips of the last interval were as long as behind bulk transfers.
+	hasQueue bool
 }
 
 // SetLoad sets the number of sessions, and the queue of bulk transfers, for which deltas do not slow down.
@@ -84,7 +86,7 @@ func (l *PacketLimiter) AddSent(now time.Time, packetCount int) (packetRate floa
 	defer l.mutex.Unlock()
 	l.sentCount += packetCount
 	isLossy := l.recentLossCount >= minLossCount && now.Sub(l.lastLoss) < lossyDuration
-	return l.getRate(), isLossy && l.getRate() > l.getPeakRate()/2
+	return l.getRate(), isLossy && !l.hasQueue && l.getRate() > l.getPeakRate()/2
 }
 
 func (l *PacketLimiter) getPeakRate() float64 {
@@ -140,6 +142,7 @@ func (l *PacketLimiter) adjustRate(elapsed time.Duration) {
 	l.baseRoundTrip, l.lastRoundTrip = min(l.baseRoundTrip+baseDrift, roundTrip), roundTrip
 	l.meanLoss += meanWeight * (loss - l.meanLoss)
 	delay := roundTrip - l.baseRoundTrip
+	l.hasQueue = l.roundTrips[len(l.roundTrips)/2]-l.baseRoundTrip > targetDelay
 	l.meanDelay += time.Duration(meanWeight * float64(delay-l.meanDelay))
 	rate, floor := l.getRate(), l.getFloorRate()
 	sentRate := float64(l.sentCount) / elapsed.Seconds()

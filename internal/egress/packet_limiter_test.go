@@ -123,6 +123,8 @@ func TestRedundancyFollowsOnlyRandomLoss(t *testing.T) {
 	require.False(t, runAndCheckRedundancy())
 	b.lossRatio = 0.005
 	require.True(t, runAndCheckRedundancy())
-	b.packetRate = 20_000
+	b.baseRoundTrip, b.bulkDelay = b.baseRoundTrip+2*targetDelay, 3*targetDelay
+	require.False(t, runAndCheckRedundancy(), "bulk transfers fill the link")
+	b.baseRoundTrip, b.bulkDelay, b.packetRate = b.baseRoundTrip-2*targetDelay, 0, 20_000
 	require.False(t, runAndCheckRedundancy(), "the link is full")
 }

@@ -32,7 +32,8 @@ const (
 // position to its end, and is passed over while its receiver lags, so a slow receiver delays no other.
 type Scheduler struct {
 	// sentBytes is the clock by which transfers age.
-	sentBytes atomic.Uint64
+	sentBytes     atomic.Uint64
+	transferCount atomic.Uint64
 
 	mutex  sync.Mutex
 	window window
@@ -95,8 +96,9 @@ func (t *Transfer) GetSliceSize() int { return cmp.Or(t.reservedSize, SliceSize)
 func (t *Transfer) WaitForTurn(ctx context.Context) error {
 	s, start := t.scheduler, time.Now()
 	s.mutex.Lock()
-	// Transfers with the same position keep their order.
-	index, _ := slices.BinarySearchFunc(s.waiting, t.position+1, func(other *Transfer, position uint64) int { return cmp.Compare(other.position, position) })
+	index, _ := slices.BinarySearchFunc(s.waiting, t, func(a, b *Transfer) int {
+		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.number, b.number))
+	})
 	s.waiting, t.isWaiting = slices.Insert(s.waiting, index, t), true
 	if len(s.active) == 0 {
 		s.window.updateRate(start)

@@ -14,8 +14,9 @@ import (
 // Transfer is one snapshot, large delta or checkpoint. One goroutine alternates WaitForTurn and EndTurn.
 type Transfer struct {
 	scheduler *Scheduler
-	position  uint64
-	granted   chan struct{}
+	// Transfers are ordered by position, and then by number.
+	position, number uint64
+	granted          chan struct{}
 
 	// Scheduler.mutex guards the following fields.
 	// socket is nil if the transfer's bytes are not counted.
@@ -36,7 +37,7 @@ type Transfer struct {
 // NewTransfer returns a transfer of about size bytes to socket, which is ordered as if it had weight times as many.
 // With a nil socket, it waits for room in the window but takes none, so the caller must bound its bytes in flight.
 func (s *Scheduler) NewTransfer(socket syscall.RawConn, size, weight int) *Transfer {
-	t := &Transfer{scheduler: s, granted: make(chan struct{}, 1)}
+	t := &Transfer{scheduler: s, number: s.transferCount.Add(1), granted: make(chan struct{}, 1)}
 	// A transfer as short as a delta, such as the patch of a failover, comes first and ignores the window.
 	if size <= minSliceSize {
 		return t

@@ -10,6 +10,8 @@ const (
 	targetDelay = 10 * time.Millisecond
 	// roundTripGain lets the window grow on a path whose round trip is far above targetDelay.
 	roundTripGain = 1.25
+	// maxDelay bounds a measured delay. A longer one is that of a receiver, or of a link that no window can help.
+	maxDelay = 100 * time.Millisecond
 	// minWindow is the number of bytes that may always be in flight.
 	minWindow = 16 << 10
 	// The rate halves in rateHalfLife samples that the window has limited, and otherwise in idleHalfLife.
@@ -28,9 +30,9 @@ type window struct {
 	rate float64
 	// baseDelay is the part of the round trips, above their paths' minimum, that even minWindow does not end.
 	baseDelay time.Duration
-	// lastDelay is the last such delay that was measured, with the queue.
-	lastDelay time.Duration
-	sample    rateSample
+	// queueDelay is the least such delay of the last sample, with the queue. It halves in a sample without any.
+	queueDelay time.Duration
+	sample     rateSample
 }
 
 // rateSample collects the acknowledgements of two flight times, so a burst of them adds at most half to the rate.
@@ -53,7 +55,7 @@ func (w *window) getFlightTime(minRoundTrip time.Duration) time.Duration {
 
 // getStallTimeout returns the time without an acknowledgement after which a path's bytes are in no shared queue.
 func (w *window) getStallTimeout(minRoundTrip time.Duration) time.Duration {
-	return 2 * (w.getFlightTime(minRoundTrip) + w.lastDelay)
+	return 2 * (w.getFlightTime(minRoundTrip) + max(0, w.queueDelay-w.baseDelay))
 }
 
 // getSize returns the window in bytes, if all paths are short.
@@ -70,7 +72,8 @@ func (w *window) addAcknowledgement(byteCount int, minRoundTrip time.Duration) {
 
 // addDelay records by how much a round trip exceeded its path's minimum.
 func (w *window) addDelay(delay time.Duration) {
-	w.lastDelay, w.baseDelay = delay, min(w.baseDelay, delay)
+	delay = min(delay, maxDelay)
+	w.baseDelay = min(w.baseDelay, delay)
 	if s := &w.sample; !s.hasDelay || delay < s.minDelay {
 		s.minDelay, s.hasDelay = delay, true
 	}
@@ -80,17 +83,20 @@ func (w *window) addDelay(delay time.Duration) {
 func (w *window) updateRate(now time.Time) {
 	s := &w.sample
 	elapsed, duration := now.Sub(s.start), 2*max(s.maxFlightTime, w.getFlightTime(0))
-	if elapsed >= duration {
-		halvingCount := elapsed.Seconds() / idleHalfLife.Seconds()
-		if s.isLimited {
-			halvingCount = max(halvingCount, 1.0/rateHalfLife)
-		}
-		w.rate *= math.Exp2(-halvingCount)
-	}
-	w.rate = max(w.rate, float64(s.byteCount)/max(elapsed, duration).Seconds())
+	sampleRate := float64(s.byteCount) / max(elapsed, duration).Seconds()
 	if elapsed < duration {
+		w.rate = max(w.rate, sampleRate)
 		return
 	}
+	halvingCount := elapsed.Seconds() / idleHalfLife.Seconds()
+	if s.isLimited {
+		halvingCount = max(halvingCount, 1.0/rateHalfLife)
+	}
+	w.queueDelay /= 2
+	if s.hasDelay {
+		w.queueDelay = s.minDelay
+	}
+	w.rate = max(w.rate*math.Exp2(-halvingCount), sampleRate)
 	// Above minWindow, the window's own queue would raise baseDelay without limit.
 	if s.isLimited && s.hasDelay && w.getSize() == minWindow {
 		w.baseDelay = s.minDelay

@@ -59,6 +59,8 @@ func TestOtherCausesDoNotCloseTheWindow(t *testing.T) {
 		"stalls of 100 ms": {func(c *linkConfig) { c.stallDuration = 100 * time.Millisecond }, 0.75},
 		"a longer path":    {func(c *linkConfig) { c.extraDelay = 80 * time.Millisecond }, 0.97},
 		"two sites":        {func(c *linkConfig) { c.roundTrips = append(c.roundTrips, 60*time.Millisecond) }, 0.97},
+		"slow receivers":   {func(c *linkConfig) { c.slowShare = 0.5 }, 0.8},
+		"a busy CPU":       {func(c *linkConfig) { c.maxTurnDuration = 4 * time.Millisecond }, 0.8},
 		"dead receivers":   {func(c *linkConfig) { c.deadShare = 0.2 }, 0.97},
 	} {
 		runOnLink(t, name, newLinkConfig(), func(t *testing.T, l *link) {
@@ -79,8 +81,7 @@ func TestWindowFollowsAChangeOfTheLink(t *testing.T) {
 		slower := l.measure(time.Second, nil)
 		faster := l.measure(time.Second, func(c *linkConfig) { c.byteRate = 2000 * megabit })
 		t.Logf("change %+v\nslower %+v\nfaster %+v", change, slower, faster)
-		// The old window takes ten flight times, and a burst of acknowledgements may have doubled it.
-		require.Less(t, change.p99QueueDelay, 2*10*new(window).getFlightTime(l.roundTrips[0])+4*targetDelay)
+		require.Less(t, change.p99QueueDelay, 500*time.Millisecond, "followers do not become stale")
 		require.Less(t, slower.p99QueueDelay, 20*time.Millisecond)
 		require.Greater(t, min(slower.utilization, faster.utilization), 0.9)
 	})
