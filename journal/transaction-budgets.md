@@ -81,7 +81,7 @@ The first defaults were set by what controllers can do. A real switch writes abo
 | `entries`, `transaction_hypervisor_entries` | One port of a 180,000-port tenant brought over 500,000 flows to a switch, and others waited 6 to 8 s | 320,000: an entry is at most one flow, so 4 s |
 | `transaction_view_changes` | It refused one router for a tenant of 10,000 ports on 4,000 hypervisors | 160,000,000: 0.5 s on each of 4,000 switches |
 
-Both are calculated, and were not run at the limit on a real switch. The view budget says nothing about the controllers' links, which can be the slower part. The lower quota admits 60,000 ports in one group each, but only 40,000 in two. So that a raise stops no large tenant's growth, one above half of the new default keeps the old one as its own quota.
+Both are calculated, and were not run at the limit on a real switch. The view budget says nothing about the controllers' links, which can be the slower part. At first the lower quota refused 50,000 ports in two groups, which the first release admits. The count had one entry per group that only the port's own hypervisor has; without it, that tenant has 300,000. Three groups are 400,000 flows, or 5 s, if rules name each group in both directions, so no default admits them within the bound. So that a raise stops no large tenant's growth, one above half of the new default keeps the old one as its own quota.
 
 ## Cost for ordinary changes
 

@@ -120,7 +120,11 @@ func (t *transaction) accountChanges() *Error {
 }
 
 func (c *tenantChange) getMaxUsage() Usage {
-	return Usage{max(c.before.Resources, c.after.Resources), max(c.before.Entries, c.after.Entries), max(c.before.Ports, c.after.Ports)}
+	return Usage{Resources: max(c.before.Resources, c.after.Resources), Entries: max(c.before.Entries, c.after.Entries), Ports: max(c.before.Ports, c.after.Ports)}
+}
+
+func (c *tenantChange) getMaxLimitedEntries(featureVersion uint32) int {
+	return max(c.before.getLimitedEntries(featureVersion), c.after.getLimitedEntries(featureVersion))
 }
 
 // checkHypervisorEntries bounds the entries of the tenants that enter or leave
@@ -133,10 +137,10 @@ func (t *transaction) checkHypervisorEntries() *Error {
 	anyView, total := 0, 0
 	for i := range t.tenantChanges {
 		change := &t.tenantChanges[i]
-		usage := change.getMaxUsage()
-		total += usage.Entries
-		if change.changesDependencies && usage.Ports > 0 {
-			anyView += usage.Entries
+		entryCount := change.getMaxLimitedEntries(t.GetFeatureVersion())
+		total += entryCount
+		if change.changesDependencies && change.getMaxUsage().Ports > 0 {
+			anyView += entryCount
 		}
 	}
 	limit := t.settings.getLimit("", budgetHypervisorEntries)
@@ -152,7 +156,7 @@ func (t *transaction) checkHypervisorEntries() *Error {
 			}
 			counted[[2]uint32{port.Hypervisor, port.Tenant}] = true
 			if tenant := &t.tenantChanges[t.tenantIndexes[port.Tenant]]; !tenant.changesDependencies {
-				entriesByHypervisor[port.Hypervisor] += tenant.getMaxUsage().Entries
+				entriesByHypervisor[port.Hypervisor] += tenant.getMaxLimitedEntries(t.GetFeatureVersion())
 				largest = max(largest, entriesByHypervisor[port.Hypervisor])
 			}
 		}

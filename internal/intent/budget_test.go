@@ -54,7 +54,7 @@ func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
 	t.Parallel()
 	tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}
 	state := intent.NewState()
-	setQuota(t, state, "t", intent.QuotaEntries, 1_000_000)
+	setQuota(t, state, "t", intent.QuotaEntries, 990_000)
 	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets()))
 	requireExhausted(t, state, `transaction_work "78520500": exceeds the budget of 750000`, tenant.PutPorts(0, 1500)...)
 	proposal, err := intent.CheckProposal(intenttest.NewRequest(tenant.PutPorts(0, 1500)...), state.Peek().GetSettings())
@@ -64,7 +64,7 @@ func TestWorkBudgetCoversDerivedEntries(t *testing.T) {
 	for batch := range slices.Chunk(tenant.PutPorts(0, 59), 10) {
 		applyInBatches(t, state, batch)
 	}
-	requireExhausted(t, state, `tenant "t": would have 1000448 entries, which exceeds its quota of 1000000`, tenant.PutPorts(59, 1)...)
+	requireExhausted(t, state, `tenant "t": would have 998528 entries, which exceeds its quota of 990000`, tenant.PutPorts(59, 1)...)
 
 	// These requests are small, and the state makes them expensive.
 	requireExhausted(t, state, intent.BudgetWork, deletePorts(59)...)
@@ -79,9 +79,12 @@ func TestStatedLimitsFitTheDefaults(t *testing.T) {
 	t.Parallel()
 	t.Run("ports", func(t *testing.T) {
 		t.Parallel()
-		for featureVersion, size := range map[uint32]struct{ portCount, groupCount int }{intent.FeatureVersion2: {50_000, 2}, intent.FeatureVersion3: {60_000, 1}} {
+		for _, size := range []struct {
+			featureVersion        uint32
+			portCount, groupCount int
+		}{{intent.FeatureVersion2, 50_000, 2}, {intent.FeatureVersion3, 50_000, 2}, {intent.FeatureVersion3, 75_000, 1}} {
 			tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1000, GroupCount: size.groupCount, IPsPerPort: 1}
-			state := intent.NewStateAt(featureVersion)
+			state := intent.NewStateAt(size.featureVersion)
 			applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1000), tenant.PutTargets()))
 			applyInBatches(t, state, tenant.PutPorts(0, size.portCount))
 			applyInBatches(t, state, tenant.PutPorts(0, 10_000))
@@ -196,13 +199,13 @@ func TestHypervisorBudgetSumsTenants(t *testing.T) {
 		toEach[index].GetPut().GetPort().Hypervisor = fmt.Sprint("hv-", index+1)
 	}
 	setQuota(t, state, "", intent.BudgetHypervisorEntries, 1000)
-	requireExhausted(t, state, `transaction_hypervisor_entries "1533": exceeds the budget of 1000`, toOne...)
+	requireExhausted(t, state, `transaction_hypervisor_entries "1230": exceeds the budget of 1000`, toOne...)
 	applyInBatches(t, state, toEach)
 }
 
 func TestTenantAboveItsQuotaCanShrink(t *testing.T) {
 	state := newBaseState(t)
-	require.Equal(t, intent.Usage{Resources: 9, Entries: 37, Ports: 2}, state.Peek().GetUsage("acme"))
+	require.Equal(t, intent.Usage{Resources: 9, Entries: 37, Ports: 2, Memberships: 1}, state.Peek().GetUsage("acme"))
 	setQuota(t, state, "", intent.QuotaResources, 3)
 	state = restoreCopy(t, state)
 	requireExhausted(t, state, `tenant "acme": would have 10 resources, which exceeds its quota of 3`, parseRequest(t, newPort+"}").Operations...)

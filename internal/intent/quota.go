@@ -33,7 +33,7 @@ type quotaDefinition struct {
 	// version2Default applies up to FeatureVersion2.
 	version2Default, defaultLimit int
 	// getUsage is nil for a budget, which applies to transactions and has no tenant.
-	getUsage func(Usage) int
+	getUsage func(usage Usage, featureVersion uint32) int
 }
 
 func (q *quotaDefinition) getDefault(featureVersion uint32) int {
@@ -50,8 +50,8 @@ const switchWriteRate = 80_000
 // Replicas must agree on the defaults, so a change needs a new feature version.
 // journal/transaction-budgets.md has the measurements behind them.
 var (
-	quotaResources = &quotaDefinition{QuotaResources, 0, 200_000, 200_000, func(usage Usage) int { return usage.Resources }}
-	quotaEntries   = &quotaDefinition{QuotaEntries, 0, 1_000_000, 4 * switchWriteRate, func(usage Usage) int { return usage.Entries }}
+	quotaResources = &quotaDefinition{QuotaResources, 0, 200_000, 200_000, func(usage Usage, _ uint32) int { return usage.Resources }}
+	quotaEntries   = &quotaDefinition{QuotaEntries, 0, 1_000_000, 4 * switchWriteRate, Usage.getLimitedEntries}
 	// The minimum admits the deletion of the largest resource.
 	budgetWork              = &quotaDefinition{BudgetWork, 300_000, 750_000, 750_000, nil}
 	budgetViewChanges       = &quotaDefinition{BudgetViewChanges, 1, 64_000_000, referenceHypervisorCount * switchWriteRate / 2, nil}
@@ -87,7 +87,7 @@ func (s *Snapshot) preserveQuotas(raised *Settings) {
 			continue
 		}
 		for number, usage := range s.scanUsage() {
-			if quota.getUsage(usage) <= limit/2 {
+			if quota.getUsage(usage, raised.FeatureVersion) <= limit/2 {
 				continue
 			}
 			tenant := s.GetTenantName(number)
@@ -100,12 +100,13 @@ func (s *Snapshot) preserveQuotas(raised *Settings) {
 
 // checkQuotas refuses only growth, so that a tenant that is above a quota can shrink.
 func (t *transaction) checkQuotas() *Error {
+	featureVersion := t.GetFeatureVersion()
 	for i := range t.tenantChanges {
 		change := &t.tenantChanges[i]
 		for _, quota := range tenantQuotas {
-			usage := quota.getUsage(change.after)
+			usage := quota.getUsage(change.after, featureVersion)
 			// The tenant's name is a lookup, which most clusters do not need.
-			if usage <= quota.getUsage(change.before) || len(t.settings.Quotas) == 0 && usage <= quota.getDefault(t.GetFeatureVersion()) {
+			if usage <= quota.getUsage(change.before, featureVersion) || len(t.settings.Quotas) == 0 && usage <= quota.getDefault(featureVersion) {
 				continue
 			}
 			tenant := t.GetTenantName(change.tenant)
@@ -170,7 +171,7 @@ func (s *Snapshot) ListQuotas(tenant string) (listed []*holdfastv1.Quota) {
 			if quota.getUsage == nil {
 				continue
 			}
-			item.Usage = new(uint64(quota.getUsage(s.GetUsage(tenant))))
+			item.Usage = new(uint64(quota.getUsage(s.GetUsage(tenant), s.GetFeatureVersion())))
 		}
 		listed = append(listed, item)
 	}
@@ -193,7 +194,7 @@ func (s *Snapshot) ListNotableTenants() []string {
 		// largest is in descending order.
 		var largest []user
 		for tenant, usage := range s.scanUsage() {
-			added := user{tenant, quota.getUsage(usage)}
+			added := user{tenant, quota.getUsage(usage, s.GetFeatureVersion())}
 			index, _ := slices.BinarySearchFunc(largest, added, func(a, b user) int { return cmp.Or(b.usage-a.usage, -1) })
 			largest = slices.Insert(largest, index, added)[:min(len(largest)+1, largestTenantCount)]
 		}

@@ -15,19 +15,30 @@ type Usage struct {
 	// Entries is the sum of countEntries. It bounds the tenant's share of any view.
 	Entries int
 	Ports   int
+	// Memberships is the sum of the ports' groups. Each is an entry that only its port's hypervisor has.
+	Memberships int
+}
+
+// getLimitedEntries returns the entries that QuotaEntries and BudgetHypervisorEntries
+// count. From FeatureVersion3 they are those that one port can bring to a switch.
+func (u Usage) getLimitedEntries(featureVersion uint32) int {
+	if featureVersion <= FeatureVersion2 {
+		return u.Entries
+	}
+	return u.Entries - u.Memberships
 }
 
 func getUsage(resource Resource) Usage {
 	usage := Usage{Resources: 1, Entries: resource.countEntries()}
-	if resource.GetKind() == KindPort {
-		usage.Ports = 1
+	if port, isPort := resource.(*Port); isPort {
+		usage.Ports, usage.Memberships = 1, len(port.Groups)
 	}
 	return usage
 }
 
 // add returns u + factor * other.
 func (u Usage) add(other Usage, factor int) Usage {
-	return Usage{u.Resources + factor*other.Resources, u.Entries + factor*other.Entries, u.Ports + factor*other.Ports}
+	return Usage{u.Resources + factor*other.Resources, u.Entries + factor*other.Entries, u.Ports + factor*other.Ports, u.Memberships + factor*other.Memberships}
 }
 
 // writeUsage has a fixed width, so that an update overwrites the value in its page.
@@ -35,11 +46,12 @@ func (e *encoder) writeUsage(usage Usage) {
 	e.writeFixed(uint32(usage.Resources))
 	e.writeFixed(uint32(usage.Ports))
 	e.writeFixed64(uint64(usage.Entries))
+	e.writeFixed(uint32(usage.Memberships))
 }
 
 func decodeUsage(stored []byte) Usage {
 	d := decoder{remaining: stored}
-	return Usage{Resources: int(d.readFixed()), Ports: int(d.readFixed()), Entries: int(d.readFixedWidth(8))}
+	return Usage{Resources: int(d.readFixed()), Ports: int(d.readFixed()), Entries: int(d.readFixedWidth(8)), Memberships: int(d.readFixed())}
 }
 
 func (s *Snapshot) getTenantUsage(tenant uint32) Usage {
