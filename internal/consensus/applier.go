@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/checkpoint"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -27,12 +30,19 @@ const (
 	// backlogFactor raises both thresholds while the state machine is behind,
 	// because writing a checkpoint slows it further.
 	backlogFactor = 4
+	// minStopApplyDuration is the replay that justifies a checkpoint before a planned stop.
+	minStopApplyDuration = time.Second
+	// stopPollInterval is how often PrepareStop checks its checkpoint.
+	stopPollInterval = 10 * time.Millisecond
 )
 
 // applier owns the state machine.
 type applier struct {
 	*Node
-	entries []Entry
+	// mutex is held during a task, and guards the fields that are not atomic.
+	mutex     sync.Mutex
+	entries   []Entry
+	lastEntry *raftpb.Entry
 	// logBytes and applyDuration count from the last checkpoint.
 	logBytes      int64
 	applyDuration time.Duration
@@ -41,6 +51,8 @@ type applier struct {
 	checkpointBytes     atomic.Int64
 	checkpointDuration  atomic.Int64
 	isWritingCheckpoint atomic.Bool
+	// checkpointIndex is that of the last checkpoint that was started, or 0 if it failed.
+	checkpointIndex atomic.Uint64
 }
 
 func (a *applier) run() (err error) {
@@ -67,8 +79,11 @@ func (a *applier) run() (err error) {
 }
 
 func (a *applier) runTask(task replica.Task) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	switch {
 	case task.RestoreIndex != 0:
+		a.lastEntry = nil
 		size, err := a.directory.checkpoints.Read(task.RestoreIndex, func(payload io.Reader) error {
 			return a.config.StateMachine.Restore(task.RestoreIndex, payload)
 		})
@@ -95,6 +110,7 @@ func (a *applier) applyEntries(task replica.Task) error {
 		a.entries = append(a.entries, entry)
 		a.logBytes += int64(len(stored.Data)) + entryOverheadBytes
 	}
+	a.lastEntry = nil // If Apply panics, the state is not that of any entry.
 	startedAt := time.Now()
 	results := a.config.StateMachine.Apply(a.entries)
 	a.applyDuration += time.Since(startedAt)
@@ -105,10 +121,10 @@ func (a *applier) applyEntries(task replica.Task) error {
 		proposal.Finish(results[proposal.Index-a.entries[0].Index], nil)
 	}
 	clear(a.entries)
-	a.entries = a.entries[:0]
+	a.entries, a.lastEntry = a.entries[:0], task.Entries[len(task.Entries)-1]
 
 	if a.isCheckpointDue(task.HasBacklog) && !a.isWritingCheckpoint.Swap(true) {
-		a.startCheckpoint(task.Entries[len(task.Entries)-1])
+		a.startCheckpoint()
 	}
 	return nil
 }
@@ -123,8 +139,36 @@ func (a *applier) isCheckpointDue(hasBacklog bool) bool {
 	return max(float64(a.logBytes)/float64(byteLimit), float64(a.applyDuration)/float64(durationLimit)) >= factor
 }
 
-func (a *applier) startCheckpoint(lastEntry *raftpb.Entry) {
-	header := checkpoint.Header{Index: lastEntry.GetIndex(), Term: lastEntry.GetTerm()}
+// PrepareStop writes a checkpoint if that takes less time than the next start would need to replay the log.
+// The node keeps running. It returns when the checkpoint is recorded, or when ctx ends.
+func (n *Node) PrepareStop(ctx context.Context) {
+	started := make(chan uint64, 1)
+	go func() { started <- n.applier.startFinalCheckpoint(ctx) }() // A stalled state machine holds the mutex.
+	select {
+	case index := <-started:
+		for n.GetStatus().CheckpointIndex < min(index, n.applier.checkpointIndex.Load()) && n.ctx.Err() == nil {
+			if wait.Sleep(ctx, stopPollInterval) != nil {
+				return
+			}
+		}
+	case <-ctx.Done():
+	}
+}
+
+// startFinalCheckpoint returns the index of the checkpoint that the next start should find, or 0.
+func (a *applier) startFinalCheckpoint(ctx context.Context) (index uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	isWorthwhile := a.applyDuration > max(minStopApplyDuration, time.Duration(a.checkpointDuration.Load()))
+	if isWorthwhile && a.lastEntry != nil && ctx.Err() == nil && a.ctx.Err() == nil && !a.isWritingCheckpoint.Swap(true) {
+		a.startCheckpoint()
+	}
+	return a.checkpointIndex.Load()
+}
+
+func (a *applier) startCheckpoint() {
+	header := checkpoint.Header{Index: a.lastEntry.GetIndex(), Term: a.lastEntry.GetTerm()}
+	a.checkpointIndex.Store(header.Index)
 	payload, release := a.config.StateMachine.Checkpoint()
 	a.logBytes, a.applyDuration = 0, 0
 	a.startWorker(func() error {
@@ -134,6 +178,7 @@ func (a *applier) startCheckpoint(lastEntry *raftpb.Entry) {
 		release()
 		if err != nil {
 			// The log still holds every entry, and the next threshold tries again.
+			a.checkpointIndex.Store(0)
 			if a.ctx.Err() == nil {
 				a.config.Logger.Error("cannot write a checkpoint", "index", header.Index, "error", err)
 			}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -30,4 +31,29 @@ func TestMemberThatCannotApplyAnEntryStopsAndKeepsItsLog(t *testing.T) {
 	outdated.Node, outdated.config.StateMachine = nil, nil
 	outdated.start()
 	c.checkConvergence()
+}
+
+func TestPrepareStopWritesACheckpointOnlyAfterALongReplay(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, nil)
+	leader, followers := c.waitForLeader()
+	member := followers[0]
+	c.propose(leader, 5)
+	c.checkConvergence()
+	initialIndex := member.GetStatus().CheckpointIndex
+	member.PrepareStop(t.Context())
+	require.Equal(t, initialIndex, member.GetStatus().CheckpointIndex)
+
+	member.machine.applyGate.Lock()
+	c.propose(leader, 5)
+	waitUntil(t, "the member applies an entry", func() bool { return member.GetStatus().CommitIndex == leader.GetStatus().CommitIndex })
+	time.Sleep(minStopApplyDuration + 200*time.Millisecond)
+	member.machine.applyGate.Unlock()
+	c.checkConvergence()
+	member.PrepareStop(t.Context())
+	require.Greater(t, member.GetStatus().CheckpointIndex, initialIndex)
+	member.stop()
+	member.start()
+	c.checkConvergence()
+	require.Equal(t, 1, member.machine.restoreCount)
 }

@@ -39,6 +39,7 @@ type Node struct {
 	closeErr  error
 
 	replica    *replica.Replica
+	applier    *applier
 	inputs     chan func()
 	directory  *dataDirectory
 	recordFile *logstore.RecordFile
@@ -119,7 +120,8 @@ func Start(config Config) (*Node, error) {
 	n.startWorker(n.runLoop)
 	n.startWorker(n.runWriter)
 	n.startWorker(n.runLoader)
-	n.startWorker((&applier{Node: n}).run)
+	n.applier = &applier{Node: n}
+	n.startWorker(n.applier.run)
 	for _, seed := range config.Seeds {
 		n.startWorker(func() error { n.runDiscovery(seed); return nil })
 	}

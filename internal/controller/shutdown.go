@@ -12,6 +12,8 @@ const (
 	successorInterval = 250 * time.Millisecond
 	// maxSuccessorMisses is the number of consecutive failed checks that ends a handover. An election causes one or two.
 	maxSuccessorMisses = 4
+	// finalCheckpointTimeout bounds the checkpoint that shortens the next start.
+	finalCheckpointTimeout = 10 * time.Second
 	// callTimeout bounds the wait for the API calls in progress.
 	callTimeout = 5 * time.Second
 )
@@ -23,6 +25,9 @@ func (c *controller) handOver(ctx context.Context) {
 	c.logger.Info("handing over before shutdown", "agents", c.hub.GetStatistics().Sessions)
 	c.resignLeadership(ctx)
 	c.handOverAgents(ctx)
+	checkpointContext, cancel := context.WithTimeout(ctx, finalCheckpointTimeout)
+	defer cancel()
+	c.node.PrepareStop(checkpointContext)
 	c.resignLeadership(ctx) // An election may have returned it.
 }
 

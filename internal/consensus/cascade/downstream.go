@@ -39,7 +39,7 @@ type State struct {
 	Timeout, EarliestTimeoutAt time.Duration
 }
 
-// Downstream is a member's side of its subscription. Voters have one too, for GetLag.
+// Downstream is a member's side of its subscription.
 type Downstream struct {
 	Logger *slog.Logger
 	// Send returns false if there is no connection to the member called name.

@@ -132,22 +132,20 @@ func (d *Detector) SetMembers(members []*schema.Member) {
 }
 
 // Receive handles a HealthProbe or a PaddedProbe from the member called name.
-// It returns the round trip that the probe shows, or 0, and the usual one of that link.
-func (d *Detector) Receive(now time.Duration, name string, control *schema.Control) (roundTrip, baseline time.Duration) {
+func (d *Detector) Receive(now time.Duration, name string, control *schema.Control) {
 	m := d.membersByName[name]
 	if m == nil || m == d.self {
-		return 0, 0
+		return
 	}
 	d.now = now
 	probe := control.GetHealthProbe()
 	if probe == nil {
 		m.paddedTimestamp, m.paddedReceivedAt = control.GetPaddedProbe().GetTimestamp(), now
-		return 0, 0
+		return
 	}
 	d.needsUpdate = d.needsUpdate || (m.isVoter && (!d.isReportCurrent(m) || !areVotesEqual(m.report.Votes, probe.Votes)))
 	d.measureLink(m, probe)
 	m.report = probe
-	return m.roundTrip, m.baseline
 }
 
 func areVotesEqual(a, b []*schema.SuspicionVote) bool {

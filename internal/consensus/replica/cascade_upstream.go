@@ -67,7 +67,7 @@ func (r *Replica) receiveSubscription(from *peer, request *schema.Subscription) 
 		from.subscriber = nil
 	}
 	isBusy := r.isBusyForSubscriber(s, needsCheckpoint)
-	isWaiting := !isBusy && !r.self.isVoter && request.CommitIndex >= r.state.CommitIndex && r.getReplicationLag() > 0
+	isWaiting := !isBusy && !r.self.isVoter && request.CommitIndex >= r.state.CommitIndex && r.downstream.GetLag(r.now, r.state.CommitIndex) > 0
 	if isRefused || isBusy || isWaiting {
 		status := &schema.SubscriptionStatus{IsRefused: isRefused, IsWaiting: isWaiting}
 		r.sendControl(from, &schema.Control{Body: &schema.Control_SubscriptionStatus{SubscriptionStatus: status}})

@@ -119,11 +119,6 @@ func (r *Replica) getReplicationDelay() time.Duration {
 	return r.realNow - confirmedAt
 }
 
-// getReplicationLag returns for how long this replica has lacked an entry that a leader confirmed as committed.
-func (r *Replica) getReplicationLag() time.Duration {
-	return r.downstream.GetLag(r.now, r.state.CommitIndex)
-}
-
 // recordTransfer notes a message that was sent or received.
 func (r *Replica) recordTransfer(message schema.Message) {
 	if size := message.GetPayloadSize(); size >= largeMessageBytes {
