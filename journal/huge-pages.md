@@ -26,6 +26,17 @@ The machine's policy is `madvise`, and Go gives no advice. The runtime keeps its
 
 Cold start of 4,000 agents on a shared, busy machine, single runs: 9.0 and 9.1 s before, 5.8 s after. Fleet CPU in steady state did not change (12.4 and 12.7 cores), although fewer TLB misses were expected to show there.
 
+## Beside `fastexit`
+
+From SIGKILL to the EOF of a pipe, in ms: the median and range of five alternating runs, on a shared machine.
+
+| Resident memory | Neither | Huge pages | `fastexit` | Both |
+|---|---|---|---|---|
+| 750 MiB, a controller at `nalora` | 182 (157–251) | 0.6 (0.4–8.6) | 0.4 (0.4–7.2) | 0.5 (0.3–2.2) |
+| 5,800 MiB, one at ten times that | | 46 (30–51) | | 0.4 (0.2–0.9) |
+
+At `nalora` either suffices. `fastexit` stays for large controllers, and for hosts whose policy is `never` or whose memory is too fragmented for huge pages.
+
 ## A mistake
 
 The first version used `make([]byte, size)`, on the belief that Go does not clear fresh memory. It clears the *whole* allocation if its first page was used before, which happens after any collection. A starting process could thus touch 4 to 16 GiB. It was found while looking for the cause of machine-wide stalls in parallel `chaos` runs; a test then reproduced it (1.09 GB resident after advising 1 GiB). Whether it caused those stalls was not established. `strings.Builder.Grow` never clears.

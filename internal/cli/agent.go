@@ -31,6 +31,7 @@ func addAgentFlags(flags *pflag.FlagSet) *agentOptions {
 	flags.StringSliceVar(&options.seeds, "controllers", nil, "agent `addresses` of some controllers, each host:port or name=host:port; the others are learned")
 	flags.StringVar(&options.listen, "listen", "127.0.0.1:7404", "`address` of the read-only, unauthenticated switch inspection; empty disables it")
 	addAgentTuningFlags(flags, &options.tuning)
+	hideFlags(flags, "snapshot-encoding", "disable-standby")
 	return options
 }
 

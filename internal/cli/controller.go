@@ -95,4 +95,12 @@ func addTuningFlags(flags *pflag.FlagSet, config *controller.Config) {
 	flags.BoolVar(&config.Tuning.DisableAcquireBatching, "disable-acquire-batching", false, "for measurements: commit each agent's epoch as its own log entry")
 	flags.BoolVar(&config.Tuning.DisableDatagrams, "disable-datagrams", false, "send deltas only over TCP, and open no UDP port")
 	flags.BoolVar(&config.Tuning.DisableCoalescing, "disable-coalescing", false, "for measurements: send each change at once")
+	hideFlags(flags, "disable-fast-election", "disable-acquire-batching", "disable-coalescing")
+}
+
+// hideFlags keeps flags that only serve measurements out of the help. docs/benchmark.md lists them.
+func hideFlags(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		flags.Lookup(name).Hidden = true
+	}
 }
