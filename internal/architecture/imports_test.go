@@ -23,7 +23,8 @@ var (
 	// Any other package may be imported by both sides, and so must import neither.
 	aboveBothSides = []string{"cmd", "internal/cli", "internal/testbed"}
 	withoutIO      = []string{
-		"internal/consensus/replica", "internal/consensus/cascade", "internal/consensus/health", "internal/intent", "internal/view", "internal/entry", "internal/sketch", "internal/hashtable", "internal/prefetch",
+		"internal/consensus/replica", "internal/consensus/cascade", "internal/consensus/recovery",
+		"internal/consensus/health", "internal/intent", "internal/view", "internal/entry", "internal/sketch", "internal/hashtable", "internal/prefetch",
 		"internal/reconcile", "internal/pipeline", "internal/flow", "internal/trace",
 	}
 )

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
+	"github.com/nalora-cloud/holdfast/internal/consensus/recovery"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -17,7 +18,7 @@ import (
 const confirmationInterval = 50 * time.Millisecond
 
 // AgentVersions summarizes the receipts that agents have presented to this controller.
-type AgentVersions = replica.AgentVersions
+type AgentVersions = recovery.AgentVersions
 
 // ReportAgentVersions gives a recovery without a leader the agents' evidence. The
 // counts expire after one second, so the caller repeats it while no leader is known.

@@ -59,7 +59,7 @@ func (r *Replica) planTree(isTick bool) time.Duration {
 		return p != nil && p.isMember && p.cascade.request != nil && !p.isDisconnected && r.now-p.heardAt <= relaySilenceTimeout
 	}
 	// If most voters appear silent, this member has stalled, or has not heard from them yet.
-	if !hasMajority(r.voterSets, func(id uint64) bool { return id == r.self.id || isLive(r.peersByID[id]) }) {
+	if !schema.HasMajority(r.voterSets, func(id uint64) bool { return id == r.self.id || isLive(r.peersByID[id]) }) {
 		return never
 	}
 	r.tree = treeState{nextPlanAt: r.now + minPlanInterval}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
 // maxDeferredCompactions bounds the log that is kept for members that catch up, at about two checkpoints' size.
@@ -112,7 +113,7 @@ func (r *Replica) startLoads() {
 			waiting[id] = progress
 		}
 	})
-	canCommit := hasMajority(r.voterSets, func(id uint64) bool { return r.isResponsive(id) && !isBehind[id] })
+	canCommit := schema.HasMajority(r.voterSets, func(id uint64) bool { return r.isResponsive(id) && !isBehind[id] })
 	for _, p := range r.peers {
 		progress, isWaiting := waiting[p.id]
 		switch {

@@ -59,7 +59,7 @@ func (r *Replica) contradictsLog(newer *schema.Membership) bool {
 		return true
 	}
 	// Without this voter there is no majority, so the next membership entry would be in its log.
-	isRequired := r.isProven() && !hasMajority(r.voterSets, func(id uint64) bool { return id != r.self.id })
+	isRequired := r.isProven() && !schema.HasMajority(r.voterSets, func(id uint64) bool { return id != r.self.id })
 	return isRequired && len(r.log.getMembershipsAfter(r.membership.Index)) == 0
 }
 
@@ -71,7 +71,7 @@ func listsID(membership *schema.Membership, id uint64) bool {
 func (r *Replica) withdraw(reason string) {
 	r.Logger.Warn("disk is unproven", "reason", reason)
 	r.stopRaft()
-	r.unprovenReason, r.isConfirmed, r.voteFloor = reason, false, position{}
+	r.unprovenReason, r.isConfirmed, r.voteFloor = reason, false, schema.Position{}
 	r.state.Condition = schema.Condition_CONDITION_UNVERIFIED
 	r.issueWrite(&Write{})
 }
@@ -88,7 +88,7 @@ func (r *Replica) markDiverged(evidence string) {
 }
 
 // conflictsWithCommittedEntry reports whether the leader's log has another term at a committed index.
-func (r *Replica) conflictsWithCommittedEntry(entry position) bool {
-	return entry.index > 0 && entry.index >= r.log.compactedIndex && entry.index <= min(r.committedIndex, r.log.lastIndex) &&
-		r.log.getTerm(entry.index) != entry.term
+func (r *Replica) conflictsWithCommittedEntry(entry schema.Position) bool {
+	return entry.Index > 0 && entry.Index >= r.log.compactedIndex && entry.Index <= min(r.committedIndex, r.log.lastIndex) &&
+		r.log.getTerm(entry.Index) != entry.Term
 }

@@ -49,7 +49,7 @@ type electionState struct {
 	roundTrip         time.Duration
 	leaderChangeCount uint64
 	// lastCommit is this leader's term and commit index, which last advanced or was complete at lastCommitAt.
-	lastCommit   position
+	lastCommit   schema.Position
 	lastCommitAt time.Duration
 }
 
@@ -149,7 +149,7 @@ func (r *Replica) isAwaitingSuccessor() bool {
 
 func (r *Replica) isVotingMember() bool {
 	for _, voters := range r.voterSets {
-		if countVoters(voters, func(id uint64) bool { return id == r.self.id }) > 0 {
+		if schema.CountVoters(voters, func(id uint64) bool { return id == r.self.id }) > 0 {
 			return true
 		}
 	}
@@ -202,7 +202,7 @@ func (r *Replica) getRank(candidate *peer) (rank int) {
 
 // admitElectionMessage decides whether Raft sees a vote message now.
 func (r *Replica) admitElectionMessage(from *peer, message *raftpb.Message) bool {
-	candidateEnd := position{message.GetLogTerm(), message.GetIndex()}
+	candidateEnd := schema.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
 	switch message.GetType() {
 	case raftpb.MsgPreVote:
 		return r.admitPreVote(from, message, candidateEnd)
@@ -210,7 +210,7 @@ func (r *Replica) admitElectionMessage(from *peer, message *raftpb.Message) bool
 		if len(message.Context) > 0 {
 			r.transferTerm, r.transferEndsAt = message.GetTerm(), r.now+leaderSilenceTimeout
 		}
-		return !candidateEnd.isBefore(r.voteFloor)
+		return !candidateEnd.IsBefore(r.voteFloor)
 	case raftpb.MsgPreVoteResp:
 		// Raft would count a grant from the campaign for the previous term.
 		return message.GetReject() || (!r.hasYielded && message.GetTerm() == r.term+1)
@@ -246,7 +246,7 @@ func (r *Replica) releaseHeldVotes() {
 	}
 }
 
-func (r *Replica) admitPreVote(from *peer, message *raftpb.Message, candidateEnd position) bool {
+func (r *Replica) admitPreVote(from *peer, message *raftpb.Message, candidateEnd schema.Position) bool {
 	if message.GetTerm() <= r.term {
 		return true // Raft's rejection tells the candidate the current term.
 	}
@@ -254,7 +254,7 @@ func (r *Replica) admitPreVote(from *peer, message *raftpb.Message, candidateEnd
 		from.heldPreVote, from.heldPreVoteAt = message, r.now
 		return false
 	}
-	if candidateEnd.isBefore(r.voteFloor) || r.isBarredFromElection(from) {
+	if candidateEnd.IsBefore(r.voteFloor) || r.isBarredFromElection(from) {
 		return false
 	}
 	// With this, a majority has persisted term t before anyone campaigns for t+1.
@@ -263,10 +263,10 @@ func (r *Replica) admitPreVote(from *peer, message *raftpb.Message, candidateEnd
 
 	// Yield once per term only: a candidate that cannot receive asks forever.
 	ownEnd := r.log.getEnd()
-	if candidateEnd.isBefore(ownEnd) || from.yieldedTerm == message.GetTerm() || r.DisableFastElection {
+	if candidateEnd.IsBefore(ownEnd) || from.yieldedTerm == message.GetTerm() || r.DisableFastElection {
 		return true
 	}
-	if r.role != raft.StatePreCandidate || ownEnd.isBefore(candidateEnd) || from.name < r.Name {
+	if r.role != raft.StatePreCandidate || ownEnd.IsBefore(candidateEnd) || from.name < r.Name {
 		from.yieldedTerm, r.hasYielded = message.GetTerm(), true
 		r.scheduleCampaign(true)
 	}

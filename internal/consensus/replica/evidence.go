@@ -2,7 +2,9 @@ package replica
 
 import (
 	"slices"
+	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/recovery"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -21,7 +23,7 @@ func (r *Replica) BuildReport() *schema.Report {
 		return report
 	}
 	end := r.log.getEnd()
-	report.Term, report.LastTerm, report.LastIndex = r.durableState.Term, end.term, end.index
+	report.Term, report.LastTerm, report.LastIndex = r.durableState.Term, end.Term, end.Index
 	report.KnownCommitIndex = max(r.committedIndex, r.agentVersions.HighestIndex)
 	report.CountedIds, report.IsUnverified, report.IsConfirmed = getCountedIDs(r.state), !r.isProven(), r.isConfirmed
 	report.HasLeader, report.IsLeader = r.leader != nil, r.leader == r.self && r.hasResponsiveMajority()
@@ -38,25 +40,25 @@ func (r *Replica) hasFreshReport(p *peer) bool {
 }
 
 // collectEvidence omits each disk that may still help a leader from before the fence.
-func (r *Replica) collectEvidence() evidence {
-	result := evidence{
-		reports: []*schema.Report{r.BuildReport()}, membership: r.newestMembership,
-		isDiscoveryOver: r.now >= r.discoveryEndsAt, agentVersions: r.getCurrentAgentVersions(),
+func (r *Replica) collectEvidence() recovery.Evidence {
+	result := recovery.Evidence{
+		Reports: []*schema.Report{r.BuildReport()}, Membership: r.newestMembership,
+		IsDiscoveryOver: r.now >= r.discoveryEndsAt, AgentVersions: r.getCurrentAgentVersions(),
 	}
 	for _, p := range r.peers {
 		if r.hasFreshReport(p) && (p.report.Term >= r.fenceTerm || len(p.report.CountedIds) == 0) {
-			result.reports = append(result.reports, p.report)
+			result.Reports = append(result.Reports, p.report)
 		}
 	}
 	// Receipts can miss the last write. That risk is taken for a power cut, but not
 	// when a voter was stopped and the others may have committed without it.
-	if slices.ContainsFunc(result.reports, (*schema.Report).GetWasStopped) {
-		result.agentVersions = AgentVersions{}
+	if slices.ContainsFunc(result.Reports, (*schema.Report).GetWasStopped) {
+		result.AgentVersions = recovery.AgentVersions{}
 	}
 	// A seed whose member this disk saw removed counts too: it may have been added again since.
 	for _, seed := range r.Seeds {
 		if !slices.Contains(r.answeredSeeds, seed) && !r.HasPeerAddress(seed) {
-			result.silentSeeds = append(result.silentSeeds, seed)
+			result.SilentSeeds = append(result.SilentSeeds, seed)
 		}
 	}
 	return result
@@ -88,4 +90,25 @@ func (r *Replica) confirmDisk() {
 		r.Logger.Warn("an operator has asserted that the disk was not restored from a copy")
 		r.isConfirmed = true
 	}
+}
+
+// agentVersionsLifetime is how long the counts of one ReportAgentVersions call are used.
+const agentVersionsLifetime = time.Second
+
+type agentVersionState struct {
+	agentVersions         recovery.AgentVersions
+	agentVersionsExpireAt time.Duration
+}
+
+// ReportAgentVersions replaces the agents' evidence. HighestIndex never decreases.
+func (r *Replica) ReportAgentVersions(agentVersions recovery.AgentVersions) {
+	agentVersions.HighestIndex = max(agentVersions.HighestIndex, r.agentVersions.HighestIndex)
+	r.agentVersions, r.agentVersionsExpireAt = agentVersions, r.now+agentVersionsLifetime
+}
+
+func (r *Replica) getCurrentAgentVersions() recovery.AgentVersions {
+	if r.now >= r.agentVersionsExpireAt {
+		return recovery.AgentVersions{HighestIndex: r.agentVersions.HighestIndex}
+	}
+	return r.agentVersions
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/recovery"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -27,15 +28,15 @@ func NewFoundingState(clusterID string, self *schema.Member, checkpointIndex, li
 }
 
 // selectBetterLogs returns the logs that end after end, reusing the slice.
-func selectBetterLogs(logs []*schema.LogEnd, end position) []*schema.LogEnd {
-	return slices.DeleteFunc(logs, func(log *schema.LogEnd) bool { return !end.isBefore(position{log.Term, log.Index}) })
+func selectBetterLogs(logs []*schema.LogEnd, end schema.Position) []*schema.LogEnd {
+	return slices.DeleteFunc(logs, func(log *schema.LogEnd) bool { return !end.IsBefore(schema.Position{Term: log.Term, Index: log.Index}) })
 }
 
 // recordBetterLog persists the end of a peer's log that is ahead of this one while
 // no leader exists, so that ForceQuorum knows of it after both have stopped.
 func (r *Replica) recordBetterLog(report *schema.Report) {
 	log := &schema.LogEnd{Name: report.Name, Term: report.LastTerm, Index: report.LastIndex}
-	if r.state.ClusterId == "" || report.HasLeader || !r.log.getEnd().isBefore(getLogEnd(report)) || slices.ContainsFunc(r.state.BetterLogs, log.EqualVT) {
+	if r.state.ClusterId == "" || report.HasLeader || !r.log.getEnd().IsBefore(report.GetLogEnd()) || slices.ContainsFunc(r.state.BetterLogs, log.EqualVT) {
 		return
 	}
 	r.state.BetterLogs = append(slices.DeleteFunc(r.state.BetterLogs, func(known *schema.LogEnd) bool { return known.Name == log.Name }), log)
@@ -53,12 +54,12 @@ func CheckBestLog(disk Disk, reports []*schema.Report, lostNames []string) error
 			reports = append(reports, &schema.Report{Name: log.Name, LastTerm: log.Term, LastIndex: log.Index})
 		}
 	}
-	best, end := findBestReport(reports), disk.Log.getEnd()
-	if !end.isBefore(getLogEnd(best)) {
+	best, end := recovery.FindBestReport(reports), disk.Log.getEnd()
+	if !end.IsBefore(best.GetLogEnd()) {
 		return nil
 	}
 	return fmt.Errorf("%w: the log of %s ends at index %d of term %d, and that of %s at index %d of term %d; force the quorum on %s",
-		ErrWorseLog, best.Name, best.LastIndex, best.LastTerm, disk.State.Name, end.index, end.term, best.Name)
+		ErrWorseLog, best.Name, best.LastIndex, best.LastTerm, disk.State.Name, end.Index, end.Term, best.Name)
 }
 
 // ForceQuorum returns the write that makes disk the only voter, with the member

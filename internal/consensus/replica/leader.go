@@ -41,7 +41,9 @@ func (r *Replica) tickLeader() {
 	r.reconcileMembership()
 }
 
-func (r *Replica) hasResponsiveMajority() bool { return hasMajority(r.voterSets, r.isResponsive) }
+func (r *Replica) hasResponsiveMajority() bool {
+	return schema.HasMajority(r.voterSets, r.isResponsive)
+}
 
 // getWriteAge returns how long the oldest write has been in flight, beyond what the size of the writes explains.
 func (r *Replica) getWriteAge() time.Duration {
@@ -83,7 +85,7 @@ func (r *Replica) checkCommitStall() {
 	if r.role != raft.StateLeader {
 		return
 	}
-	commit := position{r.term, r.state.CommitIndex}
+	commit := schema.Position{Term: r.term, Index: r.state.CommitIndex}
 	if commit != r.lastCommit || r.state.CommitIndex >= r.log.lastIndex {
 		r.lastCommit, r.lastCommitAt = commit, r.now
 		return

@@ -21,18 +21,10 @@ const (
 type Log struct {
 	compactedIndex, lastIndex uint64
 	// termStarts has the first position of each term, starting at or before compactedIndex.
-	termStarts  []position
+	termStarts  []schema.Position
 	memberships []*schema.Membership
 	cache       []*raftpb.Entry
 	cacheBytes  int
-}
-
-// position identifies an entry.
-type position struct{ term, index uint64 }
-
-// isBefore orders the ends of two logs as Raft's vote restriction does.
-func (p position) isBefore(other position) bool {
-	return p.term < other.term || (p.term == other.term && p.index < other.index)
 }
 
 // NewLog returns an empty log that follows the given entry.
@@ -40,7 +32,7 @@ func NewLog(compactedIndex, compactedTerm uint64) *Log {
 	return &Log{
 		compactedIndex: compactedIndex,
 		lastIndex:      compactedIndex,
-		termStarts:     []position{{compactedTerm, compactedIndex}},
+		termStarts:     []schema.Position{{Term: compactedTerm, Index: compactedIndex}},
 	}
 }
 
@@ -48,7 +40,7 @@ func NewLog(compactedIndex, compactedTerm uint64) *Log {
 func (l *Log) Append(entry *raftpb.Entry) {
 	index := entry.GetIndex()
 	if index <= l.lastIndex {
-		l.termStarts = slices.DeleteFunc(l.termStarts, func(p position) bool { return p.index >= index })
+		l.termStarts = slices.DeleteFunc(l.termStarts, func(p schema.Position) bool { return p.Index >= index })
 		l.memberships = slices.DeleteFunc(l.memberships, func(m *schema.Membership) bool { return m.Index >= index })
 		keptCount := max(0, len(l.cache)-int(l.lastIndex-index+1))
 		for _, discarded := range l.cache[keptCount:] {
@@ -56,8 +48,8 @@ func (l *Log) Append(entry *raftpb.Entry) {
 		}
 		l.cache = l.cache[:keptCount]
 	}
-	if entry.GetTerm() != l.termStarts[len(l.termStarts)-1].term {
-		l.termStarts = append(l.termStarts, position{entry.GetTerm(), index})
+	if entry.GetTerm() != l.termStarts[len(l.termStarts)-1].Term {
+		l.termStarts = append(l.termStarts, schema.Position{Term: entry.GetTerm(), Index: index})
 	}
 	if entry.GetType() == raftpb.EntryConfChangeV2 {
 		l.memberships = append(l.memberships, schema.MustDecodeEntry(entry).Membership)
@@ -86,14 +78,16 @@ func (l *Log) compact(index uint64) {
 }
 
 func (l *Log) findTermStart(index uint64) int {
-	return sort.Search(len(l.termStarts), func(i int) bool { return l.termStarts[i].index > index }) - 1
+	return sort.Search(len(l.termStarts), func(i int) bool { return l.termStarts[i].Index > index }) - 1
 }
 
-func (l *Log) getTerm(index uint64) uint64 { return l.termStarts[l.findTermStart(index)].term }
+func (l *Log) getTerm(index uint64) uint64 { return l.termStarts[l.findTermStart(index)].Term }
 
 func (l *Log) getFirstCachedIndex() uint64 { return l.lastIndex + 1 - uint64(len(l.cache)) }
 
-func (l *Log) getEnd() position { return position{l.getTerm(l.lastIndex), l.lastIndex} }
+func (l *Log) getEnd() schema.Position {
+	return schema.Position{Term: l.getTerm(l.lastIndex), Index: l.lastIndex}
+}
 
 func (l *Log) getMembershipsAfter(index uint64) []*schema.Membership {
 	return slices.DeleteFunc(slices.Clone(l.memberships), func(m *schema.Membership) bool { return m.Index <= index })

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
 // startAndSplit runs the cluster under load until it has settled. The minority
@@ -19,7 +21,7 @@ func (s *simulation) startAndSplit(voterCount int) (majority, minority []*simula
 	leader := s.findLeader()
 	followers := slices.DeleteFunc(slices.Clone(s.nodes[:voterCount]), func(n *simulatedNode) bool { return n == leader })
 	s.random.Shuffle(len(followers), func(a, b int) { followers[a], followers[b] = followers[b], followers[a] })
-	majoritySize := getMajoritySize(voterCount)
+	majoritySize := schema.GetMajoritySize(voterCount)
 	return followers[:majoritySize], slices.Concat([]*simulatedNode{leader}, followers[majoritySize:], s.nodes[voterCount:])
 }
 

@@ -209,7 +209,7 @@ func (r *Replica) planChange(change *schema.Change) (*schema.Membership, error) 
 		removeMember(next, member.Name)
 		if member.Voter {
 			next.Outgoing = r.membership.GetVoters()
-			if !hasMajority(next.GetVoterSets(), r.isResponsive) {
+			if !schema.HasMajority(next.GetVoterSets(), r.isResponsive) {
 				return nil, fmt.Errorf("removing %q would leave no reachable majority of voters", member.Name)
 			}
 		}

@@ -132,9 +132,9 @@ func (s *oldDiskSchedule) restoreDisks(voters []*simulatedNode) {
 	}
 	s.runFor(s.drawDuration(400 * time.Millisecond))
 	var best *simulatedNode
-	var bestEnd position
+	var bestEnd schema.Position
 	for _, i := range s.random.Perm(len(voters)) {
-		if r := voters[i].replica; r != nil && bestEnd.isBefore(r.log.getEnd()) {
+		if r := voters[i].replica; r != nil && bestEnd.IsBefore(r.log.getEnd()) {
 			best, bestEnd = voters[i], r.log.getEnd()
 		}
 	}

@@ -35,7 +35,7 @@ type peer struct {
 	burstEndsAt, nextHeartbeatResponseAt time.Duration
 
 	// lastAppendStart is the term and the preceding index of the last append with entries.
-	lastAppendStart position
+	lastAppendStart schema.Position
 	// heldAppend and heldAcknowledgement absorb the messages that follow them.
 	heldAppend          *raftpb.Message
 	heldAppendBytes     int
@@ -44,7 +44,7 @@ type peer struct {
 	// nextAcknowledgementAt applies while this replica has an upstream.
 	nextAcknowledgementAt time.Duration
 	// acknowledged is the last position acknowledged to this leader, with the leader's term.
-	acknowledged   position
+	acknowledged   schema.Position
 	acknowledgedAt time.Duration
 
 	heldPreVote   *raftpb.Message
@@ -206,7 +206,7 @@ func (r *Replica) stripRepeatedProbe(to *peer, message *raftpb.Message) {
 	if len(message.Entries) == 0 {
 		return
 	}
-	if start := (position{message.GetTerm(), message.GetIndex()}); start != to.lastAppendStart {
+	if start := (schema.Position{Term: message.GetTerm(), Index: message.GetIndex()}); start != to.lastAppendStart {
 		to.lastAppendStart = start
 		return
 	}
@@ -239,7 +239,7 @@ func (r *Replica) holdAcknowledgement(to *peer, message *raftpb.Message) {
 	if !message.GetReject() {
 		// An append that only raises the commit index needs no answer. A later
 		// repetition is sent, because the first one may have been lost.
-		acknowledged := position{message.GetTerm(), message.GetIndex()}
+		acknowledged := schema.Position{Term: message.GetTerm(), Index: message.GetIndex()}
 		if acknowledged == to.acknowledged && r.now-to.acknowledgedAt < tickInterval/2 {
 			return
 		}
@@ -285,25 +285,4 @@ func (r *Replica) isResponsive(id uint64) bool {
 		return false
 	}
 	return p == r.self || (p.respondedTerm == r.term && r.now-p.respondedAt < leaderSilenceTimeout)
-}
-
-func getMajoritySize(voterCount int) int { return voterCount/2 + 1 }
-
-// hasMajority reports whether a majority of each voter set satisfies predicate.
-func hasMajority(voterSets [][]*schema.Member, predicate func(id uint64) bool) bool {
-	for _, voters := range voterSets {
-		if countVoters(voters, predicate) < getMajoritySize(len(voters)) {
-			return false
-		}
-	}
-	return true
-}
-
-func countVoters(voters []*schema.Member, predicate func(id uint64) bool) (count int) {
-	for _, voter := range voters {
-		if predicate(voter.Id) {
-			count++
-		}
-	}
-	return count
 }

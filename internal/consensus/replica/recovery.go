@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/recovery"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -17,7 +18,7 @@ import (
 // has committed.
 //
 // Otherwise it resumes an old ID after a recovery, once the evidence shows that the
-// best answering log holds every committed entry that survives (see evaluation.go):
+// best answering log holds every committed entry that survives (see package recovery):
 //
 //  1. It chooses a fence term above every term in which it can have voted.
 //  2. It waits for enough reports whose durable term has reached the fence. Their
@@ -51,7 +52,7 @@ type recoveryState struct {
 	startedProven bool
 	// fenceTerm is chosen once per process: all forgotten votes precede its start.
 	fenceTerm uint64
-	voteFloor position
+	voteFloor schema.Position
 	// isSwitchingID is set until a new member ID is durable.
 	isSwitchingID bool
 }
@@ -65,7 +66,7 @@ func (r *Replica) isSettled() bool {
 	return r.state.Condition == schema.Condition_CONDITION_PROVEN && len(r.state.PreviousIds) == 0
 }
 
-func (r *Replica) isLogBelowFloor() bool { return r.log.getEnd().isBefore(r.voteFloor) }
+func (r *Replica) isLogBelowFloor() bool { return r.log.getEnd().IsBefore(r.voteFloor) }
 
 // IsSearching reports whether the replica needs news of its cluster. The host
 // then asks its seeds and calls ReportDiscovery.
@@ -182,13 +183,13 @@ func (r *Replica) joinLeader(leader *peer, report *schema.Report) {
 	if r.state.Lineage == 0 {
 		r.state.Lineage = r.drawID()
 	}
-	r.switchID(r.drawID(), position{})
+	r.switchID(r.drawID(), schema.Position{})
 	r.Logger.Warn("joining as a learner under a new member ID", "id", r.state.MemberId, "leader", leader.name)
 	r.runWhenDurable(sendRequest)
 }
 
 // switchID restarts Raft as id, voting only for logs that reach voteFloor.
-func (r *Replica) switchID(id uint64, voteFloor position) {
+func (r *Replica) switchID(id uint64, voteFloor schema.Position) {
 	r.stopRaft()
 	previousIDs := slices.DeleteFunc(getCountedIDs(r.state), func(previous uint64) bool { return previous == id })
 	if len(previousIDs) > maxPreviousIDs {
@@ -231,7 +232,7 @@ func (r *Replica) advanceRecovery() {
 	if r.isSettled() || r.isSwitchingID || r.state.IsDiverged || r.durableState.Term < r.fenceTerm {
 		return
 	}
-	result := r.collectEvidence().evaluate()
+	result := r.collectEvidence().Evaluate()
 	if r.fenceTerm == 0 {
 		r.startFence(result)
 		return
@@ -241,40 +242,40 @@ func (r *Replica) advanceRecovery() {
 	case id == raft.None:
 	case r.raft != nil && id == r.self.id:
 		// The only holder of the previous floor may have failed since.
-		r.voteFloor = result.bestLogEnd
+		r.voteFloor = result.BestLogEnd
 		r.finishRecovery()
 	default:
 		r.Logger.Warn("recovered without a leader", "id", id, "fence_term", r.fenceTerm,
-			"floor_term", result.bestLogEnd.term, "floor_index", result.bestLogEnd.index)
-		r.switchID(id, result.bestLogEnd)
+			"floor_term", result.BestLogEnd.Term, "floor_index", result.BestLogEnd.Index)
+		r.switchID(id, result.BestLogEnd)
 	}
 }
 
-func (r *Replica) startFence(result evaluation) {
-	if r.chooseRecoveryID(result) == raft.None || result.hasLeader {
+func (r *Replica) startFence(result recovery.Evaluation) {
+	if r.chooseRecoveryID(result) == raft.None || result.HasLeader {
 		return
 	}
-	if result.hasRunningMajority && r.now-r.majoritySeenAt < electionWaitTimeout {
+	if result.HasRunningMajority && r.now-r.majoritySeenAt < electionWaitTimeout {
 		return
 	}
 	// A candidate's term is at most one above the durable term of a majority
 	// (see admitPreVote), of which one disk that is not old has reported.
-	r.fenceTerm = result.highestTerm + 2
+	r.fenceTerm = result.HighestTerm + 2
 	r.raiseTerm(r.fenceTerm)
 	r.runWhenDurable(r.advanceRecovery)
 	r.sendProbes()
 }
 
 // chooseRecoveryID returns the voter ID to resume, or raft.None if no recovery is possible or needed.
-func (r *Replica) chooseRecoveryID(result evaluation) uint64 {
-	if r.recoveryDetail == "" || !result.hasLeader {
-		r.recoveryDetail = result.shortfall
+func (r *Replica) chooseRecoveryID(result recovery.Evaluation) uint64 {
+	if r.recoveryDetail == "" || !result.HasLeader {
+		r.recoveryDetail = result.Shortfall
 	}
-	if result.shortfall != "" {
+	if result.Shortfall != "" {
 		return raft.None
 	}
 	countedIDs := getCountedIDs(r.state)
-	for _, voters := range slices.Backward(result.voterSets) {
+	for _, voters := range slices.Backward(result.VoterSets) {
 		for _, voter := range voters {
 			if !slices.Contains(countedIDs, voter.Id) {
 				continue

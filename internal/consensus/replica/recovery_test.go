@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/recovery"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -32,7 +33,7 @@ func requireResumed(t *testing.T, s *simulation, n *simulatedNode) {
 }
 
 // presentAgentVersions reports *agentVersions to every running replica periodically.
-func (s *simulation) presentAgentVersions(agentVersions *AgentVersions) {
+func (s *simulation) presentAgentVersions(agentVersions *recovery.AgentVersions) {
 	for _, n := range s.nodes {
 		n.runStep(func() { n.replica.ReportAgentVersions(*agentVersions) })
 	}
@@ -161,7 +162,7 @@ func TestTwoOldDisksWaitForTheIntactCopy(t *testing.T) {
 	s := restoreTwoDisks(t, correctRules)
 	requireWaiting(t, s, s.nodes[0], "waiting for node-02, which may hold later writes")
 	// Stopped voters rule out receipts, which here have missed the write.
-	agentVersions := AgentVersions{ExpectedCount: 6, PresentedCount: 6}
+	agentVersions := recovery.AgentVersions{ExpectedCount: 6, PresentedCount: 6}
 	s.presentAgentVersions(&agentVersions)
 	requireWaiting(t, s, s.nodes[0], "waiting for node-02, which may hold later writes")
 
@@ -213,7 +214,7 @@ func TestReceiptsStandInForARemovedSeed(t *testing.T) {
 	}
 	startNodes(leader, followers[1], followers[2], followers[3])
 	requireWaiting(t, s, leader, "waiting for peer address "+followers[0].getPeerAddress())
-	s.presentAgentVersions(&AgentVersions{ExpectedCount: 3, PresentedCount: 2})
+	s.presentAgentVersions(&recovery.AgentVersions{ExpectedCount: 3, PresentedCount: 2})
 	requireResumed(t, s, leader)
 }
 
@@ -223,7 +224,7 @@ func TestReceiptsStandInForOneAbsentVoter(t *testing.T) {
 	for _, n := range s.nodes {
 		n.powerOff()
 	}
-	agentVersions := AgentVersions{ExpectedCount: 6, PresentedCount: 6, HighestIndex: s.acknowledgedIndex}
+	agentVersions := recovery.AgentVersions{ExpectedCount: 6, PresentedCount: 6, HighestIndex: s.acknowledgedIndex}
 	s.presentAgentVersions(&agentVersions)
 	startNodes(followers[:3]...)
 	requireWaiting(t, s, followers[0], "4 of 5 voters with an intact disk")
@@ -240,7 +241,7 @@ func TestConfirmationResumesABareMajority(t *testing.T) {
 		for confirmerIndex := range 2 {
 			s := newSimulation(1, voterCount, 0)
 			s.startAll()
-			for _, n := range s.nodes[getMajoritySize(voterCount):] {
+			for _, n := range s.nodes[schema.GetMajoritySize(voterCount):] {
 				n.crash(true)
 			}
 			rebooted, confirmer := s.nodes[0], s.nodes[confirmerIndex]

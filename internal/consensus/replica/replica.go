@@ -377,7 +377,7 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 		r.markDiskLost(fmt.Sprintf("it acknowledged index %d but its log ends at %d", message.GetCommit(), r.log.lastIndex))
 		return false
 	}
-	if message.GetType() == raftpb.MsgApp && r.conflictsWithCommittedEntry(position{message.GetLogTerm(), message.GetIndex()}) {
+	if message.GetType() == raftpb.MsgApp && r.conflictsWithCommittedEntry(schema.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
 		r.markDiverged(fmt.Sprintf("the leader has term %d at the committed index %d", message.GetLogTerm(), message.GetIndex()))
 		return false
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+	"github.com/nalora-cloud/holdfast/internal/consensus/recovery"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -86,7 +87,7 @@ func (s *schedule) replaceDisk(n *simulatedNode, disk simulatedDisk, losesRecord
 			damagedCount++
 		}
 	}
-	s.mayNeedForce = s.mayNeedForce || damagedCount > s.voterCount-getRecoveryQuorumSize(s.voterCount)
+	s.mayNeedForce = s.mayNeedForce || damagedCount > s.voterCount-recovery.GetRecoveryQuorumSize(s.voterCount)
 	s.restartLater(n)
 }
 

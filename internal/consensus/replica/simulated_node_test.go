@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+	"github.com/nalora-cloud/holdfast/internal/consensus/recovery"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -112,7 +113,7 @@ func (n *simulatedNode) start() {
 	}
 	if n.hasStaleReceipts {
 		n.replica.discoveryEndsAt = 0
-		n.replica.agentVersionState = agentVersionState{AgentVersions{ExpectedCount: 1, PresentedCount: 1}, never}
+		n.replica.agentVersionState = agentVersionState{recovery.AgentVersions{ExpectedCount: 1, PresentedCount: 1}, never}
 	}
 	n.runStep(func() {})
 	n.connect()

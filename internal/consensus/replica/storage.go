@@ -49,7 +49,7 @@ type storageState struct {
 	// syncLatency is a moving average of the duration of a write.
 	syncLatency time.Duration
 	// earlyCheckpoint includes entries that Raft has not handed over yet.
-	earlyCheckpoint position
+	earlyCheckpoint schema.Position
 }
 
 // issueWrite persists the current state together with the content of write.
@@ -188,7 +188,7 @@ func (r *Replica) RecordCheckpoint(index, term uint64) {
 		return
 	}
 	if index > r.committedIndex {
-		r.earlyCheckpoint = position{term, index}
+		r.earlyCheckpoint = schema.Position{Term: term, Index: index}
 		return
 	}
 	if r.shouldDeferCompaction(r.durableState.CheckpointIndex) {

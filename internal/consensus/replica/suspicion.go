@@ -196,7 +196,7 @@ func (r *Replica) isBarredFromElection(candidate *peer) bool {
 	if !r.isSuspected(candidate) || r.role == raft.StateLeader || r.now-r.leaderLostAt >= suspectCampaignDelay {
 		return false
 	}
-	return hasMajority(r.voterSets, func(id uint64) bool {
+	return schema.HasMajority(r.voterSets, func(id uint64) bool {
 		p := r.peersByID[id]
 		return p != nil && p != r.previousLeader && !p.isDisconnected && !r.isSuspected(p)
 	})

@@ -59,8 +59,8 @@ func (r *Replica) takeUnsyncedEntries(low uint64) []*raftpb.Entry {
 // recordEarlyCheckpoint completes a RecordCheckpoint that was ahead of committedIndex.
 // Recorded at once, it could let the log be compacted past entries that Raft has yet to read.
 func (r *Replica) recordEarlyCheckpoint() {
-	if checkpoint := r.earlyCheckpoint; checkpoint.index != 0 && checkpoint.index <= r.committedIndex {
-		r.earlyCheckpoint = position{}
-		r.RecordCheckpoint(checkpoint.index, checkpoint.term)
+	if checkpoint := r.earlyCheckpoint; checkpoint.Index != 0 && checkpoint.Index <= r.committedIndex {
+		r.earlyCheckpoint = schema.Position{}
+		r.RecordCheckpoint(checkpoint.Index, checkpoint.Term)
 	}
 }

@@ -58,7 +58,7 @@ func (r *Replica) markDiskLost(evidence string) {
 	r.unprovenReason = "the data directory is old: " + evidence
 	r.Logger.Error("disk is unproven", "reason", r.unprovenReason)
 	r.stopRaft()
-	r.voteFloor, r.isConfirmed = position{}, false
+	r.voteFloor, r.isConfirmed = schema.Position{}, false
 	r.state.Condition, r.state.Lineage, r.state.PreviousIds = schema.Condition_CONDITION_LOST, 0, nil
 	r.issueWrite(&Write{})
 }

@@ -1,5 +1,5 @@
 /*
- * The recovery rules of ../evaluation.go and ../recovery.go, over an abstract Raft.
+ * The recovery rules of ../evaluation.go and ../../replica/recovery.go, over an abstract Raft.
  *
  * Property: while an intact disk holds the last committed entry, no leader is
  * elected without it, and no entry commits after a leader was elected without it.
@@ -103,7 +103,7 @@ hidden int old_voters, new_voters, running, counted, trusted, old_disks, acknowl
 #ifdef OUTVOTE_ONE_OLD_DISK
 #define HAS_EVIDENCE(voters) OUTVOTES_ONE(subset & counted, voters)
 #else
-/* evidence.describeShortfall */
+/* Evidence.describeShortfall */
 #define HAS_EVIDENCE(voters) (HAS_MAJORITY(subset & counted, voters) && \
   (COUNT(subset & trusted & voters) >= INTERSECTION_SIZE(voters) || \
    (OUTVOTES_ONE(subset & counted, voters) && (absent == 0 || HAS_RECEIPTS))))
