@@ -6,7 +6,7 @@ At ten times Nalora the leader sent 140 MB/s to 44 members ([scaling.md](scaling
 the square of the size. When a site returned, it also read and sent every old entry and every checkpoint.
 
 The floor is one copy per follower, 4 × 3.2 = 13 MB/s. Spread over four followers, the 40 non-voters cost
-each 32 MB/s. [docs/replication.md](../docs/replication.md) describes the result.
+each 32 MB/s. That was the first design, released in `abd0186`. [The second](#the-second-design-a-tree) replaced it.
 
 ## Options
 
@@ -14,7 +14,7 @@ each 32 MB/s. [docs/replication.md](../docs/replication.md) describes the result
 |---|---|
 | The leader keeps Raft's progress for each non-voter, and sends a follower "forward entries i to j" | Not built. It is the easiest to prove, but Raft would still build every append, read old entries from the leader's disk, and process every acknowledgement. |
 | A non-voter subscribes to a follower's committed entries | Chosen. |
-| A tree among the non-voters | Not built. It adds a hop and connections that the failure detector does not probe. It is the next step when a quarter of the non-voters fills a follower's link, at about 60x. |
+| A tree among the non-voters | Not built. It adds a hop and connections that the failure detector does not probe. I expected to need it at about 60x. That was wrong: it assumed 10 Gbit/s and four live followers. |
 | Followers also confirm reads | Not built. Confirmations are 40 small messages a second per member, and are how a non-voter sees that its upstream is late. |
 
 Sending only committed entries costs little: a non-voter could not apply an entry before the commit index
@@ -64,3 +64,56 @@ An earlier pair, at a load average near 300, had a p99 of 74 ms before and 149 a
 
 With `--rate 5000 --non-voters 10 --scenario site-loss`, no upstream was late, and the p99 during the site's return was 35 ms against a steady 24.
 It was not run with 40 non-voters or on separate machines. Voters that return still catch up from the leader.
+
+## The second design: a tree
+
+At 10x, on links of a few hundred Mbit/s, two surviving followers had to send 307 Mbit/s each ([scaling.md](scaling.md#a-site-loss-with-the-egress-budget)).
+[docs/replication.md](../docs/replication.md) describes the result.
+
+| Who chooses the upstreams | Verdict |
+|---|---|
+| Each member, from its rank among the members that are not suspected | Not built. A dead non-voter is known only after a verdict, which takes over 200 ms and covers at most half of them. Members with different views also overload one upstream. |
+| Each member asks, and a full upstream refuses | Not built. A repair is a series of attempts, each of which may time out. |
+| The leader | Chosen. It already hears from every member every 25 ms, and without a leader there is nothing to send. The plan is a pure function of the last reports, so a new leader needs no state. |
+
+The product does not know sites, so the plan cannot prefer one.
+
+`go test ./internal/consensus/replica -run Tenfold -v` simulates 45 members and a log of 3.2 MB/s, without compression. Each sends through one FIFO queue.
+The leader, a follower and 16 non-voters are cut off for 4 s. Longest lag of a surviving non-voter:
+
+| Design | Voters' links | Steady | Loss | Return |
+|---|---|---|---|---|
+| Followers only | 300 Mbit/s | 4 ms | 167 ms; it needs 307 Mbit/s | Not run |
+| Tree, with 150 Mbit/s for non-voters | 250 Mbit/s | 4 ms | 71 to 76 ms | 43 ms |
+| And catch-up paced to the end of the log | 250 Mbit/s | 4 ms | 71 to 76 ms | 7 to 8 ms |
+
+With a log of 1.85 MB/s, as after compression, and random pauses of 50 ms on average, the p99 lag of the non-voters that were running was
+3, 22 and 61 ms at 2, 10 and 30 pauses a second in the cluster. During a loss of 15 s it was 3, 50 and 84 ms.
+
+### What went wrong on the way
+
+- A subscriber blamed its upstream for a fault further up. After a few faults all avoided each other, and one waited 289 ms. A non-voter now tells its subscribers when it is waiting too.
+- The last 250 to 500 ms of a catch-up left in one burst, because only older entries were paced. That is the 43 ms above.
+- An upstream sent one of its unsynced writes per message. Its subscriber took the rest for a backlog, and lengthened its timeout to 250 ms.
+- With a silence of two heartbeats, a paused upstream cost 72 to 82 ms. With one and a half, a paused non-voter costs 43 to 61. A paused follower costs 72 to 103, probably because two levels then move and receive their backlog at once.
+- One machine cannot show this fault. With 16 non-voters at 24 Mbit/s the old design was overloaded before the fault. With 24 on 8 cores, at a load average of 180, the new one lacked the CPU time to catch up.
+
+### Catch-up
+
+Old entries waited for the egress budget, whose rate could fall below the log's. They are now clocked by their own acknowledgements, one slice at a time, which bounds
+the queue that they add without any estimate of the link. That removed three urgencies, the leader's charge for fallbacks and the probes' samples from consensus.
+
+Compaction was deferred for any bulk traffic in the last 10 s. It is now deferred only while a member needs an index that it would delete.
+
+### Compression
+
+20,000 entries from the log of `holdfast bench --scale 0.25 --rate 4000`, 156 bytes each in an append. Bytes and time to compress, per entry, on a busy machine:
+
+| Entries per append | S2 | Zstandard, fastest level |
+|---|---|---|
+| 8 | 104 B, 0.4 µs | 93 B, 6.0 µs |
+| 40, as at 10x | 91 B, 0.3 µs | 69 B, 3.8 µs |
+| 400 | 82 B, 0.3 µs | 58 B, 2.1 µs |
+
+S2 costs about as much as encoding the message, so each connection compresses for itself. Zstandard would take 8% of a core per copy, or batches that
+are compressed once and forwarded unchanged, which a subscriber that has just moved could not use.

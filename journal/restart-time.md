@@ -34,3 +34,17 @@ The log's two verifying passes also run concurrently now; that gain was not meas
 
 In `holdfast bench --profile nalora-10x --agent-fraction 0.02 --controllers 3 --scenario crash-follower --duration 12s`, at 20,000 changes/s and a load average
 of 120 to 320, a follower that had been down for 6 s was current 15.9 s after its start.
+
+## A second attempt
+
+The same benchmark on 8 cores, at a load average of 55 to 90: decode 1.3 s, views 4.9 s, replay 16 µs per change. The quietest run had 1.0 s and 11 µs.
+
+| Option | Result |
+|---|---|
+| A checkpoint before a planned stop | Chosen. It removes the replay from upgrades and reboots, and costs nothing under load, because the agents have left. |
+| More frequent checkpoints | Not built. The replay must stay under 2 s, so one every 8 s, each of which takes 2 to 5 s and slows the execution by half. |
+| Incremental checkpoints of changed pages | Not built. In 10 s, 200,000 changes write about two million times to the leaves of a 1.2 GB state, so nearly all are dirty. |
+| A log of the written keys, merged into the tables in parallel | Not built. By estimate it replays 730,000 changes in 1 s, which gives 8 s with the views, and it adds work to every change. |
+| Sort the buckets, and resolve and add the dependencies, in eight shards | Views 6.2 s before and 5.7 s after, side by side, for 12 and 15 core-seconds. The shards wait for the arena's mutex. Not kept. |
+
+The views are now the bottleneck of a planned restart, and the replay that of a crash. The next step is an allocator per shard in `view/arena`.

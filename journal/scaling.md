@@ -173,7 +173,7 @@ and [recovery-series.md](recovery-series.md#why-the-first-10x-run-failed) the ob
 By the metrics, the two surviving followers had to relay 3.2 MB/s to 12 non-voters each. That is 307 Mbit/s, near
 the limit of such a machine. Members whose upstream is late fall back to the leader, whose bulk rate was near zero,
 probably because its probes' round trips include the queues of its peers. The likely remedies are non-voters that
-relay too, one-way delays, and smaller statuses. None was built, and the run was not repeated.
+relay too, one-way delays, and smaller statuses. [cascading-replication.md](cascading-replication.md#the-second-design-a-tree) continues from here.
 
 ## What breaks first at 100x
 
