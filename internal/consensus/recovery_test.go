@@ -173,6 +173,11 @@ func TestForceQuorumCreatesANewIncarnation(t *testing.T) {
 	c := startTestCluster(t, 3, nil)
 	survivor := c.members[1]
 	c.propose(survivor, 10)
+	// A proposal is acknowledged once a majority has synced it, which need not include its proposer.
+	waitUntil(t, "the survivor has synced every committed entry", func() bool {
+		status := survivor.GetStatus()
+		return status.LastIndex >= status.CommitIndex
+	})
 	stopMembers(c.members...)
 	_, err := ForceQuorum(survivor.config.DataDirectory, ForceOptions{ClusterID: "test"})
 	require.ErrorContains(t, err, "must differ")
