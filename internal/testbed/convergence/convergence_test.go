@@ -4,14 +4,19 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 4, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 0, "number of seeds of TestRandomFaults")
+	runsAll   = flag.Bool("all", false, "run every case of TestEachFault, not only defaultFaults")
 )
+
+// defaultFaults cover a fleet's snapshots and a controller's catch-up within a minute of CPU time.
+var defaultFaults = []string{"hypervisor_reboot", "wiped_disk"}
 
 const (
 	maxUtilization = 0.8
@@ -22,6 +27,9 @@ const (
 func TestEachFault(t *testing.T) {
 	t.Parallel()
 	for _, f := range faults {
+		if !*runsAll && !slices.Contains(defaultFaults, f.name) {
+			continue
+		}
 		t.Run(f.name, func(t *testing.T) {
 			s := shape{voterCount: 5, utilization: maxUtilization, queueDuration: 50 * time.Millisecond}
 			if f.name == "site_loss" {
@@ -37,6 +45,9 @@ func choose[Option any](random *rand.Rand, options ...Option) Option {
 }
 
 func TestRandomFaults(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("-seeds is 0")
+	}
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -6,6 +6,6 @@
 // takes no time. A seed fixes the cluster, the load and the faults, but not the order of
 // goroutines or the product's own random numbers, so repeat a failing case a few times:
 //
-//	go test ./internal/testbed/convergence -run 'TestEachFault/agent_partition' -count 3 -v -logs /tmp/logs
+//	go test ./internal/testbed/convergence -run 'TestEachFault/agent_partition' -all -count 3 -v -logs /tmp/logs
 //	go test ./internal/testbed/convergence -run TestRandomFaults -seed 100 -seeds 50
 package convergence

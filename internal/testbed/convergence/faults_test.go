@@ -93,6 +93,23 @@ var faults = []fault{
 			c.start()
 		})
 	}},
+	{"flapping_agent_partition", func(w *world, random *rand.Rand, duration time.Duration) {
+		for start := time.Now(); time.Since(start) < duration; {
+			time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
+			w.dropPackets(time.Duration(random.Int64N(int64(5*time.Second))), isCrossing(getHosts(w.hypervisors)))
+		}
+	}},
+	// The client's backlog arrives as one burst.
+	{"client_partition", func(w *world, _ *rand.Rand, duration time.Duration) {
+		w.dropPackets(duration, isCrossing(map[*simnet.Host]bool{w.load.host: true}))
+	}},
+	{"leader_crash_loop", func(w *world, _ *rand.Rand, duration time.Duration) {
+		for start := time.Now(); time.Since(start) < duration; {
+			time.Sleep(2 * time.Second)
+			c := w.getLeader()
+			c.restart(c.kill, time.Second, c.start)
+		}
+	}},
 	{"wide_transactions", func(w *world, random *rand.Rand, duration time.Duration) {
 		ctx, cancel := context.WithTimeout(w.t.Context(), duration)
 		defer cancel()

@@ -25,8 +25,6 @@ const (
 	childTimeout = 15 * time.Minute
 )
 
-var runsAll = flag.Bool("all", false, "run the cases")
-
 var (
 	binaryDirectory string
 	// A child takes one core and 1 GB.
@@ -65,8 +63,8 @@ func runInVirtualTime(t *testing.T, test func(directory string)) {
 		test(directory)
 		return
 	}
-	if testing.Short() || !*runsAll {
-		t.Skip("a case takes a core for about a minute")
+	if testing.Short() {
+		t.Skip("a case takes a core for 20 to 80 s")
 	}
 	t.Parallel()
 	binary, err := buildChildBinary()
@@ -84,6 +82,8 @@ func runInVirtualTime(t *testing.T, test func(directory string)) {
 	defer cancel()
 	command := exec.CommandContext(ctx, binary, arguments...)
 	command.Env = append(os.Environ(), directoryVariable+"="+createDirectory(t), "GOMAXPROCS=1") // More threads would mostly wake each other.
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }             // A hung child prints its stacks.
+	command.WaitDelay = 10 * time.Second
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	runtime.LockOSThread() // Pdeathsig fires when the forking thread exits.
 	defer runtime.UnlockOSThread()
