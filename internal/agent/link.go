@@ -159,9 +159,13 @@ func (l *link) handleWelcome(payload []byte) error {
 func (l *link) handleStatus(payload []byte, session *session) (err error) {
 	l.update(func(s *selector) {
 		status := &l.contact.status
+		suspects := status.Suspects
 		*status = protocol.Status{Receipt: status.Receipt[:0]}
 		if err = status.UnmarshalVT(payload); err != nil {
 			return
+		}
+		if status.RepeatsSuspects {
+			status.Suspects = suspects
 		}
 		if l.pendingWelcome != nil && !protocol.IsLagging(status.GetStaleness()) {
 			l.agent.setControllers(l.agent.learned.recordPlacement(l.pendingWelcome.Controllers))
@@ -204,6 +208,6 @@ func (l *link) write(frames []byte, isAwaited bool) {
 	if err != nil {
 		l.cancel(err)
 	} else if isAwaited {
-		lossrepair.Find(l.tls).ScheduleFollowUp(lossrepair.PromptDelay)
+		lossrepair.Find(l.tls).ScheduleTailLossProbe(lossrepair.PromptDelay)
 	}
 }

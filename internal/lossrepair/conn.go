@@ -2,9 +2,9 @@
 //
 // The kernel retransmits as soon as a later segment is selectively acknowledged.
 // The last segment of a burst has no later one, and waits for a timeout of 200 ms.
-// A Conn therefore sends a follow-up if a write stays unacknowledged.
+// A Conn therefore sends a tail loss probe if a write stays unacknowledged.
 //
-// A follow-up adds nothing to the stream. Every encrypted record of TLS 1.3 starts
+// A tail loss probe adds nothing to the stream. Every encrypted record of TLS 1.3 starts
 // with the same three bytes (RFC 8446, section 5.2), so a Conn sends those of the
 // next record early, and omits them from the next write. Any peer accepts that.
 // See journal/tcp-loss-repair.md.
@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// PromptDelay is the least delay of a follow-up for a write that something waits for.
+	// PromptDelay is the least delay of a tail loss probe for a write that something waits for.
 	PromptDelay = 2 * time.Millisecond
 	// delayedAcknowledgementTimeout is above the 40 ms for which Linux holds an acknowledgement.
 	delayedAcknowledgementTimeout = 50 * time.Millisecond
@@ -40,46 +40,38 @@ var errUnexpectedRecord = errors.New("write does not start with the header of an
 // socketState is the kernel's view of the sending side of a connection.
 type socketState struct {
 	hasUnacknowledged bool
-	// hasUnsent is set if written bytes still wait for a window. They serve as a follow-up.
+	// hasUnsent is set if written bytes still wait for a window. They serve as a tail loss probe.
 	hasUnsent bool
 	// hasLoss is set while the kernel repairs or suspects a loss.
 	hasLoss bool
 	// freeWindow is the number of segments that the congestion window admits now.
-	freeWindow  int
-	segmentSize int
+	freeWindow int
 	// sendAge is the time since the last transmission of data, in whole kernel ticks.
 	sendAge time.Duration
 	// minRoundTrip excludes delayed acknowledgements, unlike the smoothed round-trip time.
 	minRoundTrip time.Duration
 }
 
-// Queue is implemented by a wrapped connection that queues what its socket does not take.
-type Queue interface {
-	// HasQueuedBytes may change to true only during a Write.
-	HasQueuedBytes() bool
-}
-
-// Conn lies between a tls.Conn of version 1.3 and its socket. It sends no follow-up
-// until EnableRepair or ScheduleFollowUp is called.
+// Conn lies between a tls.Conn of version 1.3 and its socket. It sends no tail loss probe
+// until EnableRepair or ScheduleTailLossProbe is called.
 type Conn struct {
 	net.Conn
 	socket    syscall.RawConn // nil if the connection is not a socket.
 	isEnabled atomic.Bool
 
 	mutex sync.Mutex
-	// canFollowUp is set if the last write ended with a complete encrypted record.
-	canFollowUp bool
-	// sentPrefixSize is the number of bytes of the next record that follow-ups have sent.
+	// canProbe is set if the last write ended with a complete encrypted record.
+	canProbe bool
+	// sentPrefixSize is the number of bytes of the next record that tail loss probes have sent.
 	sentPrefixSize int
 	lastWrite      time.Time
-	// minDelay is 0 unless a follow-up is scheduled. timer then fires at timerDeadline.
+	// minDelay is 0 unless a tail loss probe is scheduled. timer then fires at timerDeadline.
 	minDelay      time.Duration
 	timer         *time.Timer
 	timerDeadline time.Time
 }
 
-// Wrap returns a Conn that writes to inner, which is a socket or wraps one through NetConn
-// methods. If inner defers writes, it must be a Queue.
+// Wrap returns a Conn that writes to inner, which is a socket or wraps one through NetConn methods.
 func Wrap(inner net.Conn) *Conn {
 	c := &Conn{Conn: inner}
 	if source, isFound := find[syscall.Conn](inner); isFound {
@@ -109,7 +101,7 @@ func (c *Conn) NetConn() net.Conn { return c.Conn }
 func (c *Conn) GetSocket() syscall.RawConn { return c.socket }
 
 // EnableRepair protects every later write, for one more system call per read and write.
-// It also acknowledges each read at once, so that the peer sends follow-ups only after a loss.
+// It also acknowledges each read at once, so that the peer sends tail loss probes only after a loss.
 func (c *Conn) EnableRepair() {
 	if !c.isEnabled.Swap(true) {
 		c.LowerRetransmissionTimeout()
@@ -129,10 +121,10 @@ func (c *Conn) SendAcknowledgement() {
 	}
 }
 
-// ScheduleFollowUp protects what has been written so far. The follow-up is sent once
+// ScheduleTailLossProbe protects what has been written so far. The tail loss probe is sent once
 // the last write is older than minDelay plus a round trip, unless all is acknowledged.
 // A peer that delays its acknowledgements receives it without a loss too.
-func (c *Conn) ScheduleFollowUp(minDelay time.Duration) {
+func (c *Conn) ScheduleTailLossProbe(minDelay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.schedule(minDelay)
@@ -163,36 +155,13 @@ func (c *Conn) Write(records []byte) (int, error) {
 	if !bytes.HasPrefix(records, []byte(recordPrefix[:c.sentPrefixSize])) {
 		return 0, errUnexpectedRecord
 	}
-	now, offset, isEnabled := time.Now(), c.sentPrefixSize, c.isEnabled.Load()
-	if isEnabled && c.shouldSplit(now, len(records)-offset) {
-		offset += holdSegment(c.socket, records[offset:offset+1])
-	}
+	now, offset := time.Now(), c.sentPrefixSize
 	count, err := c.Conn.Write(records[offset:])
-	c.sentPrefixSize, c.lastWrite, c.canFollowUp = 0, now, err == nil && endsWithEncryptedRecord(records)
-	if isEnabled {
+	c.sentPrefixSize, c.lastWrite, c.canProbe = 0, now, err == nil && endsWithEncryptedRecord(records)
+	if c.isEnabled.Load() {
 		c.schedule(PromptDelay)
 	}
 	return offset + count, err
-}
-
-// shouldSplit reports whether a write of size bytes may reveal a loss, and so should be two segments.
-// In recovery, the kernel sends one segment for each that is acknowledged. With only one, it could
-// send nothing after the retransmission, and a loss of that would wait for the timeout.
-func (c *Conn) shouldSplit(now time.Time, size int) bool {
-	if c.minDelay == 0 { // There is no socket, or the timer has seen everything acknowledged.
-		return false
-	}
-	state := c.getState()
-	return state.hasUnacknowledged && !state.hasUnsent && !state.hasLoss && state.freeWindow >= 2 &&
-		size > 1 && size <= state.segmentSize && now.Sub(c.lastWrite) > state.minRoundTrip/2
-}
-
-// getState counts queued bytes as unsent, so that holdSegment never overtakes them.
-func (c *Conn) getState() socketState {
-	if queue, isQueue := c.Conn.(Queue); isQueue && queue.HasQueuedBytes() {
-		return socketState{hasUnacknowledged: true, hasUnsent: true}
-	}
-	return getSocketState(c.socket)
 }
 
 func endsWithEncryptedRecord(records []byte) bool {
@@ -208,7 +177,7 @@ func endsWithEncryptedRecord(records []byte) bool {
 
 // schedule requires mutex. It leaves an earlier timer alone, so that a busy connection rarely resets it.
 func (c *Conn) schedule(minDelay time.Duration) {
-	if c.socket == nil || !c.canFollowUp {
+	if c.socket == nil || !c.canProbe {
 		return
 	}
 	deadline := c.lastWrite.Add(minDelay)
@@ -231,8 +200,8 @@ func (c *Conn) setTimer(deadline time.Time) {
 func (c *Conn) handleTimer() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	state := c.getState()
-	if c.minDelay == 0 || !c.canFollowUp || !state.hasUnacknowledged || c.sentPrefixSize == len(recordPrefix) {
+	state := getSocketState(c.socket)
+	if c.minDelay == 0 || !c.canProbe || !state.hasUnacknowledged || c.sentPrefixSize == len(recordPrefix) {
 		c.minDelay = 0
 		return
 	}
@@ -243,20 +212,16 @@ func (c *Conn) handleTimer() {
 		c.setTimer(c.lastWrite.Add(delay))
 		return
 	case state.hasUnsent:
-	case c.sentPrefixSize == 0 && state.freeWindow >= 2:
-		// Two segments, for the reason given at shouldSplit.
-		c.sentPrefixSize = holdSegment(c.socket, []byte(recordPrefix[:1]))
-		c.sendFollowUp()
 	case c.sentPrefixSize == 0 || state.hasLoss || age > delayedAcknowledgementTimeout+delay:
-		c.sendFollowUp()
+		c.sendTailLossProbe()
 	}
 	c.setTimer(now.Add(age)) // The intervals double.
 }
 
-// sendFollowUp requires mutex. The next Write reports a broken connection.
-func (c *Conn) sendFollowUp() {
+// sendTailLossProbe requires mutex. The next Write reports a broken connection.
+func (c *Conn) sendTailLossProbe() {
 	count, err := c.Conn.Write([]byte{recordPrefix[c.sentPrefixSize]})
-	c.sentPrefixSize, c.canFollowUp = c.sentPrefixSize+count, err == nil
+	c.sentPrefixSize, c.canProbe = c.sentPrefixSize+count, err == nil
 }
 
 type listener struct{ net.Listener }

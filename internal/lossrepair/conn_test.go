@@ -50,22 +50,22 @@ func requireText(t testing.TB, conn net.Conn, expected string) {
 	require.NoError(t, conn.SetReadDeadline(time.Time{}))
 }
 
-func forceFollowUps(c *Conn, count int) {
+func forceTailLossProbes(c *Conn, count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.canFollowUp && c.sentPrefixSize < count {
-		c.sendFollowUp()
+	for c.canProbe && c.sentPrefixSize < count {
+		c.sendTailLossProbe()
 	}
 }
 
-func TestFollowUpsLeaveTheStreamUnchanged(t *testing.T) {
+func TestTailLossProbesLeaveTheStreamUnchanged(t *testing.T) {
 	client, server := connectTLS(t)
 	Find(client).EnableRepair()
 	random := rand.New(rand.NewPCG(1, 2))
 	for index := range 400 {
 		text := strings.Repeat(string(rune('a'+index%26)), 1+random.IntN(1<<random.IntN(16)))
 		writeText(t, client, text)
-		forceFollowUps(Find(client), index%(len(recordPrefix)+1))
+		forceTailLossProbes(Find(client), index%(len(recordPrefix)+1))
 		requireText(t, server, text)
 	}
 	require.Equal(t, len(recordPrefix), Find(client).sentPrefixSize)
@@ -74,7 +74,7 @@ func TestFollowUpsLeaveTheStreamUnchanged(t *testing.T) {
 	require.Equal(t, io.EOF, err)
 }
 
-func TestOnlyACompleteEncryptedRecordHasAFollowUp(t *testing.T) {
+func TestOnlyACompleteEncryptedRecordHasATailLossProbe(t *testing.T) {
 	const encrypted, handshake = recordPrefix + "\x00\x02ab", "\x16\x03\x03\x00\x01a"
 	for records, expected := range map[string]bool{
 		encrypted: true, handshake + encrypted: true, "": false, handshake: false,
@@ -84,9 +84,9 @@ func TestOnlyACompleteEncryptedRecordHasAFollowUp(t *testing.T) {
 	}
 }
 
-func TestWriteThatContradictsAFollowUpFails(t *testing.T) {
+func TestWriteThatContradictsATailLossProbeFails(t *testing.T) {
 	client, _ := connectTLS(t)
-	forceFollowUps(Find(client), 1)
+	forceTailLossProbes(Find(client), 1)
 	_, err := Find(client).Write([]byte("plain text"))
 	require.ErrorIs(t, err, errUnexpectedRecord)
 }

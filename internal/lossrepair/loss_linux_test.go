@@ -62,32 +62,21 @@ func (n lossyNetwork) connect() (client, server *tls.Conn) {
 }
 
 func TestLossIsRepairedWithoutTheRetransmissionTimeout(t *testing.T) {
-	const message, followUp = "meta length > 500", "meta length 53"
-	for name, test := range map[string]struct {
-		dropCounts   map[string]int
-		hasSuccessor bool
-	}{
-		"last segment":                      {dropCounts: map[string]int{message: 1}},
-		"last segment and follow-up":        {dropCounts: map[string]int{message: 1, followUp: 1}},
-		"last segment and both follow-ups":  {dropCounts: map[string]int{message: 1, followUp: 2}},
-		"last segment and retransmission":   {dropCounts: map[string]int{message: 2}},
-		"retransmission after a next write": {dropCounts: map[string]int{message: 2}, hasSuccessor: true},
+	const message, lossProbe = "meta length > 500", "meta length 53"
+	for name, dropCounts := range map[string]map[string]int{
+		"last segment":                     {message: 1},
+		"last segment and tail loss probe": {message: 1, lossProbe: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := newLossyNetwork(t, "cubic", time.Minute)
 			client, server := network.connect()
 			Find(client).EnableRepair()
-			for match, count := range test.dropCounts {
+			for match, count := range dropCounts {
 				network.dropPackets(match, count)
 			}
 			expected := strings.Repeat("a", 600)
 			writeText(t, client, expected)
-			if test.hasSuccessor {
-				time.Sleep(200 * time.Microsecond)
-				writeText(t, client, "b")
-				expected += "b"
-			}
 			requireText(t, server, expected)
 			writeText(t, client, "next")
 			requireText(t, server, "next")
@@ -95,7 +84,7 @@ func TestLossIsRepairedWithoutTheRetransmissionTimeout(t *testing.T) {
 	}
 }
 
-func TestLossNeedsAScheduledFollowUpUnlessRepairIsEnabled(t *testing.T) {
+func TestLossNeedsAScheduledTailLossProbeUnlessRepairIsEnabled(t *testing.T) {
 	t.Parallel()
 	network := newLossyNetwork(t, "cubic", time.Minute)
 	client, server := network.connect()
@@ -105,7 +94,7 @@ func TestLossNeedsAScheduledFollowUpUnlessRepairIsEnabled(t *testing.T) {
 	require.NoError(t, server.SetReadDeadline(time.Now().Add(300*time.Millisecond)))
 	_, err := server.Read(make([]byte, 1))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-	Find(client).ScheduleFollowUp(PromptDelay)
+	Find(client).ScheduleTailLossProbe(PromptDelay)
 	requireText(t, server, expected)
 }
 

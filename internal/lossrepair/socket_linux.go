@@ -28,18 +28,9 @@ func getSocketState(socket syscall.RawConn) socketState {
 	return socketState{
 		hasUnacknowledged: info.Unacked > 0 || info.Notsent_bytes > 0, hasUnsent: info.Notsent_bytes > 0,
 		hasLoss: info.Ca_state != congestionStateOpen, freeWindow: int(info.Snd_cwnd) - inFlight,
-		sendAge:     time.Duration(info.Last_data_sent) * time.Millisecond,
-		segmentSize: int(info.Snd_mss), minRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		sendAge:      time.Duration(info.Last_data_sent) * time.Millisecond,
+		minRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 	}
-}
-
-// holdSegment queues data as a segment of its own, which leaves together with the
-// next write. It does not block, and returns the number of bytes that it has queued.
-func holdSegment(socket syscall.RawConn, data []byte) (count int) {
-	_ = socket.Control(func(descriptor uintptr) {
-		count, _ = unix.SendmsgN(int(descriptor), data, nil, nil, unix.MSG_MORE|unix.MSG_EOR|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-	})
-	return count
 }
 
 // sendAcknowledgement sends an acknowledgement that the kernel has delayed, if there is one.

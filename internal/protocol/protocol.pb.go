@@ -670,6 +670,8 @@ type Status struct {
 	IsFull bool `protobuf:"varint,40,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	// Version 3. With receipt: the number of the controller's agents. The more, the less often each saves its receipt.
 	SessionCount uint32 `protobuf:"varint,60,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	// Version 3. After a Hello: suspects is left out, because it is that of the previous Status.
+	RepeatsSuspects bool `protobuf:"varint,12,opt,name=repeats_suspects,json=repeatsSuspects,proto3" json:"repeats_suspects,omitempty"`
 	// Version 3. The part of staleness_ms for which a leader has confirmed entries that are not applied yet.
 	// The rest is the time without contact with a leader.
 	BacklogMs     uint32 `protobuf:"varint,11,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
@@ -803,6 +805,13 @@ func (x *Status) GetSessionCount() uint32 {
 		return x.SessionCount
 	}
 	return 0
+}
+
+func (x *Status) GetRepeatsSuspects() bool {
+	if x != nil {
+		return x.RepeatsSuspects
+	}
+	return false
 }
 
 func (x *Status) GetBacklogMs() uint32 {
@@ -1998,7 +2007,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\x97\x04\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xc2\x04\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -2015,7 +2024,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x11transfer_progress\x18\x14 \x01(\x04R\x10transferProgress\x12'\n" +
 	"\x0fis_transferring\x18\x15 \x01(\bR\x0eisTransferring\x12\x17\n" +
 	"\ais_full\x18( \x01(\bR\x06isFull\x12#\n" +
-	"\rsession_count\x18< \x01(\rR\fsessionCount\x12\x1d\n" +
+	"\rsession_count\x18< \x01(\rR\fsessionCount\x12)\n" +
+	"\x10repeats_suspects\x18\f \x01(\bR\x0frepeatsSuspects\x12\x1d\n" +
 	"\n" +
 	"backlog_ms\x18\v \x01(\rR\tbacklogMs\"B\n" +
 	"\aSuspect\x12\x12\n" +

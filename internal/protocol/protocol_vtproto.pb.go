@@ -155,6 +155,7 @@ func (m *Status) CloneVT() *Status {
 	r.IsTransferring = m.IsTransferring
 	r.IsFull = m.IsFull
 	r.SessionCount = m.SessionCount
+	r.RepeatsSuspects = m.RepeatsSuspects
 	r.BacklogMs = m.BacklogMs
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -761,6 +762,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.BacklogMs != that.BacklogMs {
+		return false
+	}
+	if this.RepeatsSuspects != that.RepeatsSuspects {
 		return false
 	}
 	if this.TransferProgress != that.TransferProgress {
@@ -1742,6 +1746,16 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RepeatsSuspects {
+		i--
+		if m.RepeatsSuspects {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.BacklogMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogMs))
@@ -3008,6 +3022,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.BacklogMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogMs))
+	}
+	if m.RepeatsSuspects {
+		n += 2
 	}
 	if m.TransferProgress != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransferProgress))
@@ -4581,6 +4598,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsSuspects", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsSuspects = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TransferProgress", wireType)

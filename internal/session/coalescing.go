@@ -63,8 +63,15 @@ type timedConnection struct {
 	time       time.Time
 }
 
-func (q *timedQueue) isEmpty() bool           { return len(q.items) == 0 }
-func (q *timedQueue) getFirstTime() time.Time { return q.items[0].time }
+func (q *timedQueue) isEmpty() bool { return len(q.items) == 0 }
+
+// getWaitTime returns how long the first connection has waited, or 0.
+func (q *timedQueue) getWaitTime(now time.Time) time.Duration {
+	if q.isEmpty() {
+		return 0
+	}
+	return now.Sub(q.items[0].time)
+}
 
 func (q *timedQueue) push(c *connection, at time.Time) {
 	q.items = append(q.items, timedConnection{c, at})

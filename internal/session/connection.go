@@ -52,11 +52,11 @@ type connection struct {
 	hasTurn atomic.Bool
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
-	// These fields belong to the sender. roundNumber is that of the last output.
-	lossProbeTime  time.Time
-	isInLossProbes bool
-	roundNumber    uint64
-	standby        standbyState
+	// These fields belong to the sender. roundNumber is that of the last output,
+	// and lossProbeTime identifies the valid entry of sender.lossProbes.
+	lossProbeTime time.Time
+	roundNumber   uint64
+	standby       standbyState
 
 	// Hub.mutex guards the following fields.
 	state       state
@@ -75,11 +75,12 @@ type connection struct {
 	// hasPendingStatus makes a heartbeat due.
 	hasPendingStatus bool
 	// frames holds the encoded control frames that the sender has yet to send.
-	frames     []byte
-	lastStatus time.Time
-	probe      *protocol.Probe // The agent's last one.
-	lastProbe  time.Time
-	waiters    []*waiter
+	frames           []byte
+	lastStatus       time.Time
+	reportedSuspects []*protocol.Suspect
+	probe            *protocol.Probe // The agent's last one.
+	lastProbe        time.Time
+	waiters          []*waiter
 	// probedVersion is sentVersion as of the last request for a probe.
 	probedVersion uint64
 	// sampleStart is zero unless a round trip is being measured.
@@ -160,7 +161,7 @@ func (c *connection) unregister() {
 	defer h.mutex.Unlock()
 	c.end(nil)
 	c.releaseSubscriber()
-	h.datagrams.removeStream(c.stream)
+	h.streams.Delete(c.stream.GetSessionID())
 	index := slices.Index(h.sender.connections, c)
 	h.sender.connections = slices.Delete(h.sender.connections, index, index+1)
 }
@@ -309,7 +310,7 @@ func (c *connection) write(frames []byte) bool {
 	return c.stream.WriteReliably(frames)
 }
 
-func (c *connection) protectWrite() { c.repair.ScheduleFollowUp(lossrepair.PromptDelay) }
+func (c *connection) protectWrite() { c.repair.ScheduleTailLossProbe(lossrepair.PromptDelay) }
 
 // writeConnection lies below stream. An error closes the connection, which its reader then notices.
 func (c *connection) writeConnection(frames []byte) bool {

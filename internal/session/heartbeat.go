@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/egress"
@@ -12,7 +13,7 @@ const (
 	// new version. In a small fleet every agent gets one within protocol.HeartbeatInterval, in a large one some do.
 	receiptRate  = 200
 	receiptBurst = 20
-	// reportedStaleness is the staleness from which heartbeats are frequent, so that an agent sees it pass its limit.
+	// reportedStaleness is the staleness at which heartbeats become frequent, so that an agent sees it pass its limit.
 	reportedStaleness = 200 * time.Millisecond
 )
 
@@ -42,7 +43,17 @@ func isSilentTooLong(queueTime, heartbeatAge time.Duration, needsFrequentHeartbe
 // to begin. One that knows that its transfer is queued does not, so a long queue adds little to a full link.
 func (c *connection) needsFrequentHeartbeats(status *protocol.Status) bool {
 	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || c.state == stateAcquiring || c.transferring && !c.isKnownAsQueued || c.leaving ||
-		status.GetLeaderlessTime() > reportedStaleness || status.IsFailing(c.hub.config.Name)
+		c.hub.sender.announcesHealth
+}
+
+// observeHealth makes heartbeats frequent for one rare interval after the controller has become stale or failing,
+// or has recovered. One that stays so, perhaps because its link is full, does not load that link further.
+func (s *sender) observeHealth(now time.Time, status *protocol.Status) {
+	isUnhealthy := status.GetLeaderlessTime() > reportedStaleness || status.IsFailing(s.hub.config.Name)
+	if isUnhealthy != s.isUnhealthy {
+		s.isUnhealthy, s.lastHealthChange = isUnhealthy, now
+	}
+	s.announcesHealth = now.Sub(s.lastHealthChange) < protocol.RareHeartbeatInterval
 }
 
 func (c *connection) getHeartbeatInterval(status *protocol.Status) time.Duration {
@@ -61,5 +72,13 @@ func (c *connection) appendStatus(buffer []byte, status *protocol.Status, now ti
 	}
 	c.hasReportedTransfer = c.transferring
 	c.isKnownAsQueued = c.transferring && !status.IsTransferring && c.release.ProtocolVersion >= protocol.Version3
-	return protocol.AppendMessage(buffer, status)
+	// After a site's loss, the suspects would be nine tenths of each heartbeat.
+	suspects := status.Suspects
+	status.RepeatsSuspects = len(suspects) > 0 && c.release.ProtocolVersion >= protocol.Version3 && slices.EqualFunc(suspects, c.reportedSuspects, (*protocol.Suspect).EqualVT)
+	if status.RepeatsSuspects {
+		status.Suspects = nil
+	}
+	buffer = protocol.AppendMessage(buffer, status)
+	status.Suspects, c.reportedSuspects = suspects, suspects
+	return buffer
 }

@@ -83,7 +83,7 @@ type Hub struct {
 	config           Config
 	tlsConfig        *tls.Config
 	sender           *sender
-	datagrams        datagramServer
+	streams          sync.Map // The *datagram.Sender of each session ID.
 	packetLimiter    egress.PacketLimiter
 	traffic          trafficCounters
 	holdDown         holdDown
@@ -152,7 +152,6 @@ func NewHub(config Config) *Hub {
 		acquiring:        map[uint64]*connection{},
 	}
 	hub.sender = newSender(hub)
-	hub.datagrams.socket, hub.datagrams.streams = config.DatagramSocket, map[uint64]*datagram.Sender{}
 	return hub
 }
 
@@ -166,7 +165,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 
 	group.Go(func() { h.proposeAcquires(ctx) })
 	group.Go(func() { h.sender.run(ctx) })
-	if h.datagrams.socket != nil {
+	if h.config.DatagramSocket != nil {
 		group.Go(func() { h.receiveDatagrams(ctx) })
 	}
 	for h.handshakeLimiter.Wait(ctx) == nil {

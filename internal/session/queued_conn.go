@@ -82,9 +82,6 @@ func (q *queuedConn) drainQueue() {
 
 func (q *queuedConn) isCongested() bool { return q.congested.Load() }
 
-// HasQueuedBytes implements lossrepair.Queue.
-func (q *queuedConn) HasQueuedBytes() bool { return q.isCongested() }
-
 // NetConn returns the wrapped connection.
 func (q *queuedConn) NetConn() net.Conn { return q.Conn }
 

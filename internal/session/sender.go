@@ -1,7 +1,6 @@
 package session
 
 import (
-	"container/heap"
 	"context"
 	"runtime"
 	"sync"
@@ -36,11 +35,15 @@ type sender struct {
 	scheduled, urgent timedQueue
 
 	// The remaining fields belong to the goroutine of run.
-	coalescer             coalescer
-	lossProbes            deadlineHeap
-	nextScan, nextBacklog time.Time
-	backlogAges           []time.Duration
-	roundNumber           uint64
+	coalescer coalescer
+	policy    datagram.RepairPolicy
+	// lossProbes has the connections that may need a tail loss probe, by the time of their last datagram.
+	lossProbes                   timedQueue
+	isUnhealthy, announcesHealth bool
+	lastHealthChange             time.Time
+	nextScan, nextBacklog        time.Time
+	backlogAges                  []time.Duration
+	roundNumber                  uint64
 	// packetCount counts the packets of the last round.
 	packetCount int
 
@@ -54,22 +57,10 @@ type sender struct {
 
 // output is a connection's part of sender.frames. An empty part stands for a tail loss probe.
 type output struct {
-	connection *connection
-	start, end int
-	delivery   datagram.Delivery
-}
-
-// deadlineHeap has each connection at most once, by a time that is no later than its next tail loss probe.
-type deadlineHeap []timedConnection
-
-func (d deadlineHeap) Len() int           { return len(d) }
-func (d deadlineHeap) Less(a, b int) bool { return d[a].time.Before(d[b].time) }
-func (d deadlineHeap) Swap(a, b int)      { d[a], d[b] = d[b], d[a] }
-func (d *deadlineHeap) Push(item any)     { *d = append(*d, item.(timedConnection)) }
-func (d *deadlineHeap) Pop() any {
-	last := len(*d) - 1
-	(*d)[last], *d = timedConnection{}, (*d)[:last]
-	return nil
+	connection     *connection
+	start, end     int
+	delivery       datagram.Delivery
+	needsLossProbe bool
 }
 
 func newSender(hub *Hub) *sender {
@@ -92,26 +83,26 @@ func (s *sender) run(ctx context.Context) {
 			return
 		}
 		now := time.Now()
-		packetRate, isRedundant := s.hub.packetLimiter.AddSent(now, s.packetCount)
-		s.coalescer.startRound(now, packetRate)
-		queueTime, hasBacklog := s.prepareRound(now)
-		s.writeRound(datagram.NewRepairPolicy(isRedundant, queueTime))
+		hasBacklog := s.prepareRound(now)
+		s.writeRound()
 
-		nextRound := s.nextScan
-		if len(s.lossProbes) > 0 && s.lossProbes[0].time.Before(nextRound) {
-			nextRound = s.lossProbes[0].time
+		nextRound := s.nextScan.Sub(now)
+		if !s.lossProbes.isEmpty() {
+			nextRound = min(nextRound, s.policy.TailLossProbeDelay-s.lossProbes.getWaitTime(now))
 		}
 		// With a backlog, new changes join it without waking the sender.
 		signal = s.signal
 		if hasBacklog {
-			signal, nextRound = nil, now
+			signal, nextRound = nil, 0
 		}
-		timer.Reset(max(nextRound.Sub(now), roundInterval) - time.Since(now))
+		timer.Reset(max(nextRound, roundInterval) - time.Since(now))
 	}
 }
 
-// prepareRound encodes the frames that are due. It returns how long the oldest change has waited, and whether others remain.
-func (s *sender) prepareRound(now time.Time) (queueTime time.Duration, hasBacklog bool) {
+// prepareRound encodes the frames that are due, and reports whether changes remain.
+func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
+	packetRate, isRedundant := s.hub.packetLimiter.AddSent(now, s.packetCount)
+	s.coalescer.startRound(now, packetRate)
 	clear(s.outputs)
 	s.frames, s.outputs, s.packetCount = s.frames[:0], s.outputs[:0], 0
 	h := s.hub
@@ -119,19 +110,17 @@ func (s *sender) prepareRound(now time.Time) (queueTime time.Duration, hasBacklo
 	defer h.mutex.Unlock()
 	status := h.getStatus()
 	s.roundNumber++
-	if !s.scheduled.isEmpty() {
-		queueTime = now.Sub(s.scheduled.getFirstTime())
-	}
+	s.observeHealth(now, status)
+	s.policy = datagram.NewRepairPolicy(isRedundant, s.scheduled.getWaitTime(now))
 	for !s.urgent.isEmpty() && len(s.outputs) < maxWriterCount*outputsPerWriter {
 		c := s.urgent.pop().connection
 		c.isUrgent = false
 		s.appendOutput(c, now, status, s.coalescer.hasBudget())
 	}
-	for len(s.lossProbes) > 0 && !s.lossProbes[0].time.After(now) && s.coalescer.hasBudget() {
+	for s.lossProbes.getWaitTime(now) >= s.policy.TailLossProbeDelay && s.coalescer.hasBudget() {
 		s.appendLossProbe(now, status)
 	}
-	for !s.scheduled.isEmpty() && s.coalescer.hasBudget() &&
-		s.coalescer.isDue(now.Sub(s.scheduled.getFirstTime()), len(s.scheduled.items)) {
+	for !s.scheduled.isEmpty() && s.coalescer.hasBudget() && s.coalescer.isDue(s.scheduled.getWaitTime(now), len(s.scheduled.items)) {
 		if next := s.scheduled.pop(); next.time.Equal(next.connection.scheduledTime) {
 			next.connection.scheduledTime = time.Time{}
 			s.appendOutput(next.connection, now, status, true)
@@ -140,20 +129,14 @@ func (s *sender) prepareRound(now time.Time) (queueTime time.Duration, hasBacklo
 	if !now.Before(s.nextScan) {
 		s.scanConnections(now, status)
 	}
-	return queueTime, !s.urgent.isEmpty() || !s.scheduled.isEmpty()
+	return !s.urgent.isEmpty() || !s.scheduled.isEmpty()
 }
 
 // appendLossProbe serves the first entry of lossProbes. A probe takes the connection's queued changes along.
 func (s *sender) appendLossProbe(now time.Time, status *protocol.Status) {
-	c := s.lossProbes[0].connection
-	if c.lossProbeTime.After(now) {
-		s.lossProbes[0].time = c.lossProbeTime
-		heap.Fix(&s.lossProbes, 0)
-		return
-	}
-	heap.Pop(&s.lossProbes)
-	c.isInLossProbes = false
-	if c.lossProbeTime.IsZero() || c.state == stateEnded {
+	next := s.lossProbes.pop()
+	c := next.connection
+	if !next.time.Equal(c.lossProbeTime) || c.state == stateEnded {
 		return
 	}
 	s.appendOutput(c, now, status, true)
@@ -213,20 +196,21 @@ func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Sta
 }
 
 func (s *sender) addOutput(c *connection, start int, delivery datagram.Delivery) {
-	s.outputs, c.roundNumber = append(s.outputs, output{c, start, len(s.frames), delivery}), s.roundNumber
+	s.outputs, c.roundNumber = append(s.outputs, output{connection: c, start: start, end: len(s.frames), delivery: delivery}), s.roundNumber
 	s.packetCount += countPackets(len(s.frames) - start)
 }
 
 func countPackets(byteCount int) int { return 1 + byteCount/datagram.MaxSize }
 
-func (s *sender) writeRound(policy datagram.RepairPolicy) {
+func (s *sender) writeRound() {
 	writerCount := min(len(s.batches), (len(s.outputs)+outputsPerWriter-1)/outputsPerWriter)
 	write := func(writer int) {
 		// A round trip starts here, after the waits for the lock and for a core.
 		batch, now := &s.batches[writer], time.Now()
-		for _, output := range s.outputs[len(s.outputs)*writer/writerCount : len(s.outputs)*(writer+1)/writerCount] {
+		for index := len(s.outputs) * writer / writerCount; index < len(s.outputs)*(writer+1)/writerCount; index++ {
+			output := &s.outputs[index]
 			c := output.connection
-			c.lossProbeTime = c.stream.Send(now, s.frames[output.start:output.end], output.delivery, policy, batch)
+			output.needsLossProbe = !c.stream.Send(now, s.frames[output.start:output.end], output.delivery, s.policy, batch).IsZero()
 			// Datagrams repair their own stream, and on TCP the next delta reveals the loss of one.
 			if output.delivery == datagram.DeliveryReliable && !c.stream.IsActive() {
 				c.protectWrite()
@@ -242,10 +226,11 @@ func (s *sender) writeRound(policy datagram.RepairPolicy) {
 		write(0)
 	}
 	writers.Wait()
+	now := time.Now()
 	for _, output := range s.outputs {
-		if c := output.connection; !c.lossProbeTime.IsZero() && !c.isInLossProbes {
-			c.isInLossProbes = true
-			heap.Push(&s.lossProbes, timedConnection{c, c.lossProbeTime})
+		output.connection.lossProbeTime = now
+		if output.needsLossProbe {
+			s.lossProbes.push(output.connection, now)
 		}
 	}
 }

@@ -22,7 +22,7 @@ const (
 // mirror selects the messages of a stalled stream that are sent again on the padded lane.
 //
 // Before Linux 6.15, TCP sends nothing for 200 ms after a lost retransmission, and no
-// follow-up helps. With 0.5% loss that hits a busy stream every few seconds. Raft accepts
+// tail loss probe helps. With 0.5% loss that hits a busy stream every few seconds. Raft accepts
 // an append or its acknowledgement twice and in any order, and the stream itself stays complete.
 type mirror struct {
 	// history is a ring of the last messages that have no copy. Its oldest is at nextIndex.

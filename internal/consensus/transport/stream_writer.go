@@ -13,7 +13,7 @@ const stallPollInterval = time.Millisecond
 
 // lossRepairer is the part of a lossrepair.Conn that a streamWriter uses.
 type lossRepairer interface {
-	ScheduleFollowUp(minDelay time.Duration)
+	ScheduleTailLossProbe(minDelay time.Duration)
 	IsStalled() bool
 }
 
@@ -59,7 +59,7 @@ func (w *streamWriter) writeMessages(messages ...schema.Message) (err error) {
 		return err
 	}
 	if w.lane == bulkLane { // On the other lanes, the next probe reveals a loss.
-		w.repair.ScheduleFollowUp(lossrepair.PromptDelay)
+		w.repair.ScheduleTailLossProbe(lossrepair.PromptDelay)
 	}
 	w.isStalled = w.detectsStalls && w.repair.IsStalled()
 	if cap(w.buffer) > 16*bufferSize {

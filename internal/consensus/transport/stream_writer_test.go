@@ -11,8 +11,8 @@ import (
 
 type fakeRepairer struct{ isStalled bool }
 
-func (*fakeRepairer) ScheduleFollowUp(time.Duration) {}
-func (r *fakeRepairer) IsStalled() bool              { return r.isStalled }
+func (*fakeRepairer) ScheduleTailLossProbe(time.Duration) {}
+func (r *fakeRepairer) IsStalled() bool                   { return r.isStalled }
 
 func TestStalledStreamHoldsBoundedFramesInOrder(t *testing.T) {
 	var output bytes.Buffer
