@@ -17,9 +17,11 @@ const (
 	// A tail loss probe is sent this long after the last urgent message, sooner while packets are being lost.
 	tailLossProbeDelay      = 60 * time.Millisecond
 	lossyTailLossProbeDelay = 20 * time.Millisecond
-	// An acknowledgement is requested this often while urgent messages are sent, and otherwise.
-	activeRequestInterval = 500 * time.Millisecond
-	idleRequestInterval   = 2 * time.Second
+	// While urgent messages are sent, all sessions together are asked for one acknowledgement per sampleInterval,
+	// so that congestion control reacts as fast in a small fleet. Each is asked at least every maxRequestInterval.
+	sampleInterval      = 625 * time.Microsecond
+	maxRequestInterval  = 500 * time.Millisecond
+	idleRequestInterval = 2 * time.Second
 	// requestRetryInterval is the least time between two requests for one acknowledgement.
 	requestRetryInterval = 15 * time.Millisecond
 	// The path has failed after minRequestCount requests without progress, over pathTimeout plus two round trips.
@@ -84,15 +86,19 @@ type RepairPolicy struct {
 	// IsRedundant makes each datagram repeat earlier messages. Tail loss
 	// probes are then frequent, so the first one requests no acknowledgement.
 	IsRedundant bool
+	// RequestInterval is the time between two requests for an acknowledgement of urgent messages.
+	RequestInterval time.Duration
 }
 
 // NewRepairPolicy returns the policy while messages wait for queueTime before they are sent.
 // The delay grows with it, so that probes do not displace changes on a congested link.
-func NewRepairPolicy(isRedundant bool, queueTime time.Duration) RepairPolicy {
+func NewRepairPolicy(isRedundant bool, queueTime time.Duration, sessionCount int) RepairPolicy {
+	delay := tailLossProbeDelay
 	if isRedundant {
-		return RepairPolicy{max(lossyTailLossProbeDelay, queueTime*3/2), true}
+		delay = lossyTailLossProbeDelay
 	}
-	return RepairPolicy{max(tailLossProbeDelay, queueTime*3/2), false}
+	requestInterval := min(max(time.Duration(sessionCount)*sampleInterval, requestRetryInterval), maxRequestInterval)
+	return RepairPolicy{max(delay, queueTime*3/2), isRedundant, requestInterval}
 }
 
 // Feedback is what one acknowledgement says about the network.
@@ -195,7 +201,7 @@ func (s *Sender) Send(now time.Time, message []byte, delivery Delivery, policy R
 		s.writeSegments(message)
 		s.urgentEnd, s.lossProbeCount, s.lastSent = s.getEnd(), 0, now
 	case len(message) > 0:
-		s.sendMessage(now, message, delivery == DeliveryUrgent, policy.IsRedundant, batch)
+		s.sendMessage(now, message, delivery == DeliveryUrgent, policy, batch)
 	case s.needsLossProbe() && now.Sub(s.lastSent) >= policy.TailLossProbeDelay:
 		s.lossProbeCount++
 		start := s.getRepeatOffset(s.getEnd())
@@ -212,18 +218,18 @@ func (s *Sender) needsLossProbe() bool {
 	return s.IsActive() && (s.base < s.urgentEnd || s.request.count > 0)
 }
 
-func (s *Sender) sendMessage(now time.Time, message []byte, isUrgent, isRedundant bool, batch *Batch) {
+func (s *Sender) sendMessage(now time.Time, message []byte, isUrgent bool, policy RepairPolicy, batch *Batch) {
 	start := s.getEnd()
 	s.unacknowledged = append(s.unacknowledged, message...)
 	interval := idleRequestInterval
 	if isUrgent {
-		s.urgentEnd, s.lossProbeCount, interval = s.getEnd(), 0, activeRequestInterval
+		s.urgentEnd, s.lossProbeCount, interval = s.getEnd(), 0, policy.RequestInterval
 	}
 	if s.request.count > 0 || len(s.unacknowledged) > maxUnacknowledgedSize/4 {
 		interval = requestRetryInterval
 	}
 	repeatStart := start
-	if isRedundant {
+	if policy.IsRedundant {
 		// The datagrams of a long message have room for earlier bytes in the first one.
 		repeatStart = min(start, s.getRepeatOffset(start+uint64((len(message)-1)%maxPayloadSize+1)))
 		batch.ByCause[CauseRedundancy].Bytes += int(start - repeatStart)

@@ -19,7 +19,7 @@ var (
 	testSecrets       = Secrets{7, bytes.Repeat([]byte{1}, secretSize), bytes.Repeat([]byte{2}, secretSize)}
 	controllerAddress = netip.MustParseAddr("192.0.2.1")
 	agentAddress      = netip.MustParseAddrPort("192.0.2.2:40000")
-	testPolicy        = NewRepairPolicy(true, 0)
+	testPolicy        = NewRepairPolicy(true, 0, 800)
 )
 
 // pair is a sender and a receiver on a network with steps of 1 ms.
@@ -155,7 +155,7 @@ func TestStreamSurvivesLossDuplicationAndReordering(t *testing.T) {
 			t.Parallel()
 			random, p := rand.New(rand.NewPCG(seed, 1)), newPair(t)
 			loss, maxDelay := []float64{0.005, 0.1, 0.5}[seed%3], 1+random.IntN(60)
-			p.policy = NewRepairPolicy(seed%2 == 0, 0)
+			p.policy = NewRepairPolicy(seed%2 == 0, 0, 800)
 			p.segmentDelay = time.Duration(random.IntN(50)) * time.Millisecond
 			p.getDelays = func([]byte, bool) (delays []time.Duration) {
 				for range 1 + random.IntN(10)/9 {
@@ -192,7 +192,7 @@ func TestSteadyDeltasCostOnePacketEach(t *testing.T) {
 func TestNothingIsRepeatedWithoutRedundancy(t *testing.T) {
 	const size, count = 130, 100
 	p := newActivePair(t)
-	p.policy = NewRepairPolicy(false, 0)
+	p.policy = NewRepairPolicy(false, 0, 800)
 	for range count {
 		p.send(size, DeliveryUrgent)
 		p.advance(15 * time.Millisecond)
@@ -315,4 +315,11 @@ func FuzzDatagrams(f *testing.F) {
 		require.Equal(t, uint64(3000), p.sender.getEnd())
 		require.LessOrEqual(t, len(batch.Packets), 3)
 	})
+}
+
+func TestSmallFleetGivesAsManySamplesAsALargeOne(t *testing.T) {
+	getSampleRate := func(sessionCount int) float64 {
+		return float64(sessionCount) / NewRepairPolicy(false, 0, sessionCount).RequestInterval.Seconds()
+	}
+	require.InEpsilon(t, getSampleRate(800), getSampleRate(30), 0.01)
 }

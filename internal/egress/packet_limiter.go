@@ -35,8 +35,8 @@ const (
 	MaxQueueTime = 80 * time.Millisecond
 	// minPeakRate is one system call per millisecond.
 	minPeakRate = 64_000
-	// minPacketRate applies to few sessions, which cannot congest a link.
-	minPacketRate = 2_000
+	// minPacketRate applies to few sessions. It is about 1 Mbit/s.
+	minPacketRate = 400
 	// floorAdjustmentCount is the number of adjustments for which the lowest rate is tried.
 	floorAdjustmentCount = 3
 
@@ -157,7 +157,7 @@ func (l *PacketLimiter) adjustRate(elapsed time.Duration) {
 	case isDraining, l.packetRate == 0 && l.congestedCount < onsetCount:
 	case sentRate < floor/2: // An idle controller causes no congestion.
 	case rate > floor:
-		l.packetRate = max(floor, min(rate, max(sentRate, rate/2))*rateDecrease)
+		l.packetRate = max(floor, min(rate, max(sentRate, min(rate/2, 2*sentRate)))*rateDecrease)
 	case l.floorCount < floorAdjustmentCount:
 		l.floorCount++
 	default:

@@ -111,7 +111,7 @@ func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
 	status := h.getStatus()
 	s.roundNumber++
 	s.observeHealth(now, status)
-	s.policy = datagram.NewRepairPolicy(isRedundant, s.scheduled.getWaitTime(now))
+	s.policy = datagram.NewRepairPolicy(isRedundant, s.scheduled.getWaitTime(now), len(h.sessions))
 	for !s.urgent.isEmpty() && len(s.outputs) < maxWriterCount*outputsPerWriter {
 		c := s.urgent.pop().connection
 		c.isUrgent = false
