@@ -186,7 +186,7 @@ func TestSteadyDeltasCostOnePacketEach(t *testing.T) {
 	}
 	p.requireDelivered()
 	require.Zero(t, p.segmentCount)
-	require.InDelta(t, 1000+15*time.Second/activeRequestInterval, p.datagramCount, 5)
+	require.InDelta(t, 1000+15*time.Second/maxRequestInterval, p.datagramCount, 5)
 }
 
 func TestNothingIsRepeatedWithoutRedundancy(t *testing.T) {

@@ -82,13 +82,6 @@ func (s *Scheduler) GetStatistics() Statistics {
 // GetProgress returns a number above 0 that grows while any transfer advances.
 func (s *Scheduler) GetProgress() uint64 { return 1 + s.sentBytes.Load()/1024 }
 
-// HasRoom reports whether the window admits more bytes.
-func (s *Scheduler) HasRoom() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.window.hasRoom(s.getLoad(time.Now()))
-}
-
 // GetSliceSize returns the number of bytes that the current turn should send.
 func (t *Transfer) GetSliceSize() int { return cmp.Or(t.reservedSize, SliceSize) }
 

@@ -35,7 +35,7 @@ type Transfer struct {
 }
 
 // NewTransfer returns a transfer of about size bytes to socket, which is ordered as if it had weight times as many.
-// With a nil socket, it waits for room in the window but takes none, so the caller must bound its bytes in flight.
+// socket is nil if the connection has none. The transfer then waits for room in the window, but takes none.
 func (s *Scheduler) NewTransfer(socket syscall.RawConn, size, weight int) *Transfer {
 	t := &Transfer{scheduler: s, number: s.transferCount.Add(1), granted: make(chan struct{}, 1)}
 	// A transfer as short as a delta, such as the patch of a failover, comes first and ignores the window.
@@ -50,12 +50,6 @@ func (s *Scheduler) NewTransfer(socket syscall.RawConn, size, weight int) *Trans
 		})
 	}
 	return t
-}
-
-// NewReplicationTransfer returns a transfer of any size to another controller.
-// That restores the cluster's redundancy, so it does not wait for a fleet's snapshots.
-func (s *Scheduler) NewReplicationTransfer(socket syscall.RawConn) *Transfer {
-	return s.NewTransfer(socket, SliceSize, 1)
 }
 
 // getInFlightSize leaves out the last segment, whose acknowledgement the peer may delay by 40 ms.
@@ -105,10 +99,11 @@ func (t *Transfer) addSlice(now time.Time, byteCount int) {
 	}
 }
 
-// NewWriter returns a writer for a replication transfer to destination, which writes to socket.
+// NewWriter returns a writer for a checkpoint to destination, which writes to socket.
 // A write blocks until the window has room, and fails when ctx ends. socket may be nil.
 func (s *Scheduler) NewWriter(ctx context.Context, destination io.Writer, socket syscall.RawConn) io.Writer {
-	return &writer{ctx, destination, s.NewReplicationTransfer(socket)}
+	// A checkpoint restores the cluster's redundancy, so it is ordered like one slice, ahead of a fleet's snapshots.
+	return &writer{ctx, destination, s.NewTransfer(socket, SliceSize, 1)}
 }
 
 type writer struct {

@@ -11,13 +11,11 @@ type Backlog struct {
 	// It is the 90th percentile over the sessions with a snapshot, so a few slow agents do not raise it.
 	// A switch's delay is that at its last report. Agents report once a second, each at its own time.
 	Age time.Duration
-	// UnsentBytes is the size of all changes that those sessions have queued.
-	UnsentBytes int
 }
 
 // GetBacklog returns the backlog of at most protocol.HeartbeatInterval ago. It takes no lock.
 func (h *Hub) GetBacklog() Backlog {
-	return Backlog{time.Duration(h.sender.backlogAge.Load()), int(h.sender.backlogSize.Load())}
+	return Backlog{time.Duration(h.sender.backlogAge.Load())}
 }
 
 // lagState dates a session's backlog. Hub.mutex guards it.
@@ -64,7 +62,7 @@ func (c *connection) getUnsentSince() time.Time {
 
 // measureBacklog requires Hub.mutex.
 func (s *sender) measureBacklog(now time.Time) {
-	ages, size := s.backlogAges[:0], 0
+	ages := s.backlogAges[:0]
 	for _, c := range s.connections {
 		if c.state != stateStreaming {
 			continue
@@ -72,12 +70,11 @@ func (s *sender) measureBacklog(now time.Time) {
 		c.lag.recordSentVersion(c.sentVersion, now)
 		age := c.lag.applyDelay
 		if since := c.getUnsentSince(); !since.IsZero() {
-			age, size = max(age, now.Sub(since)), size+c.subscriber.GetQueuedSize()
+			age = max(age, now.Sub(since))
 		}
 		ages = append(ages, age)
 	}
 	slices.Sort(ages)
 	s.backlogAges = append(ages, 0) // Without sessions, the percentile is this element.
 	s.backlogAge.Store(int64(s.backlogAges[len(ages)*9/10]))
-	s.backlogSize.Store(int64(size))
 }

@@ -26,8 +26,8 @@ const (
 type sender struct {
 	hub    *Hub
 	signal chan struct{}
-	// The fields of Backlog.
-	backlogAge, backlogSize atomic.Int64
+	// backlogAge is Backlog.Age.
+	backlogAge atomic.Int64
 
 	// Hub.mutex guards these fields.
 	connections []*connection

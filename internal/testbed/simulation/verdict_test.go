@@ -251,6 +251,28 @@ func TestHeartbeatsAreRareOnlyIfBothEndsAgree(t *testing.T) {
 	}
 }
 
+func TestStaleControllerSendsRareAndShortHeartbeats(t *testing.T) {
+	runMonitoredScenario(t, nil, func(w *world, h *hypervisor) {
+		const duration, maxHeartbeatSize = 10 * time.Second, 40
+		w.distortVerdicts(suspectControllers(w.controllers...))
+		for _, c := range w.controllers {
+			c.peers.close()
+		}
+		time.Sleep(5 * time.Second)
+		hub := h.getMaster().getHub()
+		before := hub.GetStatistics()
+		time.Sleep(duration)
+		after := hub.GetStatistics()
+		count, size := after.MessagesByCause["heartbeat"]-before.MessagesByCause["heartbeat"], after.BytesByCause["heartbeat"]-before.BytesByCause["heartbeat"]
+		if expected := uint64(duration / protocol.RareHeartbeatInterval); count < expected/2 || count > expected*13/10 || size > count*maxHeartbeatSize {
+			w.t.Errorf("the master sent %d heartbeats of %d bytes in all, expected about %d of at most %d each", count, size, expected, maxHeartbeatSize)
+		}
+		for _, c := range w.controllers {
+			c.peers.open()
+		}
+	})
+}
+
 func TestWaitAndReceiptArePromptDespiteRareHeartbeats(t *testing.T) {
 	runMonitoredScenario(t, nil, func(w *world, h *hypervisor) {
 		for step := range 10 {
