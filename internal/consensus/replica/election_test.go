@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 )
 
 // All durations in this file are virtual, so they do not depend on the machine.
@@ -191,12 +193,22 @@ func TestMinorityRefusesWithinOneSecond(t *testing.T) {
 	}
 }
 
-func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
-	s, leader, followers := startSimulation(t, 1, nil)
-	leader.diskStalledUntil = s.now + time.Hour
-	require.NoError(t, s.proposeAndWait(followers[0]))
-	require.True(t, s.runUntil(2*diskStallTimeout, func() bool { return slices.Contains(followers, s.findLeader()) }))
-	require.NoError(t, s.proposeAndWait(followers[0]))
+func TestLeaderWithStalledDiskDelaysNoCommitAndIsReplaced(t *testing.T) {
+	for timeout, getVerdicts := range map[time.Duration]func(*simulatedNode) []health.Suspect{
+		1200 * time.Millisecond: nil, commitStallTimeout + 100*time.Millisecond: func(*simulatedNode) []health.Suspect { return nil },
+	} {
+		s, leader, followers := startSettledSimulation(t, 1, func(s *simulation) { s.getVerdicts = getVerdicts })
+		leader.diskStalledUntil = s.now + time.Hour
+		require.Less(t, s.measureWorstOutage(followers[0], timeout), 30*time.Millisecond)
+		require.Contains(t, followers, s.findLeader())
+	}
+}
+
+func TestOneSlowSyncKeepsTheLeader(t *testing.T) {
+	s, leader, followers := startSettledSimulation(t, 1, nil)
+	leader.diskStalledUntil = s.now + 500*time.Millisecond
+	require.Less(t, s.measureWorstOutage(followers[0], 2*time.Second), 10*time.Millisecond)
+	require.Same(t, leader, s.findLeader())
 }
 
 func TestMemberWithABacklogDoesNotLead(t *testing.T) {

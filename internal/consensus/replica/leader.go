@@ -11,14 +11,12 @@ import (
 )
 
 const (
-	// diskStallTimeout applies when a majority has synced what the leader has not.
+	// A voter whose oldest write is older than diskStallTimeout does not campaign.
 	diskStallTimeout = 250 * time.Millisecond
-	// sharedDiskStallTimeout applies otherwise: a successor may be no faster.
-	sharedDiskStallTimeout = 2 * time.Second
 	// writeTimePerByte, which is 33 MB/s, keeps a large entry from looking like a stall.
 	writeTimePerByte     = 30 * time.Nanosecond
 	leaderBacklogTimeout = time.Second
-	// A leader steps down once its oldest uncommitted append has waited for commitStallTimeout, plus its transfer.
+	// A leader steps down once its oldest uncommitted append, plus its transfer, or its oldest write has waited for commitStallTimeout.
 	commitStallTimeout = 2 * time.Second
 	// transferTimePerByte is that of the slowest link that is not taken for a stall, 16 Mbit/s.
 	transferTimePerByte = 500 * time.Nanosecond
@@ -63,16 +61,11 @@ func (r *Replica) getWriteAge() time.Duration {
 	return r.now - r.writes[0].issuedAt - time.Duration(size)*writeTimePerByte
 }
 
-// checkDiskStall steps down a leader that would keep sending heartbeats while it applies nothing.
+// checkDiskStall steps down a leader whose disk has stopped, without a verdict. It is in no hurry: the
+// followers' disks commit meanwhile, and if they are stalled too, a successor would be no faster.
 func (r *Replica) checkDiskStall() {
 	age := r.getWriteAge()
-	if r.role != raft.StateLeader || age < diskStallTimeout {
-		return
-	}
-	if age < sharedDiskStallTimeout && r.state.CommitIndex <= r.log.lastIndex {
-		return
-	}
-	if r.chooseSuccessor() == nil {
+	if r.role != raft.StateLeader || age < commitStallTimeout || r.chooseSuccessor() == nil {
 		return
 	}
 	r.Logger.Error("disk is stalled", "write_age", age)

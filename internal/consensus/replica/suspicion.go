@@ -14,7 +14,7 @@ import (
 // leadership, each for a bounded time. Raft is safe under all three, and a wrong
 // verdict that persists costs two elections per replacementInterval.
 const (
-	// leaderIgnoreDuration is how long a follower ignores a suspected leader while no other is elected.
+	// leaderIgnoreDuration is how long a follower ignores a suspected leader while no other is elected and the fault lasts.
 	leaderIgnoreDuration = 250 * time.Millisecond
 	// Within replacementInterval a replica tries to replace at most two leaders, each of them once.
 	replacementInterval = 3 * time.Second
@@ -159,16 +159,22 @@ func (r *Replica) isSuspected(p *peer) bool {
 	return found
 }
 
+func (r *Replica) isFailing(p *peer) bool {
+	suspect, found := health.FindSuspect(r.suspects, p.name)
+	return found && !suspect.IsRecovering
+}
+
 // replaceSuspectedLeader transfers the leadership if only the leader's disk or state machine
 // is at fault. A transfer would cross its link and wait for its CPU, so otherwise the followers elect.
 func (r *Replica) replaceSuspectedLeader() {
-	if r.leader == nil || len(r.suspects) == 0 || r.DisableFastElection {
+	if r.isLeaderIgnored(r.term) && !r.isFailing(r.previousLeader) {
+		// The fault has ended before an election. Too few voters may have seen the verdict to hold one.
+		r.ignoredTerm, r.attempts = 0, [2]replacementAttempt{1: r.attempts[0]}
+	}
+	if r.leader == nil || !r.isFailing(r.leader) || r.DisableFastElection {
 		return
 	}
-	suspect, found := health.FindSuspect(r.suspects, r.leader.name)
-	if !found || suspect.IsRecovering {
-		return
-	}
+	suspect, _ := health.FindSuspect(r.suspects, r.leader.name)
 	if r.now < r.attempts[0].expiresAt || (r.attempts[1].term == r.term && r.now < r.attempts[1].expiresAt) {
 		return
 	}
@@ -188,7 +194,7 @@ func (r *Replica) replaceSuspectedLeader() {
 
 // isLeaderIgnored reports whether the messages of the leader of term are ignored, so that this replica can vote.
 func (r *Replica) isLeaderIgnored(term uint64) bool {
-	return term == r.ignoredTerm && r.now-r.ignoredAt < leaderIgnoreDuration
+	return term != 0 && term == r.ignoredTerm && r.now-r.ignoredAt < leaderIgnoreDuration
 }
 
 // isBarredFromElection reports whether candidate must leave the election to the voters that are not suspected.

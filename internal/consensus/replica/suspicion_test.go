@@ -102,6 +102,31 @@ func TestFaultyLeaderIsReplacedAndNamed(t *testing.T) {
 	}
 }
 
+// The leader's stall ends as the verdict forms, so only two of the four followers see it.
+func TestFollowerReturnsToALeaderWhoseVerdictIsWithdrawn(t *testing.T) {
+	var convinced []*simulatedNode
+	var verdicts []health.Suspect
+	s, leader, followers := startSettledSimulation(t, 1, func(s *simulation) {
+		s.getVerdicts = func(n *simulatedNode) []health.Suspect {
+			if slices.Contains(convinced, n) {
+				return verdicts
+			}
+			return nil
+		}
+	})
+	convinced, verdicts = followers[:2], []health.Suspect{{Name: leader.name, Cause: health.CauseSilent}}
+	s.runFor(5 * time.Millisecond)
+	require.Nil(t, followers[0].replica.leader)
+	verdicts = []health.Suspect{{Name: leader.name, Cause: health.CauseSilent, IsRecovering: true}}
+	require.Less(t, s.measureWorstOutage(followers[0], 300*time.Millisecond), 2*tickInterval)
+	require.Same(t, leader, s.findLeader())
+
+	// That attempt does not count against the limit.
+	convinced, verdicts = followers, []health.Suspect{{Name: leader.name, Cause: health.CauseSilent}}
+	s.runFor(50 * time.Millisecond)
+	require.Contains(t, followers, s.findLeader())
+}
+
 func TestMemberDoesNotWaitForItsOwnDisk(t *testing.T) {
 	s, leader, followers := startSettledSimulation(t, 1, nil)
 	leader.extraSyncDuration, followers[0].extraSyncDuration = 100*time.Millisecond, 100*time.Millisecond
