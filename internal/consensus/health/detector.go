@@ -92,6 +92,7 @@ type Detector struct {
 type member struct {
 	name    string
 	isVoter bool
+	group   *group
 	// report is the member's last probe. It is nil until the first.
 	report *schema.HealthProbe
 	link
@@ -114,7 +115,7 @@ func New(config Config) *Detector {
 // SetMembers replaces the members, which are sorted by name.
 func (d *Detector) SetMembers(members []*schema.Member) {
 	previous := d.membersByName
-	d.members, d.membersByName, d.self.isVoter = nil, map[string]*member{}, false
+	d.members, d.membersByName, d.self.isVoter, d.needsUpdate = nil, map[string]*member{}, false, true
 	d.voters.members, d.nonVoters.members = nil, nil
 	for _, listed := range members {
 		m := previous[listed.Name]
@@ -123,12 +124,17 @@ func (d *Detector) SetMembers(members []*schema.Member) {
 		} else if m == nil {
 			m = &member{name: listed.Name, link: link{heardAt: d.now + connectTimeout}}
 		}
-		m.isVoter = listed.Voter
-		d.members, d.membersByName[m.name] = append(d.members, m), m
-		d.getGroup(m).members = append(d.getGroup(m).members, m)
+		m.isVoter, m.group = listed.Voter, &d.nonVoters
+		if m.isVoter {
+			m.group = &d.voters
+		}
+		d.members, d.membersByName[m.name], m.group.members = append(d.members, m), m, append(m.group.members, m)
 	}
-	d.sizeGroups()
-	d.needsUpdate = true
+	// A majority of the voters must remain to elect a leader. The other non-voters can take the agents of a quarter that is
+	// slow, and must take those of a half that is unresponsive. Voters may have no agents, so non-voters have all members as peers.
+	minority, nonVoterCount := (len(d.voters.members)-1)/2, len(d.nonVoters.members)
+	d.voters.peers, d.voters.maxSuspectCount, d.voters.maxFaultyCount = d.voters.members, minority, minority
+	d.nonVoters.peers, d.nonVoters.maxSuspectCount, d.nonVoters.maxFaultyCount = d.members, (nonVoterCount+1)/2, (nonVoterCount+3)/4
 }
 
 // Receive handles a HealthProbe or a PaddedProbe from the member called name.

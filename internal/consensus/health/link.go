@@ -45,6 +45,7 @@ type link struct {
 	lossScore float32
 	// stalledAt is the last time at which either end had stalled.
 	stalledAt time.Duration
+	// wasLoaded is set if a transfer of either end could delay or displace packets at the last tick.
 	wasLoaded bool
 }
 
@@ -84,7 +85,7 @@ func (d *Detector) measureSelf(progress Progress) {
 		if lateness > probeInterval {
 			m.subtractLocalStall(d.now, lateness)
 		}
-		isLoaded := d.isLinkLoaded(m)
+		isLoaded := m.report.GetIsTransferring() || report.IsTransferring
 		if m.wasLoaded && !isLoaded {
 			m.lossScore = 0 // The transfer caused those losses.
 		}
@@ -155,11 +156,6 @@ func (d *Detector) countLosses(m *member, counts SegmentCounts) {
 	}
 }
 
-// isLinkLoaded reports whether large entries or a checkpoint may delay or displace the packets to m.
-func (d *Detector) isLinkLoaded(m *member) bool {
-	return m.report.GetIsTransferring() || d.self.report.IsTransferring
-}
-
 // getLinkDelay returns by how much the round trip to m exceeds its baseline. An
 // overdue echo counts at once, which covers a member that sends but does not receive.
 func (d *Detector) getLinkDelay(m *member) time.Duration {
@@ -169,7 +165,7 @@ func (d *Detector) getLinkDelay(m *member) time.Duration {
 // isReached reports whether full-size probes pass to and from m, however long their round trip is.
 func (d *Detector) isReached(m *member) bool {
 	age := d.now - min(m.paddedAnsweredAt, m.paddedReceivedAt)
-	return !d.isSilent(m) && (m.report == nil || age <= d.getGroup(m).timeout+(paddedProbeRatio+1)*d.getProbeInterval(m))
+	return !d.isSilent(m) && (m.report == nil || age <= m.group.timeout+(paddedProbeRatio+1)*d.getProbeInterval(m))
 }
 
 // isReportCurrent is false for old probes, which a member reads after a pause or behind a delayed link.

@@ -29,7 +29,7 @@ type delaySignal struct {
 	confirmationTime time.Duration
 	getValue         func(*member) float64
 	// isExplained reports whether the member's own load may cause the delay.
-	isExplained func(*member, *group) bool
+	isExplained func(*member) bool
 }
 
 const signalCount = 6
@@ -46,16 +46,16 @@ var delaySignals = [signalCount]delaySignal{
 	{CauseSlowApply, float64(50 * time.Millisecond), 250 * time.Millisecond, func(m *member) float64 { return float64(m.report.ApplyDelay) }, isExecuting},
 }
 
-func isTransferring(m *member, _ *group) bool { return m.wasLoaded }
+func isTransferring(m *member) bool { return m.wasLoaded }
 
 // isBusiest tells an overloaded process from a starved one.
-func isBusiest(m *member, g *group) bool {
-	return float64(m.report.CpuCores) > max(minBusyCores, g.medianCPUCores)
+func isBusiest(m *member) bool {
+	return float64(m.report.CpuCores) > max(minBusyCores, m.group.medianCores)
 }
 
 // isExecuting tells a state machine that works from one that is blocked. It does not compare with the peers:
 // they execute the same transaction, and those that have finished it are busy sending its changes.
-func isExecuting(m *member, _ *group) bool { return m.report.CpuCores > minBusyCores || m.wasLoaded }
+func isExecuting(m *member) bool { return m.report.CpuCores > minBusyCores || m.wasLoaded }
 
 // group is the voters or the non-voters. Each has its own limits, so that no number of
 // faulty non-voters can keep the voters from replacing their leader.
@@ -69,7 +69,7 @@ type group struct {
 	// timeout is FailureTimeout, or more if the peers' jitter requires it.
 	timeout, usualJitter time.Duration
 	medians              [signalCount]float64
-	medianCPUCores       float64
+	medianCores          float64
 }
 
 // fault is what this voter observes in a member. Its cause is empty for a healthy one.
@@ -84,22 +84,6 @@ type fault struct {
 	backoff time.Duration
 }
 
-func (d *Detector) getGroup(m *member) *group {
-	if m.isVoter {
-		return &d.voters
-	}
-	return &d.nonVoters
-}
-
-// sizeGroups leaves a majority of the voters to elect a leader. The other non-voters can
-// take the agents of a quarter that is slow, and must take those of a half that is unresponsive.
-func (d *Detector) sizeGroups() {
-	minority, nonVoterCount := (len(d.voters.members)-1)/2, len(d.nonVoters.members)
-	d.voters.peers, d.voters.maxSuspectCount, d.voters.maxFaultyCount = d.voters.members, minority, minority
-	// Voters may have no agents, so a non-voter is compared with all members.
-	d.nonVoters.peers, d.nonVoters.maxSuspectCount, d.nonVoters.maxFaultyCount = d.members, (nonVoterCount+1)/2, (nonVoterCount+3)/4
-}
-
 func (d *Detector) measureGroups() {
 	for _, m := range d.members {
 		for index, signal := range delaySignals {
@@ -112,7 +96,7 @@ func (d *Detector) measureGroups() {
 		for index := range delaySignals {
 			g.medians[index] = d.getMedian(g, func(m *member) float64 { return m.peaks[index].getValue(d.now) })
 		}
-		g.medianCPUCores = d.getMedian(g, func(m *member) float64 { return float64(m.report.CpuCores) })
+		g.medianCores = d.getMedian(g, func(m *member) float64 { return float64(m.report.CpuCores) })
 		jitter := time.Duration(d.getMedian(g, func(m *member) float64 { return m.jitter.getValue(d.now) }))
 		g.usualJitter = updateAverage(g.usualJitter, jitter, probeInterval, usualJitterTimeConstant)
 		adapted := 2 * (max(jitter, outlierFactor*g.usualJitter) + probeInterval)
@@ -148,13 +132,13 @@ func (d *Detector) reachesMajority(isReached func(*member) bool) bool {
 
 // isSilent allows a member with a longer probe interval to lose as many probes as a voter.
 func (d *Detector) isSilent(m *member) bool {
-	return m.isDisconnected || d.now-m.heardAt > d.getGroup(m).timeout+2*(d.getProbeInterval(m)-probeInterval)
+	return m.isDisconnected || d.now-m.heardAt > m.group.timeout+2*(d.getProbeInterval(m)-probeInterval)
 }
 
 // isBulkStalled reports whether the padded probes to or from m are later than the others by the timeout, less margin.
 func (d *Detector) isBulkStalled(m *member, margin time.Duration) bool {
 	delay := max(m.echoedAt-m.paddedEchoedAt, m.receivedAt-m.paddedReceivedAt) - paddedProbeRatio*d.getProbeInterval(m)
-	return delay > d.getGroup(m).timeout+probeInterval-margin
+	return delay > m.group.timeout+probeInterval-margin
 }
 
 // diagnoseMembers updates the observedFault of every member.
@@ -164,25 +148,20 @@ func (d *Detector) diagnoseMembers() {
 	hasMajority := d.self.isVoter && d.reachesMajority(func(m *member) bool { return !d.isSilent(m) })
 	hasBulkMajority := d.reachesMajority(func(m *member) bool { return !d.isSilent(m) && !d.isBulkStalled(m, (paddedProbeRatio+1)*probeInterval) })
 	for _, m := range d.members {
-		if m == d.self || !hasMajority {
+		switch signal, since := d.findOutlier(m); {
+		case m == d.self || !hasMajority:
 			m.observedFault = fault{}
-			continue
-		}
-		signal, since := d.findOutlier(m)
-		// The transfers that a failure causes do not explain it.
-		isLoaded := m.wasLoaded && (m.observedFault.cause == "" || m.observedFault.beganUnderLoad)
-		switch {
 		case d.isSilent(m) && signal.cause == CauseStarved && d.now-m.heardAt < connectTimeout && !m.isDisconnected:
-			d.recordFault(m, CauseStarved, true, isLoaded, 0, 0) // A CPU quota stops a process for most of each period.
+			d.recordFault(m, delaySignal{cause: CauseStarved}, 0) // A CPU quota stops a process for most of each period.
 		case d.isSilent(m):
-			d.recordFault(m, CauseSilent, true, isLoaded, 0, 0)
+			d.recordFault(m, delaySignal{cause: CauseSilent}, 0)
 		case hasBulkMajority && d.isBulkStalled(m, 0):
-			d.recordFault(m, CauseBulkStalled, true, isLoaded, 0, 0)
+			d.recordFault(m, delaySignal{cause: CauseBulkStalled}, 0)
 		case hasBulkMajority && m.report.GetIsIsolated():
 			// This voter may be the only one that m reaches, and its vote is then needed for a majority.
-			d.recordFault(m, cmp.Or(signal.cause, CauseSlowLink), true, isLoaded, 0, DefaultFailureTimeout)
+			d.recordFault(m, delaySignal{cause: cmp.Or(signal.cause, CauseSlowLink), confirmationTime: DefaultFailureTimeout}, 0)
 		default:
-			d.recordFault(m, signal.cause, false, signal.isExplained != nil && signal.isExplained(m, d.getGroup(m)), since, signal.confirmationTime)
+			d.recordFault(m, signal, since)
 		}
 	}
 }
@@ -190,7 +169,7 @@ func (d *Detector) diagnoseMembers() {
 // findOutlier returns the first signal in which m is an outlier, and since when, or zero values.
 func (d *Detector) findOutlier(m *member) (first delaySignal, since time.Duration) {
 	for index, signal := range delaySignals {
-		if m.report == nil || signal.getValue(m) <= signal.limit+outlierFactor*d.getGroup(m).medians[index] {
+		if m.report == nil || signal.getValue(m) <= signal.limit+outlierFactor*m.group.medians[index] {
 			m.normalAt[index] = d.now
 		} else if first.cause == "" {
 			first, since = signal, m.normalAt[index]
@@ -199,30 +178,29 @@ func (d *Detector) findOutlier(m *member) (first delaySignal, since time.Duratio
 	return first, since
 }
 
-// recordFault computes when the fault of m is confirmed: confirmationTime after since, at the earliest. While the member's
-// own load explains it, the confirmation does not begin, because that load would follow a move. That ends after a bounded time.
-func (d *Detector) recordFault(m *member, cause Cause, isUnresponsive, isExplained bool, since, confirmationTime time.Duration) {
-	f, g := &m.observedFault, d.getGroup(m)
+// recordFault computes when the fault of m is confirmed. signal has no getValue if m is unresponsive. The confirmation begins
+// at since, but not while the member's own load explains the fault, because that load would follow a move. That wait is bounded.
+func (d *Detector) recordFault(m *member, signal delaySignal, since time.Duration) {
+	f, maxDelay := &m.observedFault, 2*d.HoldDown
 	if f.cause == "" {
-		f.startedAt, f.explainedAt, f.backoff, f.beganUnderLoad = d.now, d.now, d.getBackoff(g), m.wasLoaded
+		f.startedAt, f.explainedAt, f.backoff, f.beganUnderLoad = d.now, d.now, d.getBackoff(m.group), m.wasLoaded
 	}
-	if f.cause != cause {
-		f.cause, f.causeStartedAt = cause, d.now
+	if f.cause != signal.cause {
+		f.cause, f.causeStartedAt = signal.cause, d.now
 	}
-	f.isUnresponsive = isUnresponsive
-	maxDelay := 2 * d.HoldDown
-	if isUnresponsive {
-		maxDelay = persistenceTime
+	f.isUnresponsive = signal.getValue == nil
+	isExplained := signal.isExplained != nil && signal.isExplained(m)
+	if f.isUnresponsive { // The transfers that a failure causes do not explain it.
+		isExplained, maxDelay = f.beganUnderLoad && m.wasLoaded, persistenceTime
 	}
 	if isExplained {
 		f.explainedAt = d.now + probeInterval
 	}
-	if confirmationTime > 0 {
-		confirmationTime += max(0, g.timeout-DefaultFailureTimeout) // What delays probes also delays reports.
-	}
-	f.confirmedAt = max(since, min(f.explainedAt, f.startedAt+maxDelay)) + confirmationTime
+	f.confirmedAt = max(since, min(f.explainedAt, f.startedAt+maxDelay))
 	if m.isDisconnected {
 		f.confirmedAt, f.backoff = d.now-persistenceTime, 0 // A closed connection leaves no doubt.
+	} else if signal.confirmationTime > 0 { // What delays probes also delays reports.
+		f.confirmedAt += signal.confirmationTime + max(0, m.group.timeout-DefaultFailureTimeout)
 	}
 }
 

@@ -1,9 +1,9 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -16,81 +16,67 @@ func (d *Detector) GetTimeout() time.Duration { return d.voters.timeout }
 // GetBackoff returns the time by which recent verdicts have lengthened the detection of a voter's fault.
 func (d *Detector) GetBackoff() time.Duration { return d.getBackoff(&d.voters) }
 
-// DescribeEvidence returns the silence and the delaySignals of the member called name, for the log.
+// DescribeEvidence returns the silence and the last report of the member called name, for the log.
 func (d *Detector) DescribeEvidence(name string) string {
-	m := d.membersByName[name]
-	if m == nil || m.report == nil {
-		return "no probe"
-	}
-	text := fmt.Sprintf("silence=%v cpu_cores=%.1f is_transferring=%t", (d.now - m.heardAt).Round(time.Millisecond), m.report.CpuCores, m.report.IsTransferring)
-	for index, signal := range delaySignals {
-		text += fmt.Sprintf(" %s=%.3g/%.3g", signal.cause, signal.getValue(m), d.getGroup(m).medians[index])
-	}
-	return text
+	m := cmp.Or(d.membersByName[name], d.self)
+	return fmt.Sprintf("silence=%dms scheduling=%dms loss_score=%.1f link=%dms replication=%dms sync=%dms apply=%dms cpu_cores=%.1f is_transferring=%t",
+		(d.now-m.heardAt)/1e6, m.report.GetSchedulingDelay()/1e6, m.report.GetLossScore(), m.report.GetLinkDelay()/1e6, m.report.GetReplicationDelay()/1e6,
+		m.report.GetSyncDelay()/1e6, m.report.GetApplyDelay()/1e6, m.report.GetCpuCores(), m.report.GetIsTransferring())
 }
 
-// tally holds the votes on one member. cause is the most frequent one.
-type tally struct {
-	voteCount, observedCount int
-	cause                    Cause
-}
-
-// countVotes suspects each member against which a majority of the voters has voted.
-// No voter votes against itself, so those voters can also elect a leader without it.
-func (d *Detector) countVotes() {
-	tallies, causeCounts, majoritySize := map[string]tally{}, map[Suspect]int{}, len(d.voters.members)/2+1
+// findVerdict returns whether a majority of the voters votes against m. No voter votes against
+// itself, so those voters can also elect a leader without m. A cause that most of them name is the median.
+func (d *Detector) findVerdict(m *member) (verdict Suspect, found bool) {
+	causes, observedCount, majoritySize := make([]Cause, 0, 8), 0, len(d.voters.members)/2+1
 	for _, voter := range d.voters.members {
-		if !d.isReportCurrent(voter) {
-			continue
-		}
-		for _, vote := range voter.report.Votes {
-			counted, key := tallies[vote.Name], Suspect{Name: vote.Name, Cause: Cause(vote.Cause)}
-			counted.voteCount++
-			causeCounts[key]++
-			if causeCounts[key] > causeCounts[Suspect{Name: vote.Name, Cause: counted.cause}] {
-				counted.cause = key.Cause
+		for _, vote := range voter.report.GetVotes() {
+			if vote.Name == m.name && d.isReportCurrent(voter) {
+				causes = append(causes, Cause(vote.Cause))
+				if vote.IsObserved {
+					observedCount++
+				}
 			}
-			if vote.IsObserved {
-				counted.observedCount++
-			}
-			tallies[vote.Name] = counted
 		}
 	}
-	// Different majorities may name more members than there are slots. The current suspects keep theirs.
+	if len(causes) < majoritySize {
+		return Suspect{}, false
+	}
+	slices.Sort(causes)
+	return Suspect{Name: m.name, Cause: causes[len(causes)/2], IsRecovering: observedCount < majoritySize}, true
+}
+
+// countVotes updates the suspects. Different majorities may name more members than a group has slots, and the current suspects keep theirs.
+func (d *Detector) countVotes() {
 	usedSlots := map[*group]int{}
 	for _, m := range d.members {
-		m.isSuspected = m.isSuspected && tallies[m.name].voteCount >= majoritySize
+		_, found := d.findVerdict(m)
+		m.isSuspected = m.isSuspected && found
 		if m.isSuspected {
-			usedSlots[d.getGroup(m)]++
+			usedSlots[m.group]++
 		}
 	}
-	var suspects []Suspect
+	d.suspects = nil
 	for _, m := range d.members {
-		counted, g := tallies[m.name], d.getGroup(m)
-		if !m.isSuspected && counted.voteCount >= majoritySize && usedSlots[g] < g.maxSuspectCount {
+		verdict, found := d.findVerdict(m)
+		if !m.isSuspected && found && usedSlots[m.group] < m.group.maxSuspectCount {
 			m.isSuspected = true
-			usedSlots[g]++
+			usedSlots[m.group]++
 		}
 		if !m.isSuspected {
 			m.hasBeenHealthy = m.hasBeenHealthy || m.report != nil
 			continue
 		}
-		isFailing := counted.observedCount >= majoritySize
-		if isFailing && m.hasBeenHealthy { // A member that starts late needs no hold-down.
-			d.recordVerdict(m, counted.cause)
+		if !verdict.IsRecovering && m.hasBeenHealthy { // A member that starts late needs no hold-down.
+			d.recordVerdict(m, verdict.Cause)
 		}
-		suspects = append(suspects, Suspect{Name: m.name, Cause: counted.cause, IsRecovering: !isFailing})
-	}
-	if !slices.Equal(suspects, d.suspects) {
-		d.suspects = suspects
+		d.suspects = append(d.suspects, verdict)
 	}
 }
 
-// FindSuspect returns the element of suspects, which is sorted, for the member called name.
+// FindSuspect returns the element of suspects for the member called name.
 func FindSuspect(suspects []Suspect, name string) (suspect Suspect, found bool) {
-	index, found := slices.BinarySearchFunc(suspects, name, func(s Suspect, name string) int { return strings.Compare(s.Name, name) })
-	if !found {
-		return Suspect{}, false
+	if index := slices.IndexFunc(suspects, func(s Suspect) bool { return s.Name == name }); index >= 0 {
+		return suspects[index], true
 	}
-	return suspects[index], true
+	return Suspect{}, false
 }

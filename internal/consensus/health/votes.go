@@ -54,23 +54,20 @@ func (d *Detector) recordVerdict(m *member, cause Cause) {
 		m.heldCause, m.silenceCount = cause, 0
 		m.holdDown, m.verdictCount.value = d.HoldDown<<int(math.Round(count)), min(count+1, maxMemberCount)
 		// Faults that began together, as in the loss of a site, count once. A crash was not the detector's choice.
-		if g := d.getGroup(m); !m.isDisconnected && m.observedFault.startedAt > g.verdictCount.at+persistenceTime {
+		if g := m.group; !m.isDisconnected && m.observedFault.startedAt > g.verdictCount.at+persistenceTime {
 			g.verdictCount = decayingCount{min(g.verdictCount.getValue(d.now, groupDecayFactor*d.HoldDown), maxGroupCount-1) + 1, d.now}
 		}
 	}
 	m.failedAt, m.verdictCount.at = d.now, d.now+m.holdDown
-
 	// A degraded member shows several causes in turn, so only a persistent one is reported.
-	f := m.observedFault
-	if f.cause == "" || d.now-f.causeStartedAt < persistenceTime {
-		return
-	}
-	if f.cause == CauseSilent && m.countedSilenceAt != f.causeStartedAt {
-		m.silenceCount, m.countedSilenceAt = m.silenceCount+1, f.causeStartedAt
-	}
-	m.heldCause = f.cause
-	if m.silenceCount >= flapCount && d.now-f.causeStartedAt < d.HoldDown/2 {
-		m.heldCause = CauseFlapping
+	if f := m.observedFault; f.cause != "" && d.now-f.causeStartedAt >= persistenceTime {
+		if f.cause == CauseSilent && m.countedSilenceAt != f.causeStartedAt {
+			m.silenceCount, m.countedSilenceAt = m.silenceCount+1, f.causeStartedAt
+		}
+		m.heldCause = f.cause
+		if m.silenceCount >= flapCount && d.now-f.causeStartedAt < d.HoldDown/2 {
+			m.heldCause = CauseFlapping
+		}
 	}
 }
 
