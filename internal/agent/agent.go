@@ -18,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -227,8 +228,8 @@ func (a *Agent) update(source *link, record func(*selector)) {
 	case s == nil:
 	case s.link == source && s.isHandlingRead.Load():
 		return // The end of that read is another event.
-	case s.isStarting || s.isHandlingRead.Load():
-		a.selector.recordBusy()
+	case s.isStarting || s.isHandlingRead.Load() || s.link != source && tcpinfo.HasUnreadBytes(s.socket):
+		a.selector.recordBusy() // On an overloaded host, timers run long before a reader does.
 	}
 	a.timer.Reset(a.selector.decide())
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -337,4 +338,36 @@ func TestWideTransactionMovesNobodyButAStuckStateMachineIsLeft(t *testing.T) {
 	m.setBehavior(0, 1, behaviorExecuting)
 	m.waitUntil(progressTimeout+minBackoff, m.isServed)
 	require.Equal(t, []error{errStale}, m.reasons)
+}
+
+// The session's reader does not run, as on an overloaded host, while the timer and the standby's reader do.
+func TestMasterWhoseBytesAreUnreadIsNotSilent(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	masterSocket, err := listener.Accept()
+	require.NoError(t, err)
+	defer masterSocket.Close()
+	_, err = masterSocket.Write([]byte{1, 2})
+	require.NoError(t, err)
+
+	m := newSettledModel(t, 1, 5)
+	m.setBehavior(0, 1, behaviorSilent)
+	a := &Agent{selector: m.selector, lifetime: t.Context(), timer: time.NewTimer(time.Hour), session: &session{link: &link{socket: socket}}}
+	readByteAndRun := func() {
+		_, err := socket.Read(make([]byte, 1))
+		require.NoError(t, err)
+		for range 60 {
+			m.runFor(50 * time.Millisecond)
+			a.startTime = time.Now().Add(-m.elapsed)
+			a.update(nil, func(*selector) {})
+		}
+	}
+	readByteAndRun()
+	require.Empty(t, m.reasons)
+	readByteAndRun()
+	require.Equal(t, []error{errSilent}, m.reasons)
 }

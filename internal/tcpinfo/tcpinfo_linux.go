@@ -3,6 +3,7 @@ package tcpinfo
 
 import (
 	"cmp"
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -23,4 +24,18 @@ func Get(socket syscall.RawConn) (info *unix.TCPInfo, err error) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	})
 	return info, cmp.Or(controlErr, err)
+}
+
+// HasUnreadBytes reports whether the kernel holds received bytes of connection. It is false unless that is an open socket.
+func HasUnreadBytes(connection net.Conn) bool {
+	socket, isSocket := connection.(*net.TCPConn)
+	if !isSocket {
+		return false
+	}
+	byteCount := 0
+	if raw, err := socket.SyscallConn(); err == nil {
+		// Both calls fail only on a closed socket.
+		_ = raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	}
+	return byteCount > 0
 }

@@ -149,13 +149,9 @@ func (d *Detector) Receive(now time.Duration, name string, control *schema.Contr
 		m.paddedTimestamp, m.paddedReceivedAt = control.GetPaddedProbe().GetTimestamp(), now
 		return
 	}
-	d.needsUpdate = d.needsUpdate || (m.isVoter && (!d.isReportCurrent(m) || !areVotesEqual(m.report.Votes, probe.Votes)))
+	d.needsUpdate = d.needsUpdate || (m.isVoter && (!d.isReportCurrent(m) || !slices.EqualFunc(m.report.Votes, probe.Votes, (*schema.SuspicionVote).EqualVT)))
 	d.measureLink(m, probe)
 	m.report = probe
-}
-
-func areVotesEqual(a, b []*schema.SuspicionVote) bool {
-	return slices.EqualFunc(a, b, (*schema.SuspicionVote).EqualVT)
 }
 
 // ReportDisconnected reports that the member called name has closed a connection, as after a crash.

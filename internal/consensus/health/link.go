@@ -76,11 +76,11 @@ func (d *Detector) measureSelf(progress Progress) {
 	}
 	d.cpuTime, d.canVote, report.IsTransferring = cpuTime, progress.CanVote, progress.IsTransferring
 
-	maxLossScore, linkCount := report.LossScore, 0
+	maxLossScore := report.LossScore
 	if d.hasNewLoss {
 		maxLossScore += maxLossScoreStep
 	}
-	report.ReplicationDelay, report.LinkDelay, report.LossScore, d.hasNewLoss = int64(progress.ReplicationDelay), 0, 0, false
+	report.ReplicationDelay, report.LinkDelay, report.LossScore, d.hasNewLoss = int64(progress.ReplicationDelay), -1, 0, false
 	for _, m := range d.members {
 		if lateness > probeInterval {
 			m.subtractLocalStall(d.now, lateness)
@@ -94,10 +94,9 @@ func (d *Detector) measureSelf(progress Progress) {
 			continue
 		}
 		// The best link counts. A member with one fast link is behind a slow link between sites, which a move would not avoid.
-		if delay := int64(d.getLinkDelay(m)); linkCount == 0 || delay < report.LinkDelay {
+		if delay := int64(d.getLinkDelay(m)); report.LinkDelay < 0 || delay < report.LinkDelay {
 			report.LinkDelay = delay
 		}
-		linkCount++
 		if !m.isSuspected {
 			report.LossScore = min(report.LossScore+min(m.lossScore, maxLinkLossScore), maxLossScore)
 		}

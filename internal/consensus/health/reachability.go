@@ -9,19 +9,14 @@ const maxUsableSyncDelay = time.Second
 // full-size entries now. Unlike a verdict, it describes single links, needs no majority, and
 // has no exemptions or limits: only a recent exchange of padded probes counts as proof.
 func (d *Detector) ListUnreachableVoters() (names []string) {
-	for _, m := range d.members {
-		if m.isVoter && m != d.self && !d.canCommitWith(m) {
+	for _, m := range d.voters.members {
+		sentAt, isEchoed := d.decodeTime(m.report.GetEchoedPaddedTimestamp())
+		// A leader steps down after MaxFailureTimeout without a majority.
+		maxAge := MaxFailureTimeout + m.baseline + paddedProbeRatio*d.getProbeInterval(m)
+		isReached := isEchoed && m.paddedTimestamp != 0 && d.now-min(sentAt, m.paddedReceivedAt) <= maxAge && !m.isDisconnected
+		if m != d.self && (!isReached || time.Duration(m.report.SyncDelay) >= maxUsableSyncDelay) {
 			names = append(names, m.name)
 		}
 	}
 	return names
-}
-
-func (d *Detector) canCommitWith(m *member) bool {
-	sentAt, isEchoed := d.decodeTime(m.report.GetEchoedPaddedTimestamp())
-	// A leader steps down after MaxFailureTimeout without a majority.
-	maxAge := MaxFailureTimeout + m.baseline + paddedProbeRatio*d.getProbeInterval(m)
-	isSending := isEchoed && d.now-sentAt <= maxAge
-	isReceiving := m.paddedTimestamp != 0 && d.now-m.paddedReceivedAt <= maxAge
-	return isSending && isReceiving && !m.isDisconnected && time.Duration(m.report.SyncDelay) < maxUsableSyncDelay
 }

@@ -90,7 +90,7 @@ func (d *Detector) castVotes() (hasChanged bool) {
 		}
 	}
 	slices.SortFunc(votes, func(a, b *schema.SuspicionVote) int { return strings.Compare(a.Name, b.Name) })
-	hasChanged = !areVotesEqual(d.self.report.Votes, votes)
+	hasChanged = !slices.EqualFunc(d.self.report.Votes, votes, (*schema.SuspicionVote).EqualVT)
 	d.self.report.Votes = votes
 	return hasChanged
 }
