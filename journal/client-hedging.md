@@ -9,7 +9,7 @@ The client is on the measured path. A killed leader closes its connections, but 
 - Calls go to the leader, so a follower's fault delays no call. Probes and the `Holdfast-Leader` header name it.
 - Requests use `http.ClientConn` directly. `http.Transport` dials and retries by itself, which hides whether a request was sent; "refused" needs that fact.
 - An endpoint is silent when it has completed no call for four times the mean latency (25 to 200 ms). Only then are its calls hedged; on an endpoint that is merely slow, after 1 s.
-- There is evidence for a hedge if another endpoint served a whole call during that silence. Such hedges spend credit: one per ten calls, 512 at the start, at most 4,096. Other hedges share a budget of 100 per second.
+- There is evidence for a hedge if another endpoint served a whole call during that silence. Such hedges first spent credit: one per ten calls, 512 at the start, at most 4,096. Other hedges shared 100 per second. The last section has today's budget.
 - With evidence, or after 150 ms of silence, the endpoint receives no new calls until a probe succeeds.
 
 ## Hedging under overload
@@ -90,3 +90,12 @@ A client alone cannot tell a degraded controller from an overloaded cluster, whi
 | 10% loss on it | 51 (35) | 88 (239) | 84 (212) | 120 (543) |
 
 `bench --underlay --profile small --rate 2000`, one fault each, at a high priority: `pause-leader` has a fault-window p99 of 20 ms and a worst change of 76 ms, with 56 hedges and 66 retries. `slow-link-leader` has 34 and 86 ms, and 12 ms from its second second. These include the detector's and the agents' parts.
+
+## One engine and one budget
+
+`Apply` and the stubs each had a retry loop, with their own attempts, and hedges had a rate limit and a credit. Both now run `call.run`.
+They differ in how an attempt is sent and in the evidence for a hedge: silence for a write, a late probe for a read. One token bucket
+replaces the two budgets, and a speculative hedge may take only its first 50 tokens. The credit per call is gone, which lowers the bound at high rates.
+
+A connection had the probe's 2 s, so a command failed on a machine that needed longer for a handshake. It now has 10 s. That delays
+only the error when no controller answers at all, because the endpoints connect at once and the first healthy one starts the call.

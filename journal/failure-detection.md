@@ -181,7 +181,51 @@ Nor did it know of snapshots: 3 of 9 cold starts on 16 machines had a false `slo
 session now counts as a transfer. That alone would suspend the verdict on a failed member as soon as its
 agents arrived elsewhere, so only a transfer that precedes a silence explains it.
 
+## False failovers
+
+The second design still moved 800 to 2,200 agents in runs without a fault of their master. The log said only
+that a member was suspected, so the first change was to log the evidence, and each stall of the process.
+The runs below are at `--scale 0.25` on eight cores of a machine with a load average of 30 to 160. They
+show which mechanism acts, and their latencies mean little.
+
+| Observed | Cause | Change | Test |
+|---|---|---|---|
+| `--bulk-load both`: 63 moves as `stale`, and no verdict at all | The agent left a master that was 250 ms stale for any that had been current for 50 ms, which is the first to finish the transaction. | `Status.backlog_ms` tells execution from lost contact. Only the latter is left promptly. No `stale` in the next two runs. | `TestWideTransactionMovesNobody...` |
+| The same: 108, 184 and 213 moves as `silent` | The fleet was overloaded. In 16 of 18 sampled moves the master's bytes were in the socket, unread for up to 1.6 s, while timers were on time. | Unread bytes mean that the agent is busy. | `TestMasterWhoseBytesAreUnreadIsNotSilent` |
+| `soak`: 135 moves that ended long after their stall | The leader resumed as its verdict formed. Two followers had seen it, too few to elect, and ignored the leader for 250 ms. | A withdrawn verdict ends that. | `TestFollowerReturnsToALeader...` |
+| An election for `disk is stalled`, after one sync of 257 ms | A rule from before entries were applied ahead of the disk | It waits 2 s, behind the `slow_disk` verdict. | `TestOneSlowSyncKeepsTheLeader` |
+| By reading: one burst of losses is `lossy_link` at once | Eight lost segments sufficed, in one sample. | A sample adds at most 1.5, so losses must continue for six. | `overflow_of_a_queue` |
+| By reading: 30 ms of delay during a slow sync is `slow_link` | The confirmation ran from the start of any fault. | Each signal has its own start. | `short_delay_during_a_slow_sync` |
+| By reading: a controller without a speculation is `slow_apply` | Its peers had finished and were sending, so it was not the busiest. | Any busy process may be executing. Receiving late is a signal of its own. | `wide_transaction_without_a_speculation_on_one` |
+| A long `List` caused a `slow_link` election | The detector did not know of API responses. | They are announced as bulk traffic. | `TestSessionsAndLargeResponses...` |
+
+The bounded loss score has a price. In the simulation, a follower that loses 10% is suspected after a median of
+100 ms (p90 136) instead of 82 (124), and a leader after 78 instead of 54.
+
+The benchmark excused every move to a controller that the agent prefers, also one for `stale`. It now excuses only a return.
+
+### What failed
+
+- *Leave staleness to the detector while it runs.* That needed no new field, but a master that is cut off must be
+  left in 400 ms even if its verdict is lost, and a test said so.
+- *An overloaded agent sees slow answers from its standby too,* so a silence should be compared with that round trip.
+  It changed nothing: the standby answered within 5 to 30 ms while the master's reader did not run.
+
+### Not built
+
+- *Remembering a wrong verdict,* by raising the timeout to the stall's length for minutes. It would end the moves for stalls of
+  60 to 220 ms, and add up to 160 ms to the next real failure, whose target leaves no such room. A move rewrites nothing.
+- *A prompt verdict on a master that half of its agents cannot reach.* The master asks for an acknowledgement only every 500 ms, so it
+  knows no sooner than that. The agent cannot tell it from a master that is publishing a wide transaction, so it waits 1.1 s.
+
+### Many members
+
+Probes are linear: a non-voter exchanges them with the voters only, and a voter sends at most 1,600 a second to
+non-voters. Each carries the voter's votes, at most 22 of 45 members, so a site's loss adds about 6 Mbit/s per
+voter (computed). A change of votes costs one probe per member. 45 simulated members with 60 stalls below the timeout,
+each with a burst of losses, reach no verdict.
+
 ## Open
 
 - A verdict that only a minority of voters observes lasts a few milliseconds and has no hold-down.
-- API responses that fill a slow link look like `slow_link`.
+- A stall of a host beyond the timeout moves its agents. The benchmark counts that as false unless it injected the stall.
