@@ -13,14 +13,22 @@ In `263e271` one more kind touched 35 files. The order of the `Kind` enum decide
 
 A package for each kind was considered and not built: it would have to export the transaction, the parser and the tables.
 
-## Not measured
+## Cost
 
-The cost of the indirect calls is unknown. `BenchmarkLargeState` fails while it builds its state, before this change as well.
+`BenchmarkLargeState`, three alternating runs on a machine with a load average near 20. The allocations are equal. The times overlap, but the new code was slower in most pairs, by about a tenth, which these runs cannot separate from noise.
+
+| | Before | After |
+|---|---|---|
+| Migrate a port | 15.3, 20.4, 15.5 µs | 16.9, 23.9, 17.0 µs |
+| Create or delete a port | 10.1, 12.9, 11.5 µs | 12.0, 15.6, 10.7 µs |
+| Derive the whole state | 589, 735, 552 ms | 639, 579, 560 ms |
 
 ## What still names a kind
 
-The view budgets (`view_changes.go`, `budget.go`, `usage.go`, `cost.go`, `owner.go`), the reallocation of slots after a speculation (`write_plan.go`, `speculation.go`) and the fields of `Filter`. Entries and flows are still derived by `switch` statements in `view`, `pipeline`, `flow` and `trace`.
+The view budgets (`view_changes.go`, `budget.go`, `usage.go`, `cost.go`, `owner.go`), the reallocation of slots after a speculation (`write_plan.go`, `speculation.go`) and the fields of `Filter`. The entries and flows of feature versions 1 and 2 stay in the `switch` statements of `pipeline`, `flow` and `trace`, where the hot path inlines them. Later ones are declared once, in a `feature` of package `flow`.
 
 ## Failures
+
+The first new partition kind was missing from `view.families`, so it shared the network's slot in the store. The subscribers' property test caught it.
 
 Renaming a variable to a receiver also changed the text of an error, which is replicated state. `TestFailedPreconditions` caught it, and a comparison of the package's string literals found no other.

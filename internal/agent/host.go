@@ -58,6 +58,15 @@ func hasRequirements(partition entry.PartitionID) bool {
 
 func affectsRequirements(record entry.Record) bool { return hasRequirements(record.Partition) }
 
+// readView is a vswitch.ViewReader.
+func (t *table) readView(isSelected func(entry.PartitionID) bool, visit func(entry.Record)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for record := range t.input.Select(isSelected) {
+		visit(record)
+	}
+}
+
 // getHealth returns nil for a simulated switch.
 func (t *table) getHealth() *vswitch.Health {
 	if t.host == nil {

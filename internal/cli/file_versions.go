@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
@@ -95,7 +96,10 @@ func isSameResource(written, stored *holdfastv1.Resource) bool {
 		normalizeMAC(&attachment.Mac)
 	}
 	if rule := written.GetSecurityRule(); rule != nil {
-		rule.Direction, rule.Protocol = strings.ToLower(rule.Direction), strings.ToLower(cmp.Or(rule.Protocol, "any"))
+		rule.Direction, rule.Protocol = strings.ToLower(rule.Direction), cmp.Or(rule.Protocol, "any")
+		if protocol, detail, isValid := entry.ParseProtocol(rule.Protocol); isValid {
+			rule.Protocol = protocol.GetName(detail)
+		}
 	}
 	return written.EqualVT(stored)
 }

@@ -97,7 +97,11 @@ func getResourceCells(resource *holdfastv1.Resource) []any {
 	case *holdfastv1.Resource_SecurityRule:
 		rule := kind.SecurityRule
 		ports := fmt.Sprintf("%d-%d", rule.GetPortMin(), rule.GetPortMax())
-		if rule.GetPortMax() == 0 {
+		if rule.IcmpCode != nil {
+			ports = fmt.Sprintf("type %d code %d", rule.GetIcmpType(), rule.GetIcmpCode())
+		} else if rule.IcmpType != nil {
+			ports = fmt.Sprint("type ", rule.GetIcmpType())
+		} else if rule.GetPortMax() == 0 {
 			ports = "all"
 		} else if rule.GetPortMin() == rule.GetPortMax() {
 			ports = fmt.Sprint(rule.GetPortMin())

@@ -16,13 +16,13 @@ func newTraceCommand() *cobra.Command {
 		Long: `Follow the first packet of a connection through the flow tables that the current
 intent calls for. DESTINATION is a port ID or an IPv4 address. The verdict also
 reflects what the agents on the path report about their switches. The exit code
-is 7 unless the packet is delivered.`,
+is 7 unless the packet is delivered or answered.`,
 		Example: "  holdfast trace web-1 db-1 --protocol tcp --port 5432\n  holdfast trace web-1 10.0.1.5 --flows",
 		Args:    cobra.ExactArgs(2),
 	}
 	var request holdfastv1.TraceRequest
 	flags := command.Flags()
-	flags.StringVar(&request.Protocol, "protocol", "", "tcp, udp or icmp (default: tcp with --port, otherwise icmp)")
+	flags.StringVar(&request.Protocol, "protocol", "", "tcp, udp, icmp, sctp or a number (default: tcp with --port, otherwise icmp)")
 	flags.Uint32Var(&request.DestinationPortNumber, "port", 0, "TCP or UDP destination port")
 	flags.Uint32Var(&request.SourcePortNumber, "source-port", 0, "TCP or UDP source port")
 	flags.StringVar(&request.SourceIp, "source-ip", "", "source address (default: the first address of SOURCE_PORT)")
@@ -43,7 +43,7 @@ is 7 unless the packet is delivered.`,
 		if response.GetVerdict() == "unknown" {
 			return newExitError(exitCheckFailed, "a switch on the path does not hold the traced flows")
 		}
-		if response.GetVerdict() != "delivered" {
+		if response.GetVerdict() != "delivered" && response.GetVerdict() != "answered" {
 			return newExitError(exitCheckFailed, "the packet is %s", response.GetVerdict())
 		}
 		return nil

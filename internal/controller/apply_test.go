@@ -14,7 +14,7 @@ import (
 
 func TestApplyPublishesEveryEntryOfAnyBatchSize(t *testing.T) {
 	hub := newTestHub(t)
-	machine, reference, generator := newStateMachine(), intent.NewStateAt(intent.FeatureVersion1), intenttest.NewGenerator(1)
+	machine, reference, generator := newStateMachine(), intent.NewStateAt(intent.FeatureVersion1), intenttest.NewGeneratorAt(1, intent.FeatureVersion1)
 	machine.attach(hub, func(*intent.Settings) {})
 
 	const pipelineSize = maxGroupSize * pipelineDepth

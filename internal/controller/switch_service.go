@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
@@ -44,8 +45,8 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 	if err != nil {
 		return nil, err
 	}
-	if response.DeliveredPort != "" {
-		source, destination := newTraceEndpoint(snapshot, call.Msg.SourcePort), newTraceEndpoint(snapshot, response.DeliveredPort)
+	if response.Verdict != "dropped" {
+		source, destination := newTraceEndpoint(snapshot, call.Msg.SourcePort), newTraceEndpoint(snapshot, cmp.Or(response.DeliveredPort, call.Msg.SourcePort))
 		apiserver.ReleaseEarly(ctx)
 		s.judgeTrace(ctx, response, source, destination)
 	}

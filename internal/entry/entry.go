@@ -40,6 +40,9 @@ func (e Entry) IsValid() bool {
 	return kind != 0 && kind < kindLimit || kind >= firstExtendedKind && kind < extendedKindLimit
 }
 
+// KindCount is the number of known kinds.
+const KindCount = int(kindLimit-1) + int(extendedKindLimit-firstExtendedKind)
+
 // PartitionKind is the type of a partition.
 type PartitionKind uint8
 
@@ -62,6 +65,8 @@ const (
 	PartitionAttachment PartitionKind = 7
 	// PartitionTunnelPeers holds the cluster's TunnelPeers entries.
 	PartitionTunnelPeers PartitionKind = 8
+	// PartitionServices holds the entries of a network that only the hypervisors of its own ports need.
+	PartitionServices PartitionKind = 9
 )
 
 // PartitionID identifies a partition: a resource number above four bits of
@@ -95,6 +100,9 @@ func (m MAC) String() string {
 	return string(text[:len(text)-1])
 }
 
+// AsSlice returns the 6-byte hardware address.
+func (m MAC) AsSlice() []byte { return binary.BigEndian.AppendUint64(nil, uint64(m))[2:] }
+
 // IP is an IPv4 address.
 type IP uint32
 
@@ -123,3 +131,6 @@ func NewPrefix(prefix netip.Prefix) Prefix {
 }
 
 func (p Prefix) String() string { return fmt.Sprintf("%s/%d", p.IP, p.Length) }
+
+// Contains reports whether ip is in p.
+func (p Prefix) Contains(ip IP) bool { return ip&^(^IP(0)>>p.Length) == p.IP }

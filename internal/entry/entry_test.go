@@ -27,19 +27,23 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindRule, Entry.Rule, Rule{},
 		Rule{Egress: true, Protocol: ProtocolUDP, Port: 65535, PortPrefixLength: 16, RemoteCIDR: Prefix{ip, 32}},
 		Rule{Protocol: ProtocolTCP, Port: 32768, PortPrefixLength: 1, RemoteGroup: number, RemoteGroupIndex: MaxGroupIndex},
-		Rule{Protocol: ProtocolICMP, PortPrefixLength: 16})
+		Rule{Protocol: ProtocolICMP, PortPrefixLength: 16}, Rule{Egress: true, Protocol: ProtocolSCTP, Port: 1, PortPrefixLength: 16},
+		Rule{Protocol: ProtocolNumbered, Detail: 255}, Rule{Protocol: ProtocolICMPType}, Rule{Protocol: ProtocolICMPCode, Detail: 65535})
 	checkRoundTrip(t, KindConjunction, Entry.Conjunction, Conjunction{number, MaxGroupIndex})
 	checkRoundTrip(t, KindMember, Entry.Member, Member{ip, number, MaxGroupIndex})
 	checkRoundTrip(t, KindPortName, Entry.PortName, PortName{MaxSlot, HashPortName("port-1")})
 	checkRoundTrip(t, KindPortNetwork, Entry.PortNetwork, PortNetwork{MaxSlot, MaxNetwork, number})
 	checkRoundTrip(t, KindPortMAC, Entry.PortMAC, PortMAC{MaxSlot, MaxNetwork, mac, 0}, PortMAC{MaxSlot, 1, mac, 0xfedcba98})
-	checkRoundTrip(t, KindPortIP, Entry.PortIP, PortIP{MaxSlot, ip, mac})
+	checkRoundTrip(t, KindPortIP, Entry.PortIP, PortIP{MaxSlot, ip, mac, false}, PortIP{MaxSlot, ip, mac, true})
 	checkRoundTrip(t, KindPortGroup, Entry.PortGroup, PortGroup{MaxSlot, MaxGroupsPerPort - 1, number})
-	checkRoundTrip(t, KindHost, Entry.Host, Host{}, Host{ip})
+	checkRoundTrip(t, KindHost, Entry.Host, Host{}, Host{ip, true})
 	checkRoundTrip(t, KindTunnelPeers, Entry.TunnelPeers, TunnelPeers{}, TunnelPeers{Prefix{ip, 32}})
-	checkRoundTrip(t, KindPortZone, Entry.PortZone, PortZone{MaxSlot})
+	checkRoundTrip(t, KindPortZone, Entry.PortZone, PortZone{MaxSlot, false}, PortZone{MaxSlot, true})
 	checkRoundTrip(t, KindDomainNetwork, Entry.DomainNetwork, DomainNetwork{MaxNetwork})
 	checkRoundTrip(t, KindDomainPrefix, Entry.DomainPrefix, DomainPrefix{}, DomainPrefix{Prefix{ip, 32}, MaxNetwork})
+	checkRoundTrip(t, KindDHCPServer, Entry.DHCPServer, DHCPServer{number, 65535})
+	checkRoundTrip(t, KindDNSServer, Entry.DNSServer, DNSServer{255, ip})
+	checkRoundTrip(t, KindGuestRoute, Entry.GuestRoute, GuestRoute{}, GuestRoute{Prefix{ip, 32}, ip})
 }
 
 func TestLargePartitionIsSplitIntoBoundedChunks(t *testing.T) {

@@ -25,13 +25,17 @@ func ComputeOwner(portID string, portNumber, network, tenant uint32) Owner {
 // that only feature version 1 has.
 type Host struct {
 	TunnelIP IP
+	// HasServices adds the static flows of feature version 3.
+	HasServices bool
 }
 
 // Encode returns the entry.
-func (h Host) Encode() Entry { return newExtendedEntry(KindHost, 0, uint64(h.TunnelIP)) }
+func (h Host) Encode() Entry {
+	return newExtendedEntry(KindHost, 0, encodeBool(h.HasServices)<<32|uint64(h.TunnelIP))
+}
 
 // Host decodes an entry of KindHost.
-func (e Entry) Host() Host { return Host{IP(e.Value)} }
+func (e Entry) Host() Host { return Host{IP(e.Value), e.Value>>32 == 1} }
 
 // TunnelPeers is a maximal prefix in which every address is the tunnel IP of a registered hypervisor.
 type TunnelPeers struct {
@@ -47,13 +51,17 @@ func (e Entry) TunnelPeers() TunnelPeers { return TunnelPeers{decodePrefix(e.Key
 // PortZone says that the conntrack zone with the number Slot is in use.
 type PortZone struct {
 	Slot uint16
+	// HasMeter is set from feature version 3: the meter with the same number limits the port's packets to the agent.
+	HasMeter bool
 }
 
 // Encode returns the entry.
-func (p PortZone) Encode() Entry { return newExtendedEntry(KindPortZone, uint64(p.Slot), 0) }
+func (p PortZone) Encode() Entry {
+	return newExtendedEntry(KindPortZone, uint64(p.Slot), encodeBool(p.HasMeter))
+}
 
 // PortZone decodes an entry of KindPortZone.
-func (e Entry) PortZone() PortZone { return PortZone{uint16(e.Key)} }
+func (e Entry) PortZone() PortZone { return PortZone{uint16(e.Key), e.Value == 1} }
 
 // DomainNetwork says that Network is in the routing domain of the partition's router.
 type DomainNetwork struct {

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"strconv"
+	"strings"
 )
 
 // Kind is the type of an entry. Each kind has a struct of the same name, with
@@ -35,8 +37,11 @@ const (
 	KindPortZone      Kind = 0xf2
 	KindDomainNetwork Kind = 0xf3
 	KindDomainPrefix  Kind = 0xf4
+	KindDHCPServer    Kind = 0xf5
+	KindDNSServer     Kind = 0xf6
+	KindGuestRoute    Kind = 0xf7
 
-	extendedKindLimit Kind = 0xf5
+	extendedKindLimit Kind = 0xf8
 	firstExtendedKind Kind = 0xf0
 )
 
@@ -153,13 +158,73 @@ const (
 	ProtocolTCP  Protocol = 1
 	ProtocolUDP  Protocol = 2
 	ProtocolICMP Protocol = 3
+	// The others exist from feature version 3. The last three have a Detail instead of ports.
+	ProtocolSCTP Protocol = 4
+	// ProtocolNumbered is any protocol without a name. Its Detail is the protocol number.
+	ProtocolNumbered Protocol = 5
+	// ProtocolICMPType has the type as its Detail, and ProtocolICMPCode the type above the code.
+	ProtocolICMPType Protocol = 6
+	ProtocolICMPCode Protocol = 7
 )
+
+var protocols = [...]struct {
+	name   string
+	number uint8
+}{
+	ProtocolAny: {"any", 0}, ProtocolTCP: {"tcp", 6}, ProtocolUDP: {"udp", 17}, ProtocolICMP: {"icmp", 1},
+	ProtocolSCTP: {"sctp", 132}, ProtocolICMPType: {"icmp", 1}, ProtocolICMPCode: {"icmp", 1},
+}
+
+// HasPorts reports whether a rule for p may have a port range.
+func (p Protocol) HasPorts() bool { return p == ProtocolTCP || p == ProtocolUDP || p == ProtocolSCTP }
+
+// GetNumber returns the IP protocol number, or 0 for ProtocolAny.
+func (p Protocol) GetNumber(detail uint16) uint8 {
+	if p == ProtocolNumbered {
+		return uint8(detail)
+	}
+	return protocols[p].number
+}
+
+// GetName returns the protocol as the API spells it.
+func (p Protocol) GetName(detail uint16) string {
+	if p == ProtocolNumbered {
+		return strconv.Itoa(int(detail))
+	}
+	return protocols[p].name
+}
+
+// GetICMPMatch returns the ICMP type and code that a rule requires. Each is nil if it admits all.
+func (p Protocol) GetICMPMatch(detail uint16) (icmpType, icmpCode *uint32) {
+	switch p {
+	case ProtocolICMPType:
+		return new(uint32(detail)), nil
+	case ProtocolICMPCode:
+		return new(uint32(detail >> 8)), new(uint32(detail & 0xff))
+	}
+	return nil, nil
+}
+
+// ParseProtocol accepts a name in any letter case, or a decimal number from 1 to 255.
+func ParseProtocol(text string) (protocol Protocol, detail uint16, isValid bool) {
+	var number uint64
+	if text != "" && text[0] > '0' && text[0] <= '9' {
+		number, _ = strconv.ParseUint(text, 10, 16) // An error gives 0 or 65535.
+	}
+	for protocol := range ProtocolNumbered {
+		if strings.EqualFold(text, protocols[protocol].name) || number != 0 && number == uint64(protocols[protocol].number) {
+			return protocol, 0, true
+		}
+	}
+	return ProtocolNumbered, uint16(number), number > 0 && number < 256
+}
 
 // Rule admits connections for the partition's group. A security rule becomes
 // one Rule for each aligned power-of-two block of its port range.
 type Rule struct {
 	Egress   bool
 	Protocol Protocol
+	Detail   uint16
 	// Port and PortPrefixLength (0 to 16) match the destination port like an IP prefix.
 	Port             uint16
 	PortPrefixLength uint8
@@ -180,7 +245,10 @@ func (r Rule) Encode() Entry {
 	}
 	// A 1 bit after the port prefix encodes both the prefix and its length in 17 bits.
 	ports := uint64(r.Port)<<1 | 1<<(16-r.PortPrefixLength)
-	key := encodeBool(r.Egress)<<57 | uint64(r.Protocol)<<55 | ports<<38 | remote.encode()
+	if r.Protocol >= ProtocolNumbered {
+		ports = uint64(r.Detail)
+	}
+	key := uint64(r.Protocol>>2)<<58 | encodeBool(r.Egress)<<57 | uint64(r.Protocol&3)<<55 | ports<<38 | remote.encode()
 	return newEntry(KindRule, key, uint64(r.RemoteGroupIndex))
 }
 
@@ -189,10 +257,13 @@ func (e Entry) Rule() Rule {
 	ports := uint32(e.Key>>38) & (1<<17 - 1)
 	rule := Rule{
 		Egress:           e.Key>>57&1 == 1,
-		Protocol:         Protocol(e.Key >> 55 & 3),
+		Protocol:         Protocol(e.Key>>56&4 | e.Key>>55&3),
 		Port:             uint16(ports & (ports - 1) >> 1),
 		PortPrefixLength: uint8(16 - bits.TrailingZeros32(ports|1<<16)),
 		RemoteGroupIndex: uint16(e.Value),
+	}
+	if rule.Protocol >= ProtocolNumbered {
+		rule.Detail, rule.Port, rule.PortPrefixLength = uint16(ports), 0, 0
 	}
 	if remote := decodePrefix(e.Key); remote.Length == remoteGroupMarker {
 		rule.RemoteGroup = uint32(remote.IP)
@@ -304,13 +375,19 @@ type PortIP struct {
 	Slot uint16
 	IP   IP
 	MAC  MAC
+	// IsSecondary is set, from feature version 3, on all but the port's first IP, which DHCP offers.
+	IsSecondary bool
 }
 
 // Encode returns the entry.
-func (p PortIP) Encode() Entry { return newPortEntry(KindPortIP, p.Slot, uint64(p.IP), uint64(p.MAC)) }
+func (p PortIP) Encode() Entry {
+	return newPortEntry(KindPortIP, p.Slot, uint64(p.IP), encodeBool(p.IsSecondary)<<48|uint64(p.MAC))
+}
 
 // PortIP decodes an entry of KindPortIP.
-func (e Entry) PortIP() PortIP { return PortIP{e.getSlot(), IP(e.Key), MAC(e.Value)} }
+func (e Entry) PortIP() PortIP {
+	return PortIP{e.getSlot(), IP(e.Key), MAC(e.Value & macMask), e.Value>>48 == 1}
+}
 
 // PortGroup is one of a local port's groups. A port's Index values count from
 // 0 without gaps, in ascending order of Group.

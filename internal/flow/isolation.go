@@ -47,7 +47,7 @@ var isolationRules = append([]Rule{
 
 	{TableDomainRouter, priorityDefault, nil, []Action{Resubmit{TableNeighbors}}},
 	{TableDomainNetwork, priorityDefault, nil, []Action{Resubmit{TableNeighbors}}},
-	{TableResolved, priorityOverride, []Match{matchExact(RegisterIsOwnerLookup, 1)}, nil},
+	{TableResolved, priorityOverride, []Match{matchExact(RegisterLookup, lookupOwner)}, nil},
 
 	// A new connection has no mark, nor has one from feature version 1.
 	{TableOwnerCheck, priorityOverride, []Match{matchUnmarked}, []Action{Resubmit{TableGroups}}},
@@ -75,12 +75,12 @@ var isolationRules = append([]Rule{
 // newOwnerLookup returns the actions that load the owners of two addresses into RegisterMark.
 func newOwnerLookup(source, destination Field) []Action {
 	return []Action{
-		Push{RegisterNetwork}, Push{FieldEthDestination}, SetField{RegisterIsOwnerLookup, 1},
+		Push{RegisterNetwork}, Push{FieldEthDestination}, SetField{RegisterLookup, lookupOwner},
 		Move{source, RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
 		MoveBits{RegisterOwner, RegisterMark, ownerWidth, ownerWidth},
 		Move{destination, RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
 		MoveBits{RegisterOwner, RegisterMark, 0, ownerWidth},
-		SetField{RegisterIsOwnerLookup, 0}, Pop{FieldEthDestination}, Pop{RegisterNetwork},
+		SetField{RegisterLookup, lookupNone}, Pop{FieldEthDestination}, Pop{RegisterNetwork},
 		SetField{RegisterGroupIndex, 0}, Resubmit{TableOwnerCheck},
 	}
 }
@@ -103,6 +103,9 @@ func AppendHost(flows []Flow, host entry.Host) []Flow {
 	for index := range isolationRules {
 		flows = append(flows, newFlow(shapeIsolation, 0, uint64(index), 0))
 	}
+	if host.HasServices {
+		flows = appendFeatureStatic(flows)
+	}
 	return append(flows, newFlow(shapeTunnelDestination, 0, uint64(host.TunnelIP), 0), newFlow(shapeTunnelOutput, 0, 0, uint64(host.TunnelIP)))
 }
 
@@ -111,8 +114,15 @@ func NewTunnelPeers(peers entry.TunnelPeers) Flow {
 	return newFlow(shapeTunnelPeers, 0, peers.Encode().Key, 0)
 }
 
-// NewPortZone admits packets that conntrack has looked up in the zone of the current port.
-func NewPortZone(zone entry.PortZone) Flow { return newFlow(shapePortZone, uint64(zone.Slot), 0, 0) }
+// AppendPortZone appends the flow that admits packets which conntrack has looked up
+// in the zone of the current port, and the one that passes its packets to the agent.
+func AppendPortZone(flows []Flow, zone entry.PortZone) []Flow {
+	flows = append(flows, newFlow(shapePortZone, uint64(zone.Slot), 0, 0))
+	if zone.HasMeter {
+		flows = append(flows, newFlow(shapePortAgent, uint64(zone.Slot), 0, 0))
+	}
+	return flows
+}
 
 // NewDomainNetwork extends the lookup of owners from a network to the other networks of router.
 func NewDomainNetwork(router uint32, network entry.DomainNetwork) Flow {

@@ -23,8 +23,10 @@ const (
 	FieldConntrackSourceIP
 	FieldConntrackDestinationIP
 	FieldConntrackProtocol
+	FieldConntrackSourcePort // For ICMP, the type. The destination port is the code.
 	FieldConntrackDestinationPort
 	FieldEthType
+	FieldProtocol // Matched only on ProtocolICMP and ProtocolUDP.
 	FieldRegister0
 	FieldRegister1
 	FieldRegister2
@@ -37,6 +39,10 @@ const (
 	FieldRegister9
 	FieldRegister10
 	FieldRegister11
+	FieldRegister12
+	FieldRegister13
+	FieldRegister14
+	FieldRegister15
 	FieldTunnelID
 	FieldTunnelSource
 	FieldTunnelDestination
@@ -54,12 +60,14 @@ const (
 	FieldARPTargetMAC
 	FieldTTL
 	FieldFragment // NXM_NX_IP_FRAG, matched only on 0: not a fragment.
+	FieldICMPType
+	FieldUDPDestination
 
 	// FieldCount is the number of fields.
 	FieldCount
 )
 
-// Values of FieldEthType, FieldVLAN, FieldARPOperation and FieldConntrackProtocol.
+// Values of FieldEthType, FieldVLAN, FieldARPOperation, FieldProtocol and FieldICMPType.
 const (
 	EthTypeIPv4 = 0x0800
 	EthTypeARP  = 0x0806
@@ -72,6 +80,13 @@ const (
 	ProtocolICMP = 1
 	ProtocolTCP  = 6
 	ProtocolUDP  = 17
+	ProtocolSCTP = 132
+
+	ICMPEchoReply        = 0
+	ICMPUnreachable      = 3
+	ICMPEchoRequest      = 8
+	ICMPTimeExceeded     = 11
+	ICMPParameterProblem = 12
 )
 
 // Bits of FieldConntrackState, as Open vSwitch numbers them.
@@ -101,7 +116,7 @@ type Match struct {
 func (m Match) IsExact() bool { return m.Mask == m.Field.FullMask() }
 
 // Action is one of SetField, Move, MoveBits, Push, Pop, DecrementTTL, Resubmit,
-// Output, Track, Commit, CommitMark and Conjunction.
+// Output, Track, Commit, CommitMark, Conjunction and Meter.
 type Action interface {
 	appendText(text []byte) []byte
 }
@@ -143,7 +158,15 @@ const (
 	PortTunnel = 65000
 	// PortIngress is OFPP_IN_PORT, the only way to output to the packet's in_port.
 	PortIngress = 0xfffffff8
+	// PortAgent is OFPP_CONTROLLER: the agent gets the whole packet and its pipeline fields.
+	PortAgent = 0xfffffffd
 )
+
+// Meter drops the packets that exceed the rate of a meter. It is always the first action. The ID of a port's meter is its slot.
+type Meter struct{ ID uint32 }
+
+// GetLimit returns the packets per second and the burst size of the meter.
+func (m Meter) GetLimit() (rate, burst uint32) { return 50, 100 }
 
 // Track looks the packet up in the conntrack zone given by the low 16 bits of
 // Zone, sets the conntrack fields and continues in Table (NXAST_CT). It is

@@ -39,6 +39,9 @@ const (
 	shapeDomainPrefix
 	shapeTaggedMAC
 	shapeUntaggedMAC
+	shapeFeatureStatic
+	shapePortAgent
+	shapeDHCPServer
 )
 
 const shapeShift = 56
@@ -106,6 +109,11 @@ func NewRemoteMAC(network uint32, location entry.MACLocation) Flow {
 // NewNeighbor resolves an IP of network, for the ARP responder, for routing and for the lookup of owners.
 func NewNeighbor(network uint32, neighbor entry.Neighbor) Flow {
 	return newFlow(shapeNeighbor, uint64(network), uint64(neighbor.IP), neighbor.Encode().Value)
+}
+
+// GetNeighbor is the inverse of NewNeighbor.
+func (f Flow) GetNeighbor() (network uint32, neighbor entry.Neighbor, found bool) {
+	return uint32(f.Key[0]), entry.Entry{Key: f.Key[1], Value: f.Value}.Neighbor(), shape(f.Key[0]>>shapeShift) == shapeNeighbor
 }
 
 // NewRouterInput passes packets for an interface's MAC to router.
@@ -244,7 +252,12 @@ func (f Flow) Expand() Rule {
 		return Rule{Table(operands), priorityConjunctionBase + uint16(index),
 			[]Match{matchExact(FieldConjunctionID, group)},
 			[]Action{Resubmit{TableCommit}}}
+	case shapeFeatureStatic:
+		return features[scope].staticRules[operands]
 	default:
+		if expand := templates[kind]; expand != nil {
+			return expand(scope, operands, value)
+		}
 		rule, found := expandIsolation(kind, scope, operands, value)
 		if !found {
 			panic(fmt.Sprintf("flow key %#x has the unknown shape %d", f.Key, kind))
@@ -276,18 +289,19 @@ func expandRoute(router uint64, route entry.Route) Rule {
 		[]Action{DecrementTTL{}, SetField{RegisterNetwork, uint64(route.Network)}, loadNextHop, Resubmit{TableNeighbors}}}
 }
 
-var ipProtocols = [...]uint64{
-	entry.ProtocolTCP:  ProtocolTCP,
-	entry.ProtocolUDP:  ProtocolUDP,
-	entry.ProtocolICMP: ProtocolICMP,
-}
-
 func expandRule(group uint64, rule entry.Rule) Rule {
 	table := getRuleTable(rule.Egress)
 	matches := append(make([]Match, 0, 6), matchValid)
 	matches = appendPrefix(matches, getRemoteField(table), uint64(rule.RemoteCIDR.IP), rule.RemoteCIDR.Length)
 	if rule.Protocol != entry.ProtocolAny {
-		matches = append(matches, matchExact(FieldConntrackProtocol, ipProtocols[rule.Protocol]))
+		matches = append(matches, matchExact(FieldConntrackProtocol, uint64(rule.Protocol.GetNumber(rule.Detail))))
+	}
+	icmpType, icmpCode := rule.Protocol.GetICMPMatch(rule.Detail)
+	if icmpType != nil {
+		matches = append(matches, matchExact(FieldConntrackSourcePort, uint64(*icmpType)))
+	}
+	if icmpCode != nil {
+		matches = append(matches, matchExact(FieldConntrackDestinationPort, uint64(*icmpCode)))
 	}
 	matches = appendPrefix(matches, FieldConntrackDestinationPort, uint64(rule.Port), rule.PortPrefixLength)
 	matches = append(matches, matchIPv4, matchExact(RegisterGroup, group))

@@ -129,5 +129,5 @@ func appendPrefix(matches []Match, field Field, value uint64, length uint8) []Ma
 // IsStatic reports whether the flow has no operands from any entry.
 func (f Flow) IsStatic() bool {
 	kind := shape(f.Key[0] >> shapeShift)
-	return kind == shapeStatic || kind == shapeIsolation
+	return kind == shapeStatic || kind == shapeIsolation || kind == shapeFeatureStatic
 }

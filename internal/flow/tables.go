@@ -29,6 +29,7 @@ const (
 	TableLocalSwitch   Table = 60
 	TableRemoteSwitch  Table = 65
 	TableOutput        Table = 70
+	TableAgent         Table = 80
 )
 
 var tableDescriptions = map[Table]struct{ name, dropReason string }{
@@ -56,6 +57,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableLocalSwitch:   {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
 	TableRemoteSwitch:  {"remote switching", "no bound port of the network has the destination MAC"},
 	TableOutput:        {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
+	TableAgent:         {"agent", "the packet is for the agent, but from no local port"},
 }
 
 // Name returns the table's purpose in a few words.
@@ -90,14 +92,35 @@ const (
 	RegisterMark = FieldRegister9
 	// RegisterPhase is the conntrack action that the packet has passed last for the current port.
 	RegisterPhase = FieldRegister10
-	// RegisterIsOwnerLookup is 1 while TableNeighbors serves TableOwners.
-	RegisterIsOwnerLookup = FieldRegister11
+	// RegisterLookup is 0 unless TableNeighbors runs as a subroutine.
+	RegisterLookup = FieldRegister11
+	// RegisterRequest is the Request of a packet for the agent.
+	RegisterRequest = FieldRegister12
+	// RegisterDestination says whether a packet in a router is for that router, once that has been looked up.
+	RegisterDestination = FieldRegister13
+	// RegisterOrigin is 0 unless the packet has entered without passing port security or a tunnel.
+	RegisterOrigin = FieldRegister14
+)
+
+// Values of RegisterLookup.
+const (
+	lookupNone = iota
+	lookupOwner
+	lookupRouter
+)
+
+// Values of RegisterOrigin.
+const (
+	originVerified = iota
+	originDHCPClient
 )
 
 const (
 	priorityDefault  = 0
 	priorityNormal   = 100
 	priorityOverride = 200
+	// The flows of feature version 3 take some packets from those of earlier versions.
+	priorityService = 300
 	// A route adds 2 for each bit of its prefix, and 1 if it is connected.
 	priorityRouteBase = 100
 	// A conjunction adds its group's index in the tenant. Flows of equal

@@ -31,8 +31,10 @@ var fieldSyntaxes = [FieldCount]struct {
 	FieldConntrackSourceIP:        {"ct_nw_src", "ct_nw_src", "NXM_NX_CT_NW_SRC", 32, dottedIP},
 	FieldConntrackDestinationIP:   {"ct_nw_dst", "ct_nw_dst", "NXM_NX_CT_NW_DST", 32, dottedIP},
 	FieldConntrackProtocol:        {"ct_nw_proto", "ct_nw_proto", "NXM_NX_CT_NW_PROTO", 8, decimal},
+	FieldConntrackSourcePort:      {"ct_tp_src", "ct_tp_src", "NXM_NX_CT_TP_SRC", 16, decimal},
 	FieldConntrackDestinationPort: {"ct_tp_dst", "ct_tp_dst", "NXM_NX_CT_TP_DST", 16, decimal},
 	FieldEthType:                  {"dl_type", "eth_type", "NXM_OF_ETH_TYPE", 16, hexadecimal},
+	FieldProtocol:                 {"nw_proto", "nw_proto", "NXM_OF_IP_PROTO", 8, decimal},
 	FieldRegister0:                {"reg0", "reg0", "NXM_NX_REG0", 32, hexadecimal},
 	FieldRegister1:                {"reg1", "reg1", "NXM_NX_REG1", 32, hexadecimal},
 	FieldRegister2:                {"reg2", "reg2", "NXM_NX_REG2", 32, hexadecimal},
@@ -45,6 +47,10 @@ var fieldSyntaxes = [FieldCount]struct {
 	FieldRegister9:                {"reg9", "reg9", "NXM_NX_REG9", 32, hexadecimal},
 	FieldRegister10:               {"reg10", "reg10", "NXM_NX_REG10", 32, hexadecimal},
 	FieldRegister11:               {"reg11", "reg11", "NXM_NX_REG11", 32, hexadecimal},
+	FieldRegister12:               {"reg12", "reg12", "NXM_NX_REG12", 32, hexadecimal},
+	FieldRegister13:               {"reg13", "reg13", "NXM_NX_REG13", 32, hexadecimal},
+	FieldRegister14:               {"reg14", "reg14", "NXM_NX_REG14", 32, hexadecimal},
+	FieldRegister15:               {"reg15", "reg15", "NXM_NX_REG15", 32, hexadecimal},
 	FieldTunnelID:                 {"tun_id", "tun_id", "NXM_NX_TUN_ID", 64, hexadecimal},
 	FieldTunnelSource:             {"tun_src", "tun_src", "NXM_NX_TUN_IPV4_SRC", 32, dottedIP},
 	FieldTunnelDestination:        {"tun_dst", "tun_dst", "NXM_NX_TUN_IPV4_DST", 32, dottedIP},
@@ -62,6 +68,8 @@ var fieldSyntaxes = [FieldCount]struct {
 	FieldARPTargetMAC:             {"arp_tha", "arp_tha", "NXM_NX_ARP_THA", 48, colonMAC},
 	FieldTTL:                      {"nw_ttl", "nw_ttl", "NXM_NX_IP_TTL", 8, decimal},
 	FieldFragment:                 {"nw_frag", "ip_frag", "NXM_NX_IP_FRAG", 8, decimal},
+	FieldICMPType:                 {"icmp_type", "icmp_type", "NXM_OF_ICMP_TYPE", 8, decimal},
+	FieldUDPDestination:           {"tp_dst", "udp_dst", "NXM_OF_UDP_DST", 16, decimal},
 }
 
 // String returns the rule as `ovs-ofctl -O OpenFlow14 --no-stats dump-flows`
@@ -70,8 +78,11 @@ func (r Rule) String() string {
 	text := make([]byte, 0, 256)
 	text = decimal.appendValue(append(text, "table="...), uint64(r.Table))
 	text = decimal.appendValue(append(text, ", priority="...), uint64(r.Priority))
-	for _, match := range r.Matches {
-		text = match.appendText(append(text, ','))
+	for index, match := range r.Matches {
+		// The name of a protocol implies the EtherType.
+		if index+1 == len(r.Matches) || r.Matches[index+1].Field != FieldProtocol {
+			text = match.appendText(append(text, ','))
+		}
 	}
 	text = append(text, " actions="...)
 	if len(r.Actions) == 0 {
@@ -104,6 +115,12 @@ func (m Match) appendText(text []byte) []byte {
 		return append(text, "ip"...)
 	case m.Field == FieldEthType && m.Value == EthTypeARP:
 		return append(text, "arp"...)
+	case m.Field == FieldProtocol && m.Value == ProtocolICMP:
+		return append(text, "icmp"...)
+	case m.Field == FieldProtocol && m.Value == ProtocolUDP:
+		return append(text, "udp"...)
+	case m.Field == FieldProtocol:
+		text = append(text, "ip,"...)
 	case m.Field == FieldFragment && m.Value == 0:
 		return append(text, "nw_frag=no"...)
 	}
@@ -162,8 +179,11 @@ func (DecrementTTL) appendText(text []byte) []byte { return append(text, "dec_tt
 func (a Resubmit) appendText(text []byte) []byte { return fmt.Appendf(text, "resubmit(,%d)", a.Table) }
 
 func (a Output) appendText(text []byte) []byte {
-	if a.Port == PortIngress {
+	switch a.Port {
+	case PortIngress:
 		return append(text, "IN_PORT"...)
+	case PortAgent:
+		return append(text, "CONTROLLER:65535"...)
 	}
 	return fmt.Appendf(text, "output:%d", a.Port)
 }
@@ -188,3 +208,5 @@ func (a CommitMark) appendText(text []byte) []byte {
 func (a Conjunction) appendText(text []byte) []byte {
 	return fmt.Appendf(text, "conjunction(%d,%d/%d)", a.ID, a.Clause, a.ClauseCount)
 }
+
+func (a Meter) appendText(text []byte) []byte { return fmt.Appendf(text, "meter:%d", a.ID) }

@@ -75,22 +75,32 @@ func (v fieldVisitor) visitGroup(group *GroupReference) {
 }
 
 // hasExtension reports whether the stored form continues with extension, which the caller then visits last.
-// A zero extension takes no bytes, so a resource without it keeps the form of earlier feature versions.
-func hasExtension[T comparable](v fieldVisitor, extension *T) bool {
-	var zero T
+// An extension without isUsed takes no bytes, so the resource keeps the form of earlier feature versions.
+func hasExtension[T any](v fieldVisitor, extension *T, isUsed bool) bool {
 	if v.isDecoding() {
-		*extension = zero
+		*extension = *new(T)
 		return len(v.decoder.remaining) > 0
 	}
-	return *extension != zero
+	return isUsed
 }
 
-func (v fieldVisitor) visitLastTag(tag *entry.NetworkTag) {
+// visitTag visits the last field of feature version 2, which may be absent unless others follow it.
+func (v fieldVisitor) visitTag(tag *entry.NetworkTag, hasMore bool) {
 	switch {
-	case !hasExtension(v, tag):
 	case v.isDecoding():
-		*tag = entry.NetworkTag(v.decoder.readFixed())
-	default:
+		if *tag = 0; len(v.decoder.remaining) > 0 {
+			*tag = entry.NetworkTag(v.decoder.readFixed())
+		}
+	case *tag != 0 || hasMore:
 		v.encoder.writeFixed(uint32(*tag))
 	}
+}
+
+// visitPresence reports whether value is not nil, in which case the caller visits its fields next.
+func visitPresence[T any](v fieldVisitor, value **T) bool {
+	isPresent := *value != nil
+	if v.visitBool(&isPresent); v.isDecoding() && isPresent {
+		*value = new(T)
+	}
+	return isPresent
 }

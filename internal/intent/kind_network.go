@@ -27,6 +27,26 @@ type Network struct {
 	CIDRs []entry.Prefix
 	// Tag is constant while the network exists.
 	Tag entry.NetworkTag
+	NetworkServices
+}
+
+// NetworkServices has the fields of FeatureVersion3. Each may be nil.
+type NetworkServices struct {
+	DHCP *DHCP
+}
+
+// HasServices reports whether the network has an entry.PartitionServices.
+func (n *Network) HasServices() bool { return n.NetworkServices != NetworkServices{} }
+
+// countServiceEntries returns the size of the network's entry.PartitionServices.
+func (n *Network) countServiceEntries() (count int) {
+	if n.HasServices() {
+		count += len(n.CIDRs)
+	}
+	if n.DHCP != nil {
+		count += 1 + len(n.DHCP.DNSServers) + len(n.DHCP.ListRoutes())
+	}
+	return count
 }
 
 // newNetwork puts a typical list of CIDRs into the network's own allocation.
@@ -44,14 +64,23 @@ func (*Network) GetKind() Kind { return KindNetwork }
 
 func (*Network) copyTargetValues([]reference)                   {}
 func (*Network) listIndexKeys(*keyList, Resource, retainedKeys) {}
-func (n *Network) countEntries() int                            { return 1 + len(n.CIDRs) }
-func (*Network) changesDependencies(Resource) bool              { return false }
+func (n *Network) countEntries() int                            { return 1 + len(n.CIDRs) + n.countServiceEntries() }
+
+func (n *Network) changesDependencies(other Resource) bool {
+	network, isPut := other.(*Network)
+	return isPut && network.HasServices() != n.HasServices()
+}
 
 func (n *Network) visitFields(v fieldVisitor) {
 	for i := range visitLength(v, &n.CIDRs) {
 		v.visitPrefix(&n.CIDRs[i])
 	}
-	v.visitLastTag(&n.Tag)
+	if v.visitTag(&n.Tag, n.HasServices()); !hasExtension(v, &n.NetworkServices, n.HasServices()) {
+		return
+	}
+	if visitPresence(v, &n.DHCP) {
+		n.DHCP.visitFields(v)
+	}
 }
 
 func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
@@ -66,11 +95,12 @@ func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
 		}
 		network.CIDRs[i] = cidr
 	}
+	network.DHCP = p.parseDHCP(source.Dhcp, network)
 	return network
 }
 
 func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
-	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Labels: n.Labels.toMap()}
+	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Dhcp: n.DHCP.export(), Labels: n.Labels.toMap()}
 	for _, cidr := range n.CIDRs {
 		network.Cidrs = append(network.Cidrs, cidr.String())
 	}

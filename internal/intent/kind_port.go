@@ -86,7 +86,7 @@ func (p *Port) visitFields(v fieldVisitor) {
 	for i := range visitLength(v, &p.Groups) {
 		v.visitGroup(&p.Groups[i])
 	}
-	v.visitLastTag(&p.NetworkTag)
+	v.visitTag(&p.NetworkTag, false)
 }
 
 func (p *parser) parsePort(source *holdfastv1.Port) *Port {

@@ -2,7 +2,9 @@ package intent
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
+	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -38,12 +40,7 @@ const (
 	directionEgress  = "egress"
 )
 
-var (
-	directionNames = []string{directionIngress, directionEgress}
-	protocolNames  = []string{
-		entry.ProtocolAny: "any", entry.ProtocolTCP: "tcp", entry.ProtocolUDP: "udp", entry.ProtocolICMP: "icmp",
-	}
-)
+var directionNames = []string{directionIngress, directionEgress}
 
 // SecurityRule is the resolved form of a security rule.
 type SecurityRule struct {
@@ -51,6 +48,8 @@ type SecurityRule struct {
 	Group    uint32
 	Egress   bool
 	Protocol entry.Protocol
+	// Detail is that of entry.Rule.
+	Detail uint16
 	// PortMin and PortMax are both 0 for all ports.
 	PortMin, PortMax uint16
 	// RemoteCIDR is 0.0.0.0/0 unless HasRemoteCIDR.
@@ -66,29 +65,32 @@ func (*SecurityRule) GetKind() Kind { return KindSecurityRule }
 func (r *SecurityRule) visitFields(v fieldVisitor) {
 	visitVarint(v, &r.Group)
 	v.visitBool(&r.Egress)
-	visitBounded(v, &r.Protocol, entry.ProtocolICMP)
+	visitBounded(v, &r.Protocol, entry.ProtocolICMPCode)
 	visitVarint(v, &r.PortMin)
 	visitVarint(v, &r.PortMax)
 	v.visitBool(&r.HasRemoteCIDR)
 	v.visitPrefix(&r.RemoteCIDR)
 	v.visitGroup(&r.RemoteGroup)
+	if hasExtension(v, &r.Detail, r.Detail != 0) {
+		visitVarint(v, &r.Detail)
+	}
 }
 
 func (p *parser) parseRule(source *holdfastv1.SecurityRule) *SecurityRule {
 	p.checkName(field{name: "security_group"}, source.SecurityGroup)
 	p.checkOptionalName(field{name: "remote_group"}, source.RemoteGroup)
-	protocol := cmp.Or(source.Protocol, protocolNames[entry.ProtocolAny])
+	protocol := cmp.Or(source.Protocol, "any")
 	rule := &SecurityRule{
 		Egress:        p.parseChoice(field{name: "direction"}, source.Direction, directionNames) == 1,
-		Protocol:      entry.Protocol(p.parseChoice(field{name: "protocol"}, protocol, protocolNames)),
-		PortMin:       p.parseTransportPort(field{name: "port_min"}, source.PortMin),
-		PortMax:       p.parseTransportPort(field{name: "port_max"}, source.PortMax),
 		HasRemoteCIDR: source.RemoteCidr != "",
 	}
+	rule.Protocol, rule.Detail = p.parseProtocol(protocol)
+	rule.PortMin = p.parseTransportPort(field{name: "port_min"}, source.PortMin)
+	rule.PortMax = p.parseTransportPort(field{name: "port_max"}, source.PortMax)
 	if rule.PortMin > rule.PortMax {
 		p.rejectValue(field{name: "port_min"}, rule.PortMin, "must not exceed port_max %d", rule.PortMax)
 	}
-	if rule.PortMax != 0 && rule.Protocol != entry.ProtocolTCP && rule.Protocol != entry.ProtocolUDP {
+	if rule.PortMax != 0 && !rule.Protocol.HasPorts() {
 		p.rejectValue(field{name: "port_max"}, rule.PortMax, "port_min and port_max must be 0 for protocol %q", protocol)
 	}
 	if p.canonical.writeBool(rule.HasRemoteCIDR); rule.HasRemoteCIDR {
@@ -98,7 +100,42 @@ func (p *parser) parseRule(source *holdfastv1.SecurityRule) *SecurityRule {
 				"must not be set together with remote_cidr %q", source.RemoteCidr)
 		}
 	}
+	p.parseICMPMatch(source, rule)
 	return rule
+}
+
+func (p *parser) parseProtocol(text string) (entry.Protocol, uint16) {
+	protocol, detail, isValid := entry.ParseProtocol(text)
+	switch {
+	case !isValid && strings.Contains(strings.ToLower(text), "v6"):
+		p.rejectValue(field{name: "protocol"}, text, ipv6Unsupported)
+	case !isValid:
+		p.rejectValue(field{name: "protocol"}, text, "must be one of any, tcp, udp, icmp, sctp, or a number from 1 to 255")
+	case protocol > entry.ProtocolICMP || text[0] <= '9':
+		p.requireFeature(FeatureVersion3, field{name: "protocol"}, text)
+	}
+	p.canonical.writeCount(int(detail)<<8 | int(protocol))
+	return protocol, detail
+}
+
+// parseICMPMatch refines rule.Protocol.
+func (p *parser) parseICMPMatch(source *holdfastv1.SecurityRule, rule *SecurityRule) {
+	// Each field that is set must follow the protocol that the previous one gives.
+	parseField := func(name string, value *uint32, before, after entry.Protocol, requirement string) {
+		if value == nil {
+			return
+		}
+		p.beginExtension(name, *value)
+		p.canonical.writeNumber(*value)
+		if rule.Protocol != before {
+			p.rejectValue(field{name: name}, *value, "needs %s", requirement)
+		} else if *value > math.MaxUint8 {
+			p.rejectValue(field{name: name}, *value, "must be at most 255")
+		}
+		rule.Protocol, rule.Detail = after, rule.Detail<<8|uint16(*value)
+	}
+	parseField("icmp_type", source.IcmpType, entry.ProtocolICMP, entry.ProtocolICMPType, `protocol "icmp"`)
+	parseField("icmp_code", source.IcmpCode, entry.ProtocolICMPType, entry.ProtocolICMPCode, "icmp_type")
 }
 
 func (r *SecurityRule) export(s *Snapshot) *holdfastv1.Resource {
@@ -106,12 +143,13 @@ func (r *SecurityRule) export(s *Snapshot) *holdfastv1.Resource {
 		Id:            r.ID,
 		SecurityGroup: s.GetID(KindSecurityGroup, r.Group),
 		Direction:     directionIngress,
-		Protocol:      protocolNames[r.Protocol],
+		Protocol:      r.Protocol.GetName(r.Detail),
 		PortMin:       uint32(r.PortMin),
 		PortMax:       uint32(r.PortMax),
 		RemoteGroup:   s.GetID(KindSecurityGroup, r.RemoteGroup.Number),
 		Labels:        r.Labels.toMap(),
 	}
+	rule.IcmpType, rule.IcmpCode = r.Protocol.GetICMPMatch(r.Detail)
 	if r.Egress {
 		rule.Direction = directionEgress
 	}

@@ -15,6 +15,8 @@ const (
 	MaxRoutesPerRouter     = 16384
 	MaxPortsPerHypervisor  = entry.MaxSlot
 	MaxGroupsPerTenant     = entry.MaxGroupIndex
+	MaxDNSServers          = 8
+	MaxDHCPRoutes          = 24 // They fit into one DHCP option.
 	MaxLabels              = 64
 	MaxLabelBytes          = 2048 // The bytes in all keys and values of one resource.
 	// MaxNumber limits the hypervisors, networks, security groups, routers and tenants, each.

@@ -81,6 +81,12 @@ func (s *Snapshot) GetID(kind Kind, number uint32) string {
 	return s.getName(getNumberTable(kind), 0, number)
 }
 
+// FindNetwork returns the network with number, or nil.
+func (s *Snapshot) FindNetwork(number uint32) *Network {
+	network, _ := s.FindResource(KindNetwork, s.GetID(KindNetwork, number)).(*Network)
+	return network
+}
+
 // GetTenantName returns the name of the tenant with number, or "".
 func (s *Snapshot) GetTenantName(number uint32) string {
 	return s.getName(tableTenantNumbers, 0, number)

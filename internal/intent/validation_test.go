@@ -64,7 +64,7 @@ func TestInvalidArguments(t *testing.T) {
 		{newPort + `ips: [10.0.0.5, 10.0.0.5]}`, `port "c": ips[1] "10.0.0.5": is listed twice`},
 		{newPort + `security_groups: [""]}`, `port "c": security_groups[0] "": is required`},
 		{`security_rule: {id: x, security_group: default}`, `security_rule "x": direction "": must be one of ingress, egress`},
-		{newRule + `protocol: sctp}`, `security_rule "x": protocol "sctp": must be one of`},
+		{newRule + `protocol: gre}`, `security_rule "x": protocol "gre": must be one of`},
 		{newRule + `protocol: tcp, port_min: 1, port_max: 65536}`, `security_rule "x": port_max "65536": must be at most 65535`},
 		{newRule + `protocol: tcp, port_min: 80}`, `security_rule "x": port_min "80": must not exceed port_max 0`},
 		{newRule + `protocol: icmp, port_max: 8}`, `security_rule "x": port_max "8": port_min and port_max must be 0`},

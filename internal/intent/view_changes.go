@@ -2,6 +2,7 @@ package intent
 
 import (
 	"math/bits"
+	"reflect"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -206,6 +207,10 @@ func (m *viewMeter) addChange(change Change) {
 			if isMoved {
 				m.moveRouter(form, side)
 			}
+		case *Network:
+			if other, _ := forms[after-side].(*Network); form.HasServices() && (other == nil || !form.hasEqualServices(other)) {
+				m.addEntries(entry.PartitionServices, form.Number, side, form.countServiceEntries())
+			}
 		case *SecurityGroup:
 			if other, _ := forms[after-side].(*SecurityGroup); other != nil && other.Tenant != form.Tenant {
 				m.addEntries(entry.PartitionSources, form.Number, side, 1)
@@ -220,6 +225,10 @@ func (m *viewMeter) addChange(change Change) {
 			}
 		}
 	}
+}
+
+func (n *Network) hasEqualServices(other *Network) bool {
+	return slices.Equal(n.CIDRs, other.CIDRs) && reflect.DeepEqual(n.NetworkServices, other.NetworkServices)
 }
 
 func (r *SecurityRule) hasEqualEntries(other *SecurityRule) bool {
@@ -283,6 +292,9 @@ func (m *viewMeter) moveNetwork(network uint32, side side) {
 		return
 	}
 	m.addEntries(entry.PartitionNetwork, network, side, 0)
+	if m.countServiceEntries(network) > 0 {
+		m.addEntries(entry.PartitionServices, network, side, 0)
+	}
 	if router := m.findRouter(network, side); router != nil {
 		m.moveRouter(router, side)
 	}
@@ -398,6 +410,8 @@ func (m *viewMeter) measurePartition(partition entry.PartitionID) (views [2]hype
 				views[side] = m.getRouterViews(router, side)
 			}
 		}
+	case entry.PartitionServices:
+		views, size = m.scanPorts(KindNetwork, number).hypervisors, m.countServiceEntries(number)
 	case entry.PartitionRouter:
 		views, size = m.measureRouter(number)
 	case entry.PartitionRules:
@@ -410,6 +424,14 @@ func (m *viewMeter) measurePartition(partition entry.PartitionID) (views [2]hype
 		}
 	}
 	return views, size
+}
+
+// countServiceEntries is of the end state.
+func (m *viewMeter) countServiceEntries(number uint32) int {
+	if network := m.FindNetwork(number); network != nil {
+		return network.countServiceEntries()
+	}
+	return 0
 }
 
 func (m *viewMeter) measureRouter(number uint32) (views [2]hypervisorSet, size int) {

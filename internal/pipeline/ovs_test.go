@@ -28,6 +28,7 @@ type ovsHypervisor struct {
 	*ovstest.Host
 	// captureOffsets holds how much of each port's capture file has been read.
 	captureOffsets [maxTestSlot + 1]int
+	meters         []flow.Meter
 }
 
 func startOVSHypervisor(t *testing.T, index int) *ovsHypervisor {
@@ -59,6 +60,14 @@ func (h *ovsHypervisor) getCaptureFile(number int) string {
 }
 
 func (h *ovsHypervisor) replaceFlows(t *testing.T, flows []flow.Flow) {
+	for _, current := range flows {
+		for _, action := range current.Expand().Actions {
+			if meter, isMeter := action.(flow.Meter); isMeter && !slices.Contains(h.meters, meter) {
+				h.MustRun(t, "ovs-ofctl -O OpenFlow14 add-meter br-int meter=%d,pktps,band=type=drop,rate=1000", meter.ID)
+				h.meters = append(h.meters, meter)
+			}
+		}
+	}
 	file := filepath.Join(h.Directory, "flows.txt")
 	require.NoError(t, os.WriteFile(file, []byte(strings.Join(flow.FormatTable(flows), "\n")), 0o600))
 	h.MustRun(t, "ovs-ofctl -O OpenFlow14 --bundle replace-flows br-int %s", file)

@@ -58,7 +58,7 @@ func (p *Pipeline) AppendTable(flows []flow.Flow, records iter.Seq[entry.Record]
 func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }
 
 // maxFlowsPerRecord bounds the number of flows that AppendFlows appends, except for an entry.Host.
-const maxFlowsPerRecord = 3
+const maxFlowsPerRecord = 4
 
 // AppendFlows appends the flows of one record. It is the only mapping from
 // entries to flows. An entry of an unknown kind has none.
@@ -97,13 +97,13 @@ func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Fl
 	case entry.KindTunnelPeers:
 		return append(flows, flow.NewTunnelPeers(record.TunnelPeers()))
 	case entry.KindPortZone:
-		return append(flows, flow.NewPortZone(record.PortZone()))
+		return flow.AppendPortZone(flows, record.PortZone())
 	case entry.KindDomainNetwork:
 		return append(flows, flow.NewDomainNetwork(number, record.DomainNetwork()))
 	case entry.KindDomainPrefix:
 		return append(flows, flow.NewDomainPrefix(number, record.DomainPrefix()))
 	}
-	return flows
+	return flow.AppendDeclared(flows, record)
 }
 
 func (p *Pipeline) appendBindingFlows(flows []flow.Flow, name entry.PortName) []flow.Flow {

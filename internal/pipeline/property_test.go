@@ -26,11 +26,11 @@ const (
 
 // generateViews returns each hypervisor's view after each transaction of a random history, in which the feature version rises.
 func generateViews(t *testing.T, seed uint64) map[string][][]entry.Record {
-	generator, state := intenttest.NewGenerator(seed), intent.NewStateAt(intent.FeatureVersion1)
+	generator, state := intenttest.NewGeneratorAt(seed, intent.FeatureVersion1), intent.NewStateAt(intent.FeatureVersion1)
 	views := map[string][][]entry.Record{}
 	for index := range historyLength {
-		if index == historyLength/4 {
-			state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion2))
+		if version := map[int]uint32{historyLength / 4: intent.FeatureVersion2, historyLength / 3: intent.FeatureVersion3}[index]; version != 0 {
+			state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(version))
 		}
 		require.Nil(t, intenttest.Apply(state, generator.GenerateValidRequest()).Result.Error)
 		snapshot := state.Snapshot()
@@ -153,7 +153,7 @@ func TestKeyIdentifiesMatch(t *testing.T) {
 			}
 		}
 	}
-	require.Len(t, kinds, int(entry.KindPortGroup+(entry.KindDomainPrefix-entry.KindHost+1)), "entry kinds in the histories")
+	require.Len(t, kinds, entry.KindCount, "entry kinds in the histories")
 }
 
 // TestDiffOfLongLists has lists on both sides of the length at which Diff sorts.

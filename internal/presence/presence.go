@@ -119,6 +119,11 @@ func checkRule(rule *holdfastv1.SecurityRule, written writtenMessage, allowsZero
 			return err
 		}
 	}
+	if strings.EqualFold(rule.Protocol, "icmp") || rule.Protocol == "1" {
+		if err := written.rejectBlank("admit all ICMP messages", "icmp_type", "icmp_code"); err != nil {
+			return err
+		}
+	}
 	if rule.PortMax != 0 && written.getState("port_min") == Absent {
 		return &Error{"port_min", fmt.Sprintf("is required with port_max: %[1]d admits one port, and 0 admits ports 0 to %[1]d", rule.PortMax)}
 	}

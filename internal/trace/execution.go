@@ -87,4 +87,8 @@ func (e *execution) setConntrackFields(zone uint16, state uint64, original Tuple
 	e.fields[flow.FieldConntrackDestinationIP] = uint64(original.DestinationIP)
 	e.fields[flow.FieldConntrackProtocol] = uint64(original.Protocol)
 	e.fields[flow.FieldConntrackDestinationPort] = uint64(original.DestinationPort)
+	e.fields[flow.FieldConntrackSourcePort] = uint64(original.SourcePort)
+	if original.Protocol == flow.ProtocolICMP {
+		e.fields[flow.FieldConntrackSourcePort] = flow.ICMPEchoRequest
+	}
 }

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"strconv"
@@ -116,7 +117,7 @@ func (e *Explainer) describeRecord(record entry.Record) string {
 		prefix := record.DomainPrefix()
 		return fmt.Sprintf("%s: %s is in %s", e.formatResource("router", number), prefix.Prefix, network(prefix.Network))
 	}
-	return fmt.Sprintf("entry of the unknown kind %d", record.Kind())
+	return cmp.Or(flow.DescribeDeclared(record, flow.Names{Network: network, Port: port}), fmt.Sprintf("entry of the unknown kind %d", record.Kind()))
 }
 
 func (e *Explainer) describeRule(rule entry.Rule) string {
@@ -124,9 +125,17 @@ func (e *Explainer) describeRule(rule entry.Rule) string {
 	if rule.Egress {
 		direction, preposition = "egress", "to"
 	}
-	service := [...]string{
-		entry.ProtocolAny: "any", entry.ProtocolTCP: "tcp", entry.ProtocolUDP: "udp", entry.ProtocolICMP: "icmp",
-	}[rule.Protocol]
+	service := rule.Protocol.GetName(rule.Detail)
+	if rule.Protocol == entry.ProtocolNumbered {
+		service = "protocol " + service
+	}
+	icmpType, icmpCode := rule.Protocol.GetICMPMatch(rule.Detail)
+	if icmpType != nil {
+		service += fmt.Sprint(" type ", *icmpType)
+	}
+	if icmpCode != nil {
+		service += fmt.Sprint(" code ", *icmpCode)
+	}
 	if rule.PortPrefixLength > 0 {
 		service += " port " + strconv.Itoa(int(rule.Port))
 		if last := rule.Port | 0xffff>>rule.PortPrefixLength; last != rule.Port {

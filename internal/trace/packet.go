@@ -7,7 +7,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
-// Tuple identifies a connection in one direction. ICMP has no ports.
+// Tuple identifies a connection in one direction. Only TCP, UDP and SCTP have ports.
 type Tuple struct {
 	SourceIP, DestinationIP     entry.IP
 	Protocol                    uint8
@@ -28,6 +28,8 @@ const (
 	// ICMPError is a message about the packet that Packet.Quoted identifies.
 	ICMPError
 )
+
+var icmpTypes = [...]uint64{EchoRequest: flow.ICMPEchoRequest, EchoReply: flow.ICMPEchoReply, ICMPError: flow.ICMPUnreachable}
 
 // Packet is the headers of an Ethernet frame.
 type Packet struct {
@@ -82,7 +84,7 @@ func (p Packet) String() string {
 		return fmt.Sprintf("%s, ARP request for %s from %s", frame, p.DestinationIP, p.SourceIP)
 	case p.EthType != flow.EthTypeIPv4:
 		return fmt.Sprintf("%s, EtherType %#04x", frame, p.EthType)
-	case p.Protocol == flow.ProtocolTCP || p.Protocol == flow.ProtocolUDP:
+	case p.Protocol == flow.ProtocolTCP || p.Protocol == flow.ProtocolUDP || p.Protocol == flow.ProtocolSCTP:
 		return fmt.Sprintf("%s, %s %s:%d > %s:%d, TTL %d", frame, formatProtocol(p.Protocol),
 			p.SourceIP, p.SourcePort, p.DestinationIP, p.DestinationPort, p.TTL)
 	}
@@ -97,6 +99,8 @@ func formatProtocol(protocol uint8) string {
 		return "udp"
 	case flow.ProtocolICMP:
 		return "icmp"
+	case flow.ProtocolSCTP:
+		return "sctp"
 	}
 	return fmt.Sprintf("protocol %d", protocol)
 }
@@ -118,6 +122,9 @@ func (p Packet) parseFields() fieldValues {
 		fields[flow.FieldSourceIP] = uint64(p.SourceIP)
 		fields[flow.FieldDestinationIP] = uint64(p.DestinationIP)
 		fields[flow.FieldTTL] = uint64(p.TTL)
+		fields[flow.FieldProtocol] = uint64(p.Protocol)
+		fields[flow.FieldICMPType] = icmpTypes[p.ICMP]
+		fields[flow.FieldUDPDestination] = uint64(p.DestinationPort)
 	case flow.EthTypeARP:
 		fields[flow.FieldARPOperation] = uint64(p.ARPOperation)
 		fields[flow.FieldARPSenderIP] = uint64(p.SourceIP)
@@ -137,6 +144,9 @@ func (p Packet) applyFields(fields *fieldValues) Packet {
 		p.SourceIP = entry.IP(fields[flow.FieldSourceIP])
 		p.DestinationIP = entry.IP(fields[flow.FieldDestinationIP])
 		p.TTL = uint8(fields[flow.FieldTTL])
+		if fields[flow.FieldICMPType] == flow.ICMPEchoReply {
+			p.ICMP = EchoReply
+		}
 	case flow.EthTypeARP:
 		p.ARPOperation = uint16(fields[flow.FieldARPOperation])
 		p.SourceIP = entry.IP(fields[flow.FieldARPSenderIP])

@@ -23,12 +23,14 @@ const (
 	Delivered
 	// Tunneled means that the packet left for Result.TunnelIP with Result.VNI.
 	Tunneled
-	// Answered means that the switch returned an ARP reply through Result.Port.
+	// Answered means that the switch returned an ARP reply or an echo reply through Result.Port.
 	Answered
+	// Requested means that the switch passed the packet to the agent, for Result.Request.
+	Requested
 )
 
 func (v Verdict) String() string {
-	return [...]string{"dropped", "delivered", "tunneled", "answered"}[v]
+	return [...]string{"dropped", "delivered", "tunneled", "answered", "passed to the agent"}[v]
 }
 
 // Step is one flow that a packet matched.
@@ -51,6 +53,7 @@ type Result struct {
 	// Port is an OpenFlow port number. Without bindings, it is the port's slot.
 	Port uint32
 	Tunnel
+	Request flow.Request
 }
 
 // Tunnel is the outer header of a Geneve packet.
@@ -64,6 +67,8 @@ func (r Result) String() string {
 	switch r.Verdict {
 	case Dropped:
 		return fmt.Sprintf("dropped in table %d (%s): %s", r.Table, r.Table.Name(), r.Table.DropReason())
+	case Requested:
+		return fmt.Sprintf("passed to the agent, which %s", r.Request)
 	case Tunneled:
 		return fmt.Sprintf("tunneled to %s with VNI %d", r.TunnelIP, r.VNI)
 	}
@@ -110,13 +115,18 @@ func recordOutput(port uint32, fields *fieldValues, result *Result) {
 		return // OpenFlow ignores an output to the input port's own number.
 	case flow.PortIngress:
 		port = inPort
+	case flow.PortAgent:
+		result.Verdict, result.Request = Requested, flow.Request(fields[flow.RegisterRequest])
+		return
 	}
 	result.Verdict, result.Port = Delivered, port
 	switch {
 	case port == flow.PortTunnel:
 		result.Verdict = Tunneled
 		result.Tunnel = Tunnel{entry.IP(fields[flow.FieldTunnelSource]), entry.IP(fields[flow.FieldTunnelDestination]), uint32(fields[flow.FieldTunnelID])}
-	case fields[flow.FieldARPOperation] == flow.ARPReply:
+	// result.Packet still has the headers from before the current flow.
+	case fields[flow.FieldARPOperation] != uint64(result.Packet.ARPOperation),
+		fields[flow.FieldEthType] == flow.EthTypeIPv4 && fields[flow.FieldICMPType] != icmpTypes[result.Packet.ICMP]:
 		result.Verdict = Answered
 	}
 }

@@ -55,6 +55,7 @@ func (v *Computer) ComputePartitions(hypervisor string) [][]entry.Record {
 	}
 	for _, port := range c.ports {
 		c.selectRoutingDomain(port.Network)
+		c.selectPartition(entry.PartitionServices, port.Network)
 		for _, group := range port.Groups {
 			c.selectGroup(group.Number)
 		}
@@ -132,8 +133,12 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 		for _, port := range c.ports {
 			c.addLocalPortEntries(port)
 		}
+	case entry.PartitionServices:
+		if network := c.snapshot.FindNetwork(number); network.HasServices() {
+			c.addServiceEntries(network)
+		}
 	case entry.PartitionNetwork:
-		network := c.snapshot.FindResource(intent.KindNetwork, c.snapshot.GetID(intent.KindNetwork, number)).(*intent.Network)
+		network := c.snapshot.FindNetwork(number)
 		for location := range c.snapshot.ScanMACLocations(number) {
 			location.Tag = network.Tag
 			c.addEntry(partition, location.Encode())

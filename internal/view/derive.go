@@ -127,8 +127,7 @@ func (c *derivation) addResource(resource intent.Resource) {
 	case *intent.Hypervisor:
 		c.addHypervisor(resource)
 	case *intent.Network:
-		c.addDependency(entry.NewPartitionID(entry.PartitionAttachment, resource.Number),
-			entry.NewPartitionID(entry.PartitionNetwork, resource.Number))
+		c.addNetwork(resource)
 	case *intent.SecurityGroup:
 		c.addToRemoteGroup(resource.Number, entry.Conjunction{Tenant: resource.Tenant, GroupIndex: resource.Index}.Encode())
 	case *intent.Router:
@@ -147,7 +146,7 @@ func (c *derivation) addHypervisor(hypervisor *intent.Hypervisor) {
 	root := Root{Hypervisor: hypervisor.ID, Partition: entry.NewPartitionID(entry.PartitionLocalPorts, hypervisor.Number)}
 	if c.hasIsolation() {
 		root.IsTunnelPeer, root.TunnelIP = true, hypervisor.TunnelIP
-		c.addEntry(root.Partition, entry.Host{TunnelIP: hypervisor.TunnelIP}.Encode())
+		c.addEntry(root.Partition, entry.Host{TunnelIP: hypervisor.TunnelIP, HasServices: c.hasServices()}.Encode())
 		c.addDependency(root.Partition, entry.TunnelPeersPartition)
 	}
 	c.roots = append(c.roots, root)
@@ -203,6 +202,7 @@ func (c *derivation) addRuleEntries(rule *intent.SecurityRule) {
 		c.addEntry(entry.NewPartitionID(entry.PartitionRules, rule.Group), entry.Rule{
 			Egress:           rule.Egress,
 			Protocol:         rule.Protocol,
+			Detail:           rule.Detail,
 			Port:             port,
 			PortPrefixLength: prefixLength,
 			RemoteCIDR:       rule.RemoteCIDR,
@@ -266,13 +266,13 @@ func (c *derivation) addLocalPortEntries(port *intent.Port) {
 	for index, group := range groups {
 		c.addEntry(local, entry.PortGroup{Slot: port.Slot, Index: uint8(index), Group: group}.Encode())
 	}
-	for _, ip := range port.IPs {
-		c.addEntry(local, entry.PortIP{Slot: port.Slot, IP: ip, MAC: port.MAC}.Encode())
+	for index, ip := range port.IPs {
+		c.addEntry(local, entry.PortIP{Slot: port.Slot, IP: ip, MAC: port.MAC, IsSecondary: index > 0 && c.hasServices()}.Encode())
 	}
 	c.addEntry(local, entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 	c.addEntry(local, entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
 	if c.hasIsolation() {
-		c.addEntry(local, entry.PortZone{Slot: port.Slot}.Encode())
+		c.addEntry(local, entry.PortZone{Slot: port.Slot, HasMeter: c.hasServices()}.Encode())
 	}
 }

@@ -3,7 +3,9 @@ package view_test
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,19 +28,26 @@ func requireComputedView(t *testing.T, expected, actual []entry.Record) {
 }
 
 func TestDerivedUpdatesEqualCompute(t *testing.T) {
+	var allKinds sync.Map
+	t.Cleanup(func() {
+		require.Len(t, maps.Collect(allKinds.Range), entry.KindCount, "the histories produce every entry kind")
+	})
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			generator, state := intenttest.NewGenerator(seed), intent.NewStateAt(intent.FeatureVersion1)
+			generator, state := intenttest.NewGeneratorAt(seed, intent.FeatureVersion1), intent.NewStateAt(intent.FeatureVersion1)
 			incremental := view.NewStore(1, 0, nil)
 			var update view.Update
 			kinds := map[entry.Kind]bool{}
 			previousViews := map[string][]entry.Record{}
 			for index := range uint64(600) {
-				if index == 30*seed {
+				switch index {
+				case 30 * seed:
 					require.NotContains(t, kinds, entry.KindHost)
 					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion2)).Changes, &update)
-				} else {
+				case 31*seed + 20:
+					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(intent.FeatureVersion3)).Changes, &update)
+				default:
 					view.DeriveUpdate(intenttest.Apply(state, generator.GenerateRequest()).Changes, &update)
 				}
 				incremental.Apply(state.GetVersion(), &update)
@@ -59,7 +68,9 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 					}
 				}
 			}
-			require.Len(t, kinds, int(entry.KindPortGroup+(entry.KindDomainPrefix-entry.KindHost+1)), "the history produces every entry kind")
+			for kind := range kinds {
+				allKinds.Store(kind, true)
+			}
 		})
 	}
 }

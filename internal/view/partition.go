@@ -54,6 +54,7 @@ var families = [...][]entry.PartitionKind{
 	{entry.PartitionRules, entry.PartitionSources, entry.PartitionDestinations},
 	{entry.PartitionLocalPorts},
 	{entry.PartitionTunnelPeers},
+	{entry.PartitionServices}, // Only some networks have it.
 }
 
 // familyPositions is the inverse of families.

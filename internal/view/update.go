@@ -26,6 +26,7 @@ type Update struct {
 //
 //	local ports -> attachment -> network
 //	               attachment -> router -> networks
+//	               attachment -> services
 //	local ports -> rules -> sources, destinations
 //	local ports -> tunnel peers
 type Dependency struct {

@@ -9,6 +9,8 @@ type Host interface {
 	// SetRequirements replaces the requirements, which the caller must not modify
 	// afterwards. It performs no I/O, and GetHealth reflects them when it returns.
 	SetRequirements(requirements Requirements)
+	// SetViewReader gives the Host the view from which it answers guests. It is called once.
+	SetViewReader(read ViewReader)
 	// GetHealth returns the latest findings without I/O. The pointer changes only with the content.
 	GetHealth() *Health
 	// Inspect examines the host now, and evaluates it by requirements.
@@ -17,6 +19,10 @@ type Host interface {
 	// featureVersion. requirements must hold what a view of that version would demand.
 	CheckFeatureVersion(featureVersion uint32, requirements Requirements) []Problem
 }
+
+// ViewReader visits the entries of the selected partitions of one version of the view, in no
+// particular order. It delays changes of the view, so visit must not block.
+type ViewReader func(isSelected func(entry.PartitionID) bool, visit func(entry.Record))
 
 // Requirements is what a view demands of its Host.
 type Requirements struct {

@@ -95,7 +95,9 @@ type Network struct {
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// IPv4 prefixes that contain the addresses of its ports and router interface.
-	Cidrs         []string          `protobuf:"bytes,3,rep,name=cidrs,proto3" json:"cidrs,omitempty"`
+	Cidrs []string `protobuf:"bytes,3,rep,name=cidrs,proto3" json:"cidrs,omitempty"`
+	// If set, each port's hypervisor answers its DHCP requests. From feature version 3.
+	Dhcp          *DHCP             `protobuf:"bytes,4,opt,name=dhcp,proto3" json:"dhcp,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -152,9 +154,97 @@ func (x *Network) GetCidrs() []string {
 	return nil
 }
 
+func (x *Network) GetDhcp() *DHCP {
+	if x != nil {
+		return x.Dhcp
+	}
+	return nil
+}
+
 func (x *Network) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+// What DHCP tells the ports of a network besides their first IP. Every field is optional.
+type DHCP struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The default router, an address in the network's cidrs.
+	Gateway    string   `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	DnsServers []string `protobuf:"bytes,2,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	// 0 means 1450, which fits into Geneve on an underlay with an MTU of 1500.
+	Mtu uint32 `protobuf:"varint,3,opt,name=mtu,proto3" json:"mtu,omitempty"`
+	// 0 means 43200.
+	LeaseSeconds uint32 `protobuf:"varint,4,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
+	// Classless static routes. Each next hop is in the network's cidrs.
+	Routes        []*Route `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DHCP) Reset() {
+	*x = DHCP{}
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DHCP) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DHCP) ProtoMessage() {}
+
+func (x *DHCP) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DHCP.ProtoReflect.Descriptor instead.
+func (*DHCP) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DHCP) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *DHCP) GetDnsServers() []string {
+	if x != nil {
+		return x.DnsServers
+	}
+	return nil
+}
+
+func (x *DHCP) GetMtu() uint32 {
+	if x != nil {
+		return x.Mtu
+	}
+	return 0
+}
+
+func (x *DHCP) GetLeaseSeconds() uint32 {
+	if x != nil {
+		return x.LeaseSeconds
+	}
+	return 0
+}
+
+func (x *DHCP) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
 	}
 	return nil
 }
@@ -177,7 +267,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +279,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +292,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{2}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Port) GetId() string {
@@ -266,7 +356,7 @@ type SecurityGroup struct {
 
 func (x *SecurityGroup) Reset() {
 	*x = SecurityGroup{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +368,7 @@ func (x *SecurityGroup) String() string {
 func (*SecurityGroup) ProtoMessage() {}
 
 func (x *SecurityGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +381,7 @@ func (x *SecurityGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecurityGroup.ProtoReflect.Descriptor instead.
 func (*SecurityGroup) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{3}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SecurityGroup) GetId() string {
@@ -322,14 +412,17 @@ type SecurityRule struct {
 	SecurityGroup string                 `protobuf:"bytes,2,opt,name=security_group,json=securityGroup,proto3" json:"security_group,omitempty"`
 	// "ingress" or "egress".
 	Direction string `protobuf:"bytes,3,opt,name=direction,proto3" json:"direction,omitempty"`
-	// "tcp", "udp", "icmp" or "any". Empty means "any".
+	// "tcp", "udp", "icmp" or "any"; from feature version 3 also "sctp" or a number from "1" to "255". Empty means "any".
 	Protocol string `protobuf:"bytes,4,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	// The inclusive range of TCP or UDP destination ports. Both 0 means all.
+	// The inclusive range of TCP, UDP or SCTP destination ports. Both 0 means all.
 	PortMin uint32 `protobuf:"varint,5,opt,name=port_min,json=portMin,proto3" json:"port_min,omitempty"`
 	PortMax uint32 `protobuf:"varint,6,opt,name=port_max,json=portMax,proto3" json:"port_max,omitempty"`
 	// At most one of remote_cidr and remote_group. Neither means any address.
-	RemoteCidr    string            `protobuf:"bytes,7,opt,name=remote_cidr,json=remoteCidr,proto3" json:"remote_cidr,omitempty"`
-	RemoteGroup   string            `protobuf:"bytes,8,opt,name=remote_group,json=remoteGroup,proto3" json:"remote_group,omitempty"`
+	RemoteCidr  string `protobuf:"bytes,7,opt,name=remote_cidr,json=remoteCidr,proto3" json:"remote_cidr,omitempty"`
+	RemoteGroup string `protobuf:"bytes,8,opt,name=remote_group,json=remoteGroup,proto3" json:"remote_group,omitempty"`
+	// For "icmp", from feature version 3. Unset means all. icmp_code needs icmp_type.
+	IcmpType      *uint32           `protobuf:"varint,9,opt,name=icmp_type,json=icmpType,proto3,oneof" json:"icmp_type,omitempty"`
+	IcmpCode      *uint32           `protobuf:"varint,10,opt,name=icmp_code,json=icmpCode,proto3,oneof" json:"icmp_code,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -337,7 +430,7 @@ type SecurityRule struct {
 
 func (x *SecurityRule) Reset() {
 	*x = SecurityRule{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +442,7 @@ func (x *SecurityRule) String() string {
 func (*SecurityRule) ProtoMessage() {}
 
 func (x *SecurityRule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +455,7 @@ func (x *SecurityRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecurityRule.ProtoReflect.Descriptor instead.
 func (*SecurityRule) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{4}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SecurityRule) GetId() string {
@@ -421,6 +514,20 @@ func (x *SecurityRule) GetRemoteGroup() string {
 	return ""
 }
 
+func (x *SecurityRule) GetIcmpType() uint32 {
+	if x != nil && x.IcmpType != nil {
+		return *x.IcmpType
+	}
+	return 0
+}
+
+func (x *SecurityRule) GetIcmpCode() uint32 {
+	if x != nil && x.IcmpCode != nil {
+		return *x.IcmpCode
+	}
+	return 0
+}
+
 func (x *SecurityRule) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
@@ -442,7 +549,7 @@ type Router struct {
 
 func (x *Router) Reset() {
 	*x = Router{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +561,7 @@ func (x *Router) String() string {
 func (*Router) ProtoMessage() {}
 
 func (x *Router) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +574,7 @@ func (x *Router) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Router.ProtoReflect.Descriptor instead.
 func (*Router) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{5}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Router) GetId() string {
@@ -517,7 +624,7 @@ type RouterInterface struct {
 
 func (x *RouterInterface) Reset() {
 	*x = RouterInterface{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +636,7 @@ func (x *RouterInterface) String() string {
 func (*RouterInterface) ProtoMessage() {}
 
 func (x *RouterInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +649,7 @@ func (x *RouterInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterInterface.ProtoReflect.Descriptor instead.
 func (*RouterInterface) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{6}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RouterInterface) GetNetwork() string {
@@ -579,7 +686,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +698,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +711,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{7}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Route) GetDestination() string {
@@ -641,7 +748,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +760,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +773,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{8}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resource) GetKind() isResource_Kind {
@@ -789,7 +896,7 @@ type ResourceReference struct {
 
 func (x *ResourceReference) Reset() {
 	*x = ResourceReference{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +908,7 @@ func (x *ResourceReference) String() string {
 func (*ResourceReference) ProtoMessage() {}
 
 func (x *ResourceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +921,7 @@ func (x *ResourceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceReference.ProtoReflect.Descriptor instead.
 func (*ResourceReference) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{9}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResourceReference) GetKind() string {
@@ -848,7 +955,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +967,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +980,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{10}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Operation) GetAction() isOperation_Action {
@@ -943,7 +1050,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1062,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1075,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ApplyRequest) GetRequestId() string {
@@ -1011,15 +1118,23 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2#.holdfast.v1.Hypervisor.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x01\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05cidrs\x18\x03 \x03(\tR\x05cidrs\x128\n" +
+	"\x05cidrs\x18\x03 \x03(\tR\x05cidrs\x12%\n" +
+	"\x04dhcp\x18\x04 \x01(\v2\x11.holdfast.v1.DHCPR\x04dhcp\x128\n" +
 	"\x06labels\x18\x0e \x03(\v2 .holdfast.v1.Network.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa4\x01\n" +
+	"\x04DHCP\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1f\n" +
+	"\vdns_servers\x18\x02 \x03(\tR\n" +
+	"dnsServers\x12\x10\n" +
+	"\x03mtu\x18\x03 \x01(\rR\x03mtu\x12#\n" +
+	"\rlease_seconds\x18\x04 \x01(\rR\fleaseSeconds\x12*\n" +
+	"\x06routes\x18\x05 \x03(\v2\x12.holdfast.v1.RouteR\x06routes\"\x8f\x02\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x10\n" +
@@ -1039,7 +1154,7 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2&.holdfast.v1.SecurityGroup.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf3\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x03\n" +
 	"\fSecurityRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0esecurity_group\x18\x02 \x01(\tR\rsecurityGroup\x12\x1c\n" +
@@ -1049,11 +1164,18 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\bport_max\x18\x06 \x01(\rR\aportMax\x12\x1f\n" +
 	"\vremote_cidr\x18\a \x01(\tR\n" +
 	"remoteCidr\x12!\n" +
-	"\fremote_group\x18\b \x01(\tR\vremoteGroup\x12=\n" +
+	"\fremote_group\x18\b \x01(\tR\vremoteGroup\x12 \n" +
+	"\ticmp_type\x18\t \x01(\rH\x00R\bicmpType\x88\x01\x01\x12 \n" +
+	"\ticmp_code\x18\n" +
+	" \x01(\rH\x01R\bicmpCode\x88\x01\x01\x12=\n" +
 	"\x06labels\x18\x0e \x03(\v2%.holdfast.v1.SecurityRule.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_icmp_typeB\f\n" +
+	"\n" +
+	"_icmp_code\"\x8e\x02\n" +
 	"\x06Router\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12<\n" +
@@ -1113,52 +1235,55 @@ func file_api_holdfast_v1_resources_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_resources_proto_rawDescData
 }
 
-var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_holdfast_v1_resources_proto_goTypes = []any{
 	(*Hypervisor)(nil),            // 0: holdfast.v1.Hypervisor
 	(*Network)(nil),               // 1: holdfast.v1.Network
-	(*Port)(nil),                  // 2: holdfast.v1.Port
-	(*SecurityGroup)(nil),         // 3: holdfast.v1.SecurityGroup
-	(*SecurityRule)(nil),          // 4: holdfast.v1.SecurityRule
-	(*Router)(nil),                // 5: holdfast.v1.Router
-	(*RouterInterface)(nil),       // 6: holdfast.v1.RouterInterface
-	(*Route)(nil),                 // 7: holdfast.v1.Route
-	(*Resource)(nil),              // 8: holdfast.v1.Resource
-	(*ResourceReference)(nil),     // 9: holdfast.v1.ResourceReference
-	(*Operation)(nil),             // 10: holdfast.v1.Operation
-	(*ApplyRequest)(nil),          // 11: holdfast.v1.ApplyRequest
-	nil,                           // 12: holdfast.v1.Hypervisor.LabelsEntry
-	nil,                           // 13: holdfast.v1.Network.LabelsEntry
-	nil,                           // 14: holdfast.v1.Port.LabelsEntry
-	nil,                           // 15: holdfast.v1.SecurityGroup.LabelsEntry
-	nil,                           // 16: holdfast.v1.SecurityRule.LabelsEntry
-	nil,                           // 17: holdfast.v1.Router.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*DHCP)(nil),                  // 2: holdfast.v1.DHCP
+	(*Port)(nil),                  // 3: holdfast.v1.Port
+	(*SecurityGroup)(nil),         // 4: holdfast.v1.SecurityGroup
+	(*SecurityRule)(nil),          // 5: holdfast.v1.SecurityRule
+	(*Router)(nil),                // 6: holdfast.v1.Router
+	(*RouterInterface)(nil),       // 7: holdfast.v1.RouterInterface
+	(*Route)(nil),                 // 8: holdfast.v1.Route
+	(*Resource)(nil),              // 9: holdfast.v1.Resource
+	(*ResourceReference)(nil),     // 10: holdfast.v1.ResourceReference
+	(*Operation)(nil),             // 11: holdfast.v1.Operation
+	(*ApplyRequest)(nil),          // 12: holdfast.v1.ApplyRequest
+	nil,                           // 13: holdfast.v1.Hypervisor.LabelsEntry
+	nil,                           // 14: holdfast.v1.Network.LabelsEntry
+	nil,                           // 15: holdfast.v1.Port.LabelsEntry
+	nil,                           // 16: holdfast.v1.SecurityGroup.LabelsEntry
+	nil,                           // 17: holdfast.v1.SecurityRule.LabelsEntry
+	nil,                           // 18: holdfast.v1.Router.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_resources_proto_depIdxs = []int32{
-	12, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
-	13, // 1: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
-	14, // 2: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
-	15, // 3: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
-	16, // 4: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
-	6,  // 5: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
-	7,  // 6: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
-	17, // 7: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
-	0,  // 8: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
-	1,  // 9: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
-	2,  // 10: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
-	3,  // 11: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
-	4,  // 12: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
-	5,  // 13: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
-	8,  // 14: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
-	9,  // 15: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
-	10, // 16: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
-	18, // 17: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
+	2,  // 1: holdfast.v1.Network.dhcp:type_name -> holdfast.v1.DHCP
+	14, // 2: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
+	8,  // 3: holdfast.v1.DHCP.routes:type_name -> holdfast.v1.Route
+	15, // 4: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
+	16, // 5: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
+	17, // 6: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
+	7,  // 7: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
+	8,  // 8: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
+	18, // 9: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
+	0,  // 10: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
+	1,  // 11: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
+	3,  // 12: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
+	4,  // 13: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
+	5,  // 14: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
+	6,  // 15: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
+	9,  // 16: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
+	10, // 17: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
+	11, // 18: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
+	19, // 19: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_resources_proto_init() }
@@ -1166,7 +1291,8 @@ func file_api_holdfast_v1_resources_proto_init() {
 	if File_api_holdfast_v1_resources_proto != nil {
 		return
 	}
-	file_api_holdfast_v1_resources_proto_msgTypes[8].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_holdfast_v1_resources_proto_msgTypes[9].OneofWrappers = []any{
 		(*Resource_Hypervisor)(nil),
 		(*Resource_Network)(nil),
 		(*Resource_Port)(nil),
@@ -1174,7 +1300,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 		(*Resource_SecurityRule)(nil),
 		(*Resource_Router)(nil),
 	}
-	file_api_holdfast_v1_resources_proto_msgTypes[10].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[11].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
 	}
@@ -1184,7 +1310,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_resources_proto_rawDesc), len(file_api_holdfast_v1_resources_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -382,9 +382,9 @@ type TraceRequest struct {
 	SourcePort string `protobuf:"bytes,1,opt,name=source_port,json=sourcePort,proto3" json:"source_port,omitempty"`
 	// The destination: an IPv4 address, or the id of a port, which stands for its first address.
 	Destination string `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
-	// One of tcp, udp and icmp; the default is icmp.
+	// One of tcp, udp, icmp and sctp, or a number; the default is icmp.
 	Protocol string `protobuf:"bytes,3,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	// TCP or UDP port numbers.
+	// TCP, UDP or SCTP port numbers.
 	DestinationPortNumber uint32 `protobuf:"varint,4,opt,name=destination_port_number,json=destinationPortNumber,proto3" json:"destination_port_number,omitempty"`
 	SourcePortNumber      uint32 `protobuf:"varint,5,opt,name=source_port_number,json=sourcePortNumber,proto3" json:"source_port_number,omitempty"`
 	// The defaults are the first address and the MAC of source_port.
@@ -475,7 +475,7 @@ func (x *TraceRequest) GetSourceMac() string {
 
 type TraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of delivered, dropped and unknown (a switch on the path does not hold the traced flows).
+	// One of delivered, answered (by a router or the agent), dropped and unknown (a switch on the path does not hold the traced flows).
 	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// One sentence that explains the verdict.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`

@@ -7,13 +7,11 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/trace"
 )
@@ -21,21 +19,20 @@ import (
 // defaultSourcePortNumber is the first ephemeral port.
 const defaultSourcePortNumber = 49152
 
-var protocolNumbers = map[string]uint8{"icmp": flow.ProtocolICMP, "tcp": flow.ProtocolTCP, "udp": flow.ProtocolUDP}
-
 func newError(code connect.Code, format string, arguments ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, arguments...))
 }
 
 // buildPacket returns the packet that request describes, without a destination MAC.
 func buildPacket(snapshot *intent.Snapshot, source *intent.Port, request *holdfastv1.TraceRequest) (packet trace.Packet, err error) {
-	tuple := trace.Tuple{Protocol: protocolNumbers[strings.ToLower(cmp.Or(request.Protocol, "icmp"))]}
+	protocol, detail, isValid := entry.ParseProtocol(cmp.Or(request.Protocol, "icmp"))
+	tuple := trace.Tuple{Protocol: protocol.GetNumber(detail)}
 	switch {
-	case tuple.Protocol == 0:
-		return packet, newError(connect.CodeInvalidArgument, "protocol is %q, expected tcp, udp or icmp", request.Protocol)
-	case tuple.Protocol == flow.ProtocolICMP:
+	case !isValid || protocol == entry.ProtocolAny:
+		return packet, newError(connect.CodeInvalidArgument, "protocol is %q, expected tcp, udp, icmp, sctp or a number from 1 to 255", request.Protocol)
+	case !protocol.HasPorts():
 		if request.SourcePortNumber != 0 || request.DestinationPortNumber != 0 {
-			return packet, newError(connect.CodeInvalidArgument, "protocol icmp has no port numbers: expected tcp or udp")
+			return packet, newError(connect.CodeInvalidArgument, "protocol %s has no port numbers: expected tcp, udp or sctp", protocol.GetName(detail))
 		}
 	case request.DestinationPortNumber == 0 || max(request.SourcePortNumber, request.DestinationPortNumber) > math.MaxUint16:
 		return packet, newError(connect.CodeInvalidArgument, "destination_port_number is %d and source_port_number is %d, expected 1 to 65535",

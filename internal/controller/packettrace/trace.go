@@ -69,10 +69,15 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		response.Hops = append(response.Hops, hops[position].explainResult(result))
 	}
 	last, lastHop := path.GetLast(), hops[len(path)-1]
-	if last.Verdict == trace.Delivered {
+	switch last.Verdict {
+	case trace.Answered:
+		response.Verdict, response.Reason = "answered", fmt.Sprintf("The router answers on %s.", lastHop.hypervisor.ID)
+	case trace.Requested:
+		response.Verdict, response.Reason = "answered", fmt.Sprintf("The agent of %s %s.", lastHop.hypervisor.ID, last.Request)
+	case trace.Delivered:
 		response.Verdict, response.DeliveredPort = "delivered", snapshot.GetPortIDBySlot(lastHop.hypervisor.Number, uint16(last.Port))
 		response.Reason = fmt.Sprintf("Port %s on %s receives the packet.", response.DeliveredPort, lastHop.hypervisor.ID)
-	} else {
+	default:
 		response.Reason = lastHop.explainDrop(last)
 	}
 	return response, nil

@@ -91,7 +91,7 @@ func TestVerdictsAndErrors(t *testing.T) {
 		newRequest("alone", "web-1", 80):                                        "which has no router",
 		{SourcePort: "web-1", Destination: "db-1", SourceIp: "10.0.0.77"}:       "port security",
 		{SourcePort: "web-1", Destination: "db-1", SourceMac: "02:00"}:          "invalid_argument: source_mac",
-		{SourcePort: "web-1", Destination: "db-1", Protocol: "sctp"}:            "invalid_argument: protocol",
+		{SourcePort: "web-1", Destination: "db-1", Protocol: "gre"}:             "invalid_argument: protocol",
 		{SourcePort: "web-1", Destination: "db-1", DestinationPortNumber: 5432}: "invalid_argument: protocol icmp has no port numbers",
 		newRequest("web-1", "db-1", 65536):                                      "invalid_argument: destination_port_number",
 		newRequest("web-1", "2001:db8::1", 80):                                  "invalid_argument: destination",

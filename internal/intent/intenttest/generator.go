@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -47,9 +48,26 @@ type Generator struct {
 	snapshot *intent.Snapshot
 }
 
+// hasServices reports whether the transactions may use the fields of feature version 3.
+func (g *Generator) hasServices() bool {
+	return g.snapshot.GetFeatureVersion() >= intent.FeatureVersion3
+}
+
 // NewGenerator returns a generator whose history starts at the empty state.
 func NewGenerator(seed uint64) *Generator {
-	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), state: intent.NewState()}
+	return NewGeneratorAt(seed, intent.SupportedFeatureVersion)
+}
+
+// NewGeneratorAt is NewGenerator for a history that uses only the fields of featureVersion.
+func NewGeneratorAt(seed uint64, featureVersion uint32) *Generator {
+	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), state: intent.NewStateAt(max(featureVersion, intent.FeatureVersion2))}
+}
+
+// RaiseFeatureVersion lets the later transactions use the fields of featureVersion, and returns the command that precedes them.
+func (g *Generator) RaiseFeatureVersion(featureVersion uint32) *intent.Command {
+	command := intent.NewRaiseCommand(featureVersion)
+	g.state.Apply(g.state.GetVersion()+1, time.Time{}, command)
+	return command
 }
 
 // GenerateRequest returns the next transaction. It has no request_id and no
@@ -155,6 +173,9 @@ func (g *Generator) generateNetwork() *holdfastv1.Network {
 	for len(network.Cidrs) == 0 && g.drawChance(95) || g.drawChance(20) {
 		network.Cidrs = append(network.Cidrs, fmt.Sprintf("10.0.%d.0/%d", g.random.IntN(networkCount), drawElement(g, 24, 24, 25, 29)))
 	}
+	if g.hasServices() {
+		g.addNetworkServices(network)
+	}
 	return network
 }
 
@@ -181,7 +202,10 @@ func (g *Generator) generateRule() *holdfastv1.SecurityRule {
 		Direction:     drawElement(g, "ingress", "egress"),
 		Protocol:      drawElement(g, "any", "any", "icmp", "tcp", "tcp", "udp"),
 	}
-	if rule.Protocol == "tcp" || rule.Protocol == "udp" {
+	if g.hasServices() {
+		g.refineProtocol(rule)
+	}
+	if rule.Protocol == "tcp" || rule.Protocol == "udp" || rule.Protocol == "sctp" {
 		ports := drawElement(g, [2]uint32{0, 0}, [2]uint32{22, 22}, [2]uint32{80, 83}, [2]uint32{20, 90}, [2]uint32{1024, 65535})
 		rule.PortMin, rule.PortMax = ports[0], ports[1]
 	}

@@ -16,6 +16,8 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 		flows = compiler.AppendFlows(flows, entry.Record{Partition: id, Entry: produced})
 	}
 	switch resource := resource.(type) {
+	case *intent.Network:
+		emitServiceEntries(resource, emit)
 	case *intent.SecurityGroup:
 		emit(entry.Conjunction{Tenant: resource.Tenant, GroupIndex: resource.Index}.Encode())
 	case *intent.SecurityRule:
@@ -28,6 +30,13 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 	return flows
 }
 
+// emitServiceEntries omits the entries that have no flows.
+func emitServiceEntries(network *intent.Network, emit func(entry.Entry)) {
+	if network.DHCP != nil {
+		emit(entry.DHCPServer{}.Encode())
+	}
+}
+
 // emitRuleEntries covers the part of the rule's port range that lies in the
 // block port/prefixLength, by halving the block until it fits.
 func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8, emit func(entry.Entry)) {
@@ -35,7 +44,7 @@ func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8,
 	switch {
 	case rule.PortMax == 0 || rule.PortMin <= port && lastPort <= rule.PortMax:
 		emit(entry.Rule{
-			Egress: rule.Egress, Protocol: rule.Protocol, Port: port, PortPrefixLength: prefixLength,
+			Egress: rule.Egress, Protocol: rule.Protocol, Detail: rule.Detail, Port: port, PortPrefixLength: prefixLength,
 			RemoteCIDR: rule.RemoteCIDR, RemoteGroup: rule.RemoteGroup.Number, RemoteGroupIndex: rule.RemoteGroup.Index,
 		}.Encode())
 	case rule.PortMin <= lastPort && port <= rule.PortMax:
@@ -85,7 +94,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		}
 	case entry.PartitionLocalPorts:
 		if featureVersion >= intent.FeatureVersion2 {
-			emit(entry.PortZone{Slot: port.Slot}.Encode())
+			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3}.Encode())
 		}
 		emit(entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
 		emit(entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())

@@ -98,11 +98,17 @@ func listServices(rules []*holdfastv1.SecurityRule) []trace.Tuple {
 		{Protocol: flow.ProtocolUDP, SourcePort: 40000, DestinationPort: 53},
 	}
 	for _, rule := range rules {
-		if rule.PortMax == 0 || len(services) >= maxServicesPerPair {
+		if len(services) >= maxServicesPerPair {
+			break
+		}
+		if rule.PortMax == 0 {
+			if protocol := getProtocolNumber(rule); protocol > flow.ProtocolUDP {
+				services = append(services, trace.Tuple{Protocol: protocol})
+			}
 			continue
 		}
 		for _, port := range []uint32{rule.PortMin - 1, rule.PortMin, rule.PortMax, rule.PortMax + 1} {
-			services = append(services, trace.Tuple{Protocol: protocolNumbers[rule.Protocol], SourcePort: 40000, DestinationPort: uint16(port)})
+			services = append(services, trace.Tuple{Protocol: getProtocolNumber(rule), SourcePort: 40000, DestinationPort: uint16(port)})
 		}
 	}
 	return services

@@ -23,7 +23,11 @@ func newFixedFragment(flows []flow.Flow) *fragment {
 // and admits the tunnel IPs of all registered hypervisors.
 func addHostSubscriptions(events []resourceEvent, subscriptions map[string][]subscription) {
 	isOwn := func(f flow.Flow) bool { return !f.IsStatic() }
-	common := newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, entry.Host{}), isOwn))
+	commonFlows := slices.DeleteFunc(flow.AppendHost(nil, entry.Host{}), isOwn)
+	common := newFixedFragment(commonFlows)
+	services := newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, entry.Host{HasServices: true}), func(f flow.Flow) bool {
+		return isOwn(f) || slices.Contains(commonFlows, f)
+	}))
 	replaced := newFixedFragment(flow.AppendReplacedStatic(nil))
 	replaced.isSubtracted = true
 	peers, peerIndexes := &fragment{}, map[flow.Flow]int{}
@@ -39,8 +43,12 @@ func addHostSubscriptions(events []resourceEvent, subscriptions map[string][]sub
 			}
 		default:
 			tunnelIPs[hypervisor.ID] = hypervisor.TunnelIP
-			own := newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, entry.Host{TunnelIP: hypervisor.TunnelIP}), flow.Flow.IsStatic))
-			for _, subscribed := range []*fragment{common, replaced, own, peers} {
+			host := entry.Host{TunnelIP: hypervisor.TunnelIP, HasServices: event.featureVersion >= intent.FeatureVersion3}
+			fragments := []*fragment{common, replaced, newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, host), flow.Flow.IsStatic)), peers}
+			if host.HasServices {
+				fragments = append(fragments, services)
+			}
+			for _, subscribed := range fragments {
 				subscriptions[hypervisor.ID] = resumeSubscription(subscriptions[hypervisor.ID], subscribed, event.step)
 			}
 		}

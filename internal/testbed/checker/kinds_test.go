@@ -15,7 +15,8 @@ func TestEveryKindHasAGeneratorAndAModel(t *testing.T) {
 	samples := map[intent.Kind]intent.Resource{}
 	for range 200 {
 		for _, change := range intenttest.Apply(state, generator.GenerateValidRequest()).Changes {
-			if change.New != nil {
+			// A network without services has no entry of its own.
+			if network, isNetwork := change.New.(*intent.Network); change.New != nil && (!isNetwork || network.HasServices()) {
 				samples[change.New.GetKind()] = change.New
 			}
 		}
@@ -25,8 +26,8 @@ func TestEveryKindHasAGeneratorAndAModel(t *testing.T) {
 			t.Errorf("intenttest.Generator creates no %s", kind)
 			continue
 		}
-		// addHostSubscriptions models hypervisors, and a network has no entry of its own.
-		expectsPartition := kind != intent.KindHypervisor && kind != intent.KindNetwork
+		// addHostSubscriptions models hypervisors.
+		expectsPartition := kind != intent.KindHypervisor
 		model := &tenantModel{
 			partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{}, references: map[[2]*partition]int{},
 		}

@@ -91,6 +91,10 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 		}
 	}
 	switch resource := event.resource.(type) {
+	case *intent.Network:
+		if resource.HasServices() {
+			countReference(m.getPartition(entry.PartitionNetwork, resource.Number), touch(entry.PartitionServices, resource.Number))
+		}
 	case *intent.SecurityGroup:
 		touch(entry.PartitionSources, resource.Number)
 		touch(entry.PartitionDestinations, resource.Number)
@@ -141,7 +145,7 @@ func (m *tenantModel) finishStep(now step) {
 }
 
 // collectNeededPartitions is the definition of a view: the networks of the
-// local ports, their routers and the routers' other networks, the rules of the
+// local ports, their services, their routers and the routers' other networks, the rules of the
 // ports' groups, and the members of the groups that those rules name.
 func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*partition]bool) {
 	require := func(kind entry.PartitionKind, number uint32) (required *partition, isNew bool) {
@@ -152,6 +156,9 @@ func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*par
 	local, _ := require(entry.PartitionLocalPorts, hypervisor)
 	for _, resource := range local.resources {
 		port := resource.(*intent.Port)
+		if services := m.partitions[entry.NewPartitionID(entry.PartitionServices, port.Network)]; services != nil {
+			needed[services] = true
+		}
 		if _, isNew := require(entry.PartitionNetwork, port.Network); isNew && m.routers[port.Network] != nil {
 			router := m.routers[port.Network]
 			require(entry.PartitionRouter, router.Number)

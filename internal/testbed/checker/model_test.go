@@ -20,13 +20,17 @@ import (
 func TestFanOutMatchesRecompilation(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			generator := intenttest.NewGenerator(seed)
+			generator := intenttest.NewGeneratorAt(seed, intent.FeatureVersion1)
 			s := newSimulationAt(t, intent.FeatureVersion1, intenttest.ListHypervisors()...)
 			var fanOuts []int
 			for index := range uint64(200) {
-				if index == 7*seed {
+				switch index {
+				case 7 * seed:
 					s.raiseFeatureVersion(intent.FeatureVersion2)
-				} else {
+				case 8*seed + 1:
+					generator.RaiseFeatureVersion(intent.FeatureVersion3)
+					s.raiseFeatureVersion(intent.FeatureVersion3)
+				default:
 					s.apply(false, generator.GenerateValidRequest().Operations...)
 				}
 				fanOuts = append(fanOuts, s.synchronizeAll())

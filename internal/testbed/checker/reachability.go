@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
+	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -164,7 +166,12 @@ func (r *reachability) routePacket(router *holdfastv1.Router, destination entry.
 	return network, nextHop
 }
 
-var protocolNumbers = map[string]uint8{"tcp": flow.ProtocolTCP, "udp": flow.ProtocolUDP, "icmp": flow.ProtocolICMP}
+// getProtocolNumber returns 0 for any protocol.
+func getProtocolNumber(rule *holdfastv1.SecurityRule) uint8 {
+	number, _ := strconv.Atoi(rule.Protocol)
+	names := map[string]uint8{"tcp": flow.ProtocolTCP, "udp": flow.ProtocolUDP, "icmp": flow.ProtocolICMP, "sctp": flow.ProtocolSCTP}
+	return cmp.Or(uint8(number), names[strings.ToLower(rule.Protocol)])
+}
 
 // listRules returns the rules of all of a port's groups.
 func (r *reachability) listRules(port *holdfastv1.Port) []*holdfastv1.SecurityRule {
@@ -177,9 +184,10 @@ func (r *reachability) listRules(port *holdfastv1.Port) []*holdfastv1.SecurityRu
 
 func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, remote entry.IP, tuple trace.Tuple) bool {
 	return slices.ContainsFunc(r.listRules(port), func(rule *holdfastv1.SecurityRule) bool {
-		protocol, hasProtocol := protocolNumbers[rule.Protocol]
+		protocol := getProtocolNumber(rule)
 		switch destinationPort := uint32(tuple.DestinationPort); {
-		case rule.Direction != direction, hasProtocol && protocol != tuple.Protocol,
+		case rule.Direction != direction, protocol != 0 && protocol != tuple.Protocol,
+			rule.IcmpType != nil && rule.GetIcmpType() != flow.ICMPEchoRequest, rule.GetIcmpCode() != 0,
 			rule.PortMax != 0 && (destinationPort < rule.PortMin || destinationPort > rule.PortMax):
 			return false
 		case rule.RemoteGroup != "":

@@ -71,7 +71,7 @@ func (c *checker) replayTransactions() *replay {
 
 func (r *replay) addEvent(event resourceEvent) {
 	switch resource := event.resource.(type) {
-	case nil, *intent.Network: // A network without ports or a router has no flows.
+	case nil:
 	case *intent.Hypervisor:
 		r.hypervisorIDs[resource.Number] = resource.ID
 		r.hypervisorEvents = append(r.hypervisorEvents, event)

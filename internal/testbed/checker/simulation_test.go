@@ -149,6 +149,7 @@ func generateWorkload(t testing.TB, profileName string, options workload.Options
 	if options.Profile, err = workload.ParseProfile(profileName); err != nil {
 		t.Fatal(err)
 	}
+	options.Services = true
 	return workload.Generate(options)
 }
 

@@ -80,7 +80,10 @@ func (c *checker) checkWindow(probes []probe) {
 	for attempt := 1; ; attempt++ {
 		c.waitUntilIdle()
 		for _, received := range c.receiveFrames() {
-			delete(missing, received)
+			received.frame = summarizeOffer(received.frame)
+			if delete(missing, received); c.announcements[received] {
+				continue
+			}
 			if c.permitted[received] == 0 {
 				violations[decodePacketID([]byte(received.frame))] = fmt.Sprintf("UNEXPECTED at %s: %x", c.describeInterface(received.vif), received.frame[:min(len(received.frame), 60)])
 				continue

@@ -50,7 +50,7 @@ func runSeed(t *testing.T, seed uint64) {
 	r := &run{
 		checker: &checker{fabric: s.fabric, permitted: map[delivery]int{}, sent: map[uint16]sentProbe{},
 			oracle: &oracle{worlds: []world{empty}, connections: map[connectionKey]connectionState{},
-				abandonedHandshakes: map[connectionKey]bool{}, isUserspace: s.fabric.isUserspace()}},
+				announcements: map[delivery]bool{}, abandonedHandshakes: map[connectionKey]bool{}, isUserspace: s.fabric.isUserspace()}},
 		site:      s,
 		generator: &generator{world: empty.clone(), random: rand.New(rand.NewPCG(seed, 1))},
 		traffic:   &traffic{random: rand.New(rand.NewPCG(seed, 2))},

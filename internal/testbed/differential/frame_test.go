@@ -3,6 +3,7 @@ package differential
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"net/netip"
 	"slices"
@@ -15,7 +16,7 @@ const (
 	maxFragmentSize = 1376
 )
 
-var protocolNumbers = map[string]uint8{"icmp": 1, "tcp": 6, "udp": 17}
+var protocolNumbers = map[string]uint8{"icmp": 1, "tcp": 6, "udp": 17, "sctp": 132, "253": 253}
 
 // tuple identifies a connection. For ICMP echo, both ports are the identifier.
 type tuple struct {
@@ -38,6 +39,8 @@ const (
 	kindError packetKind = "error"
 	// kindARP is a request for the destination address.
 	kindARP packetKind = "arp"
+	// kindDiscover is a DHCP request.
+	kindDiscover packetKind = "discover"
 )
 
 // packet is what a VM sends from tuple.client to tuple.server.
@@ -125,6 +128,15 @@ func (p packet) encodeTransport() (protocol uint8, payload []byte) {
 	case p.protocol == "icmp":
 		typeAndCode := map[packetKind]uint16{kindOpen: 0x0800, kindAccept: 0}[p.kind]
 		return protocol, setChecksum(encodeFields([]uint16{typeAndCode, 0, p.client.Port(), 1}), 2, nil)
+	case p.protocol == "253":
+		return protocol, make([]byte, 8)
+	case p.protocol == "sctp": // An INIT chunk.
+		payload = encodeFields(p.client.Port(), p.server.Port(), []uint32{0, 0, 0x01000014, 1, 8192, 0x00010001, 1})
+		binary.LittleEndian.PutUint32(payload[8:], crc32.Checksum(payload, crc32.MakeTable(crc32.Castagnoli)))
+		return protocol, payload
+	case p.kind == kindDiscover:
+		message := encodeFields([]uint32{0x01010600, 1}, make([]byte, 20), p.sourceMAC, make([]byte, 202), []uint32{0x63825363, 0x350101ff})
+		return protocol, encodeFields([]uint16{68, 67, uint16(8 + len(message)), 0}, message)
 	case p.protocol == "tcp":
 		// Both sides start at sequence number 1000 and send no data, so every segment is within the window.
 		numbers := map[packetKind][]uint32{kindOpen: {1000, 0}, kindAccept: {1000, 1001}, kindData: {1001, 1001}}[p.kind]

@@ -67,6 +67,7 @@ func (g *generator) addTenant(tenant string) {
 	for _, address := range addresses {
 		id := getNetworkID(tenant, address)
 		g.networks[id] = &holdfastv1.Network{Id: id, Tenant: tenant, Cidrs: []string{netip.PrefixFrom(address, 24).Masked().String()}}
+		g.assignDHCP(g.networks[id])
 	}
 	for _, name := range groupNames {
 		g.groups[tenant+name] = &holdfastv1.SecurityGroup{Id: tenant + name, Tenant: tenant}
@@ -80,10 +81,20 @@ func (g *generator) addTenant(tenant string) {
 	}
 }
 
+func (g *generator) assignDHCP(network *holdfastv1.Network) {
+	gateway := netip.MustParsePrefix(network.Cidrs[0]).Addr().Next().String()
+	network.Dhcp = pickOne(g.random, []*holdfastv1.DHCP{nil, {}, {Gateway: gateway}})
+}
+
 func (g *generator) putRule(id, group, direction string) {
 	rule := &holdfastv1.SecurityRule{Id: id, SecurityGroup: group, Direction: direction,
 		Protocol: pickOne(g.random, []string{"any", "any", "udp", "udp", "tcp", "icmp"})}
-	if rule.Protocol == "udp" || rule.Protocol == "tcp" {
+	if rule.Protocol == "icmp" && g.random.IntN(3) > 0 {
+		rule.IcmpType, rule.IcmpCode = new(pickOne(g.random, []uint32{8, 8, 0})), pickOne(g.random, []*uint32{nil, new(uint32(0)), new(uint32(1))})
+	} else if g.random.IntN(6) == 0 {
+		rule.Protocol = pickOne(g.random, []string{"sctp", "253"})
+	}
+	if rule.Protocol == "udp" || rule.Protocol == "tcp" || rule.Protocol == "sctp" {
 		bounds := pickOne(g.random, portRanges)
 		rule.PortMin, rule.PortMax = bounds[0], bounds[1]
 	}
@@ -216,6 +227,7 @@ func (g *generator) listChanges() []func() {
 	}
 	return []func(){
 		g.fillAddresses, g.fillAddresses, g.exchangeTenants, g.takeAddress, replacePort, replaceRule, replaceRule,
+		func() { g.assignDHCP(pickOne(g.random, listByID(g.networks))) },
 		func() { g.deletePort(g.pickPort()) },
 		func() { g.migratePort(g.pickPort()) },
 		func() { g.migratePort(g.pickPort()) },

@@ -65,6 +65,8 @@ type oracle struct {
 	// abandonedHandshakes has the connections, without owners, that were half-open when an
 	// address changed its owner. Conntrack rejects an ACK for them before it sees the new owner.
 	abandonedHandshakes map[connectionKey]bool
+	// announcements may arrive at any time after the change that has caused them.
+	announcements map[delivery]bool
 	// isUserspace selects which of the datapaths' limits in docs/pipeline.md apply.
 	isUserspace bool
 	// heldHosts is not empty during a staged adoption. Packets between a held and an adopted switch may be lost.
@@ -79,6 +81,7 @@ func (o *oracle) beginChange(next world) {
 	oldIntent, newIntent := previous, next
 	oldIntent.bindings, newIntent.bindings = next.bindings, previous.bindings
 	o.worlds = []world{previous, oldIntent, newIntent, next}
+	o.permitAnnouncements()
 	for key, state := range o.connections {
 		before, after := previous.ports[key.portID], next.ports[key.portID]
 		tenant := next.getTenant(after)
@@ -132,6 +135,9 @@ func (o *oracle) predict(v vif, p packet) (result prediction) {
 		}
 		return prediction{}
 	}
+	if p.kind == kindDiscover {
+		return o.worlds[0].predictOffer(v, p)
+	}
 	paths := listPaths(o.worlds, v, p)
 	if o.isDisrupted(p, paths) {
 		// The packet may take any of its paths, and leave any state at their ports.
@@ -164,6 +170,9 @@ func (o *oracle) predict(v vif, p packet) (result prediction) {
 				}
 			}
 		}()
+	}
+	if answer := o.worlds[0].findRouterAnswer(o.worlds[0].ports[only.sender.portID].GetNetwork(), p); answer != nil && outcome.mayPass {
+		return prediction{deliveries: []delivery{{v, string(answer)}}, isRequired: outcome.mustPass()}
 	}
 	// A switch does not return a frame to its sender unless it has routed it.
 	if only.receiver == (endpoint{}) || only.receiver == only.sender && only.delivered == p {
@@ -251,8 +260,8 @@ func (o *oracle) applyRules(portID string, isEgress bool, connection tuple, p pa
 	for _, w := range o.worlds {
 		rules := w.findAdmittingRules(portID, direction, connection)
 		result.mayPass = result.mayPass || len(rules) > 0
-		if o.isUserspace && p.getFrameCount() > 1 {
-			// Open vSwitch 3.1 gives later fragments no port, and releases at most 32 at once.
+		if o.isUserspace && (p.getFrameCount() > 1 || p.protocol == "sctp") {
+			// Open vSwitch 3.1 gives SCTP and later fragments no port, and releases at most 32 at once.
 			rules = slices.DeleteFunc(rules, func(rule *holdfastv1.SecurityRule) bool { return rule.PortMax != 0 || p.getFrameCount() > 32 })
 		}
 		if !o.isUserspace && p.kind == kindError && connection == p.tuple {

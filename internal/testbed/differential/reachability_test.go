@@ -141,6 +141,7 @@ func (w world) findAdmittingRules(portID, direction string, connection tuple) (r
 	for _, rule := range w.rules {
 		if slices.Contains(port.GetSecurityGroups(), rule.SecurityGroup) && rule.Direction == direction &&
 			(rule.Protocol == "any" || rule.Protocol == connection.protocol) &&
+			(rule.IcmpType == nil || *rule.IcmpType == 8) && rule.GetIcmpCode() == 0 &&
 			(rule.PortMax == 0 || rule.PortMin <= portNumber && portNumber <= rule.PortMax) &&
 			(rule.RemoteCidr == "" || netip.MustParsePrefix(rule.RemoteCidr).Contains(remote)) &&
 			(rule.RemoteGroup == "" || slices.Contains(w.findOwner(w.getTenant(port), remote).GetSecurityGroups(), rule.RemoteGroup)) {

@@ -122,6 +122,19 @@ func (t *traffic) generateSinglePackets(w world) (probes []probe) {
 		func(p *packet) { p.payloadSize = 9000 },
 		func(p *packet) { p.payloadSize = 64000 },
 		func(p *packet) { p.ttl = 1 },
+		func(p *packet) { p.ttl, p.destinationMAC = 1, getMAC(getGatewayAddress(p.client.Addr())) },
+		func(p *packet) { p.protocol, p.kind = "sctp", kindOpen },
+		func(p *packet) {
+			p.tuple = tuple{"253", netip.AddrPortFrom(p.client.Addr(), 0), netip.AddrPortFrom(p.server.Addr(), 0)}
+		},
+		func(p *packet) {
+			p.protocol, p.kind, p.ttl = "icmp", kindOpen, uint8(1+p.client.Port()%2)
+			p.server, p.destinationMAC = netip.AddrPortFrom(getGatewayAddress(otherAddress), p.client.Port()), getMAC(getGatewayAddress(p.client.Addr()))
+		},
+		func(p *packet) {
+			p.kind, p.destinationMAC = kindDiscover, "ff:ff:ff:ff:ff:ff"
+			p.client, p.server = netip.MustParseAddrPort("0.0.0.0:68"), netip.MustParseAddrPort("255.255.255.255:67")
+		},
 		func(p *packet) { p.sourceMAC = getMAC(otherAddress) },
 		func(p *packet) { p.client = netip.AddrPortFrom(otherAddress, p.client.Port()) },
 		func(p *packet) { p.destinationMAC = getMAC(otherAddress) },

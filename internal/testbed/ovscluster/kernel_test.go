@@ -11,6 +11,7 @@ import (
 func TestKernelDatapath(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T){
+		"GuestsBoot":                          testGuestsBoot,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

@@ -47,9 +47,11 @@ func (n *Namespace) Run(commandLine string, arguments ...any) (output string, er
 }
 
 // MustRun is Run, and fails the test on error.
-func (n *Namespace) MustRun(t testing.TB, commandLine string, arguments ...any) {
+func (n *Namespace) MustRun(t testing.TB, commandLine string, arguments ...any) string {
 	t.Helper()
-	if _, err := n.Run(commandLine, arguments...); err != nil {
+	output, err := n.Run(commandLine, arguments...)
+	if err != nil {
 		t.Fatal(err)
 	}
+	return output
 }

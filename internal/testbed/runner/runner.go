@@ -98,7 +98,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 func (r *run) prepareWorkload() error {
 	if r.workload = r.Replay; r.workload == nil {
 		r.Logger.Info("generating the workload", "profile", r.Profile.Name, "scenario", r.Scenario.Name, "seed", r.Seed)
-		options := workload.Options{Profile: r.Profile, Seed: r.Seed, Rate: r.Rate, Fairness: r.Fairness, BulkLoad: r.BulkLoad}
+		options := workload.Options{Profile: r.Profile, Seed: r.Seed, Rate: r.Rate, Fairness: r.Fairness, BulkLoad: r.BulkLoad, Services: true}
 		if !r.Scenario.Idle {
 			options.Duration = r.Scenario.EstimateMaxDuration(r.Duration, r.FaultCount)
 		}

@@ -20,7 +20,7 @@ import (
 
 // applyRandomHistory commits the valid transactions of a history with every kind of resource.
 func (d *deployment) applyRandomHistory(transactionCount int) {
-	generator, appliedCount := intenttest.NewGenerator(1), 0
+	generator, appliedCount := intenttest.NewGeneratorAt(1, 1), 0
 	for range transactionCount {
 		_, err := d.Commit(d.ctx, generator.GenerateRequest().Operations...)
 		if err == nil {

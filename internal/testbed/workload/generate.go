@@ -22,6 +22,8 @@ type Options struct {
 	// Fairness adds 10,000 ports to the profile, and the Bulk changes of BulkLoad.
 	Fairness bool
 	BulkLoad BulkLoad
+	// Services gives some tenants the fields of feature version 3. It changes no draw.
+	Services bool
 }
 
 // hotRanks are the positions, by descending size, of the tenants that receive
@@ -66,6 +68,7 @@ func Generate(options Options) *Workload {
 		result.Initial = append(result.Initial, newHypervisorPut(index))
 	}
 	for index := range g.tenants {
+		g.tenants[index].hasServices = options.Services && index%serviceTenantInterval == serviceTenantInterval-1
 		result.Initial = g.tenants[index].appendInitial(result.Initial)
 	}
 	rate := cmp.Or(options.Rate, options.Profile.Rate)

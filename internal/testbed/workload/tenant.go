@@ -13,6 +13,7 @@ type tenant struct {
 	id           string
 	networkCount int
 	hot          bool
+	hasServices  bool
 	// ports has one more element than the tenant's nominal size. An index fixes
 	// a port's network and IP and is its ordering key, so changes to different
 	// indexes commute.
@@ -76,7 +77,7 @@ func (t *tenant) getPortID(index int) string {
 func (t *tenant) appendInitial(operations []*holdfastv1.Operation) []*holdfastv1.Operation {
 	for network := range t.networkCount {
 		operations = append(operations, newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: &holdfastv1.Network{
-			Id: t.formatID("net", network), Tenant: t.id, Cidrs: []string{formatAddress(network, 0) + "/16"},
+			Id: t.formatID("net", network), Tenant: t.id, Cidrs: []string{formatAddress(network, 0) + "/16"}, Dhcp: t.newDHCP(network),
 		}}}))
 	}
 	if t.networkCount > 1 {
@@ -97,7 +98,7 @@ func (t *tenant) appendInitial(operations []*holdfastv1.Operation) []*holdfastv1
 			operations = append(operations, t.newPortPut(index))
 		}
 	}
-	return operations
+	return t.appendServices(operations)
 }
 
 func (t *tenant) formatPortIP(index int) string {

@@ -14,7 +14,7 @@ var featureChecks = [][]hostCheck{
 	1: {(*Switch).checkRoutes},
 	// Flows send from tunnel_ip, and accept only tunnel packets for it. That excludes NAT.
 	2: {(*Switch).checkTunnelSource},
-	3: nil,
+	3: {(*Switch).checkMeters},
 }
 
 // checkRoutes leaves the source address to the host's routes.
@@ -29,6 +29,23 @@ func (s *Switch) checkTunnelSource(observed *observation, requirements vswitch.R
 	}
 	problems, _ := s.retraceTunnels(*observed, requirements).listTunnelProblems(requirements)
 	return problems
+}
+
+// checkMeters requires a meter for each port, because the switch would reject every write without them.
+func (s *Switch) checkMeters(_ *observation, requirements vswitch.Requirements) []vswitch.Problem {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.liveLink.Load() == nil {
+		return nil // The health reports it.
+	}
+	capacity, err := s.link.GetMeterCapacity()
+	if err != nil {
+		return []vswitch.Problem{newProblem(vswitch.ScopeSwitch, "cannot read the datapath's meter features: %v", err)}
+	}
+	if int(capacity) <= len(requirements.Ports) {
+		return []vswitch.Problem{newProblem(vswitch.ScopeSwitch, "the datapath has %d meters, but needs one for each port; the kernel datapath has them from Linux 4.18", capacity)}
+	}
+	return nil
 }
 
 // CheckFeatureVersion implements vswitch.Host.

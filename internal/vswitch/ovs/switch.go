@@ -16,6 +16,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
 )
 
 // DefaultRunDirectory is where distributions put the sockets of Open vSwitch.
@@ -61,6 +62,10 @@ type Switch struct {
 	// isOwned permits changes of settings. See updateOwnership.
 	isOwned atomic.Bool
 
+	viewReader atomic.Pointer[vswitch.ViewReader]
+	// changedNeighbors passes the neighbors of a write to respondToPackets.
+	changedNeighbors chan []responder.Neighbor
+
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
 	// healthMutex guards the next three fields, from which health is computed.
@@ -71,9 +76,10 @@ type Switch struct {
 	health          atomic.Pointer[vswitch.Health]
 
 	// mutex serializes the use of link and the changes of state.
-	mutex sync.Mutex
-	link  *link
-	zones zoneOwnerFile
+	mutex            sync.Mutex
+	link             *link
+	zones            zoneOwnerFile
+	deletedNeighbors deletedNeighbors
 }
 
 // link is one OpenFlow connection and what is known only while it lasts.
@@ -103,6 +109,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
 	s.maintenanceSignal, s.maintenance.filter.tableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
+	s.changedNeighbors = make(chan []responder.Neighbor, packetQueueLength)
 	state, err := file.loadState()
 	if err != nil {
 		logger.Warn("discarding the switch state; the bridge's pin and role generation still fence writes", "error", err)
@@ -128,6 +135,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.workers.Go(func() { s.maintainContinuously(lifetime) })
 	s.workers.Go(func() { s.limitConnections(lifetime) })
 	s.workers.Go(func() { s.guardMegaflows(lifetime) })
+	s.workers.Go(func() { s.respondContinuously(lifetime) })
 	select {
 	case <-s.invalidated: // The caller's first Synchronize covers it.
 	default:

@@ -203,7 +203,7 @@ func TestOpenLeavesExistingFlows(t *testing.T) {
 	f := newClosedFixture(t)
 	f.host.MustRun(t, "ovs-vsctl add-br br-int -- set Bridge br-int datapath_type=dummy fail_mode=secure")
 	f.host.MustRun(t, "ovs-ofctl add-flow br-int priority=0,actions=NORMAL")
-	f.host.MustRun(t, "ovs-ofctl add-flow br-int cookie=0x99,priority=7,udp,actions=flood")
+	f.host.MustRun(t, "ovs-ofctl add-flow br-int cookie=0x99,priority=7,tcp,tp_dst=1,actions=flood")
 	f.reopenSwitch()
 	require.Equal(t, vswitch.State{FlowCount: 2}, f.GetState())
 	takeKinds := f.startMonitor()

@@ -57,13 +57,16 @@ type tableChange struct {
 	identicalWrites uint64
 	// zones has the owners of all zones after the change. It is nil if they are known to stay.
 	zones zoneOwners
+	// neighbors has the puts that resolve an IP.
+	neighbors []neighborPut
 }
 
 func (c *tableChange) isEmpty() bool { return len(c.deletes)+len(c.puts) == 0 }
 
 // addPut adds the write of encoded, unless installed already holds exactly that flow.
-func (c *tableChange) addPut(installed tableDigest, encoded openflow.Flow) (isIdentical bool) {
-	content, found := installed[encoded.ComputeID()]
+func (c *tableChange) addPut(installed tableDigest, put flow.Flow, encoded openflow.Flow) (isIdentical bool) {
+	id := encoded.ComputeID()
+	content, found := installed[id]
 	switch {
 	case !found:
 		c.difference.Adds++
@@ -73,6 +76,9 @@ func (c *tableChange) addPut(installed tableDigest, encoded openflow.Flow) (isId
 		return true
 	}
 	c.puts = append(c.puts, encoded)
+	if _, _, isNeighbor := put.GetNeighbor(); isNeighbor {
+		c.neighbors = append(c.neighbors, neighborPut{put, id, hashContent(encoded)})
+	}
 	return false
 }
 
@@ -94,7 +100,7 @@ func planBatch(installed tableDigest, batch *vswitch.Batch) (change tableChange)
 		}
 	}
 	for _, put := range batch.Puts {
-		if encoded := encodeFlow(put); change.addPut(installed, encoded) {
+		if encoded := encodeFlow(put); change.addPut(installed, put, encoded) {
 			change.puts = append(change.puts, encoded)
 			change.identicalWrites++
 		}
@@ -109,7 +115,7 @@ func planDifference(installed tableDigest, current []openflow.Flow, desired []fl
 	for _, put := range desired {
 		encoded := encodeFlow(put)
 		retained[encoded.ComputeID()] = true
-		change.addPut(installed, encoded)
+		change.addPut(installed, put, encoded)
 	}
 	for _, existing := range current {
 		if !retained[existing.ComputeID()] {

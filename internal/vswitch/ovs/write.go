@@ -147,6 +147,9 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 		}
 		return s.storeState(next)
 	}
+	if err := s.link.AddMeters(change.puts); err != nil {
+		return err
+	}
 	if err := s.link.StageBundle(change.deletes, change.puts); err != nil {
 		return err
 	}
@@ -168,6 +171,7 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 		return errors.Join(err, s.pinBridge(previous.getPin()))
 	}
 	// After a lost connection the commit may have taken effect, so the fence stays raised.
+	s.announceNeighbors(change)
 	s.link.installed.applyChange(change)
 	s.state.Store(&next)
 	return err

@@ -123,8 +123,17 @@ func (s *Switch) prepareZones(next zoneOwners, mode vswitch.SynchronizeMode) err
 	return s.zones.saveOwners(prepared)
 }
 
-// releaseZones empties the zones whose owner the write of next has removed.
+// releaseZones empties the zones whose owner the write of next has removed, and deletes the meters of free slots.
 func (s *Switch) releaseZones(next zoneOwners) error {
+	var meters []flow.Meter
+	for zone := range s.zones.owners {
+		if _, isUsed := next[zone]; !isUsed {
+			meters = append(meters, flow.Meter{ID: uint32(zone)})
+		}
+	}
+	if err := s.link.DeleteMeters(meters); err != nil {
+		return err
+	}
 	if err := s.link.FlushZones(listDifferingZones(s.zones.owners, next)); err != nil {
 		return err
 	}

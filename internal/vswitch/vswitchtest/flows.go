@@ -13,7 +13,7 @@ import (
 func NewSampleTable() []flow.Flow {
 	return slices.Concat(
 		flow.AppendStatic(nil),
-		flow.AppendHost(nil, entry.Host{TunnelIP: 0xac1f0001}),
+		flow.AppendHost(nil, entry.Host{TunnelIP: 0xac1f0001, HasServices: true}),
 		newShapeSamples(1, 5, 7, 0x0a000102, 0x020000000102),
 		newShapeSamples(entry.MaxSlot, entry.MaxNetwork, 1<<32-1, 0xdfffffff, 0xfeffffffffff),
 	)
@@ -40,7 +40,6 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flow.NewNeighbor(network, entry.Neighbor{IP: ip - 1, MAC: mac, Owner: entry.Owner(slot)}),
 		flow.NewTunnelPeers(entry.TunnelPeers{Prefix: subnet}),
 		flow.NewTunnelPeers(entry.TunnelPeers{Prefix: host}),
-		flow.NewPortZone(entry.PortZone{Slot: slot}),
 		flow.NewDomainNetwork(number, entry.DomainNetwork{Network: network}),
 		flow.NewDomainPrefix(number, entry.DomainPrefix{Prefix: subnet, Network: network}),
 		flow.NewDomainPrefix(number, entry.DomainPrefix{Prefix: host, Network: network}),
@@ -51,6 +50,12 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flow.NewRoute(number, entry.Route{Destination: subnet, Network: network, NextHop: ip}),
 		flow.NewRoute(number, entry.Route{Destination: host, Network: network, NextHop: ip}),
 		flow.NewRoute(number, entry.Route{Network: network, NextHop: ip}),
+	}
+	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true})
+	for _, declared := range []interface{ Encode() entry.Entry }{
+		entry.DHCPServer{},
+	} {
+		flows = flow.AppendDeclared(flows, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, network), Entry: declared.Encode()})
 	}
 	tag := entry.NetworkTag(number)
 	flows = append(flow.AppendLocalMAC(flows, entry.PortMAC{Slot: slot, Network: network, MAC: mac - 1, Tag: tag}),
@@ -65,6 +70,10 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 			{Protocol: entry.ProtocolTCP, Port: 443, PortPrefixLength: 16, RemoteCIDR: host},
 			{Protocol: entry.ProtocolUDP, Port: 1024, PortPrefixLength: 6},
 			{Protocol: entry.ProtocolUDP, Port: 0, PortPrefixLength: 6},
+			{Protocol: entry.ProtocolSCTP, Port: 3868, PortPrefixLength: 16},
+			{Protocol: entry.ProtocolNumbered, Detail: 112},
+			{Protocol: entry.ProtocolICMPType, Detail: 0},
+			{Protocol: entry.ProtocolICMPCode, Detail: 8 << 8},
 			{RemoteGroup: number, RemoteGroupIndex: slot},
 			{Protocol: entry.ProtocolTCP, Port: 65535, PortPrefixLength: 16, RemoteGroup: number, RemoteGroupIndex: slot},
 		} {

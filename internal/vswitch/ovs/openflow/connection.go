@@ -1,5 +1,5 @@
 // Package openflow is a client for the part of OpenFlow 1.4 that an agent
-// needs: bundles, flow dumps, roles and the flow monitor, with the Open vSwitch
+// needs: bundles, flow dumps, roles, meters, packets and the flow monitor, with the Open vSwitch
 // extensions for registers, connection tracking and conjunctive matches.
 package openflow
 
@@ -49,7 +49,7 @@ type Error struct {
 
 func (e *Error) Error() string {
 	names := map[uint16]string{0: "HELLO_FAILED", 1: "BAD_REQUEST", 2: "BAD_ACTION", 3: "BAD_INSTRUCTION",
-		4: "BAD_MATCH", 5: "FLOW_MOD_FAILED", 11: "ROLE_REQUEST_FAILED", 17: "BUNDLE_FAILED"}
+		4: "BAD_MATCH", 5: "FLOW_MOD_FAILED", 11: "ROLE_REQUEST_FAILED", 12: "METER_MOD_FAILED", 17: "BUNDLE_FAILED"}
 	if name, found := names[e.Type]; found {
 		return fmt.Sprintf("OpenFlow error OFPET_%s, code %d", name, e.Code)
 	}
@@ -70,6 +70,7 @@ type Connection struct {
 	socket        net.Conn
 	timeout       time.Duration
 	onOtherWriter func()
+	onPacket      func(*PacketIn)
 	isMaster      atomic.Bool
 	lastXID       uint32
 	bundleID      uint32
@@ -96,21 +97,31 @@ type exchange struct {
 // calls onOtherWriter when another connection changes the table. A request
 // that takes longer than timeout closes the connection.
 func Dial(ctx context.Context, path string, timeout time.Duration, onOtherWriter func()) (*Connection, error) {
+	c := &Connection{timeout: timeout, onOtherWriter: onOtherWriter}
+	if _, err := c.start(ctx, path, typeMultipartRequest, newMonitorRequest()); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// start connects, and returns the reply to the first request.
+func (c *Connection) start(ctx context.Context, path string, messageType uint8, body []byte) ([]byte, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "unix", path)
 	if err != nil {
 		return nil, err
 	}
-	c := &Connection{socket: socket, timeout: timeout, onOtherWriter: onOtherWriter, done: make(chan struct{})}
+	c.socket, c.done = socket, make(chan struct{})
 	defer context.AfterFunc(ctx, c.Close)()
 	go func() { c.closeWithCause(c.readMessages()) }()
 	request := c.newExchange()
 	request.add(typeHello, nil)
-	request.add(typeMultipartRequest, newMonitorRequest())
-	if _, err := c.runExchange(request); err != nil {
+	request.add(messageType, body)
+	replies, err := c.runExchange(request)
+	if err != nil {
 		c.Close()
-		return nil, fmt.Errorf("start an OpenFlow 1.4 flow monitor on %s: %w", path, err)
+		return nil, fmt.Errorf("start an OpenFlow 1.4 connection on %s: %w", path, err)
 	}
-	return c, nil
+	return replies[0], nil
 }
 
 // Done is closed when the connection has ended.
@@ -165,6 +176,16 @@ func (c *Connection) runExchange(request *exchange) ([][]byte, error) {
 	return request.bodies, nil
 }
 
+// runWithBarrier runs requests that have no replies, unless there are none.
+func (c *Connection) runWithBarrier(request *exchange) error {
+	if request.count == 0 {
+		return nil
+	}
+	request.add(typeBarrierRequest, nil)
+	_, err := c.runExchange(request)
+	return err
+}
+
 func (c *Connection) call(messageType uint8, body []byte) ([][]byte, error) {
 	request := c.newExchange()
 	request.add(messageType, body)
@@ -196,6 +217,10 @@ func (c *Connection) readMessages() error {
 		case messageType == typeEchoRequest:
 			// A net.Conn does not interleave concurrent writes, and readMessages notices a failure.
 			go func() { _, _ = c.socket.Write(append(appendHeader(nil, typeEchoReply, len(body), xid), body...)) }()
+		case messageType == typePacketIn && c.onPacket != nil:
+			if packet := decodePacketIn(body); packet != nil {
+				c.onPacket(packet)
+			}
 		case messageType == typeRoleStatus:
 			c.isMaster.Store(false)
 		case messageType == typeMultipartReply && xid == 0:

@@ -36,7 +36,11 @@ func (f Flow) decodeRule() (rule flow.Rule, isExact bool) {
 		rule.Matches = append(rule.Matches, decodeField(field))
 	}
 	slices.SortFunc(rule.Matches, func(a, b flow.Match) int { return cmp.Compare(a.Field, b.Field) })
-	for actions := f.Instructions[min(8, len(f.Instructions)):]; len(actions) >= 8; {
+	instructions := f.Instructions
+	if meter, found := f.GetMeter(); found {
+		rule.Actions, instructions = append(rule.Actions, meter), instructions[8:]
+	}
+	for actions := instructions[min(8, len(instructions)):]; len(actions) >= 8; {
 		length := min(len(actions), max(8, int(wire.Uint16(actions[2:]))))
 		if action := decodeAction(actions[:length]); action != nil {
 			rule.Actions = append(rule.Actions, action)

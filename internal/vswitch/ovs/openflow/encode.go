@@ -31,8 +31,10 @@ var fieldCodes = [flow.FieldCount]struct{ standard, nxm fieldCode }{
 	flow.FieldConntrackProtocol:        {standard: classNicira + 119},
 	flow.FieldConntrackSourceIP:        {standard: classNicira + 120},
 	flow.FieldConntrackDestinationIP:   {standard: classNicira + 121},
+	flow.FieldConntrackSourcePort:      {standard: classNicira + 124},
 	flow.FieldConntrackDestinationPort: {standard: classNicira + 125},
 	flow.FieldEthType:                  {classBasic + 5, classLegacy + 3},
+	flow.FieldProtocol:                 {classBasic + 10, classLegacy + 6},
 	flow.FieldRegister0:                {standard: classNicira + 0},
 	flow.FieldRegister1:                {standard: classNicira + 1},
 	flow.FieldRegister2:                {standard: classNicira + 2},
@@ -45,6 +47,10 @@ var fieldCodes = [flow.FieldCount]struct{ standard, nxm fieldCode }{
 	flow.FieldRegister9:                {standard: classNicira + 9},
 	flow.FieldRegister10:               {standard: classNicira + 10},
 	flow.FieldRegister11:               {standard: classNicira + 11},
+	flow.FieldRegister12:               {standard: classNicira + 12},
+	flow.FieldRegister13:               {standard: classNicira + 13},
+	flow.FieldRegister14:               {standard: classNicira + 14},
+	flow.FieldRegister15:               {standard: classNicira + 15},
 	flow.FieldTunnelID:                 {classBasic + 38, classNicira + 16},
 	flow.FieldTunnelSource:             {standard: classNicira + 31},
 	flow.FieldTunnelDestination:        {standard: classNicira + 32},
@@ -62,10 +68,13 @@ var fieldCodes = [flow.FieldCount]struct{ standard, nxm fieldCode }{
 	flow.FieldARPTargetMAC:             {classBasic + 25, classNicira + 18},
 	flow.FieldTTL:                      {standard: classNicira + 29},
 	flow.FieldFragment:                 {standard: classNicira + 26},
+	flow.FieldICMPType:                 {classBasic + 19, classLegacy + 13},
+	flow.FieldUDPDestination:           {classBasic + 16, classLegacy + 12},
 }
 
 const (
 	instructionApplyActions = 4
+	instructionMeter        = 6
 
 	actionOutput       = 0
 	actionDecrementTTL = 24
@@ -84,6 +93,7 @@ const (
 	conntrackForce  = 2
 	noRecirculation = 0xff
 	legacyInPort    = 0xfff8
+	wholePacket     = 0xffff
 )
 
 // FlowID is a hash of a flow's table, priority and match.
@@ -126,13 +136,19 @@ func EncodeRule(rule flow.Rule) Flow {
 		}
 	}
 	matchLength := len(buffer)
+	actions := rule.Actions
+	if len(actions) > 0 {
+		if meter, isMeter := actions[0].(flow.Meter); isMeter {
+			buffer, actions = wire.AppendUint64(buffer, instructionMeter<<48|8<<32|uint64(meter.ID)), actions[1:]
+		}
+	}
 	// Open vSwitch omits an empty apply-actions instruction from a dump.
-	if len(rule.Actions) > 0 {
+	if start := len(buffer); len(actions) > 0 {
 		buffer = wire.AppendUint64(buffer, instructionApplyActions<<48)
-		for _, action := range rule.Actions {
+		for _, action := range actions {
 			buffer = appendPaddedAction(buffer, action)
 		}
-		wire.PutUint16(buffer[matchLength+2:], uint16(len(buffer)-matchLength))
+		wire.PutUint16(buffer[start+2:], uint16(len(buffer)-start))
 	}
 	return Flow{Table: uint8(rule.Table), Priority: rule.Priority, Match: buffer[:matchLength:matchLength], Instructions: buffer[matchLength:]}
 }
@@ -174,7 +190,11 @@ func appendPaddedAction(buffer []byte, action flow.Action) []byte {
 func appendAction(buffer []byte, action flow.Action) []byte {
 	switch action := action.(type) {
 	case flow.Output:
-		return wire.AppendUint16(wire.AppendUint32(wire.AppendUint32(buffer, actionOutput<<16), action.Port), 0)
+		var maxLength uint16
+		if action.Port == flow.PortAgent {
+			maxLength = wholePacket
+		}
+		return wire.AppendUint16(wire.AppendUint32(wire.AppendUint32(buffer, actionOutput<<16), action.Port), maxLength)
 	case flow.DecrementTTL:
 		return wire.AppendUint32(buffer, actionDecrementTTL<<16)
 	case flow.SetField:

@@ -1,0 +1,77 @@
+package flow
+
+import (
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// feature declares, in one file, all that a switch does for one function of feature version 3 or later.
+type feature struct {
+	// staticRules are in every table whose entry.Host has HasServices.
+	staticRules []Rule
+	templates   map[shape]template
+	entries     map[entry.Kind]entryDeclaration
+}
+
+// template expands the operands of a flow of one shape. Its table, priority and match must not depend on value.
+type template func(scope, operands, value uint64) Rule
+
+type entryDeclaration struct {
+	// compile and describe are nil for an entry that only the agent reads.
+	compile  func(record entry.Record) flowList
+	describe func(record entry.Record, names Names) string
+}
+
+// flowList ends at its first zero key. A slice would make the caller's buffer escape to the heap.
+type flowList [4]Flow
+
+// Names formats the resources behind numbers, such as "network web".
+type Names struct {
+	Network func(number uint32) string
+	Port    func(slot uint16) string
+}
+
+// features is append-only, because an index is part of the keys of static flows.
+var features = []*feature{&agentFeature, &dhcpFeature, &routerICMPFeature}
+
+// templates and entryDeclarations are indexed by shape and by entry.Kind.
+var templates, entryDeclarations = func() (templates [256]template, declarations [256]entryDeclaration) {
+	for _, declared := range features {
+		for kind, expand := range declared.templates {
+			templates[kind] = expand
+		}
+		for kind, declaration := range declared.entries {
+			declarations[kind] = declaration
+		}
+	}
+	return templates, declarations
+}()
+
+func appendFeatureStatic(flows []Flow) []Flow {
+	for featureIndex, declared := range features {
+		for index := range declared.staticRules {
+			flows = append(flows, newFlow(shapeFeatureStatic, uint64(featureIndex), uint64(index), 0))
+		}
+	}
+	return flows
+}
+
+// AppendDeclared appends the flows of a record whose kind a feature declares. Any other record has none.
+func AppendDeclared(flows []Flow, record entry.Record) []Flow {
+	if compile := entryDeclarations[record.Kind()].compile; compile != nil {
+		for _, compiled := range compile(record) {
+			if compiled.Key == (Key{}) {
+				break
+			}
+			flows = append(flows, compiled)
+		}
+	}
+	return flows
+}
+
+// DescribeDeclared explains a record for which AppendDeclared has flows. It returns "" for any other.
+func DescribeDeclared(record entry.Record, names Names) string {
+	if describe := entryDeclarations[record.Kind()].describe; describe != nil {
+		return describe(record, names)
+	}
+	return ""
+}

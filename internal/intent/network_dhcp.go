@@ -1,0 +1,102 @@
+package intent
+
+import (
+	"math"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// minMTU is the size of a packet that every IPv4 host must accept.
+const minMTU = 576
+
+// DHCP is the resolved form of a network's DHCP options. Zero means that a field was not set.
+type DHCP struct {
+	Gateway      entry.IP
+	DNSServers   []entry.IP
+	MTU          uint16
+	LeaseSeconds uint32
+	Routes       []entry.GuestRoute
+}
+
+// ListRoutes returns Routes, and the default route if there is a Gateway.
+func (d *DHCP) ListRoutes() []entry.GuestRoute {
+	if d.Gateway == 0 {
+		return d.Routes
+	}
+	return append(slices.Clip(d.Routes), entry.GuestRoute{NextHop: d.Gateway})
+}
+
+func (d *DHCP) visitFields(v fieldVisitor) {
+	v.visitIP(&d.Gateway)
+	visitVarint(v, &d.MTU)
+	visitVarint(v, &d.LeaseSeconds)
+	for i := range visitLength(v, &d.DNSServers) {
+		v.visitIP(&d.DNSServers[i])
+	}
+	for i := range visitLength(v, &d.Routes) {
+		v.visitPrefix(&d.Routes[i].Destination)
+		v.visitIP(&d.Routes[i].NextHop)
+	}
+}
+
+// parseDHCP returns nil if source is nil.
+func (p *parser) parseDHCP(source *holdfastv1.DHCP, network *Network) *DHCP {
+	if source == nil {
+		return nil
+	}
+	p.beginExtension("dhcp", "")
+	dhcp := &DHCP{MTU: uint16(source.Mtu), LeaseSeconds: source.LeaseSeconds}
+	if p.canonical.writeBool(source.Gateway != ""); source.Gateway != "" {
+		dhcp.Gateway = p.parseNextHop(field{name: "dhcp.gateway"}, source.Gateway, network)
+	}
+	if source.Mtu != 0 && (source.Mtu < minMTU || source.Mtu > math.MaxUint16) {
+		p.rejectValue(field{name: "dhcp.mtu"}, source.Mtu, "must be from %d to 65535", minMTU)
+	}
+	p.canonical.writeNumber(source.Mtu)
+	p.canonical.writeNumber(source.LeaseSeconds)
+	for i := range p.checkCount("dhcp.dns_servers", len(source.DnsServers), MaxDNSServers) {
+		dhcp.DNSServers = append(dhcp.DNSServers, p.parseIP(newElementField("dhcp.dns_servers", i, ""), source.DnsServers[i]))
+	}
+	for i := range p.checkCount("dhcp.routes", len(source.Routes), MaxDHCPRoutes) {
+		path, text := newElementField("dhcp.routes", i, "destination"), source.Routes[i].GetDestination()
+		destination := p.parsePrefix(path, text)
+		for _, earlier := range dhcp.ListRoutes() {
+			if earlier.Destination == destination {
+				p.rejectValue(path, text, "already has the next hop %s", earlier.NextHop)
+			}
+		}
+		nextHop := p.parseNextHop(newElementField("dhcp.routes", i, "next_hop"), source.Routes[i].GetNextHop(), network)
+		dhcp.Routes = append(dhcp.Routes, entry.GuestRoute{Destination: destination, NextHop: nextHop})
+	}
+	return dhcp
+}
+
+func (p *parser) parseNextHop(path field, text string, network *Network) entry.IP {
+	ip := p.parseIP(path, text)
+	if cidr, found := network.findCIDR(ip); !found {
+		p.rejectValue(path, text, "is outside the cidrs of the network")
+	} else if role := getReservedRole(cidr, ip); role != "" {
+		p.rejectValue(path, text, "is the %s of %s", role, cidr)
+	}
+	return ip
+}
+
+// export returns nil if d is nil.
+func (d *DHCP) export() *holdfastv1.DHCP {
+	if d == nil {
+		return nil
+	}
+	exported := &holdfastv1.DHCP{Mtu: uint32(d.MTU), LeaseSeconds: d.LeaseSeconds}
+	if d.Gateway != 0 {
+		exported.Gateway = d.Gateway.String()
+	}
+	for _, server := range d.DNSServers {
+		exported.DnsServers = append(exported.DnsServers, server.String())
+	}
+	for _, route := range d.Routes {
+		exported.Routes = append(exported.Routes, &holdfastv1.Route{Destination: route.Destination.String(), NextHop: route.NextHop.String()})
+	}
+	return exported
+}

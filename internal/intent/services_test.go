@@ -1,0 +1,89 @@
+package intent_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+)
+
+// newServiceState has the hypervisor "hv", and the network "net" (10.0.0.0/24) and the group "group" of tenant "t".
+func newServiceState(t *testing.T, featureVersion uint32) *intent.State {
+	state := intent.NewStateAt(featureVersion)
+	require.NoError(t, putResources(state, &holdfastv1.Hypervisor{Id: "hv", TunnelIp: "192.0.2.1"},
+		newDHCPNetwork(nil), &holdfastv1.SecurityGroup{Id: "group", Tenant: "t"}))
+	return state
+}
+
+// putResources also accepts operations.
+func putResources(state *intent.State, resources ...any) error {
+	var operations []*holdfastv1.Operation
+	for _, resource := range resources {
+		operation, isOperation := resource.(*holdfastv1.Operation)
+		if !isOperation {
+			operation = intenttest.Put(resource)
+		}
+		operations = append(operations, operation)
+	}
+	if err := intenttest.Apply(state, intenttest.NewRequest(operations...)).Result.Error; err != nil {
+		return err
+	}
+	return nil
+}
+
+func newDHCPNetwork(dhcp *holdfastv1.DHCP) *holdfastv1.Network {
+	return &holdfastv1.Network{Id: "net", Tenant: "t", Cidrs: []string{"10.0.0.0/24"}, Dhcp: dhcp}
+}
+
+func newProtocolRule(protocol string, icmpType, icmpCode *uint32) *holdfastv1.SecurityRule {
+	return &holdfastv1.SecurityRule{Id: "rule", SecurityGroup: "group", Direction: "ingress", Protocol: protocol, IcmpType: icmpType, IcmpCode: icmpCode}
+}
+
+func TestInvalidServiceFieldsAreNamed(t *testing.T) {
+	state, zero := newServiceState(t, intent.FeatureVersion3), new(uint32(0))
+	numberedWithPorts := newProtocolRule("47", nil, nil)
+	numberedWithPorts.PortMax = 1
+	for expected, resource := range map[string]any{
+		`protocol "0": must be one of`:                        newProtocolRule("0", nil, nil),
+		`protocol "256": must be one of`:                      newProtocolRule("256", nil, nil),
+		`protocol "6x": must be one of`:                       newProtocolRule("6x", nil, nil),
+		`protocol "ipv6-icmp": IPv6 is not supported`:         newProtocolRule("ipv6-icmp", nil, nil),
+		`port_max "1": port_min and port_max must be 0`:       numberedWithPorts,
+		`icmp_type "0": needs protocol "icmp"`:                newProtocolRule("tcp", zero, nil),
+		`icmp_type "256": must be at most 255`:                newProtocolRule("icmp", new(uint32(256)), nil),
+		`icmp_code "0": needs icmp_type`:                      newProtocolRule("icmp", nil, zero),
+		`dhcp.gateway "10.0.1.1": is outside the cidrs`:       newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.1.1"}),
+		`dhcp.gateway "10.0.0.255": is the broadcast`:         newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.0.255"}),
+		`dhcp.mtu "575": must be from 576`:                    newDHCPNetwork(&holdfastv1.DHCP{Mtu: 575}),
+		`dhcp.dns_servers[0] "::1": IPv6 is not supported`:    newDHCPNetwork(&holdfastv1.DHCP{DnsServers: []string{"::1"}}),
+		`dhcp.dns_servers "9": the element count exceeds`:     newDHCPNetwork(&holdfastv1.DHCP{DnsServers: slices.Repeat([]string{"1.1.1.1"}, 9)}),
+		`dhcp.routes[0].destination "0.0.0.0/0": already has`: newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.0.1", Routes: []*holdfastv1.Route{{Destination: "0.0.0.0/0", NextHop: "10.0.0.2"}}}),
+	} {
+		require.ErrorContains(t, putResources(state, resource), expected)
+	}
+}
+
+func TestServiceFieldsNeedFeatureVersion3(t *testing.T) {
+	for _, resource := range []any{
+		newProtocolRule("sctp", nil, nil), newProtocolRule("6", nil, nil), newProtocolRule("icmp", new(uint32(0)), nil), newDHCPNetwork(&holdfastv1.DHCP{}),
+	} {
+		state := newServiceState(t, intent.FeatureVersion2)
+		require.ErrorContains(t, putResources(state, resource), "needs feature version 3")
+		state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion3))
+		require.NoError(t, putResources(state, resource))
+	}
+}
+
+func TestProtocolNumbersWithNamesAreReturnedAsNames(t *testing.T) {
+	state := newServiceState(t, intent.FeatureVersion3)
+	for written, expected := range map[string]string{"1": "icmp", "6": "tcp", "17": "udp", "132": "sctp", "SCTP": "sctp", "112": "112"} {
+		require.NoError(t, putResources(state, newProtocolRule(written, nil, nil)))
+		stored, _ := state.Snapshot().Get(intent.KindSecurityRule, "rule")
+		require.Equal(t, expected, stored.GetSecurityRule().Protocol)
+	}
+}

@@ -1,0 +1,84 @@
+package differential
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+)
+
+// This file predicts the frames that a switch or its agent creates.
+
+// minFrameSize is what the agent pads its frames to.
+const minFrameSize = 60
+
+func padFrame(frame []byte) []byte {
+	return append(frame, make([]byte, max(0, minFrameSize-len(frame)))...)
+}
+
+// findRouterAnswer returns the echo reply or the error with which the router of network answers p, or nil.
+func (w world) findRouterAnswer(network string, p packet) []byte {
+	router, gateway := w.findGateway(network)
+	if gateway.GetMac() != p.destinationMAC {
+		return nil
+	}
+	answer := packet{tuple: p.reverse(), kind: kindAccept, sourceMAC: p.destinationMAC, destinationMAC: p.sourceMAC, ttl: 64, id: p.id}
+	for _, own := range router.Interfaces {
+		if own.Ip == p.server.Addr().String() && p.protocol == "icmp" && p.kind == kindOpen {
+			return answer.encodeFrames()[0]
+		}
+	}
+	if p.ttl > 1 {
+		return nil
+	}
+	const timeExceeded = 0x0b00
+	answer.client, answer.id = netip.AddrPortFrom(netip.MustParseAddr(gateway.Ip), 0), 0
+	message := setChecksum(encodeFields([]uint16{timeExceeded, 0, 0, 0}, p.encodeFrames()[0][14:]), 2, nil)
+	return encodeFields(answer.destinationMAC, answer.sourceMAC, uint16(ethTypeIPv4), answer.encodeIPv4Header(protocolNumbers["icmp"], len(message), 0), message)
+}
+
+func formatOffer(mac, ip, gateway string) string {
+	return fmt.Sprintf("offer to %s: %s via %q", mac, ip, gateway)
+}
+
+func (w world) predictOffer(v vif, p packet) prediction {
+	port := w.findBoundPort(v)
+	dhcp := w.networks[port.GetNetwork()].GetDhcp()
+	if dhcp == nil || port.Mac != p.sourceMAC {
+		return prediction{}
+	}
+	return prediction{deliveries: []delivery{{v, formatOffer(port.Mac, port.Ips[0], dhcp.Gateway)}}, isRequired: true}
+}
+
+// summarizeOffer returns formatOffer for a DHCP reply, whose options have no specified order, and any other frame unchanged.
+func summarizeOffer(frame string) string {
+	const messageOffset, optionsOffset, routerOption, endOption = 42, 282, 3, 255
+	data := []byte(frame)
+	if len(data) < optionsOffset || !slices.Equal(data[34:38], []byte{0, 67, 0, 68}) {
+		return frame
+	}
+	gateway := ""
+	for options := data[optionsOffset:]; options[0] != endOption; options = options[2+options[1]:] {
+		if options[0] == routerOption {
+			gateway = net.IP(options[2:6]).String()
+		}
+	}
+	return formatOffer(net.HardwareAddr(data[:6]).String(), net.IP(data[messageOffset+16:][:4]).String(), gateway)
+}
+
+// permitAnnouncements lets each port learn the MACs of its own network during a change.
+func (o *oracle) permitAnnouncements() {
+	for _, receiving := range o.worlds {
+		for _, v := range listAllInterfaces() {
+			for _, w := range o.worlds {
+				for _, address := range slices.Concat(addresses, parseAddresses("10.0.1.1", "10.0.2.1")) {
+					if port := receiving.findBoundPort(v); port != nil && w.findNeighbor(port.Network, address) != "" {
+						announced := netip.AddrPortFrom(address, 0)
+						frame := encodeARP(1, "ff:ff:ff:ff:ff:ff", w.findNeighbor(port.Network, address), announced, "00:00:00:00:00:00", announced)
+						o.announcements[delivery{v, string(padFrame(frame))}] = true
+					}
+				}
+			}
+		}
+	}
+}

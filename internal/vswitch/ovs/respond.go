@@ -1,0 +1,118 @@
+package ovs
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// This file connects a responder.Responder to the bridge. It has an OpenFlow
+// connection and a goroutine of its own, so that packets never delay a write.
+
+const (
+	packetQueueLength = 1024
+	// deletedNeighborCount is how many deleted neighbors are remembered at least.
+	deletedNeighborCount = 1 << 15
+)
+
+// SetViewReader implements vswitch.Host.
+func (s *Switch) SetViewReader(read vswitch.ViewReader) { s.viewReader.Store(&read) }
+
+func (s *Switch) readView(isSelected func(entry.PartitionID) bool, visit func(entry.Record)) {
+	if read := s.viewReader.Load(); read != nil {
+		(*read)(isSelected, visit)
+	}
+}
+
+func (s *Switch) respondContinuously(ctx context.Context) {
+	for wait.Sleep(ctx, reconnectInterval) == nil {
+		// followSwitch reports why there is no connection.
+		if s.liveLink.Load() != nil && s.viewReader.Load() != nil {
+			s.respondToPackets(ctx)
+		}
+	}
+}
+
+// respondToPackets returns when its connection has ended.
+func (s *Switch) respondToPackets(ctx context.Context) {
+	packets := make(chan *openflow.PacketIn, packetQueueLength)
+	connection, err := openflow.DialForPackets(ctx, filepath.Join(s.config.RunDirectory, s.config.Bridge+".mgmt"), requestTimeout, func(packet *openflow.PacketIn) {
+		// Before an adoption, the packets are for another controller.
+		if packet.Cookie&^(shardCount-1) == cookiePrefix {
+			select {
+			case packets <- packet:
+			default: // The guest repeats its request.
+			}
+		}
+	})
+	if err != nil {
+		return
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, connection.Close)()
+	handler := responder.New(connection, s.readView)
+	var lastWarning time.Time
+	for {
+		select {
+		case <-connection.Done():
+			return
+		case packet := <-packets:
+			err = handler.HandlePacket(responder.Packet{Fields: packet.Fields, Frame: packet.Frame})
+		case neighbors := <-s.changedNeighbors:
+			err = handler.AnnounceNeighbors(neighbors)
+		}
+		if err != nil && ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
+			lastWarning = time.Now()
+			s.logger.Warn("cannot answer a guest", "error", err)
+		}
+	}
+}
+
+// neighborPut is a flow that resolves an IP, with its identity and content in a tableDigest.
+type neighborPut struct {
+	flow    flow.Flow
+	id      openflow.FlowID
+	content uint64
+}
+
+// deletedNeighbors has the latest deleted flows of flow.TableNeighbors, whose MACs guests may still have cached.
+type deletedNeighbors struct{ recent, older tableDigest }
+
+func (d *deletedNeighbors) add(id openflow.FlowID, content uint64) {
+	if d.recent == nil || len(d.recent) == deletedNeighborCount {
+		d.recent, d.older = tableDigest{}, d.recent
+	}
+	d.recent[id] = content
+}
+
+// announceNeighbors follows the commit of change, before the table's digest includes it.
+// It selects the IPs that were resolved in another way before.
+func (s *Switch) announceNeighbors(change *tableChange) {
+	var changed []responder.Neighbor
+	for _, put := range change.neighbors {
+		previous := cmp.Or(s.link.installed[put.id], s.deletedNeighbors.recent[put.id], s.deletedNeighbors.older[put.id])
+		if network, neighbor, _ := put.flow.GetNeighbor(); previous != 0 && previous != put.content {
+			changed = append(changed, responder.Neighbor{Network: network, IP: neighbor.IP, MAC: neighbor.MAC})
+		}
+	}
+	for _, deleted := range change.deletes {
+		if flow.Table(deleted.Table) == flow.TableNeighbors {
+			id := deleted.ComputeID()
+			s.deletedNeighbors.add(id, s.link.installed[id])
+		}
+	}
+	if len(changed) > 0 {
+		select {
+		case s.changedNeighbors <- changed:
+		default: // The guests find out when their cache entries expire.
+		}
+	}
+}

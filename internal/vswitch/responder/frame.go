@@ -1,0 +1,59 @@
+package responder
+
+import (
+	"encoding/binary"
+	"net"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+const (
+	broadcastMAC entry.MAC = 1<<48 - 1
+	broadcastIP  entry.IP  = 1<<32 - 1
+	defaultTTL             = 64
+)
+
+func encodeIP(ip entry.IP) net.IP { return ip.Addr().AsSlice() }
+
+// decodeIP returns 0 unless address has four bytes.
+func decodeIP(address []byte) entry.IP {
+	if len(address) != net.IPv4len {
+		return 0
+	}
+	return entry.IP(binary.BigEndian.Uint32(address))
+}
+
+// decodeLayer returns the first layer of frame that has type L, or nil if there is none or it is malformed.
+func decodeLayer[L gopacket.Layer](frame []byte) (layer L) {
+	for _, decoded := range gopacket.NewPacket(frame, layers.LayerTypeEthernet, gopacket.NoCopy).Layers() {
+		if layer, found := decoded.(L); found {
+			return layer
+		}
+	}
+	return layer
+}
+
+func encodeFrame(source, destination entry.MAC, ethType layers.EthernetType, content ...gopacket.SerializableLayer) []byte {
+	buffer := gopacket.NewSerializeBuffer()
+	header := &layers.Ethernet{SrcMAC: source.AsSlice(), DstMAC: destination.AsSlice(), EthernetType: ethType}
+	// It fails only for an address of the wrong length.
+	_ = gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true, ComputeChecksums: true},
+		append([]gopacket.SerializableLayer{header}, content...)...)
+	return buffer.Bytes()
+}
+
+func newIPHeader(source, destination entry.IP, protocol layers.IPProtocol) *layers.IPv4 {
+	return &layers.IPv4{Version: 4, TTL: defaultTTL, Protocol: protocol, SrcIP: encodeIP(source), DstIP: encodeIP(destination)}
+}
+
+// encodeARPRequest returns a broadcast. If target is the sender's IP, it is an announcement.
+func encodeARPRequest(sender Neighbor, target entry.IP) []byte {
+	return encodeFrame(sender.MAC, broadcastMAC, layers.EthernetTypeARP, &layers.ARP{
+		AddrType: layers.LinkTypeEthernet, Protocol: layers.EthernetTypeIPv4, Operation: layers.ARPRequest,
+		SourceHwAddress: sender.MAC.AsSlice(), SourceProtAddress: encodeIP(sender.IP),
+		DstHwAddress: entry.MAC(0).AsSlice(), DstProtAddress: encodeIP(target),
+	})
+}
