@@ -191,7 +191,7 @@ show which mechanism acts, and their latencies mean little.
 | Observed | Cause | Change | Test |
 |---|---|---|---|
 | `--bulk-load both`: 63 moves as `stale`, and no verdict at all | The agent left a master that was 250 ms stale for any that had been current for 50 ms, which is the first to finish the transaction. | `Status.backlog_ms` tells execution from lost contact. Only the latter is left promptly. No `stale` in the next two runs. | `TestWideTransactionMovesNobody...` |
-| The same: 108, 184 and 213 moves as `silent` | The fleet was overloaded. In 16 of 18 sampled moves the master's bytes were in the socket, unread for up to 1.6 s, while timers were on time. | Unread bytes mean that the agent is busy. | `TestMasterWhoseBytesAreUnreadIsNotSilent` |
+| The same: 108, 184 and 213 moves as `silent` | The fleet was overloaded. In 17 of 19 sampled moves the master's bytes were in the socket, unread for up to 1.6 s, while timers were on time. | Unread bytes mean that the agent is busy. | `TestMasterWhoseBytesAreUnreadIsNotSilent` |
 | `soak`: 135 moves that ended long after their stall | The leader resumed as its verdict formed. Two followers had seen it, too few to elect, and ignored the leader for 250 ms. | A withdrawn verdict ends that. | `TestFollowerReturnsToALeader...` |
 | An election for `disk is stalled`, after one sync of 257 ms | A rule from before entries were applied ahead of the disk | It waits 2 s, behind the `slow_disk` verdict. | `TestOneSlowSyncKeepsTheLeader` |
 | By reading: one burst of losses is `lossy_link` at once | Eight lost segments sufficed, in one sample. | A sample adds at most 1.5, so losses must continue for six. | `overflow_of_a_queue` |
@@ -209,7 +209,7 @@ The benchmark excused every move to a controller that the agent prefers, also on
 - *Leave staleness to the detector while it runs.* That needed no new field, but a master that is cut off must be
   left in 400 ms even if its verdict is lost, and a test said so.
 - *An overloaded agent sees slow answers from its standby too,* so a silence should be compared with that round trip.
-  It changed nothing: the standby answered within 5 to 30 ms while the master's reader did not run.
+  It changed nothing: the standby mostly answered within 5 to 40 ms while the master's reader did not run.
 
 ### Not built
 
