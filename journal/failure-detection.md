@@ -191,9 +191,10 @@ show which mechanism acts, and their latencies mean little.
 | Observed | Cause | Change | Test |
 |---|---|---|---|
 | `--bulk-load both`: 63 moves as `stale`, and no verdict at all | The agent left a master that was 250 ms stale for any that had been current for 50 ms, which is the first to finish the transaction. | `Status.backlog_ms` tells execution from lost contact. Only the latter is left promptly. No `stale` in the next two runs. | `TestWideTransactionMovesNobody...` |
-| The same: 108, 184 and 213 moves as `silent` | The fleet was overloaded. In 17 of 19 sampled moves the master's bytes were in the socket, unread for up to 1.6 s, while timers were on time. | Unread bytes mean that the agent is busy. | `TestMasterWhoseBytesAreUnreadIsNotSilent` |
+| The same: 108, 184 and 213 moves as `silent` | The fleet was overloaded. In 17 of 19 sampled moves the master's bytes were in the socket, unread for up to 1.6 s, while timers were on time. | Unread bytes mean that the agent is busy. The next run had one false failover, as `late`. | `TestMasterWhoseBytesAreUnreadIsNotSilent` |
 | `soak`: 135 moves that ended long after their stall | The leader resumed as its verdict formed. Two followers had seen it, too few to elect, and ignored the leader for 250 ms. | A withdrawn verdict ends that. | `TestFollowerReturnsToALeader...` |
 | An election for `disk is stalled`, after one sync of 257 ms | A rule from before entries were applied ahead of the disk | It waits 2 s, behind the `slow_disk` verdict. | `TestOneSlowSyncKeepsTheLeader` |
+| Series of SIGSTOPs of 10 to 40 ms: `starved`, after the series had ended | A moving average outlasts its cause. | A delay is confirmed only while it still rises, or holds its peak. | `short_series_of_stalls` |
 | By reading: one burst of losses is `lossy_link` at once | Eight lost segments sufficed, in one sample. | A sample adds at most 1.5, so losses must continue for six. | `overflow_of_a_queue` |
 | By reading: 30 ms of delay during a slow sync is `slow_link` | The confirmation ran from the start of any fault. | Each signal has its own start. | `short_delay_during_a_slow_sync` |
 | By reading: a controller without a speculation is `slow_apply` | Its peers had finished and were sending, so it was not the busiest. | Any busy process may be executing. Receiving late is a signal of its own. | `wide_transaction_without_a_speculation_on_one` |

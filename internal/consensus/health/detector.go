@@ -96,9 +96,7 @@ type member struct {
 	// report is the member's last probe. It is nil until the first.
 	report *schema.HealthProbe
 	link
-	// For each of delaySignals, peaks has its recent maximum, and normalAt the last time at which it was no outlier.
-	peaks         [signalCount]peak
-	normalAt      [signalCount]time.Duration
+	signals       [signalCount]signalHistory
 	observedFault fault
 	history
 }
@@ -107,9 +105,7 @@ type member struct {
 func New(config Config) *Detector {
 	config.FailureTimeout = cmp.Or(config.FailureTimeout, DefaultFailureTimeout)
 	config.HoldDown = cmp.Or(config.HoldDown, DefaultHoldDown)
-	d := &Detector{Config: config, self: &member{name: config.Name, report: &schema.HealthProbe{}}}
-	d.voters.timeout = config.FailureTimeout
-	return d
+	return &Detector{Config: config, self: &member{name: config.Name, report: &schema.HealthProbe{}}, voters: group{timeout: config.FailureTimeout}}
 }
 
 // SetMembers replaces the members, which are sorted by name.
@@ -169,8 +165,7 @@ func (d *Detector) Advance(now time.Duration, getProgress func() Progress) (dead
 	if isTick {
 		d.measureSelf(getProgress())
 		d.measureGroups()
-		d.tickedAt, d.nextTickAt = now, (now + probeInterval).Truncate(probeInterval)
-		d.tickCount++
+		d.tickedAt, d.nextTickAt, d.tickCount = now, (now + probeInterval).Truncate(probeInterval), d.tickCount+1
 	}
 	if isTick || d.needsUpdate {
 		d.diagnoseMembers()

@@ -137,6 +137,17 @@ func TestSharedConditionsCauseNoVerdict(t *testing.T) {
 			s.runFor(30 * ms)
 			s.heal()
 		},
+		"short_series_of_stalls": func(s *simulation) {
+			for range 3 {
+				s.nodes[1].pause(40 * ms)
+				s.runFor(42 * ms)
+			}
+		},
+		"blocked_state_machine_that_resumes": func(s *simulation) {
+			s.nodes[1].progress.ApplyDelay = 400 * ms
+			s.runFor(200 * ms)
+			s.heal()
+		},
 		"overflow_of_a_queue": func(s *simulation) {
 			for range 4 {
 				s.nodes[1].changeOutbound(func(p *path) { p.counts.Lost += 20 })

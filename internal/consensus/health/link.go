@@ -71,9 +71,7 @@ func (d *Detector) measureSelf(progress Progress) {
 	report.ApplyDelay = updateAverage(report.ApplyDelay, int64(progress.ApplyDelay), elapsed, averageTimeConstant)
 	report.SchedulingDelay = updateAverage(report.SchedulingDelay, int64(min(lateness, maxSchedulingSample)),
 		min(elapsed, probeInterval+maxSchedulingSample), averageTimeConstant)
-	if d.tickCount > 0 {
-		report.CpuCores = updateAverage(report.CpuCores, float32(cpuTime-d.cpuTime)/float32(elapsed), elapsed, averageTimeConstant)
-	}
+	report.CpuCores = updateAverage(report.CpuCores, float32(cpuTime-d.cpuTime)/float32(elapsed), elapsed, averageTimeConstant)
 	d.cpuTime, d.canVote, report.IsTransferring = cpuTime, progress.CanVote, progress.IsTransferring
 
 	maxLossScore := report.LossScore
@@ -117,8 +115,7 @@ func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 	switch {
 	case m.report == nil:
 		// The padded probes have a connection of their own. Until the jitter has been observed, it is assumed to be high.
-		m.echoedAt, m.paddedEchoedAt, m.paddedReceivedAt = d.now, d.now+connectTimeout, d.now+connectTimeout
-		m.paddedAnsweredAt = d.now + connectTimeout
+		m.echoedAt, m.paddedEchoedAt, m.paddedReceivedAt, m.paddedAnsweredAt = d.now, d.now+connectTimeout, d.now+connectTimeout, d.now+connectTimeout
 		m.jitter.add(d.now, float64(maxJitter))
 	case m.isDisconnected || gap > connectTimeout:
 		m.echoedAt, m.paddedEchoedAt, m.paddedReceivedAt = d.now, max(m.paddedEchoedAt, d.now), d.now

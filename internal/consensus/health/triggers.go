@@ -18,6 +18,7 @@ const (
 	usualJitterTimeConstant = time.Minute
 	// A member that uses more than minBusyCores may be slow from its load.
 	minBusyCores = 0.75
+	signalCount  = 6
 )
 
 // delaySignal is a wait that a change meets at a member.
@@ -32,26 +33,31 @@ type delaySignal struct {
 	isExplained func(*member) bool
 }
 
-const signalCount = 6
+// signalHistory is one member's record of a delaySignal. It was no outlier at normalAt, and has been falling since risenAt.
+type signalHistory struct {
+	peak
+	lastValue         float64
+	normalAt, risenAt time.Duration
+}
 
 // delaySignals is in the order of precedence: a member without a CPU also measures long round trips.
 var delaySignals = [signalCount]delaySignal{
-	{CauseStarved, float64(6 * time.Millisecond), 100 * time.Millisecond, func(m *member) float64 { return float64(m.report.SchedulingDelay) }, isBusiest},
+	{CauseStarved, float64(6 * time.Millisecond), 100 * time.Millisecond, func(m *member) float64 { return float64(m.report.GetSchedulingDelay()) }, isBusiest},
 	// One lossy link of m scores 0. What m does not receive shows only on this member's link to it.
-	{CauseLossyLink, 3.5, 0, func(m *member) float64 { return float64(max(m.report.LossScore, m.lossScore*1.25) - maxLinkLossScore) }, isTransferring},
-	{CauseSlowLink, float64(20 * time.Millisecond), 60 * time.Millisecond, func(m *member) float64 { return float64(m.report.LinkDelay) }, isTransferring},
-	{CauseSlowApply, float64(100 * time.Millisecond), 100 * time.Millisecond, func(m *member) float64 { return float64(m.report.ReplicationDelay) }, isTransferring},
+	{CauseLossyLink, 3.5, 0, func(m *member) float64 {
+		return float64(max(m.report.GetLossScore(), m.lossScore*1.25) - maxLinkLossScore)
+	}, isTransferring},
+	{CauseSlowLink, float64(20 * time.Millisecond), 60 * time.Millisecond, func(m *member) float64 { return float64(m.report.GetLinkDelay()) }, isTransferring},
+	{CauseSlowApply, float64(100 * time.Millisecond), 100 * time.Millisecond, func(m *member) float64 { return float64(m.report.GetReplicationDelay()) }, isTransferring},
 	// A member applies what a majority has synced, without waiting for its own disk.
-	{CauseSlowDisk, float64(20 * time.Millisecond), time.Second, func(m *member) float64 { return float64(m.report.SyncDelay) }, nil},
-	{CauseSlowApply, float64(50 * time.Millisecond), 250 * time.Millisecond, func(m *member) float64 { return float64(m.report.ApplyDelay) }, isExecuting},
+	{CauseSlowDisk, float64(20 * time.Millisecond), time.Second, func(m *member) float64 { return float64(m.report.GetSyncDelay()) }, nil},
+	{CauseSlowApply, float64(50 * time.Millisecond), 250 * time.Millisecond, func(m *member) float64 { return float64(m.report.GetApplyDelay()) }, isExecuting},
 }
 
 func isTransferring(m *member) bool { return m.wasLoaded }
 
 // isBusiest tells an overloaded process from a starved one.
-func isBusiest(m *member) bool {
-	return float64(m.report.CpuCores) > max(minBusyCores, m.group.medianCores)
-}
+func isBusiest(m *member) bool { return m.report.CpuCores > max(minBusyCores, m.group.medianCores) }
 
 // isExecuting tells a state machine that works from one that is blocked. It does not compare with the peers:
 // they execute the same transaction, and those that have finished it are busy sending its changes.
@@ -69,7 +75,7 @@ type group struct {
 	// timeout is FailureTimeout, or more if the peers' jitter requires it.
 	timeout, usualJitter time.Duration
 	medians              [signalCount]float64
-	medianCores          float64
+	medianCores          float32
 }
 
 // fault is what this voter observes in a member. Its cause is empty for a healthy one.
@@ -85,18 +91,11 @@ type fault struct {
 }
 
 func (d *Detector) measureGroups() {
-	for _, m := range d.members {
-		for index, signal := range delaySignals {
-			if m.report != nil {
-				m.peaks[index].add(d.now, signal.getValue(m))
-			}
-		}
-	}
 	for _, g := range []*group{&d.voters, &d.nonVoters} {
 		for index := range delaySignals {
-			g.medians[index] = d.getMedian(g, func(m *member) float64 { return m.peaks[index].getValue(d.now) })
+			g.medians[index] = d.getMedian(g, func(m *member) float64 { return m.signals[index].getValue(d.now) })
 		}
-		g.medianCores = d.getMedian(g, func(m *member) float64 { return float64(m.report.CpuCores) })
+		g.medianCores = float32(d.getMedian(g, func(m *member) float64 { return float64(m.report.CpuCores) }))
 		jitter := time.Duration(d.getMedian(g, func(m *member) float64 { return m.jitter.getValue(d.now) }))
 		g.usualJitter = updateAverage(g.usualJitter, jitter, probeInterval, usualJitterTimeConstant)
 		adapted := 2 * (max(jitter, outlierFactor*g.usualJitter) + probeInterval)
@@ -148,39 +147,45 @@ func (d *Detector) diagnoseMembers() {
 	hasMajority := d.self.isVoter && d.reachesMajority(func(m *member) bool { return !d.isSilent(m) })
 	hasBulkMajority := d.reachesMajority(func(m *member) bool { return !d.isSilent(m) && !d.isBulkStalled(m, (paddedProbeRatio+1)*probeInterval) })
 	for _, m := range d.members {
-		switch signal, since := d.findOutlier(m); {
+		switch signal, h := d.findOutlier(m); {
 		case m == d.self || !hasMajority:
 			m.observedFault = fault{}
 		case d.isSilent(m) && signal.cause == CauseStarved && d.now-m.heardAt < connectTimeout && !m.isDisconnected:
-			d.recordFault(m, delaySignal{cause: CauseStarved}, 0) // A CPU quota stops a process for most of each period.
+			d.recordFault(m, delaySignal{cause: CauseStarved}, signalHistory{}) // A CPU quota stops a process for most of each period.
 		case d.isSilent(m):
-			d.recordFault(m, delaySignal{cause: CauseSilent}, 0)
+			d.recordFault(m, delaySignal{cause: CauseSilent}, signalHistory{})
 		case hasBulkMajority && d.isBulkStalled(m, 0):
-			d.recordFault(m, delaySignal{cause: CauseBulkStalled}, 0)
+			d.recordFault(m, delaySignal{cause: CauseBulkStalled}, signalHistory{})
 		case hasBulkMajority && m.report.GetIsIsolated():
 			// This voter may be the only one that m reaches, and its vote is then needed for a majority.
-			d.recordFault(m, delaySignal{cause: cmp.Or(signal.cause, CauseSlowLink), confirmationTime: DefaultFailureTimeout}, 0)
+			d.recordFault(m, delaySignal{cause: cmp.Or(signal.cause, CauseSlowLink), confirmationTime: DefaultFailureTimeout}, signalHistory{})
 		default:
-			d.recordFault(m, signal, since)
+			d.recordFault(m, signal, h)
 		}
 	}
 }
 
-// findOutlier returns the first signal in which m is an outlier, and since when, or zero values.
-func (d *Detector) findOutlier(m *member) (first delaySignal, since time.Duration) {
+// findOutlier updates the histories of m. It returns the first signal in which m is an outlier, or zero values.
+func (d *Detector) findOutlier(m *member) (first delaySignal, firstHistory signalHistory) {
 	for index, signal := range delaySignals {
-		if m.report == nil || signal.getValue(m) <= signal.limit+outlierFactor*m.group.medians[index] {
-			m.normalAt[index] = d.now
+		h, value := &m.signals[index], signal.getValue(m)
+		h.add(d.now, value)
+		if value > h.lastValue || value == h.value {
+			h.risenAt = d.now
+		}
+		h.lastValue = value
+		if value <= signal.limit+outlierFactor*m.group.medians[index] {
+			h.normalAt = d.now
 		} else if first.cause == "" {
-			first, since = signal, m.normalAt[index]
+			first, firstHistory = signal, *h
 		}
 	}
-	return first, since
+	return first, firstHistory
 }
 
 // recordFault computes when the fault of m is confirmed. signal has no getValue if m is unresponsive. The confirmation begins
-// at since, but not while the member's own load explains the fault, because that load would follow a move. That wait is bounded.
-func (d *Detector) recordFault(m *member, signal delaySignal, since time.Duration) {
+// with the outlier, but not while the member's own load explains the fault, because that load would follow a move. That wait is bounded.
+func (d *Detector) recordFault(m *member, signal delaySignal, h signalHistory) {
 	f, maxDelay := &m.observedFault, 2*d.HoldDown
 	if f.cause == "" {
 		f.startedAt, f.explainedAt, f.backoff, f.beganUnderLoad = d.now, d.now, d.getBackoff(m.group), m.wasLoaded
@@ -196,11 +201,14 @@ func (d *Detector) recordFault(m *member, signal delaySignal, since time.Duratio
 	if isExplained {
 		f.explainedAt = d.now + probeInterval
 	}
-	f.confirmedAt = max(since, min(f.explainedAt, f.startedAt+maxDelay))
+	f.confirmedAt = max(h.normalAt, min(f.explainedAt, f.startedAt+maxDelay))
+	if signal.confirmationTime > 0 { // What delays probes also delays reports.
+		f.confirmedAt += signal.confirmationTime + max(0, m.group.timeout-DefaultFailureTimeout)
+	}
 	if m.isDisconnected {
 		f.confirmedAt, f.backoff = d.now-persistenceTime, 0 // A closed connection leaves no doubt.
-	} else if signal.confirmationTime > 0 { // What delays probes also delays reports.
-		f.confirmedAt += signal.confirmationTime + max(0, m.group.timeout-DefaultFailureTimeout)
+	} else if !f.isUnresponsive && h.risenAt < f.confirmedAt {
+		f.confirmedAt = max(f.confirmedAt, d.now+1) // An average outlasts a stall that has ended.
 	}
 }
 
