@@ -226,6 +226,12 @@ non-voters. Each carries the voter's votes, at most 22 of 45 members, so a site'
 voter (computed). A change of votes costs one probe per member. 45 simulated members with 60 stalls below the timeout,
 each with a burst of losses, reach no verdict.
 
+On real machines at ten times the load, with 5 voters and 15 non-voters (`1dea3b9`), the 6,734 false failovers came from
+verdicts on members that were unresponsive for 70 to 150 ms. Their timers were on time, so the machine's network had stopped.
+Nine of ten came 0.2 to 2.1 s after that member had finished a checkpoint of 550 MB, which it does every 35 s. The median jitter
+does not see such a stall, and their number grows with the members. A fault of less than a sixteenth of a group must therefore
+last 100 ms longer. With 40 non-voters one silent member is suspected after 200 ms instead of 100, and a site as soon as before.
+
 ## Open
 
 - A verdict that only a minority of voters observes lasts a few milliseconds and has no hold-down.

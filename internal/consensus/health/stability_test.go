@@ -179,3 +179,13 @@ func TestShortStallsInALargeClusterCauseNoVerdict(t *testing.T) {
 	}
 	require.Empty(t, s.verdicts)
 }
+
+func TestLargeClusterWaitsOutAStallOfOneNonVoter(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 5, 40, nil)
+	s.nodes[20].pause(150 * ms)
+	s.runFor(time.Second)
+	require.Empty(t, s.verdicts)
+	s.nodes[20].pause(time.Hour)
+	require.Less(t, s.runUntil(time.Second, s.nodes[20].isSuspected), 220*ms)
+}

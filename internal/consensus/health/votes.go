@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
@@ -89,7 +88,7 @@ func (d *Detector) castVotes() (hasChanged bool) {
 			votes = append(votes, &schema.SuspicionVote{Name: m.name, Cause: string(cmp.Or(m.heldCause, m.observedFault.cause)), IsObserved: d.isConfirmed(m, 0)})
 		}
 	}
-	slices.SortFunc(votes, func(a, b *schema.SuspicionVote) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(votes, func(a, b *schema.SuspicionVote) int { return cmp.Compare(a.Name, b.Name) })
 	hasChanged = !slices.EqualFunc(d.self.report.Votes, votes, (*schema.SuspicionVote).EqualVT)
 	d.self.report.Votes = votes
 	return hasChanged
@@ -103,13 +102,18 @@ func (d *Detector) chooseSuspects(g *group) (candidates []*member) {
 			faultyCount++
 		}
 	}
+	// Stalls of single hosts grow with the group, so a fault of a small part of it must last longer.
+	var persistence time.Duration
+	if faultyCount*nonVotersPerInterval < len(g.members) {
+		persistence = persistenceTime / 2
+	}
 	for _, m := range g.members {
 		if d.now-m.failedAt >= m.holdDown {
 			m.heldCause = ""
 		}
 		// Many slow members have a common cause, and the rest could not take their agents.
 		canMove := m.observedFault.isUnresponsive || faultyCount <= g.maxFaultyCount
-		if m != d.self && (m.heldCause != "" || (d.isConfirmed(m, m.observedFault.backoff) && canMove)) {
+		if m != d.self && (m.heldCause != "" || (d.isConfirmed(m, max(m.observedFault.backoff, persistence)) && canMove)) {
 			candidates = append(candidates, m)
 		}
 	}
