@@ -98,8 +98,14 @@ func Build(hostCount int, conditions Conditions) (hosts []*Host, err error) {
 	if !IsIsolated() {
 		return nil, errors.New("an underlay needs a process that Isolate started")
 	}
-	// A delayed packet returns through another interface than its sender's.
-	for name, value := range map[string]string{"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"} {
+	settings := map[string]string{
+		// A delayed packet returns through another interface than its sender's.
+		"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0",
+		// All agents share one address here. Without the reuse that loopback has by default,
+		// their closed connections use up its ports, and each connect scans thousands of them.
+		"tcp_tw_reuse": "1",
+	}
+	for name, value := range settings {
 		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {
 			return nil, err
 		}
