@@ -101,6 +101,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the workload and of the faults")
 	flags.IntVar(&f.Rate, "rate", 0, "changes per second (default: the profile's)")
 	flags.IntVar(&f.ClientCount, "clients", 0, "number of API clients that share the load (default: one per 2,000 changes/s)")
+	flags.IntVar(&f.WatcherCount, "watchers", 0, "number of watchers of all changes; the checker verifies the first (default: 1 in chaos)")
 	flags.DurationVar(&f.Duration, "duration", 0, "least duration of the load (default: the scenario's)")
 	flags.IntVar(&f.FaultCount, "fault-count", 1, "repetitions of the scenario's fault")
 	flags.DurationVar(&f.Outage, "outage", 0, "length of the fault of agent-partition (default 20s), site-loss (10s) or site-partition (15s)")

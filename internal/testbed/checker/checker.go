@@ -34,6 +34,8 @@ type checker struct {
 	logs     map[string]*history.SwitchLog
 	tallies  []deliveryTally // Indexed by step.
 	phase    atomic.Pointer[progress]
+	// expectedWatch is what a watcher gets after the first run.Watches starts.
+	expectedWatch []history.WatchedTransaction
 
 	samplesByStep       map[step][]*tableSample
 	samplesByHypervisor map[string][]*tableSample
@@ -42,7 +44,7 @@ type checker struct {
 // Check returns the verdict on run, which it does not modify. It uses all cores.
 func Check(run *history.Run, options Options) *Result { return Start(run, options)() }
 
-// Start begins to derive the expected tables from run's Calls, Registers, Hypervisors and
+// Start begins to derive the expected tables from run's Calls, Registers, Watches, Hypervisors and
 // InitialFeatureVersion. The caller may collect the rest of run until it calls finish.
 func Start(run *history.Run, options Options) (finish func() *Result) {
 	c := &checker{run: run, options: options, grants: map[string][]uint64{}, logs: map[string]*history.SwitchLog{}}
@@ -82,6 +84,7 @@ func (c *checker) checkRemainingPromises(final *intent.Snapshot) {
 	c.checkMajorityLosses()
 	c.checkAvailability()
 	c.checkWaits()
+	c.checkWatches()
 	samples := c.samplesByStep[step(len(c.transactions))]
 	recompileTables(final, samples, c.startPhase("recompile the final tables", len(samples)))
 	c.compareSamples()

@@ -56,6 +56,7 @@ func (c *checker) replayTransactions() *replay {
 		if err := outcome.Result.GetError(); err != nil {
 			c.violations.addf(KindNotLinearizable, "the transaction acknowledged at version %d is invalid after its predecessors: %v", call.Version, err)
 		}
+		c.recordWatchedTransaction(state.Peek(), outcome.Changes)
 		// All exits precede all entries, because a resource may take over what another leaves.
 		for _, change := range outcome.Changes {
 			result.addEvent(resourceEvent{change.Old, current, true, change.OldFeatureVersion})

@@ -38,6 +38,7 @@ const (
 	KindNotLinearizable   Kind = "not_linearizable"
 	KindUnavailable       Kind = "unavailable"
 	KindPrematureWait     Kind = "premature_wait"
+	KindWrongWatch        Kind = "wrong_watch"
 	KindRedundantWrite    Kind = "redundant_write"
 	KindFenceRegression   Kind = "fence_regression"
 	KindSupersededEpoch   Kind = "superseded_epoch"
@@ -52,7 +53,7 @@ const (
 
 var promises = map[Kind]string{
 	KindLostChange: "P1", KindLateChange: "P1", KindUndeliveredChange: "P1", KindRejectedChange: "P1", KindNotLinearizable: "P1",
-	KindUnavailable: "P1", KindPrematureWait: "P1",
+	KindUnavailable: "P1", KindPrematureWait: "P1", KindWrongWatch: "P1",
 	KindRedundantWrite:  "P2",
 	KindFenceRegression: "P3", KindSupersededEpoch: "P3",
 	KindStaleSnapshot: "P4", KindWrongTable: "P4", KindWrongForwarding: "P4",
@@ -117,13 +118,14 @@ type Result struct {
 
 // Coverage counts the evidence that was checked.
 type Coverage struct {
-	Batches          int `json:"batches"`
-	RecompiledTables int `json:"recompiled_tables"`
-	RegisterCalls    int `json:"register_calls"`
-	Waits            int `json:"waits"`
-	RefusedWrites    int `json:"refused_writes"`
-	TracedPackets    int `json:"traced_packets"`
-	DeliveredPackets int `json:"delivered_packets"`
+	Batches             int `json:"batches"`
+	RecompiledTables    int `json:"recompiled_tables"`
+	RegisterCalls       int `json:"register_calls"`
+	Waits               int `json:"waits"`
+	WatchedTransactions int `json:"watched_transactions"`
+	RefusedWrites       int `json:"refused_writes"`
+	TracedPackets       int `json:"traced_packets"`
+	DeliveredPackets    int `json:"delivered_packets"`
 }
 
 const maxExamplesPerKind = 10

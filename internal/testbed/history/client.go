@@ -127,6 +127,8 @@ type Run struct {
 	Calls     []Call
 	Registers []RegisterCall
 	Waits     []Wait
+	// Watches is in ascending order of FromVersion. Each but the last ended with a compaction.
+	Watches []Watch
 	// Hypervisors names those that had an agent. Each must have a SwitchLog.
 	Hypervisors []string
 	Switches    []SwitchLog

@@ -44,6 +44,11 @@ func (r *run) driveLoad(ctx context.Context) error {
 			}
 		}
 	}
+	stopWatchers, err := r.startWatchers(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopWatchers()
 	schedule := load.NewSchedule(r.workload.Changes)
 	// A collection of this process's large heap would delay the schedule: do one now, and few later.
 	runtime.GC()
@@ -100,6 +105,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 	}
 
 	r.addFloodCalls(floodCalls)
+	stopWatchers()
 	r.recordUsage(before, after)
 	if r.report.DriverStallMs = report.ToMilliseconds(longestStall); longestStall > stallWarningLimit {
 		r.addWarning(fmt.Sprintf("the driver itself did not run for %v: the machine is overloaded, and the latencies include that", longestStall.Round(time.Millisecond)))

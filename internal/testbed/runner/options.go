@@ -28,6 +28,8 @@ type Options struct {
 	Rate int
 	// ClientCount is the number of clients that share the load. Default: one per 2,000 changes/s.
 	ClientCount int
+	// WatcherCount is the number of watchers of all changes. Default: the scenario's.
+	WatcherCount int
 	// Duration is the least duration of the load. Default: the scenario's.
 	Duration time.Duration
 	// Outage is the length of the fault, where the scenario has a default for it.
@@ -88,6 +90,7 @@ func (o *Options) applyDefaults() error {
 		o.Profile, o.Scenario = workload.Profile{Name: "replay"}, scenario.NewReplay(o.Replay)
 	}
 	setDefault(&o.Duration, o.Scenario.DefaultDuration)
+	setDefault(&o.WatcherCount, o.Scenario.WatcherCount)
 	setDefault(&o.FaultCount, 1)
 	setDefault(&o.AgentFraction, 1)
 	setDefault(&o.Local.VoterCount, 5)
@@ -106,7 +109,7 @@ func (o *Options) applyDefaults() error {
 		voterCount = o.Topology.GetVoterCount()
 	}
 	switch {
-	case min(o.Rate, o.ClientCount, o.OpenVSwitchCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
+	case min(o.Rate, o.ClientCount, o.WatcherCount, o.OpenVSwitchCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
 		return errors.New("the rate, the counts and the durations must not be negative")
 	case o.BulkLoad != "" && (!o.Fairness || !slices.Contains(workload.BulkLoads, o.BulkLoad)):
 		return fmt.Errorf("bulk load %q needs fairness, and must be one of %q", o.BulkLoad, workload.BulkLoads)

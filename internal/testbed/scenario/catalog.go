@@ -69,7 +69,7 @@ var All = []Scenario{
 		SelectLate: slices.Clone[[]string], lateStart: leadIn, Remote: true, runScript: waitForColdStart, faultDuration: leadIn + ConvergenceTimeout + recoveryAllowance,
 	},
 	{
-		Name: "chaos", Description: "Every fault action once, in a seeded order, overlapping.",
+		Name: "chaos", Description: "Every fault action once, in a seeded order, overlapping.", WatcherCount: 1,
 		MinVoterCount: 5, NeedsProxies: true, PrefersUnderlay: true, NeedsSyncDelay: true,
 		NeedsOldDisks: true, LosesUnsyncedWrites: true, SelectPartitionable: selectChaosHypervisors,
 		SelectLate: selectChaosHypervisors, lateStart: leadIn + 3*time.Second, runFault: runChaos, faultDuration: 90 * time.Second,

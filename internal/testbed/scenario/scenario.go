@@ -53,6 +53,8 @@ type Scenario struct {
 	NeedsSyncDelay                 bool
 	// LosesUnsyncedWrites is that of cluster.DiskOptions. It makes each sync a little slower.
 	LosesUnsyncedWrites bool
+	// WatcherCount is the default number of watchers.
+	WatcherCount int
 	// NeedsOldDisks copies every data directory just before the load.
 	NeedsOldDisks bool
 	// SelectPartitionable, if set, returns the hypervisors that may get fault.PartitionAgents.
