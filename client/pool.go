@@ -13,8 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/dial"
+	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
 const (
@@ -219,6 +222,9 @@ func (p *pool) getConnectError() error {
 	for _, candidate := range p.getEndpoints() {
 		candidate.requestProbe()
 		if cause := candidate.connectError.Load(); cause != nil {
+			if expired, isExpired := errors.AsType[*pki.ExpiredError](*cause); isExpired {
+				return connect.NewError(connect.CodeUnauthenticated, expired)
+			}
 			causes = append(causes, (*cause).Error())
 		} else {
 			causes = append(causes, candidate.address+": no response")

@@ -27,7 +27,7 @@ func (c *Client) List(ctx context.Context, request *holdfastv1.ListRequest) (*ho
 		if next.PageSize == 0 {
 			next.PageSize = largestPageSize
 		}
-		page, err := c.Intent().List(ctx, connect.NewRequest(next))
+		page, err := c.listPage(ctx, next)
 		switch {
 		case connect.CodeOf(err) == connect.CodeOutOfRange && request.Version == 0:
 			all, next = new(holdfastv1.ListResponse), request.CloneVT()
@@ -39,11 +39,33 @@ func (c *Client) List(ctx context.Context, request *holdfastv1.ListRequest) (*ho
 		case next.Version != 0 && page.Msg.Version != next.Version:
 			return nil, fmt.Errorf("a page has version %d, expected %d: the controller's release cannot list at one version", page.Msg.Version, next.Version)
 		}
+		all.PortStatuses = append(all.PortStatuses, page.Msg.PortStatuses...)
 		all.Resources, all.Version, all.HistoryId = append(all.Resources, page.Msg.Resources...), page.Msg.Version, page.Msg.HistoryId
 		if next.PageToken, next.Version = page.Msg.NextPageToken, page.Msg.Version; next.PageToken == "" {
 			return all, nil
 		}
 	}
+}
+
+// listPage fails with out_of_range only if no responsive controller has the version. One that has restarted has fewer than the others.
+func (c *Client) listPage(ctx context.Context, request *holdfastv1.ListRequest) (*connect.Response[holdfastv1.ListResponse], error) {
+	page, err := c.Intent().List(ctx, connect.NewRequest(request))
+	if connect.CodeOf(err) != connect.CodeOutOfRange {
+		return page, err
+	}
+	for _, target := range c.pool.getEndpoints() {
+		if !target.isResponsive() {
+			continue
+		}
+		if page, err := newIntentStub(target).List(ctx, connect.NewRequest(request)); err == nil {
+			return page, nil
+		}
+	}
+	return nil, err
+}
+
+func newIntentStub(target *endpoint) api.IntentServiceClient {
+	return api.NewIntentServiceClient(target, "https://"+target.address, connectOptions)
 }
 
 // Watch passes the transactions after request.FromVersion to handle: whole, in order and each once, also while
@@ -93,7 +115,10 @@ func followStream[Response any](ctx context.Context, owner *pool, open streamOpe
 		}
 		if target == nil {
 			if len(tried) == 0 {
-				failure = connect.NewError(connect.CodeUnavailable, owner.getConnectError())
+				if failure = owner.getConnectError(); connect.CodeOf(failure) == connect.CodeUnauthenticated {
+					return failure
+				}
+				failure = connect.NewError(connect.CodeUnavailable, failure)
 			}
 			if connect.CodeOf(failure) == connect.CodeOutOfRange {
 				return fmt.Errorf("%w: %w", ErrCompacted, failure)
@@ -140,7 +165,7 @@ func receiveStream[Response any](ctx context.Context, owner *pool, target *endpo
 			}
 		}
 	}()
-	stream, err := open(ctx, api.NewIntentServiceClient(target, "https://"+target.address, connectOptions))
+	stream, err := open(ctx, newIntentStub(target))
 	if err != nil {
 		return err
 	}

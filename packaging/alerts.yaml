@@ -52,7 +52,7 @@ groups:
           summary: Calls are being refused because the load is above capacity.
 
       - alert: HoldfastAgentsUnconnected
-        expr: max(holdfast_registered_hypervisors) - sum(holdfast_agent_sessions) > 0
+        expr: max(holdfast_expected_agents) - sum(holdfast_expected_agent_sessions) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -100,10 +100,10 @@ groups:
           summary: Two agents use one hypervisor identity. `holdfast status` names it.
 
       - alert: HoldfastCertificateExpiring
-        expr: holdfast_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: max(holdfast_expiring_certificates) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          summary: Certificates of controllers, agents or API clients expire within 30 days. `holdfast status` names them.
 
       - alert: HoldfastSnapshotFallbacks
         expr: increase(holdfast_snapshot_fallbacks_total[1h]) > 0

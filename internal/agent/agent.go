@@ -106,6 +106,7 @@ type Agent struct {
 	writeCounts *writeCountTracker
 	learned     *learnedControllers
 	queries     *queryRunner
+	certificate certificateReporter
 
 	// Run sets these fields before the first event.
 	lifetime   context.Context

@@ -25,9 +25,10 @@ type SwitchReport struct {
 	Problems        []string `json:"problems,omitempty"`
 }
 
-// NewInspectionHandler serves GET /switches and GET /switches/{hypervisor}/flows for the agents that getAgents returns.
+// NewInspectionHandler serves /switches, /switches/{hypervisor}/flows, /metrics and /healthz for the agents that getAgents returns.
 func NewInspectionHandler(getAgents func() []*Agent) http.Handler {
 	mux := http.NewServeMux()
+	addMonitoringHandlers(mux, getAgents)
 	mux.HandleFunc("GET /switches", func(writer http.ResponseWriter, _ *http.Request) {
 		reports := []SwitchReport{}
 		for _, agent := range getAgents() {

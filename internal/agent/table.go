@@ -32,6 +32,7 @@ type table struct {
 	target   vswitch.Switch
 	host     vswitch.Host // nil for a simulated switch.
 	pipeline *pipeline.Pipeline
+	bindings vswitch.Bindings // Those of pipeline.
 	retained retainedInput
 	// rolledBack stays set until adoption: the cluster's index will pass the switch's
 	// version again, and before feature version 2 no history ID tells the logs apart.
@@ -43,6 +44,7 @@ type table struct {
 	logger       *slog.Logger
 
 	holdReason, switchError atomic.Pointer[string]
+	driftCount              atomic.Uint64
 }
 
 func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logger) (*table, error) {

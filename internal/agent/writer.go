@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -40,7 +41,8 @@ func (t *table) getPending() *write {
 // takeWrite returns nil if the switch equals the input. The caller holds writeLock and mutex.
 func (t *table) takeWrite() *write {
 	if t.input.GetFence().IsPinned() && t.needsSynchronize.Swap(false) {
-		t.pipeline.SetBindings(t.target.GetBindings())
+		t.bindings = t.target.GetBindings()
+		t.pipeline.SetBindings(t.bindings)
 		next := t.getPending()
 		next.batch.Puts = t.pipeline.AppendTable(slices.Grow(next.batch.Puts, int(t.input.GetSummary().Count)), t.input.All())
 		next.isWholeTable, next.affectsRequirements = true, true
@@ -103,9 +105,18 @@ func (t *table) flush(isRetry bool) (difference vswitch.Difference) {
 
 // repair makes the table equal to the input, with or without a controller. Without input it does nothing.
 func (t *table) repair() {
+	t.mutex.Lock()
+	// These explain a difference: an interface that was plugged or unplugged, and input that has not been written.
+	isExpected := t.bindings != nil && !maps.Equal(t.bindings, t.target.GetBindings()) || t.pending != nil || t.switchError.Load() != nil
+	t.mutex.Unlock()
 	t.needsSynchronize.Store(true)
 	if difference := t.flush(true); difference != (vswitch.Difference{}) && t.switchError.Load() == nil {
-		t.logger.Info("repaired the table", "adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
+		message := "synchronized the table"
+		if !isExpected {
+			message = "repaired the table"
+			t.driftCount.Add(1)
+		}
+		t.logger.Info(message, "adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
 	}
 }
 

@@ -101,7 +101,7 @@ func TestImportsFollowTheDataFlow(t *testing.T) {
 func TestBinaryLinksNoTestCode(t *testing.T) {
 	const testify = "github.com/stretchr/testify"
 	testOnly := []string{
-		"internal/testbed/planted", "internal/testbed/qemutest", "internal/testbed/clustertest", "internal/testbed/release",
+		"internal/testbed/planted", "internal/testbed/qemutest", "internal/testbed/clustertest", "internal/testbed/browsertest", "internal/testbed/release",
 		"internal/intent/intenttest", "internal/vswitch/vswitchtest",
 	}
 	for _, name := range testOnly {

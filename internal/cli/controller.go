@@ -21,6 +21,7 @@ func newControllerCommand() *cobra.Command {
 	var config controller.Config
 	var files pki.Files
 	var auditFile string
+	var auditMebibytes uint32
 	logWriter := logbuffer.NewWriter(os.Stderr)
 	command := &cobra.Command{
 		Use:   "controller",
@@ -43,11 +44,10 @@ calls in progress and exits.`,
 			config.Logger, config.AuditLogger, config.OnStarted = slog.Default(), slog.Default(), notifyReady
 			config.GetDroppedLogCount, config.FlushAuditLog = logWriter.GetDroppedCount, logWriter.Flush
 			if auditFile != "" {
-				file, err := os.OpenFile(auditFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+				file, err := logbuffer.OpenFile(auditFile, int64(auditMebibytes)<<20)
 				if err != nil {
 					return fmt.Errorf("open --audit-log: %w", err)
 				}
-				defer file.Close()
 				auditWriter := logbuffer.NewWriter(file)
 				defer auditWriter.Close()
 				config.AuditLogger, config.FlushAuditLog = slog.New(slog.NewJSONHandler(auditWriter, nil)), auditWriter.Flush
@@ -70,6 +70,7 @@ calls in progress and exits.`,
 	flags.StringVar(&config.MetricsAddress, "metrics-address", "127.0.0.1:7403", "listen `address` for metrics, health checks, profiles and the status page, without authentication; empty for none")
 	flags.StringSliceVar(&config.Seeds, "peers", nil, "peer `addresses` of members, which a controller with an empty disk joins through")
 	flags.StringToStringVar(&config.PeerRoutes, "peer-route", nil, "dial a member at another peer address, as `NAME=HOST:PORT`")
+	flags.Uint32Var(&auditMebibytes, "audit-log-max-size", 4096, "`MiB` at which the audit log is renamed to FILE.old, replacing the previous one; 0 means no limit")
 	flags.StringVar(&auditFile, "audit-log", "", "append audit records to this `file` as JSON, instead of to the log")
 	addTuningFlags(flags, &config)
 	addCredentialFlags(flags, &files)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
 // The exit codes, which docs/operations.md and `holdfast --help` list.
@@ -66,6 +67,8 @@ func getExitCode(err error) int {
 		return explicit.code
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return exitOutcomeUnknown
+	case errors.As(err, new(*pki.ExpiredError)):
+		return exitDenied
 	case errors.Is(err, client.ErrRefused):
 		return exitUnavailable
 	}

@@ -25,8 +25,11 @@ a single ID and an array otherwise.
 
 --watch prints the resources, with the action "list", and then each change until
 it is interrupted: version, action, kind, ID and the new form. Its JSON output
-has one transaction per line.`,
-		Example:           "  holdfast get ports --hypervisor hv-7\n  holdfast get port web-1 -o yaml\n  holdfast get all --tenant acme -o yaml\n  holdfast get ports --network web --watch",
+has one transaction per line.
+
+--status prints whether ports forward, and why not, instead of their intent. Its
+JSON output has one port per line.`,
+		Example:           "  holdfast get ports --hypervisor hv-7\n  holdfast get port web-1 -o yaml\n  holdfast get all --tenant acme -o yaml\n  holdfast get ports --network web --watch\n  holdfast get ports --hypervisor hv-7 --status --watch",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: completeKind,
 	}
@@ -39,6 +42,7 @@ has one transaction per line.`,
 	labels := flags.StringArray("label", nil, "list only resources with this `KEY=VALUE`; may be repeated")
 	flags.StringVar(&filter.PageToken, "page-token", "", "continue a listing that --limit ended")
 	limit := flags.Uint32("limit", 0, "list at most this many resources, and print the next --page-token to standard error (default: all)")
+	isStatus := flags.Bool("status", false, "print the status of ports instead")
 	isWatch := flags.BoolP("watch", "w", false, "also print each later change, until interrupted")
 	fromVersion := flags.Uint64("from-version", 0, "with --watch: list nothing, and start with the changes after this `version`")
 	return defineOperatorCommand(command, operatorOptions{extraFormats: []string{formatYAML}}, func(o *operator, arguments []string) error {
@@ -67,10 +71,17 @@ has one transaction per line.`,
 			return newExitError(exitInvalid, "filters, --limit and --page-token cannot be combined with IDs")
 		case fromVersion != nil && !*isWatch:
 			return newExitError(exitInvalid, "--from-version needs --watch")
-		case *isWatch && (len(ids) > 1 || *limit > 0 || filter.PageToken != "" || o.format == formatYAML):
-			return newExitError(exitInvalid, "--watch cannot be combined with several IDs, --limit, --page-token or --output yaml")
+		case *isStatus && (filter.Kind != "port" || fromVersion != nil):
+			return newExitError(exitInvalid, "--status needs the KIND port, and no --from-version")
+		case (*isWatch || *isStatus) && (len(ids) > 1 || *limit > 0 || filter.PageToken != "" || o.format == formatYAML):
+			return newExitError(exitInvalid, "--watch and --status cannot be combined with several IDs, --limit, --page-token or --output yaml")
+		}
+		switch filter.Id = strings.Join(ids, ""); {
+		case *isStatus && *isWatch:
+			return o.watchPortStatuses(&filter)
+		case *isStatus:
+			return o.listPortStatuses(&filter)
 		case *isWatch:
-			filter.Id = strings.Join(ids, "")
 			return o.watchResources(&filter, fromVersion)
 		case len(ids) == 0:
 			return o.listResources(kinds, &filter, *limit)
@@ -109,18 +120,19 @@ func completeKind(_ *cobra.Command, arguments []string, _ string) ([]string, cob
 
 func (o *operator) getResources(kind string, ids []string) error {
 	var resources []*holdfastv1.Resource
+	var statuses []*holdfastv1.PortStatus
 	for _, id := range ids {
-		response, err := callAPI(o, o.client.Intent().Get, &holdfastv1.GetRequest{Kind: kind, Id: id})
+		response, err := callAPI(o, o.client.Intent().Get, &holdfastv1.GetRequest{Kind: kind, Id: id, IncludeStatus: o.format == formatTable})
 		if err != nil {
 			return err
 		}
-		resources = append(resources, response.GetResource())
+		resources, statuses = append(resources, response.GetResource()), append(statuses, response.GetPortStatus())
 	}
 	if len(ids) == 1 && o.format == formatJSON {
 		return printJSON(o.output, resources[0])
 	}
 	printer := resourcePrinter{output: o.output, format: o.format}
-	if err := printer.printPage(resources); err != nil {
+	if err := printer.printPage(resources, statuses); err != nil {
 		return err
 	}
 	printer.finish()
@@ -135,7 +147,7 @@ func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest,
 	var version uint64
 	for _, kind := range kinds {
 		request := filter.CloneVT()
-		request.Kind, request.PageSize = kind, listPageSize
+		request.Kind, request.PageSize, request.IncludeStatus = kind, listPageSize, o.format == formatTable
 		for {
 			if limit > 0 {
 				request.PageSize = min(listPageSize, limit-printer.resourceCount)
@@ -150,7 +162,7 @@ func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest,
 				return err
 			}
 			version = page.GetVersion()
-			if err := printer.printPage(page.GetResources()); err != nil {
+			if err := printer.printPage(page.GetResources(), page.GetPortStatuses()); err != nil {
 				return err
 			}
 			nextPageToken = page.GetNextPageToken()

@@ -22,9 +22,11 @@ type resourcePrinter struct {
 	tableKind string
 }
 
-func (p *resourcePrinter) printPage(resources []*holdfastv1.Resource) error {
+// printPage takes resources of one kind. statuses is parallel to it, or empty.
+func (p *resourcePrinter) printPage(resources []*holdfastv1.Resource, statuses []*holdfastv1.PortStatus) error {
 	var compacted bytes.Buffer
-	for _, resource := range resources {
+	statuses = append(statuses, make([]*holdfastv1.PortStatus, max(0, len(resources)-len(statuses)))...)
+	for index, resource := range resources {
 		switch p.format {
 		case formatYAML:
 			_, _ = p.output.Write(intentfile.AppendYAML(p.output.AvailableBuffer(), resource))
@@ -44,7 +46,7 @@ func (p *resourcePrinter) printPage(resources []*holdfastv1.Resource) error {
 			}
 			_, _ = p.output.Write(compacted.Bytes())
 		default:
-			p.addTableRow(resource)
+			p.addTableRow(resource, statuses[index])
 		}
 		p.resourceCount++
 	}
@@ -71,17 +73,21 @@ var resourceHeadings = map[string][]any{
 	"router":         {"TENANT", "INTERFACES", "ROUTES"},
 }
 
-func (p *resourcePrinter) addTableRow(resource *holdfastv1.Resource) {
+func (p *resourcePrinter) addTableRow(resource *holdfastv1.Resource, status *holdfastv1.PortStatus) {
 	name := intentfile.GetResourceName(resource)
+	lastHeadings, lastCells := []any{"VERSION"}, []any{resource.GetVersion()}
+	if name.Kind == "port" {
+		lastHeadings, lastCells = append(lastHeadings, "STATUS"), append(lastCells, status.GetState())
+	}
 	if name.Kind != p.tableKind {
 		if p.tableKind != "" {
 			p.table.Flush()
 			fmt.Fprintln(p.output)
 		}
 		headings := append([]any{strings.ToUpper(name.Kind)}, resourceHeadings[name.Kind]...)
-		p.table, p.tableKind = newTable(p.output, append(headings, "VERSION")...), name.Kind
+		p.table, p.tableKind = newTable(p.output, append(headings, lastHeadings...)...), name.Kind
 	}
-	p.table.addRow(append(append([]any{name.ID}, getResourceCells(resource)...), resource.GetVersion())...)
+	p.table.addRow(append(append([]any{name.ID}, getResourceCells(resource)...), lastCells...)...)
 }
 
 func getResourceCells(resource *holdfastv1.Resource) []any {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"text/tabwriter"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,7 +58,7 @@ func (o *operator) explainWatchEnd(err error) error {
 }
 
 func (o *operator) printTransactions(transactions ...*holdfastv1.WatchedTransaction) error {
-	rows := table{tabwriter.NewWriter(o.output, 0, 0, 2, ' ', 0)}
+	rows := newTable(o.output)
 	for _, transaction := range transactions {
 		if o.format == formatJSON {
 			if err := printJSONLine(o.output, transaction); err != nil {

@@ -60,8 +60,10 @@ func defineOperatorCommand(command *cobra.Command, options operatorOptions, run 
 			return newExitError(exitInvalid, "--timeout %s is not positive", *timeout)
 		}
 		debug.SetGCPercent(operatorGCPercent)
-		apiClient, err := newAPIClient(*configFile, *endpoints, files, options.disableHedging)
-		if err != nil {
+		apiClient, err := newAPIClient(command.ErrOrStderr(), *configFile, *endpoints, files, options.disableHedging)
+		if errors.As(err, new(*pki.ExpiredError)) {
+			return err
+		} else if err != nil {
 			return exitError{exitInvalid, err}
 		}
 		defer apiClient.Close()
@@ -73,7 +75,7 @@ func defineOperatorCommand(command *cobra.Command, options operatorOptions, run 
 }
 
 // newAPIClient merges the configuration file with the flags, which take precedence.
-func newAPIClient(configFile string, endpoints []string, files pki.Files, disableHedging bool) (*client.Client, error) {
+func newAPIClient(warnings io.Writer, configFile string, endpoints []string, files pki.Files, disableHedging bool) (*client.Client, error) {
 	// Falling back to a default file could send the command to another cluster.
 	if value, isSet := os.LookupEnv(configVariable); isSet && isBlank(value) && configFile == "" && len(endpoints) == 0 {
 		return nil, errors.New("$" + configVariable + " is empty: give it a value or unset it")
@@ -95,6 +97,13 @@ func newAPIClient(configFile string, endpoints []string, files pki.Files, disabl
 		cmp.Or(files.CAFile, config.CAFile), cmp.Or(files.CertificateFile, config.CertificateFile), cmp.Or(files.KeyFile, config.KeyFile))
 	if err != nil {
 		return nil, err
+	}
+	certificate, err := tlsConfig.GetClientCertificate(nil)
+	if err != nil {
+		return nil, err
+	}
+	if expiry := pki.GetChainExpiry(certificate.Leaf); expiry.IsNear() {
+		printLine(warnings, "warning: your certificate expires at %s", expiry.NotAfter.UTC().Format(time.RFC3339))
 	}
 	return client.New(client.Config{Endpoints: endpoints, TLS: tlsConfig, DisableHedging: disableHedging})
 }

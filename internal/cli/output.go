@@ -77,7 +77,9 @@ type table struct{ *tabwriter.Writer }
 
 func newTable(output io.Writer, headings ...any) table {
 	created := table{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
-	created.addRow(headings...)
+	if len(headings) > 0 {
+		created.addRow(headings...)
+	}
 	return created
 }
 

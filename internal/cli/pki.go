@@ -104,7 +104,7 @@ member name, and an agent's NAME is its hypervisor ID.`,
 			if err != nil {
 				return err
 			}
-			issued = append(issued, issuedCertificate{id.String(), files.CAFile, files.CertificateFile, files.KeyFile, credentials.GetExpiry().Format(time.RFC3339)})
+			issued = append(issued, issuedCertificate{id.String(), files.CAFile, files.CertificateFile, files.KeyFile, credentials.GetExpiry().NotAfter.Format(time.RFC3339)})
 		}
 		return printIssuedCertificates(command.OutOrStdout(), format.value, issued)
 	}

@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newFlowsCommand(),
 		newTraceCommand(),
 		newVerifyCommand(),
+		newWaitCommand(),
 	)
 	addCommandGroup(root, "Servers and testing:",
 		newControllerCommand(),
@@ -49,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newQuotaCommand(),
 		newDrainCommand(),
 		newUndrainCommand(),
+		newMaintenanceCommand(),
 		newResumeCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -71,10 +72,10 @@ func printClusterStatus(output io.Writer, status *holdfastv1.GetStatusResponse) 
 	controllers := newTable(output, "CONTROLLER", "ROLE", "STATE", "LAG", "AGENTS", "SAFE_TO_STOP", "BUILD")
 	for _, controller := range status.GetControllers() {
 		if local := controller.GetStatus(); local != nil {
-			controllers.addRow(local.GetName(), local.GetRole(), getControllerState(controller), controller.GetLag(),
+			controllers.addRow(local.GetName(), local.GetRole(), controller.DescribeState(), controller.GetLag(),
 				local.GetSessionCount(), controller.GetSafeToStop(), local.GetBuildVersion())
 		} else {
-			controllers.addRow(controller.GetMember().GetName(), "", "unreachable", "", "", controller.GetSafeToStop(), "")
+			controllers.addRow(controller.GetMember().GetName(), "", controller.DescribeState(), "", "", controller.GetSafeToStop(), "")
 		}
 	}
 	controllers.Flush()
@@ -82,17 +83,24 @@ func printClusterStatus(output io.Writer, status *holdfastv1.GetStatusResponse) 
 	agents := status.GetAgents()
 	printLine(output, "")
 	printLine(output, "agents: %d connected; %s registered", agents.GetConnectedCount(), formatCount(agents.GetRegisteredCount(), "hypervisor"))
-	printAgentGroup := func(state string, names []string, count uint32) {
+	printGroup := func(state string, names []string, count uint32) {
 		if count > 0 {
 			printLine(output, "%s (%d): %s", state, count, summarizeNames(names, int(count)))
 		}
 	}
-	printAgentGroup("stale", agents.GetStale(), agents.GetStaleCount())
-	printAgentGroup("degraded", agents.GetDegraded(), agents.GetDegradedCount())
-	printAgentGroup("held", agents.GetHeld(), agents.GetHeldCount())
-	printAgentGroup("outdated", agents.GetOutdated(), agents.GetOutdatedCount())
-	printAgentGroup("unconnected", agents.GetUnconnected(), agents.GetUnconnectedCount())
-	printAgentGroup("duplicate", agents.GetDuplicates(), agents.GetDuplicateCount())
+	printGroup("stale", agents.GetStale(), agents.GetStaleCount())
+	printGroup("degraded", agents.GetDegraded(), agents.GetDegradedCount())
+	printGroup("held", agents.GetHeld(), agents.GetHeldCount())
+	printGroup("outdated", agents.GetOutdated(), agents.GetOutdatedCount())
+	printGroup("unconnected", agents.GetUnconnected(), agents.GetUnconnectedCount())
+	printGroup("duplicate", agents.GetDuplicates(), agents.GetDuplicateCount())
+	printGroup("unregistered", agents.GetUnregistered(), agents.GetUnregisteredCount())
+	printGroup("maintenance", agents.GetMaintenance(), agents.GetMaintenanceCount())
+	var expiring []string
+	for _, certificate := range status.GetExpiringCertificates() {
+		expiring = append(expiring, fmt.Sprintf("%s (%s)", certificate.GetIdentity(), certificate.GetNotAfter().AsTime().Format(time.DateOnly)))
+	}
+	printGroup("expiring certificates", expiring, status.GetExpiringCertificateCount())
 	printFeatureVersions(output, status)
 	if revoked := status.GetRevokedIdentities(); len(revoked) > 0 {
 		printLine(output, "revoked identities: %s", summarizeNames(revoked, len(revoked)))
@@ -100,24 +108,6 @@ func printClusterStatus(output io.Writer, status *holdfastv1.GetStatusResponse) 
 	for _, warning := range status.GetWarnings() {
 		printLine(output, "warning: %s", warning)
 	}
-}
-
-func getControllerState(controller *holdfastv1.ControllerStatus) string {
-	switch local := controller.GetStatus(); {
-	case local.GetRecoveryState() != "":
-		return "recovering"
-	case controller.GetSuspect() != nil && !controller.GetSuspect().GetRecovering():
-		return "suspected:" + controller.GetSuspect().GetCause()
-	case !local.GetCurrent():
-		return "lagging"
-	case controller.GetDrained():
-		return "drained"
-	case local.GetDraining():
-		return "stopping"
-	case controller.GetSuspect() != nil:
-		return "hold-down:" + controller.GetSuspect().GetCause()
-	}
-	return "current"
 }
 
 func (o *operator) printAgents() error {

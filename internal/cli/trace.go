@@ -66,6 +66,9 @@ func printTrace(output io.Writer, response *holdfastv1.TraceResponse, showFlows 
 	}
 	steps.Flush()
 	printLine(output, "")
+	for _, status := range response.GetPortStatuses() {
+		printLine(output, "%s", describePortStatus(status))
+	}
 	for _, warning := range response.GetWarnings() {
 		printLine(output, "warning: %s", warning)
 	}

@@ -15,8 +15,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Compare installed flow tables with the desired ones",
 		Long: `Have each agent read its table back and compare it with the desired one, and
 examine its interfaces, its tunnel and its host. The default is every registered
-hypervisor. verify writes no flow. The exit code is 7 if a table differs or
-cannot be checked, or if an agent reports a problem.`,
+hypervisor that is not in maintenance. verify writes no flow. The exit code is 7
+if a table differs or cannot be checked, or if an agent reports a problem.`,
 	}
 	return defineOperatorCommand(command, operatorOptions{timeout: 2 * time.Minute}, func(o *operator, hypervisors []string) error {
 		response, err := callAPI(o, o.client.Switches().Verify, &holdfastv1.VerifyRequest{Hypervisors: hypervisors})
@@ -26,6 +26,7 @@ cannot be checked, or if an agent reports a problem.`,
 		differenceCount := len(response.GetDifferences())
 		err = o.printResult(response, func(output io.Writer) {
 			printSwitchDifferences(output, response.GetDifferences())
+			printSkippedHypervisors(output, response.GetSkippedHypervisors())
 			printLine(output, "%d of %d switches match", response.GetMatchingCount(), int(response.GetMatchingCount())+differenceCount)
 		})
 		if err == nil && differenceCount > 0 {

@@ -39,6 +39,10 @@ type waitResult struct {
 	LaggingHypervisors   []string `json:"lagging_hypervisors"`
 	DuplicateHypervisors []string `json:"duplicate_hypervisors,omitempty"`
 	Problems             []string `json:"problems,omitempty"`
+	SkippedHypervisors   []string `json:"skipped_hypervisors,omitempty"`
+	// DownPorts describes the first of DownPortCount.
+	DownPorts     []string `json:"down_ports,omitempty"`
+	DownPortCount uint32   `json:"down_port_count,omitempty"`
 }
 
 // finishWrite waits for the switches if asked to, and prints result. request
@@ -56,12 +60,19 @@ func (o *operator) finishWrite(result writeResult, wait waitOptions, request *ho
 		}
 		switch {
 		case result.Wait == nil || !result.Wait.Reached:
+		case result.Wait.DownPortCount > 0:
+			printLine(output, "installed on %s; %s without a usable interface:", formatCount(result.Wait.AffectedCount, "affected switch"), formatCount(result.Wait.DownPortCount, "port"))
+			for _, description := range result.Wait.DownPorts {
+				printLine(output, "  %s", description)
+			}
+		case result.Wait.AffectedCount == 0 && len(result.Wait.SkippedHypervisors) > 0:
 		case result.Wait.AffectedCount == 0:
 			printLine(output, "no switch needs these resources")
 		default:
 			printLine(output, "live on %s", formatCount(result.Wait.AffectedCount, "affected switch"))
 		}
 		if result.Wait != nil {
+			printSkippedHypervisors(output, result.Wait.SkippedHypervisors)
 			for _, problem := range result.Wait.Problems {
 				printLine(output, "problem: %s", problem)
 			}
@@ -82,6 +93,10 @@ func (o *operator) waitForVersion(version uint64, timeout time.Duration, request
 	}
 	lagging := append([]string{}, response.Msg.GetLaggingHypervisors()...)
 	result := &waitResult{Reached: response.Msg.GetReached(), AffectedCount: response.Msg.GetAffectedCount(), LaggingHypervisors: lagging}
+	result.SkippedHypervisors, result.DownPortCount = response.Msg.GetSkippedHypervisors(), response.Msg.GetDownPortCount()
+	for _, status := range response.Msg.GetDownPorts() {
+		result.DownPorts = append(result.DownPorts, describePortStatus(status))
+	}
 	for _, problem := range response.Msg.GetProblems() {
 		result.Problems = append(result.Problems, problem.GetHypervisor()+": "+describeProblem(problem))
 	}

@@ -189,7 +189,7 @@ func testStreamCertificateExpiry(f *fixture) {
 	f.requireNoError(err)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), ForceAttemptHTTP2: true}}
 	_ = f.requireStreamEnd(f.openStream(api.NewIntentServiceClient(httpClient, f.Controllers[0].GetAPIURL())))
-	assert.False(f.t, time.Now().Before(credentials.GetExpiry()))
+	assert.False(f.t, time.Now().Before(credentials.GetExpiry().NotAfter))
 }
 
 func TestStreamedCallsWithoutMajorityAreRefusedAndShutdownEndsTheStream(t *testing.T) {

@@ -19,13 +19,13 @@ import (
 
 func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 1})
-	reads := strings.Fields("GetStatus GetLocalStatus WatchRouting Get List Watch WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
+	reads := strings.Fields("GetStatus GetLocalStatus WatchRouting Get List Watch WatchPortStatus WaitForPort WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
 	expectedMethods := map[pki.Role][]string{
 		pki.RoleAgent:      nil,
-		pki.RoleController: strings.Fields("GetStatus GetLocalStatus WatchRouting GetReport FindCaller WaitForSwitches QuerySwitches ListWitnesses"),
+		pki.RoleController: strings.Fields("GetStatus GetLocalStatus WatchRouting GetReport FindCaller WaitForSwitches ListSwitchStates QuerySwitches ListWitnesses"),
 		pki.RoleReader:     reads,
-		pki.RoleOperator:   slices.Concat(reads, []string{"Apply", "ApplyStream"}),
-		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke RaiseFeatureVersion Resume Adopt SetQuota")),
+		pki.RoleOperator:   slices.Concat(reads, []string{"Apply", "ApplyStream", "SetMaintenance"}),
+		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke RaiseFeatureVersion Resume Adopt SetQuota SetMaintenance")),
 	}
 	for role, expected := range expectedMethods {
 		httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: role, Name: "caller"}).httpClient

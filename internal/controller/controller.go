@@ -44,6 +44,7 @@ type controller struct {
 	metrics      *monitor.Metrics
 	history      monitor.History
 	progress     progressTracker
+	ports        portStatusState
 	callers      callerRegistry
 
 	// settingsChanged wakes followMembers.
@@ -101,6 +102,7 @@ func runOnce(ctx context.Context, config Config) error {
 		GetBacklog: func() time.Duration { return c.node.GetReplicaLag().Backlog },
 	})
 	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c}, config.Network.DialerAdapter)
+	c.initializePortStatus()
 	c.api = c.newAPIServer()
 	c.machine.attach(c.hub, c.applySettings)
 	return errors.Join(c.serve(ctx, sockets), c.node.Close())

@@ -49,7 +49,7 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 	}
 	agents, err := c.checkFeatureSupport(ctx, target)
 	// An agent has no session during a handover, so one check could miss it.
-	if err == nil && summarizeAgents(agents).UnconnectedCount > 0 {
+	if err == nil && summarizeAgents(agents, maxListedAgents).UnconnectedCount > 0 {
 		if err = wait.Sleep(ctx, handoverAllowance); err == nil {
 			agents, err = c.checkFeatureSupport(ctx, target)
 		}
@@ -60,7 +60,7 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 	if blockers := c.checkHosts(ctx, target, agents).listBlockers(target, request.AllowUnchecked); len(blockers) > 0 {
 		return nil, newRaiseRefusal(target, blockers)
 	}
-	summary := summarizeAgents(agents)
+	summary := summarizeAgents(agents, maxListedAgents)
 	response.UnconnectedCount, response.Unconnected = summary.UnconnectedCount, summary.Unconnected
 	if !request.DryRun {
 		response.Version, err = c.commitSettings(ctx, &intent.SettingsChange{FeatureVersion: target})

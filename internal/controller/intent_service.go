@@ -14,6 +14,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -158,9 +159,14 @@ func (s intentService) Get(ctx context.Context, call *connect.Request[holdfastv1
 		return nil, convertError(err)
 	}
 	var response holdfastv1.GetResponse
+	var binding portstatus.Binding
+	includesStatus := call.Msg.IncludeStatus && kind == intent.KindPort
 	read := func(replica *intent.Snapshot) {
 		response.Resource, _ = replica.Get(kind, call.Msg.Id)
 		response.Version = replica.GetVersion()
+		if includesStatus {
+			binding = portstatus.FindBinding(replica, call.Msg.Id)
+		}
 	}
 	// A router can take milliseconds to export, which is too long to block Apply.
 	if kind == intent.KindRouter {
@@ -174,6 +180,9 @@ func (s intentService) Get(ctx context.Context, call *connect.Request[holdfastv1
 	}
 	if response.Resource == nil {
 		return nil, newError(connect.CodeNotFound, "%s %q does not exist", kind, call.Msg.Id)
+	}
+	if includesStatus {
+		response.PortStatus = s.readPortStatuses(binding)[0]
 	}
 	return connect.NewResponse(&response), nil
 }

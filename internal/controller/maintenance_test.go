@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -135,7 +136,12 @@ func TestVoterIsReplacedOnline(t *testing.T) {
 			t.Fatalf("unexpected members after ReplaceMember returned: %v", members)
 		}
 	}
-	f.waitForStatus(replacement, func(status *holdfastv1.GetStatusResponse) bool { return len(status.Warnings) == 0 })
+	f.waitForStatus(replacement, func(status *holdfastv1.GetStatusResponse) bool {
+		return status.HasQuorum && !slices.ContainsFunc(status.Warnings, func(warning string) bool {
+			// The cluster has no agents, and the replaced voter stays in the others' peers.
+			return !strings.HasPrefix(warning, "No agent is connected") && !strings.HasPrefix(warning, "The peer address")
+		})
+	})
 	stopLoad()
 	f.Controllers[1].Kill() // The replacement now completes the majority.
 	f.apply(putNetwork("after", "10.0.0.0/24"))

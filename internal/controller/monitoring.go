@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
@@ -16,7 +18,8 @@ import (
 
 func (c *controller) newMonitorHandler() http.Handler {
 	return monitor.NewHandler(monitor.Config{
-		Metrics: c.metrics, History: &c.history, CheckHealth: c.checkHealth, GetStatus: c.getClusterStatus,
+		Metrics: c.metrics, History: &c.history, CheckHealth: c.checkHealth,
+		GetStatus:  func(ctx context.Context) *holdfastv1.GetStatusResponse { return c.getClusterStatus(ctx, math.MaxInt) },
 		CheckReady: func() error { return c.checkReady(c.node.GetStatus()) },
 	})
 }
@@ -72,12 +75,28 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("concurrent_writes", "Apply calls in progress.", float64(c.limits.writePool.GetCallCount()))
 	scrape.AddCounter("connections_dropped", "Connections that a listener at its limit has closed.", c.sockets.countDropped())
 	scrape.AddCounter("log_records_dropped", "Log and audit records dropped because their sink was slow or failed.", c.config.GetDroppedLogCount())
-	scrape.AddGauge("certificate_expiry_timestamp_seconds", "When this controller's certificate expires.", float64(c.config.Credentials.GetExpiry().Unix()))
-	var hypervisorCount int
-	c.machine.inspect(func(replica *intent.Snapshot) { hypervisorCount = replica.CountResources(intent.KindHypervisor) })
-	scrape.AddGauge("registered_hypervisors", "Hypervisors in the intent.", float64(hypervisorCount))
+	c.collectCertificateMetrics(scrape)
 
-	agents, hub := summarizeAgents(c.listLocalAgents()), c.hub.GetStatistics()
+	snapshot := c.machine.getHypervisorSnapshot()
+	local, settings := c.listLocalAgents(), snapshot.GetSettings()
+	isExpected := func(hypervisor string) bool {
+		return snapshot.FindResource(intent.KindHypervisor, hypervisor) != nil && !settings.IsInMaintenance(hypervisor)
+	}
+	var expectedCount, expectedSessionCount float64
+	for _, hypervisor := range listHypervisors(snapshot) {
+		if isExpected(hypervisor) {
+			expectedCount++
+		}
+	}
+	for _, agent := range local {
+		if agent.State != agentOutdated && isExpected(agent.Hypervisor) {
+			expectedSessionCount++
+		}
+	}
+	scrape.AddGauge("registered_hypervisors", "Hypervisors in the intent.", float64(snapshot.CountResources(intent.KindHypervisor)))
+	scrape.AddGauge("expected_agents", "Hypervisors in the intent that are not in maintenance.", expectedCount)
+	scrape.AddGauge("expected_agent_sessions", "Agents of those hypervisors that this controller masters.", expectedSessionCount)
+	agents, hub := summarizeAgents(markMaintenance(local, settings), 0), c.hub.GetStatistics()
 	scrape.AddGauge("agent_sessions", "Agents that this controller masters.", float64(hub.Sessions))
 	scrape.AddGauge("agent_connections", "Agent connections, standby connections included.", float64(hub.Connections))
 	scrape.AddGauge("congestion_slowdown", "The factor by which congestion has lowered the limit on packets to agents.", hub.Slowdown)

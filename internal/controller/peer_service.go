@@ -40,7 +40,7 @@ func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.
 		report.BacklogAgeMs = new(uint32(s.hub.GetBacklog().Age.Milliseconds()))
 	}
 	if call.Msg.IncludeAgents {
-		report.Agents = s.listLocalAgents()
+		report.Agents, report.ExpiringCertificates = s.listLocalAgents(), s.listExpiringCertificates()
 	}
 	return connect.NewResponse(report), nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
 
@@ -28,6 +29,8 @@ const (
 	agentHeld        = "held"
 	agentOutdated    = "outdated"
 	agentUnconnected = "unconnected"
+	agentRevoked     = "revoked"
+	agentMaintenance = "maintenance"
 )
 
 // pendingVersion is a version that should be reached, and when it became due.
@@ -100,8 +103,13 @@ func (p *progressTracker) classifyAgent(now time.Time, info session.Info, stalen
 // listLocalAgents describes the agents that this controller masters, or refuses as outdated.
 func (c *controller) listLocalAgents() []*holdfastv1.AgentStatus {
 	now, staleness, sessions := time.Now(), c.node.GetReplicaLag().Staleness, c.hub.ListSessions()
-	agents := make([]*holdfastv1.AgentStatus, len(sessions))
+	agents, presented := make([]*holdfastv1.AgentStatus, len(sessions)), c.config.Credentials.GetPeerExpiries()
 	for position, info := range sessions {
+		// The session continues, but the agent cannot start another.
+		if notAfter := getAgentExpiry(&info, presented); !notAfter.IsZero() && now.After(notAfter) {
+			problem := &protocol.Problem{Scope: protocol.Problem_SCOPE_SETUP, Message: "the agent's certificate " + describeExpiry(notAfter) + ", so it cannot fail over"}
+			info.Health = &protocol.Health{Problems: append(slices.Clone(info.Health.GetProblems()), problem)}
+		}
 		agents[position] = &holdfastv1.AgentStatus{
 			Hypervisor: info.Hypervisor, State: c.progress.classifyAgent(now, info, staleness), Master: c.config.Name,
 			Epoch: info.Epoch, Version: info.Version, HoldReason: info.HoldReason, SwitchError: info.SwitchError,

@@ -29,17 +29,24 @@ const (
 	waitBytesPerHypervisor = 256
 )
 
+func getWaitDeadline(timeoutMilliseconds uint32) (time.Time, error) {
+	if timeoutMilliseconds > maxWaitMilliseconds {
+		return time.Time{}, newError(connect.CodeInvalidArgument, "timeout_ms is %d, expected at most %d", timeoutMilliseconds, maxWaitMilliseconds)
+	}
+	return time.Now().Add(time.Duration(cmp.Or(timeoutMilliseconds, defaultWaitMilliseconds)) * time.Millisecond), nil
+}
+
 // WaitForVersion sends each master the names of its own affected hypervisors.
 // Each later round carries only those that still lag.
 func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request[holdfastv1.WaitForVersionRequest]) (*connect.Response[holdfastv1.WaitForVersionResponse], error) {
 	request := call.Msg
-	if request.TimeoutMs > maxWaitMilliseconds {
-		return nil, newError(connect.CodeInvalidArgument, "timeout_ms is %d, expected at most %d", request.TimeoutMs, maxWaitMilliseconds)
+	deadline, err := getWaitDeadline(request.TimeoutMs)
+	if err != nil {
+		return nil, err
 	}
 	if request.OnlyResources && len(request.Resources) == 0 {
 		return nil, newError(connect.CodeInvalidArgument, "only_resources is set, but resources is empty")
 	}
-	deadline := time.Now().Add(time.Duration(cmp.Or(request.TimeoutMs, defaultWaitMilliseconds)) * time.Millisecond)
 	if err := s.waitForRead(ctx); err != nil {
 		return nil, err
 	}
@@ -57,6 +64,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	lagging, duplicates := s.findAffectedHypervisors(snapshot, request, holders), map[string]bool{}
 	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}}
 	apiserver.ReleaseEarly(ctx)
+	skipped := removeInMaintenance(lagging, snapshot.GetSettings())
 	affectedCount := len(lagging)
 	if err := apiserver.ReserveMemory(ctx, affectedCount*waitBytesPerHypervisor); err != nil {
 		return nil, err
@@ -71,10 +79,12 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		}
 	}
 	maps.Copy(lagging, duplicates)
-	return connect.NewResponse(&holdfastv1.WaitForVersionResponse{
+	response := &holdfastv1.WaitForVersionResponse{
 		Reached: len(lagging) == 0, AffectedCount: uint32(affectedCount), LaggingHypervisors: slices.Sorted(maps.Keys(lagging)),
-		DuplicateHypervisors: slices.Sorted(maps.Keys(duplicates)), Problems: health.listProblems(),
-	}), nil
+		DuplicateHypervisors: slices.Sorted(maps.Keys(duplicates)), Problems: health.listProblems(), SkippedHypervisors: skipped,
+	}
+	s.addDownPorts(response, request, health, lagging)
+	return connect.NewResponse(response), nil
 }
 
 // findAffectedHypervisors returns every registered hypervisor for a version

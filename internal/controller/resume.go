@@ -38,7 +38,7 @@ func (s clusterService) resume(ctx context.Context, request *holdfastv1.ResumeRe
 	if _, hasLeader := s.node.GetLeader(); err == nil || hasLeader {
 		return nil
 	}
-	return newError(connect.CodeUnavailable, "the cluster did not resume: %s", strings.Join(s.getClusterStatus(ctx).Warnings, " "))
+	return newError(connect.CodeUnavailable, "the cluster did not resume: %s", strings.Join(s.getClusterStatus(ctx, 0).Warnings, " "))
 }
 
 // listSeedWarnings names the addresses for which a recovery after a power cut would wait in vain.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
 
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
@@ -21,6 +22,9 @@ func (c *controller) newAPIServer() *apiserver.Server {
 	mux.Handle(api.NewSwitchServiceHandler(switchService{c}, options))
 	mux.Handle(api.NewQuotaServiceHandler(quotaService{c}, options))
 	mux.Handle(peerapiconnect.NewPeerServiceHandler(peerService{c}, apiserver.HandlerOptions))
+	reflector := grpcreflect.NewStaticReflector(api.IntentServiceName, api.ClusterServiceName, api.SwitchServiceName, api.QuotaServiceName)
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, apiserver.HandlerOptions))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, apiserver.HandlerOptions))
 	return apiserver.New(apiserver.Config{
 		Credentials: c.config.Credentials, Handler: mux, Policies: c.newPolicies(),
 		CheckAvailable: c.checkAvailable, OnAuthenticated: c.recordCaller, OnRejected: c.recordRejection, Logger: c.logger,
@@ -43,18 +47,27 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 	write := apiserver.Policy{Roles: writers, Pool: &limits.writePool, MaxRequestBytes: apiserver.MaxRequestBytes, HoldsDecodeGate: true, HasEffect: true}
 	stream := apiserver.Policy{Roles: writers, Pool: &limits.streamPool, MaxRequestBytes: apiserver.MaxStreamMessageBytes, HoldsDecodeGate: true, Streaming: true}
 	maintenance := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, HasEffect: true}
+	hypervisorMaintenance := apiserver.Policy{Roles: writers, Pool: &limits.maintenancePool, HasEffect: true}
 	resume := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, HasEffect: true, Diagnostic: true}
 	adopt := apiserver.Policy{Roles: admins, Pool: &limits.maintenancePool, MaxRequestBytes: maxNameListBytes, HasEffect: true}
 	peer := apiserver.Policy{Roles: controllers, Pool: &limits.reportPool, Diagnostic: true}
 	peerWait := apiserver.Policy{Roles: controllers, Pool: &limits.peerWaitPool, MaxRequestBytes: maxNameListBytes, Diagnostic: true}
 	peerQuery := apiserver.Policy{Roles: controllers, Pool: &limits.peerQueryPool, MaxRequestBytes: maxNameListBytes, Diagnostic: true}
+	reflection := apiserver.Policy{
+		Roles: readers, Pool: &limits.watchPool, Streaming: true, MaxRequestBytes: 1 << 10, MethodName: "connectext.grpc.reflection.v1.ServerReflection.ServerReflectionInfo",
+	}
 	return map[string]apiserver.Policy{
-		api.IntentServiceApplyProcedure:          write,
-		api.IntentServiceApplyStreamProcedure:    stream,
-		api.IntentServiceGetProcedure:            read,
-		api.IntentServiceListProcedure:           read,
-		api.IntentServiceWatchProcedure:          watch,
-		api.IntentServiceWaitForVersionProcedure: wait,
+		"/" + grpcreflect.ReflectV1ServiceName + "/ServerReflectionInfo":      reflection,
+		"/" + grpcreflect.ReflectV1AlphaServiceName + "/ServerReflectionInfo": reflection,
+
+		api.IntentServiceApplyProcedure:           write,
+		api.IntentServiceApplyStreamProcedure:     stream,
+		api.IntentServiceGetProcedure:             read,
+		api.IntentServiceListProcedure:            read,
+		api.IntentServiceWatchProcedure:           watch,
+		api.IntentServiceWatchPortStatusProcedure: watch,
+		api.IntentServiceWaitForPortProcedure:     wait,
+		api.IntentServiceWaitForVersionProcedure:  wait,
 
 		api.ClusterServiceGetStatusProcedure:      status,
 		api.ClusterServiceGetLocalStatusProcedure: localStatus,
@@ -74,18 +87,20 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		api.QuotaServiceListQuotasProcedure: read,
 		api.QuotaServiceSetQuotaProcedure:   maintenance,
 
-		api.SwitchServiceListAgentsProcedure:  read,
-		api.SwitchServiceListFlowsProcedure:   read,
-		api.SwitchServiceStreamFlowsProcedure: read,
-		api.SwitchServiceTraceProcedure:       read,
-		api.SwitchServiceVerifyProcedure:      verify,
-		api.SwitchServiceAdoptProcedure:       adopt,
+		api.SwitchServiceListAgentsProcedure:     read,
+		api.SwitchServiceListFlowsProcedure:      read,
+		api.SwitchServiceStreamFlowsProcedure:    read,
+		api.SwitchServiceTraceProcedure:          read,
+		api.SwitchServiceVerifyProcedure:         verify,
+		api.SwitchServiceSetMaintenanceProcedure: hypervisorMaintenance,
+		api.SwitchServiceAdoptProcedure:          adopt,
 
-		peerapiconnect.PeerServiceGetReportProcedure:       peer,
-		peerapiconnect.PeerServiceFindCallerProcedure:      peer,
-		peerapiconnect.PeerServiceWaitForSwitchesProcedure: peerWait,
-		peerapiconnect.PeerServiceQuerySwitchesProcedure:   peerQuery,
-		peerapiconnect.PeerServiceListWitnessesProcedure:   peer,
+		peerapiconnect.PeerServiceGetReportProcedure:        peer,
+		peerapiconnect.PeerServiceFindCallerProcedure:       peer,
+		peerapiconnect.PeerServiceWaitForSwitchesProcedure:  peerWait,
+		peerapiconnect.PeerServiceListSwitchStatesProcedure: peerWait,
+		peerapiconnect.PeerServiceQuerySwitchesProcedure:    peerQuery,
+		peerapiconnect.PeerServiceListWitnessesProcedure:    peer,
 	}
 }
 

@@ -28,7 +28,9 @@ func (s clusterService) GetLocalStatus(context.Context, *connect.Request[holdfas
 }
 
 func (s clusterService) GetStatus(_ context.Context, _ *connect.Request[holdfastv1.GetStatusRequest]) (*connect.Response[holdfastv1.GetStatusResponse], error) {
-	return connect.NewResponse(s.sharedStatus.getResult(s.getClusterStatus)), nil
+	return connect.NewResponse(s.sharedStatus.getResult(func(ctx context.Context) *holdfastv1.GetStatusResponse {
+		return s.getClusterStatus(ctx, maxListedAgents)
+	})), nil
 }
 
 func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
@@ -88,16 +90,17 @@ func exportMember(member consensus.Member) *holdfastv1.Member {
 }
 
 // getClusterStatus needs no quorum: it reads the local replica and the members' own reports.
-func (c *controller) getClusterStatus(ctx context.Context) *holdfastv1.GetStatusResponse {
+func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *holdfastv1.GetStatusResponse {
 	// The log position is read first, so that entries committed during the call do not count as lag.
 	local := c.getLocalStatus()
 	reports := c.gatherReportsPromptly(ctx)
 	snapshot := c.machine.getHypervisorSnapshot()
 	status := summarizeControllers(local, reports, snapshot.GetSettings())
 	agents := mergeAgents(reports, snapshot)
-	status.Agents = summarizeAgents(agents)
 	c.describeFeatureVersions(status, reports, agents)
+	status.Agents = summarizeAgents(markMaintenance(agents, snapshot.GetSettings()), maxListedCount)
 	status.Warnings = append(listWarnings(local, status), listSeedWarnings(reports)...)
+	addExpiringCertificates(status, reports, maxListedCount)
 	return status
 }
 
@@ -119,7 +122,7 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport,
 		if !local.Current {
 			commitIndex = max(commitIndex, own.GetCommitIndex())
 		}
-		if hasMajority(own) && (status.Leader == "" || own.Leader != "" && own.Term > status.Term) {
+		if own.HasMajority() && (status.Leader == "" || own.Leader != "" && own.Term > status.Term) {
 			status.HasQuorum, status.Leader, status.Term = true, own.Leader, own.Term
 		}
 	}
@@ -133,12 +136,6 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport,
 		controller.SafeToStop = controller.UnsafeReason == ""
 	}
 	return status
-}
-
-// hasMajority reports whether a controller has recently heard from a majority. One
-// that is shutting down is not ready, and one in an election is not current.
-func hasMajority(status *holdfastv1.LocalStatus) bool {
-	return status.GetReady() || status.GetCurrent()
 }
 
 // mergeAgents returns every registered or connected hypervisor, sorted. Of two
@@ -161,15 +158,32 @@ func mergeAgents(reports []memberReport, snapshot *intent.Snapshot) []*holdfastv
 	return slices.SortedFunc(maps.Values(agents), func(a, b *holdfastv1.AgentStatus) int { return cmp.Compare(a.Hypervisor, b.Hypervisor) })
 }
 
-func summarizeAgents(agents []*holdfastv1.AgentStatus) *holdfastv1.AgentSummary {
+// markMaintenance returns agents. A decision that needs every hypervisor, such as a raise, must not use it.
+func markMaintenance(agents []*holdfastv1.AgentStatus, settings *intent.Settings) []*holdfastv1.AgentStatus {
+	for _, agent := range agents {
+		agent.InMaintenance = settings.IsInMaintenance(agent.Hypervisor)
+	}
+	return agents
+}
+
+func summarizeAgents(agents []*holdfastv1.AgentStatus, maxListedCount int) *holdfastv1.AgentSummary {
 	summary := &holdfastv1.AgentSummary{}
 	for _, agent := range agents {
 		addIf := func(condition bool, count *uint32, names *[]string) {
 			if condition {
-				if *count++; *count <= maxListedAgents {
+				if *count++; len(*names) < maxListedCount {
 					*names = append(*names, agent.Hypervisor)
 				}
 			}
+		}
+		if agent.Registered {
+			summary.RegisteredCount++
+		}
+		if agent.State != agentUnconnected && agent.State != agentOutdated {
+			summary.ConnectedCount++
+		}
+		if addIf(agent.InMaintenance, &summary.MaintenanceCount, &summary.Maintenance); agent.InMaintenance {
+			continue
 		}
 		addIf(agent.State == agentStale, &summary.StaleCount, &summary.Stale)
 		addIf(len(agent.Problems) > 0, &summary.DegradedCount, &summary.Degraded)
@@ -177,11 +191,8 @@ func summarizeAgents(agents []*holdfastv1.AgentStatus) *holdfastv1.AgentSummary 
 		addIf(agent.State == agentUnconnected, &summary.UnconnectedCount, &summary.Unconnected)
 		addIf(agent.State == agentOutdated, &summary.OutdatedCount, &summary.Outdated)
 		addIf(agent.Duplicate, &summary.DuplicateCount, &summary.Duplicates)
-		if agent.Registered {
-			summary.RegisteredCount++
-		}
+		addIf(!agent.Registered, &summary.UnregisteredCount, &summary.Unregistered)
 	}
-	summary.ConnectedCount = uint32(len(agents)) - summary.UnconnectedCount - summary.OutdatedCount
 	return summary
 }
 
@@ -193,18 +204,24 @@ func listWarnings(local *holdfastv1.LocalStatus, status *holdfastv1.GetStatusRes
 	}
 	warnIf(!status.HasQuorum, "No quorum: writes are refused, and switches keep their tables.")
 	warnIf(len(status.Controllers) == 0, "%s does not know the members yet (%s).", local.Name, local.RecoveryState)
+	drainedCount := 0
 	for _, controller := range status.Controllers {
+		if controller.Drained {
+			drainedCount++
+		}
 		switch name, own := controller.Member.Name, controller.Status; {
 		case own == nil:
 			warnIf(true, "%s does not answer.", name)
 		case own.RecoveryState != "":
 			warnIf(true, "%s is recovering (%s).", name, own.RecoveryState)
 		default:
-			warnIf(status.HasQuorum && !hasMajority(own), "%s has not been current for %.1f s.", name, own.StalenessMs/1000)
+			warnIf(status.HasQuorum && !own.HasMajority(), "%s has not been current for %.1f s.", name, own.StalenessMs/1000)
 		}
 	}
 	warnings = append(warnings, listSuspectWarnings(status.Controllers)...)
+	warnIf(drainedCount > 0 && 2*drainedCount >= len(status.Controllers), "Drained controllers, which take no agents in a failover: %d of %d.", drainedCount, len(status.Controllers))
 	agents := status.Agents
+	warnIf(agents.ConnectedCount+agents.RegisteredCount == 0, "No agent is connected, and no hypervisor is registered.")
 	warnIf(agents.UnconnectedCount > 0, "Registered hypervisors without an agent session: %d.", agents.UnconnectedCount)
 	warnIf(agents.StaleCount > 0, "Switches that may lack changes older than %s: %d.", staleAfter, agents.StaleCount)
 	warnIf(agents.DegradedCount > 0, "Switches with problems, which `holdfast status --agents` lists: %d.", agents.DegradedCount)

@@ -34,7 +34,7 @@ func markSuspects(controllers []*holdfastv1.ControllerStatus) {
 	suspects := map[string]*holdfastv1.Suspect{}
 	for _, controller := range controllers {
 		for _, suspect := range controller.Status.GetSuspects() {
-			if hasMajority(controller.Status) && (suspects[suspect.Name] == nil || !suspect.Recovering) {
+			if controller.Status.HasMajority() && (suspects[suspect.Name] == nil || !suspect.Recovering) {
 				suspects[suspect.Name] = suspect
 			}
 		}
@@ -48,7 +48,7 @@ func markSuspects(controllers []*holdfastv1.ControllerStatus) {
 func listSuspectWarnings(controllers []*holdfastv1.ControllerStatus) (warnings []string) {
 	for _, controller := range controllers {
 		cause := health.Cause(controller.Suspect.GetCause())
-		if controller.Suspect != nil && !controller.Suspect.Recovering && (cause != health.CauseSilent || hasMajority(controller.Status)) {
+		if controller.Suspect != nil && !controller.Suspect.Recovering && (cause != health.CauseSilent || controller.Status.HasMajority()) {
 			warnings = append(warnings, fmt.Sprintf("%s is suspected (%s): %s.", controller.Member.Name, cause, causeDescriptions[cause]))
 		}
 	}

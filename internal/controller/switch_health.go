@@ -1,11 +1,9 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"math/big"
 	"math/bits"
 	"slices"
 	"strings"
@@ -15,11 +13,12 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
-// maxListedProblems bounds WaitForVersionResponse.problems.
+// maxListedProblems bounds WaitForVersionResponse.problems and down_ports.
 const maxListedProblems = 100
 
 func exportProblems(hypervisor string, health *protocol.Health) (problems []*holdfastv1.SwitchProblem) {
@@ -29,16 +28,6 @@ func exportProblems(hypervisor string, health *protocol.Health) (problems []*hol
 		})
 	}
 	return problems
-}
-
-// findBlockingProblem returns a problem that stops the traffic of all ports, or nil.
-func findBlockingProblem(health *protocol.Health, needsTunnel bool) *protocol.Problem {
-	for _, problem := range health.GetProblems() {
-		if problem.Scope == protocol.Problem_SCOPE_SWITCH || needsTunnel && problem.Scope == protocol.Problem_SCOPE_TUNNEL {
-			return problem
-		}
-	}
-	return nil
 }
 
 // waitHealth collects the health of the switches that a WaitForVersion call asks.
@@ -54,14 +43,14 @@ func (w waitHealth) record(hypervisors []string, conditions []*peerapi.SwitchCon
 		delete(w.switches, hypervisor)
 	}
 	for _, condition := range conditions {
-		if len(condition.Health.GetProblems()) > 0 {
+		if condition.Health != nil {
 			w.switches[condition.Hypervisor] = condition.Health
 		}
 	}
 }
 
 func (w waitHealth) canForward(hypervisor string) bool {
-	return findBlockingProblem(w.switches[hypervisor], w.needsTunnel) == nil
+	return portstatus.FindBlockingProblem(w.switches[hypervisor], w.needsTunnel) == nil
 }
 
 // listProblems starts with the switches that cannot forward.
@@ -74,6 +63,34 @@ func (w waitHealth) listProblems() []*holdfastv1.SwitchProblem {
 	}
 	problems := append(groups[false], groups[true]...)
 	return problems[:min(len(problems), maxListedProblems)]
+}
+
+// addDownPorts sets the fields of response that name the ports without a usable interface.
+func (c *controller) addDownPorts(response *holdfastv1.WaitForVersionResponse, request *holdfastv1.WaitForVersionRequest, health waitHealth, lagging map[string]bool) {
+	isRequested := map[string]bool{}
+	for _, reference := range request.Resources {
+		if kind, _ := intent.ParseKind(reference.Kind); kind == intent.KindPort { // findHolders has reported the error.
+			isRequested[reference.Id] = true
+		}
+	}
+	for _, hypervisor := range slices.Sorted(maps.Keys(health.switches)) {
+		condition := &peerapi.SwitchCondition{Health: health.switches[hypervisor]}
+		if lagging[hypervisor] || len(condition.Health.UnusableSlots) == 0 || len(isRequested) == 0 && !request.AllHypervisors {
+			continue
+		}
+		var bindings []portstatus.Binding
+		c.machine.inspect(func(replica *intent.Snapshot) {
+			bindings = portstatus.FindUnusableBindings(replica, hypervisor, condition.Health)
+		})
+		for _, binding := range bindings {
+			if !isRequested[binding.ID] && !request.AllHypervisors {
+				continue
+			}
+			if response.DownPortCount++; response.DownPortCount <= maxListedProblems {
+				response.DownPorts = append(response.DownPorts, binding.GetStatus(portstatus.Switch{Version: binding.Version, Condition: condition}))
+			}
+		}
+	}
 }
 
 // traceEndpoint is the source or the destination of a delivered packet.
@@ -89,8 +106,8 @@ func newTraceEndpoint(snapshot *intent.Snapshot, portID string) traceEndpoint {
 	return traceEndpoint{hypervisor, portID, port.Slot, uint32(snapshot.FindResource(intent.KindHypervisor, hypervisor).(*intent.Hypervisor).TunnelIP)}
 }
 
-// judgeTrace corrects the verdict "delivered", which follows from the intent alone, by what the agents on the path report.
-func (c *controller) judgeTrace(ctx context.Context, response *holdfastv1.TraceResponse, source, destination traceEndpoint) {
+// correctTraceVerdict corrects the verdict "delivered", which follows from the intent alone, by what the agents on the path report.
+func (c *controller) correctTraceVerdict(ctx context.Context, response *holdfastv1.TraceResponse, source, destination traceEndpoint) {
 	hypervisors := slices.Compact([]string{source.hypervisor, destination.hypervisor})
 	reached, conditions, duplicates := c.readConditions(ctx, response.Version, hypervisors)
 	if len(duplicates) > 0 {
@@ -99,7 +116,7 @@ func (c *controller) judgeTrace(ctx context.Context, response *holdfastv1.TraceR
 		return
 	}
 	for _, pair := range [][2]traceEndpoint{{source, destination}, {destination, source}} {
-		verdict, reason := judgeEndpoint(pair[0], pair[1], conditions[pair[0].hypervisor])
+		verdict, reason := findEndpointObstacle(pair[0], pair[1], conditions[pair[0].hypervisor])
 		if verdict != "" {
 			response.Verdict, response.Reason, response.DeliveredPort = verdict, "The intent delivers the packet, but "+reason+".", ""
 			return
@@ -118,21 +135,10 @@ func (c *controller) judgeTrace(ctx context.Context, response *holdfastv1.TraceR
 	}
 }
 
-// judgeEndpoint returns empty strings if the endpoint's agent reports no obstacle.
-func judgeEndpoint(endpoint, peer traceEndpoint, condition *peerapi.SwitchCondition) (verdict, reason string) {
+// findEndpointObstacle returns empty strings if the endpoint's agent reports no obstacle.
+func findEndpointObstacle(endpoint, peer traceEndpoint, condition *peerapi.SwitchCondition) (verdict, reason string) {
 	health, needsTunnel := condition.GetHealth(), endpoint.hypervisor != peer.hypervisor
-	blocking := findBlockingProblem(health, needsTunnel)
-	hasSlot := func(slots []byte) bool { return new(big.Int).SetBytes(slots).Bit(int(endpoint.slot)) == 1 }
-	// The list of problems is bounded, so it may lack the one that a bit stands for.
-	describeProblems := func(scope protocol.Problem_Scope, port, fallback string) string {
-		var messages []string
-		for _, problem := range health.GetProblems() {
-			if problem.Scope == scope && problem.Port == port {
-				messages = append(messages, problem.Message)
-			}
-		}
-		return cmp.Or(strings.Join(messages, "; "), fallback)
-	}
+	blocking := portstatus.FindBlockingProblem(health, needsTunnel)
 	switch {
 	case condition.GetHoldReason() != "":
 		return "unknown", fmt.Sprintf("the agent of %s holds another table: %s", endpoint.hypervisor, condition.HoldReason)
@@ -140,17 +146,17 @@ func judgeEndpoint(endpoint, peer traceEndpoint, condition *peerapi.SwitchCondit
 		return "dropped", fmt.Sprintf("%s cannot forward it: %s", endpoint.hypervisor, blocking.Message)
 	case condition.GetSwitchError() != "":
 		return "unknown", fmt.Sprintf("the agent of %s cannot write its table: %s", endpoint.hypervisor, condition.SwitchError)
-	case hasSlot(health.GetUnusableSlots()):
+	case portstatus.HasSlot(health.GetUnusableSlots(), endpoint.slot):
 		return "dropped", fmt.Sprintf("port %s has no usable interface on %s: %s", endpoint.port, endpoint.hypervisor,
-			describeProblems(protocol.Problem_SCOPE_PORT, endpoint.port, "no live interface has external_ids:iface-id="+endpoint.port))
-	case hasSlot(health.GetLimitedSlots()):
+			portstatus.DescribeUnusablePort(health, endpoint.port))
+	case portstatus.HasSlot(health.GetLimitedSlots(), endpoint.slot):
 		return "dropped", fmt.Sprintf("port %s on %s is %s", endpoint.port, endpoint.hypervisor,
-			describeProblems(protocol.Problem_SCOPE_PORT, endpoint.port, "at its connection limit"))
+			portstatus.DescribeProblems(health, protocol.Problem_SCOPE_PORT, endpoint.port, "at its connection limit"))
 	case needsTunnel && slices.Contains(health.GetUnreachablePeers(), peer.tunnelIP):
-		return "dropped", fmt.Sprintf("%s cannot reach %s: %s", endpoint.hypervisor, peer.hypervisor, describeProblems(protocol.Problem_SCOPE_PEER, "", "see `holdfast verify`"))
+		return "dropped", fmt.Sprintf("%s cannot reach %s: %s", endpoint.hypervisor, peer.hypervisor, portstatus.DescribeProblems(health, protocol.Problem_SCOPE_PEER, "", "see `holdfast verify`"))
 	case needsTunnel && int(health.GetUnreachablePeerCount()) > len(health.GetUnreachablePeers()):
 		return "unknown", fmt.Sprintf("%s cannot reach %d hypervisors, which may include %s: %s", endpoint.hypervisor, health.UnreachablePeerCount, peer.hypervisor,
-			describeProblems(protocol.Problem_SCOPE_PEER, "", "see `holdfast verify`"))
+			portstatus.DescribeProblems(health, protocol.Problem_SCOPE_PEER, "", "see `holdfast verify`"))
 	}
 	return "", ""
 }

@@ -9,7 +9,9 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/packettrace"
+	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
@@ -27,7 +29,17 @@ func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfa
 
 func (s switchService) listAgents(ctx context.Context) *holdfastv1.ListAgentsResponse {
 	reports := s.gatherReportsPromptly(ctx)
-	response := &holdfastv1.ListAgentsResponse{Agents: mergeAgents(reports, s.machine.getHypervisorSnapshot())}
+	snapshot := s.machine.getHypervisorSnapshot()
+	response := &holdfastv1.ListAgentsResponse{Agents: markMaintenance(mergeAgents(reports, snapshot), snapshot.GetSettings())}
+	for _, agent := range response.Agents {
+		switch {
+		case agent.State != agentUnconnected:
+		case snapshot.GetSettings().IsRevoked(pki.Identity{Role: pki.RoleAgent, Name: agent.Hypervisor}.String()):
+			agent.State = agentRevoked
+		case agent.InMaintenance:
+			agent.State = agentMaintenance
+		}
+	}
 	for _, result := range reports {
 		if result.err != nil {
 			response.UnreachableControllers = append(response.UnreachableControllers, result.member.Name)
@@ -45,11 +57,17 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 	if err != nil {
 		return nil, err
 	}
+	bindings := []portstatus.Binding{portstatus.FindBinding(snapshot, call.Msg.SourcePort)}
+	if response.DeliveredPort != "" {
+		bindings = append(bindings, portstatus.FindBinding(snapshot, response.DeliveredPort))
+	}
 	if response.Verdict != "dropped" {
 		source, destination := newTraceEndpoint(snapshot, call.Msg.SourcePort), newTraceEndpoint(snapshot, cmp.Or(response.DeliveredPort, call.Msg.SourcePort))
 		apiserver.ReleaseEarly(ctx)
-		s.judgeTrace(ctx, response, source, destination)
+		s.correctTraceVerdict(ctx, response, source, destination)
 	}
+	apiserver.ReleaseEarly(ctx)
+	response.PortStatuses = s.readPortStatuses(bindings...)
 	return connect.NewResponse(response), nil
 }
 
@@ -61,11 +79,16 @@ func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfas
 	if err != nil {
 		return nil, err
 	}
-	hypervisors := call.Msg.Hypervisors
+	hypervisors, response := call.Msg.Hypervisors, &holdfastv1.VerifyResponse{}
 	if len(hypervisors) == 0 {
-		hypervisors = listHypervisors(snapshot)
+		for _, hypervisor := range listHypervisors(snapshot) {
+			if snapshot.GetSettings().IsInMaintenance(hypervisor) {
+				response.SkippedHypervisors = append(response.SkippedHypervisors, hypervisor)
+			} else {
+				hypervisors = append(hypervisors, hypervisor)
+			}
+		}
 	}
-	response := &holdfastv1.VerifyResponse{}
 	// An agent compares its table with its own input, so that input must be current too.
 	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, snapshot.GetVersion(), hypervisors) {
 		difference := reply.exportDifference()

@@ -13,6 +13,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -83,6 +84,20 @@ func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv
 		response.NextPageToken = fmt.Sprintf("%d/%s", response.Version, response.NextPageToken)
 	}
 	response.HistoryId = s.getHistoryID(response.Version)
+	if request.IncludeStatus {
+		var bindings []portstatus.Binding
+		for _, resource := range response.Resources {
+			if port := resource.GetPort(); port != nil {
+				bindings = append(bindings, portstatus.FindBinding(snapshot, port.Id))
+			}
+		}
+		// The page leaves the gate, so it needs another bound while it waits.
+		if err := apiserver.ReserveUnaryResponse(ctx, response); err != nil {
+			return nil, err
+		}
+		apiserver.ReleaseEarly(ctx)
+		response.PortStatuses = s.readPortStatuses(bindings...)
+	}
 	return connect.NewResponse(response), nil
 }
 
@@ -144,31 +159,43 @@ func (s intentService) Watch(ctx context.Context, call *connect.Request[holdfast
 		return err
 	}
 	watcher, isJSON := s.machine.feed.NewWatcher(version, filter), strings.Contains(call.Header().Get("Content-Type"), "json")
+	return serveWatch(ctx, s.controller, stream, func(isHeartbeat bool) (*holdfastv1.WatchResponse, <-chan struct{}, error) {
+		transactions, changed, err := watcher.Read()
+		if err != nil {
+			return nil, nil, convertWatchError(err)
+		}
+		if len(transactions) == 0 && !isHeartbeat {
+			return nil, changed, nil
+		}
+		response := &holdfastv1.WatchResponse{Version: watcher.GetVersion(), HistoryId: s.getHistoryID(watcher.GetVersion())}
+		if isJSON {
+			return response, changed, response.UnmarshalVT(transactions)
+		}
+		response.ProtoReflect().SetUnknown(transactions) // The binary codec copies unknown fields as they are.
+		return response, changed, nil
+	})
+}
+
+// serveWatch sends what read returns, unless it is nil, and calls it again once changed is closed or a heartbeat is due.
+func serveWatch[Response any](
+	ctx context.Context, c *controller, stream *connect.ServerStream[Response], read func(isHeartbeat bool) (response *Response, changed <-chan struct{}, err error),
+) error {
 	heartbeat := time.NewTicker(watchHeartbeatInterval)
 	defer heartbeat.Stop()
 	for isHeartbeat := true; ; {
 		// The gate covers the encoding, and not the transfer, which a slow watcher prolongs.
-		if err := s.limits.watchGate.EnterUntilResponse(ctx); err != nil {
+		if err := c.limits.watchGate.EnterUntilResponse(ctx); err != nil {
 			return err
 		}
-		transactions, changed, err := watcher.Read()
-		if err != nil {
-			return convertWatchError(err)
-		}
-		if len(transactions) > 0 || isHeartbeat {
-			response := &holdfastv1.WatchResponse{Version: watcher.GetVersion(), HistoryId: s.getHistoryID(watcher.GetVersion())}
-			if isJSON {
-				err = response.UnmarshalVT(transactions)
-			} else {
-				response.ProtoReflect().SetUnknown(transactions) // The binary codec copies unknown fields as they are.
-			}
-			if err = cmp.Or(err, stream.Send(response)); err != nil {
-				return err
-			}
+		response, changed, err := read(isHeartbeat)
+		if err == nil && response != nil {
+			err = stream.Send(response)
 			heartbeat.Reset(watchHeartbeatInterval)
 		}
-		apiserver.ReleaseEarly(ctx)
-		if isHeartbeat, err = s.waitForWatchEvent(ctx, changed, heartbeat.C); err != nil {
+		if apiserver.ReleaseEarly(ctx); err != nil {
+			return err
+		}
+		if isHeartbeat, err = c.waitForWatchEvent(ctx, changed, heartbeat.C); err != nil {
 			return err
 		}
 	}

@@ -474,6 +474,9 @@ type SettingsChange struct {
 	Quota *QuotaSetting `protobuf:"bytes,7,opt,name=quota,proto3" json:"quota,omitempty"`
 	// Feature version 2. The log continues in a new cluster incarnation.
 	BeginIncarnation bool `protobuf:"varint,8,opt,name=begin_incarnation,json=beginIncarnation,proto3" json:"begin_incarnation,omitempty"`
+	// Feature version 3. The hypervisors whose maintenance starts, and those whose maintenance ends.
+	StartMaintenance []string `protobuf:"bytes,9,rep,name=start_maintenance,json=startMaintenance,proto3" json:"start_maintenance,omitempty"`
+	EndMaintenance   []string `protobuf:"bytes,10,rep,name=end_maintenance,json=endMaintenance,proto3" json:"end_maintenance,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -562,6 +565,20 @@ func (x *SettingsChange) GetBeginIncarnation() bool {
 		return x.BeginIncarnation
 	}
 	return false
+}
+
+func (x *SettingsChange) GetStartMaintenance() []string {
+	if x != nil {
+		return x.StartMaintenance
+	}
+	return nil
+}
+
+func (x *SettingsChange) GetEndMaintenance() []string {
+	if x != nil {
+		return x.EndMaintenance
+	}
+	return nil
 }
 
 // A quota that differs from the one that it would inherit.
@@ -702,8 +719,10 @@ type Settings struct {
 	IncarnationPending bool `protobuf:"varint,5,opt,name=incarnation_pending,json=incarnationPending,proto3" json:"incarnation_pending,omitempty"`
 	// The tag of the networks that this incarnation creates. 0 in the first incarnation.
 	IncarnationTag uint32 `protobuf:"varint,6,opt,name=incarnation_tag,json=incarnationTag,proto3" json:"incarnation_tag,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Sorted.
+	MaintenanceHypervisors []string `protobuf:"bytes,7,rep,name=maintenance_hypervisors,json=maintenanceHypervisors,proto3" json:"maintenance_hypervisors,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -776,6 +795,13 @@ func (x *Settings) GetIncarnationTag() uint32 {
 		return x.IncarnationTag
 	}
 	return 0
+}
+
+func (x *Settings) GetMaintenanceHypervisors() []string {
+	if x != nil {
+		return x.MaintenanceHypervisors
+	}
+	return nil
 }
 
 type ControllerSettings struct {
@@ -1184,7 +1210,7 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"controller\x18\x02 \x01(\tR\n" +
 	"controller\x12%\n" +
 	"\x0eexpected_epoch\x18\x03 \x01(\x04R\rexpectedEpoch\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"\x9e\x03\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"\xf4\x03\n" +
 	"\x0eSettingsChange\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x127\n" +
@@ -1194,7 +1220,10 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x14reinstate_identities\x18\x05 \x03(\tR\x13reinstateIdentities\x12'\n" +
 	"\x0ffeature_version\x18\x06 \x01(\rR\x0efeatureVersion\x126\n" +
 	"\x05quota\x18\a \x01(\v2 .holdfast.intent.v1.QuotaSettingR\x05quota\x12+\n" +
-	"\x11begin_incarnation\x18\b \x01(\bR\x10beginIncarnation\"_\n" +
+	"\x11begin_incarnation\x18\b \x01(\bR\x10beginIncarnation\x12+\n" +
+	"\x11start_maintenance\x18\t \x03(\tR\x10startMaintenance\x12'\n" +
+	"\x0fend_maintenance\x18\n" +
+	" \x03(\tR\x0eendMaintenance\"_\n" +
 	"\fQuotaSetting\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -1206,14 +1235,15 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\adrained\x18\x03 \x01(\bH\x01R\adrained\x88\x01\x01B\t\n" +
 	"\a_weightB\n" +
 	"\n" +
-	"\b_drained\"\xc0\x02\n" +
+	"\b_drained\"\xf9\x02\n" +
 	"\bSettings\x12H\n" +
 	"\vcontrollers\x18\x01 \x03(\v2&.holdfast.intent.v1.ControllerSettingsR\vcontrollers\x12-\n" +
 	"\x12revoked_identities\x18\x02 \x03(\tR\x11revokedIdentities\x12'\n" +
 	"\x0ffeature_version\x18\x03 \x01(\rR\x0efeatureVersion\x128\n" +
 	"\x06quotas\x18\x04 \x03(\v2 .holdfast.intent.v1.QuotaSettingR\x06quotas\x12/\n" +
 	"\x13incarnation_pending\x18\x05 \x01(\bR\x12incarnationPending\x12'\n" +
-	"\x0fincarnation_tag\x18\x06 \x01(\rR\x0eincarnationTag\"Z\n" +
+	"\x0fincarnation_tag\x18\x06 \x01(\rR\x0eincarnationTag\x127\n" +
+	"\x17maintenance_hypervisors\x18\a \x03(\tR\x16maintenanceHypervisors\"Z\n" +
 	"\x12ControllerSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x18\n" +

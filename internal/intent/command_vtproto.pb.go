@@ -204,6 +204,16 @@ func (m *SettingsChange) CloneVT() *SettingsChange {
 		copy(tmpContainer, rhs)
 		r.ReinstateIdentities = tmpContainer
 	}
+	if rhs := m.StartMaintenance; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StartMaintenance = tmpContainer
+	}
+	if rhs := m.EndMaintenance; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EndMaintenance = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -288,6 +298,11 @@ func (m *Settings) CloneVT() *Settings {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Quotas = tmpContainer
+	}
+	if rhs := m.MaintenanceHypervisors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MaintenanceHypervisors = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -738,6 +753,24 @@ func (this *SettingsChange) EqualVT(that *SettingsChange) bool {
 	if this.BeginIncarnation != that.BeginIncarnation {
 		return false
 	}
+	if len(this.StartMaintenance) != len(that.StartMaintenance) {
+		return false
+	}
+	for i, vx := range this.StartMaintenance {
+		vy := that.StartMaintenance[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.EndMaintenance) != len(that.EndMaintenance) {
+		return false
+	}
+	for i, vx := range this.EndMaintenance {
+		vy := that.EndMaintenance[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -855,6 +888,15 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	}
 	if this.IncarnationTag != that.IncarnationTag {
 		return false
+	}
+	if len(this.MaintenanceHypervisors) != len(that.MaintenanceHypervisors) {
+		return false
+	}
+	for i, vx := range this.MaintenanceHypervisors {
+		vy := that.MaintenanceHypervisors[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1413,6 +1455,24 @@ func (m *SettingsChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EndMaintenance) > 0 {
+		for iNdEx := len(m.EndMaintenance) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EndMaintenance[iNdEx])
+			copy(dAtA[i:], m.EndMaintenance[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EndMaintenance[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if len(m.StartMaintenance) > 0 {
+		for iNdEx := len(m.StartMaintenance) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StartMaintenance[iNdEx])
+			copy(dAtA[i:], m.StartMaintenance[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StartMaintenance[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.BeginIncarnation {
 		i--
 		if m.BeginIncarnation {
@@ -1624,6 +1684,15 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MaintenanceHypervisors) > 0 {
+		for iNdEx := len(m.MaintenanceHypervisors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MaintenanceHypervisors[iNdEx])
+			copy(dAtA[i:], m.MaintenanceHypervisors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MaintenanceHypervisors[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.IncarnationTag != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncarnationTag))
@@ -2203,6 +2272,18 @@ func (m *SettingsChange) SizeVT() (n int) {
 	if m.BeginIncarnation {
 		n += 2
 	}
+	if len(m.StartMaintenance) > 0 {
+		for _, s := range m.StartMaintenance {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.EndMaintenance) > 0 {
+		for _, s := range m.EndMaintenance {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2280,6 +2361,12 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.IncarnationTag != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncarnationTag))
+	}
+	if len(m.MaintenanceHypervisors) > 0 {
+		for _, s := range m.MaintenanceHypervisors {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3444,6 +3531,70 @@ func (m *SettingsChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BeginIncarnation = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartMaintenance", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartMaintenance = append(m.StartMaintenance, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndMaintenance", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndMaintenance = append(m.EndMaintenance, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3912,6 +4063,38 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceHypervisors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MaintenanceHypervisors = append(m.MaintenanceHypervisors, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,10 +7,11 @@ import (
 
 // Limits and defaults of Settings.
 const (
-	DefaultWeight         = 100
-	MaxWeight             = 10000
-	MaxControllerSettings = 1000
-	MaxRevokedIdentities  = 50000
+	DefaultWeight               = 100
+	MaxWeight                   = 10000
+	MaxControllerSettings       = 1000
+	MaxRevokedIdentities        = 50000
+	MaxHypervisorsInMaintenance = 50000
 )
 
 // GetSettings returns the cluster settings. The caller must not modify them.
@@ -33,6 +34,12 @@ func (s *Settings) findController(name string) (index int, found bool) {
 // IsRevoked reports whether identity is revoked.
 func (s *Settings) IsRevoked(identity string) bool {
 	_, found := slices.BinarySearch(s.GetRevokedIdentities(), identity)
+	return found
+}
+
+// IsInMaintenance reports whether hypervisor is in maintenance.
+func (s *Settings) IsInMaintenance(hypervisor string) bool {
+	_, found := slices.BinarySearch(s.GetMaintenanceHypervisors(), hypervisor)
 	return found
 }
 
@@ -74,6 +81,11 @@ func (p *parser) checkSettingsChange(change *SettingsChange) {
 	}
 	p.checkIdentities("revoke_identities", change.GetRevokeIdentities())
 	p.checkIdentities("reinstate_identities", change.GetReinstateIdentities())
+	// The canonical form of a change without these lists is that of the earlier releases.
+	if len(change.GetStartMaintenance())+len(change.GetEndMaintenance()) > 0 {
+		p.checkIdentities("start_maintenance", change.StartMaintenance)
+		p.checkIdentities("end_maintenance", change.EndMaintenance)
+	}
 	if change.GetQuota() != nil {
 		p.checkQuotaChange(change.Quota)
 	}
@@ -101,16 +113,26 @@ func (s *Settings) applyChange(change *SettingsChange) *Error {
 	for _, controller := range change.GetControllers() {
 		s.applyControllerChange(controller)
 	}
-	reinstated := &Settings{RevokedIdentities: slices.Sorted(slices.Values(change.GetReinstateIdentities()))}
-	revoked := append(slices.DeleteFunc(s.RevokedIdentities, reinstated.IsRevoked), change.GetRevokeIdentities()...)
-	slices.Sort(revoked)
-	s.RevokedIdentities = slices.Compact(revoked)
+	s.RevokedIdentities = updateSortedSet(s.RevokedIdentities, change.GetRevokeIdentities(), change.GetReinstateIdentities())
+	s.MaintenanceHypervisors = updateSortedSet(s.MaintenanceHypervisors, change.GetStartMaintenance(), change.GetEndMaintenance())
 
 	var p parser
 	p.checkCount("controllers", len(s.Controllers), MaxControllerSettings)
 	p.checkCount("revoked_identities", len(s.RevokedIdentities), MaxRevokedIdentities)
+	p.checkCount("maintenance_hypervisors", len(s.MaintenanceHypervisors), MaxHypervisorsInMaintenance)
 	p.checkCount("quotas", len(s.Quotas), MaxQuotaSettings)
 	return p.err
+}
+
+// updateSortedSet modifies names. A name in both added and removed is added.
+func updateSortedSet(names, added, removed []string) []string {
+	removed = slices.Sorted(slices.Values(removed))
+	names = append(slices.DeleteFunc(names, func(name string) bool {
+		_, found := slices.BinarySearch(removed, name)
+		return found
+	}), added...)
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (s *Settings) applyControllerChange(change *ControllerChange) {

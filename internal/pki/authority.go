@@ -105,7 +105,7 @@ func (a *Authority) IssueWithValidity(id Identity, validity time.Duration, hosts
 		return nil, fmt.Errorf("issue certificate for %s: %w", id, err)
 	}
 	credentials := &Credentials{identity: id}
-	credentials.current.Store(&material{certificate: pair, roots: a.roots, caPEM: a.caPEM})
+	credentials.current.Store(newMaterial(material{certificate: pair, roots: a.roots, caPEM: a.caPEM}))
 	return credentials, nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,6 +27,8 @@ type Files struct {
 type Credentials struct {
 	identity Identity
 	current  atomic.Pointer[material]
+	// clientExpiries maps an Identity to an Expiry.
+	clientExpiries sync.Map
 
 	files       Files // zero for credentials issued in memory
 	reloadMutex sync.Mutex
@@ -39,6 +40,7 @@ type material struct {
 	certificate tls.Certificate
 	roots       *x509.CertPool
 	caPEM       []byte
+	getExpiry   func() Expiry
 }
 
 // fileStamp detects that a file was rewritten or replaced.
@@ -91,7 +93,7 @@ func loadMaterial(files Files) (*material, Identity, error) {
 	if err != nil {
 		return nil, Identity{}, fmt.Errorf("%s: %w", files.CertificateFile, err)
 	}
-	return &material{certificate: certificate, roots: roots, caPEM: caPEM}, id, nil
+	return newMaterial(material{certificate: certificate, roots: roots, caPEM: caPEM}), id, nil
 }
 
 // getMaterial returns the current material. Only one caller at a time examines
@@ -126,9 +128,6 @@ func (c *Credentials) reloadIfChanged() {
 
 // GetIdentity returns the identity in the certificate. It never changes.
 func (c *Credentials) GetIdentity() Identity { return c.identity }
-
-// GetExpiry returns the end of the current certificate's validity period.
-func (c *Credentials) GetExpiry() time.Time { return c.getMaterial().certificate.Leaf.NotAfter }
 
 // newBaseConfig disables resumption, so that every handshake presents the
 // current certificate and verifies against the current CAs.
@@ -165,7 +164,12 @@ func (c *Credentials) NewServerConfig(allowed ...Role) *tls.Config {
 func (c *Credentials) NewClientConfig(controllerName string) *tls.Config {
 	config := newBaseConfig()
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return &c.getMaterial().certificate, nil
+		// The server's alert would not name the cause.
+		certificate := &c.getMaterial().certificate
+		if time.Now().After(certificate.Leaf.NotAfter) {
+			return nil, &ExpiredError{c.identity, certificate.Leaf.NotAfter}
+		}
+		return certificate, nil
 	}
 	// VerifyConnection replaces the host name check with an identity check.
 	config.InsecureSkipVerify = true
@@ -197,8 +201,12 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsa
 	for _, intermediate := range state.PeerCertificates[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := state.PeerCertificates[0].Verify(options); err != nil {
+	chains, err := state.PeerCertificates[0].Verify(options)
+	if err != nil {
 		return Identity{}, fmt.Errorf("verify certificate of %s: %w", id, err)
+	}
+	if usage == x509.ExtKeyUsageClientAuth {
+		c.clientExpiries.Store(id, getLatestExpiry(chains))
 	}
 	return id, nil
 }
@@ -208,7 +216,7 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsa
 // keeps an existing ca.crt, which may hold more CAs during a CA rotation.
 func (c *Credentials) Save(directory string) (Files, error) {
 	current := c.getMaterial()
-	prefix := filepath.Join(directory, string(c.identity.Role)+"-"+url.PathEscape(c.identity.Name))
+	prefix := filepath.Join(directory, formatFileName(c.identity))
 	files := Files{
 		CAFile:          filepath.Join(directory, CAFileName),
 		CertificateFile: prefix + ".crt",

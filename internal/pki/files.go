@@ -2,11 +2,13 @@ package pki
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -18,6 +20,18 @@ const (
 	CAFileName    = "ca.crt"
 	CAKeyFileName = "ca.key"
 )
+
+// formatFileName returns ROLE-NAME. If that is too long for a file name, a hash replaces its end.
+func formatFileName(id Identity) string {
+	// Of the 255 bytes of a name, the extension takes 4 and renameio's temporary name 20.
+	const maxLength, hashLength = 231, 8
+	name := string(id.Role) + "-" + url.PathEscape(id.Name)
+	if len(name) <= maxLength {
+		return name
+	}
+	hash := sha256.Sum256([]byte(id.Name))
+	return fmt.Sprintf("%s-%x", name[:maxLength-1-2*hashLength], hash[:hashLength])
+}
 
 func encodeCertificates(chain [][]byte) (encoded []byte) {
 	for _, der := range chain {

@@ -53,7 +53,13 @@ func performHandshake(t testing.TB, serverConfig, clientConfig *tls.Config) (ser
 	defer serverSocket.Close()
 	server, client := tls.Server(serverSocket, serverConfig), tls.Client(clientSocket, clientConfig)
 	clientError := make(chan error)
-	go func() { clientError <- client.Handshake() }()
+	go func() {
+		err := client.Handshake()
+		if err != nil {
+			clientSocket.Close() // A client that lacks a valid certificate sends no alert.
+		}
+		clientError <- err
+	}()
 	err = errors.Join(server.Handshake(), <-clientError)
 	return server.ConnectionState(), client.ConnectionState(), err
 }
@@ -74,13 +80,20 @@ func TestHandshakeChecksAuthorityRoleAndName(t *testing.T) {
 	anonymous.GetClientCertificate = nil
 	expired, err := authority.IssueWithValidity(agent.GetIdentity(), time.Nanosecond)
 	require.NoError(t, err)
+	expiredFiles, err := expired.Save(t.TempDir())
+	require.NoError(t, err)
+	expiredPair, err := tls.LoadX509KeyPair(expiredFiles.CertificateFile, expiredFiles.KeyFile)
+	require.NoError(t, err)
+	presentsExpired := agent.NewClientConfig("")
+	presentsExpired.GetClientCertificate, presentsExpired.Certificates = nil, []tls.Certificate{expiredPair}
 	for expected, configs := range map[string][2]*tls.Config{
 		"is not allowed on this listener": {controller.NewServerConfig(pki.RoleController), agent.NewClientConfig("")},
 		`expected "c1"`:                   {controller.NewServerConfig(), agent.NewClientConfig("c1")},
 		"incompatible key usage":          {agent.NewServerConfig(), controller.NewClientConfig("")},
 		"unknown authority":               {controller.NewServerConfig(), untrusted},
 		"didn't provide a certificate":    {controller.NewServerConfig(), anonymous},
-		"expired":                         {controller.NewServerConfig(), expired.NewClientConfig("")},
+		"x509: certificate has expired":   {controller.NewServerConfig(), presentsExpired},
+		"agent/hv/0 expired at":           {controller.NewServerConfig(), expired.NewClientConfig("")},
 	} {
 		_, _, err := performHandshake(t, configs[0], configs[1])
 		assert.ErrorContains(t, err, expected)
@@ -198,4 +211,28 @@ func BenchmarkHandshake(b *testing.B) {
 		_, _, err := performHandshake(b, serverConfig, clientConfig)
 		require.NoError(b, err)
 	}
+}
+
+func TestLongNamesGetDistinctFiles(t *testing.T) {
+	authority := newAuthority(t)
+	directory, paths := t.TempDir(), map[string]bool{}
+	for _, name := range []string{strings.Repeat("a", 225), strings.Repeat("a", 226), strings.Repeat("é", 126) + "1", strings.Repeat("é", 126) + "2"} {
+		credentials, err := authority.Issue(pki.Identity{Role: pki.RoleAgent, Name: name})
+		require.NoError(t, err)
+		files, err := credentials.Save(directory)
+		require.NoError(t, err)
+		paths[files.CertificateFile] = true
+	}
+	require.Len(t, paths, 4)
+}
+
+func TestExpiryIncludesTheAuthority(t *testing.T) {
+	authority := newAuthority(t)
+	credentials, err := authority.IssueWithValidity(pki.Identity{Role: pki.RoleAgent, Name: "hv-0"}, 20*pki.DefaultValidity)
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(10*pki.DefaultValidity), credentials.GetExpiry().NotAfter, time.Hour)
+	require.False(t, credentials.GetExpiry().IsNear())
+	now := time.Now()
+	require.True(t, pki.GetChainExpiry(&x509.Certificate{NotBefore: now.Add(-pki.DefaultValidity), NotAfter: now.Add(29 * 24 * time.Hour)}).IsNear())
+	require.False(t, pki.GetChainExpiry(&x509.Certificate{NotBefore: now, NotAfter: now.Add(24 * time.Hour)}).IsNear())
 }

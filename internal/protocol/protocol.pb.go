@@ -376,8 +376,10 @@ type Probe struct {
 	// Version 2. In a session: the agent has seen Status.detects_failures, and
 	// relies on its standby to report the master's failure.
 	AcceptsRareHeartbeats bool `protobuf:"varint,16,opt,name=accepts_rare_heartbeats,json=acceptsRareHeartbeats,proto3" json:"accepts_rare_heartbeats,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Version 3. In a session: when the agent's current certificate expires, in Unix seconds, if that is soon.
+	CertificateExpiry int64 `protobuf:"varint,80,opt,name=certificate_expiry,json=certificateExpiry,proto3" json:"certificate_expiry,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -520,6 +522,13 @@ func (x *Probe) GetAcceptsRareHeartbeats() bool {
 		return x.AcceptsRareHeartbeats
 	}
 	return false
+}
+
+func (x *Probe) GetCertificateExpiry() int64 {
+	if x != nil {
+		return x.CertificateExpiry
+	}
+	return 0
 }
 
 // WriteReport assigns a part of a switch's writes to one controller process.
@@ -1979,7 +1988,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\tPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\x85\x05\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\xb4\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -1999,7 +2008,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06health\x18\r \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\x12\x16\n" +
 	"\x06master\x18\x0e \x01(\tR\x06master\x12'\n" +
 	"\x0frequests_status\x18\x0f \x01(\bR\x0erequestsStatus\x126\n" +
-	"\x17accepts_rare_heartbeats\x18\x10 \x01(\bR\x15acceptsRareHeartbeats\"K\n" +
+	"\x17accepts_rare_heartbeats\x18\x10 \x01(\bR\x15acceptsRareHeartbeats\x12-\n" +
+	"\x12certificate_expiry\x18P \x01(\x03R\x11certificateExpiry\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +

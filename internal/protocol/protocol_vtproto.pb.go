@@ -85,6 +85,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.Master = m.Master
 	r.RequestsStatus = m.RequestsStatus
 	r.AcceptsRareHeartbeats = m.AcceptsRareHeartbeats
+	r.CertificateExpiry = m.CertificateExpiry
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -652,6 +653,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 		return false
 	}
 	if this.AcceptsRareHeartbeats != that.AcceptsRareHeartbeats {
+		return false
+	}
+	if this.CertificateExpiry != that.CertificateExpiry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1457,6 +1461,13 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CertificateExpiry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateExpiry))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AcceptsRareHeartbeats {
 		i--
@@ -2941,6 +2952,9 @@ func (m *Probe) SizeVT() (n int) {
 	if m.AcceptsRareHeartbeats {
 		n += 3
 	}
+	if m.CertificateExpiry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiry))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4115,6 +4129,25 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsRareHeartbeats = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificateExpiry", wireType)
+			}
+			m.CertificateExpiry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CertificateExpiry |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,7 @@ type Info struct {
 	SwitchError       string
 	Health            *protocol.Health
 	DuplicateIdentity bool
+	CertificateExpiry int64
 }
 
 // Statistics are a hub's gauges, and its counters since it started.
@@ -69,7 +70,7 @@ func (h *Hub) ListSessions() []Info {
 			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release,
 			SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
 			FlowCount: c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
-			DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health,
+			DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health, CertificateExpiry: c.probe.CertificateExpiry,
 		})
 	}
 	h.mutex.Unlock()

@@ -567,8 +567,11 @@ type GetStatusResponse struct {
 	SupportedFeatureVersion uint32 `protobuf:"varint,12,opt,name=supported_feature_version,json=supportedFeatureVersion,proto3" json:"supported_feature_version,omitempty"`
 	// What prevents raising feature_version to supported_feature_version, one phrase each.
 	FeatureVersionBlockers []string `protobuf:"bytes,13,rep,name=feature_version_blockers,json=featureVersionBlockers,proto3" json:"feature_version_blockers,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The certificates that expire within 30 days or have expired, earliest first. The list holds at most 100.
+	ExpiringCertificates     []*CertificateExpiry `protobuf:"bytes,14,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
+	ExpiringCertificateCount uint32               `protobuf:"varint,15,opt,name=expiring_certificate_count,json=expiringCertificateCount,proto3" json:"expiring_certificate_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -692,6 +695,75 @@ func (x *GetStatusResponse) GetFeatureVersionBlockers() []string {
 	return nil
 }
 
+func (x *GetStatusResponse) GetExpiringCertificates() []*CertificateExpiry {
+	if x != nil {
+		return x.ExpiringCertificates
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetExpiringCertificateCount() uint32 {
+	if x != nil {
+		return x.ExpiringCertificateCount
+	}
+	return 0
+}
+
+// CertificateExpiry describes the certificate that an identity last presented to any reachable controller.
+type CertificateExpiry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the form role/name.
+	Identity string `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The earliest expiry in its chain, the CA included.
+	NotAfter      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateExpiry) Reset() {
+	*x = CertificateExpiry{}
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateExpiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateExpiry) ProtoMessage() {}
+
+func (x *CertificateExpiry) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateExpiry.ProtoReflect.Descriptor instead.
+func (*CertificateExpiry) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CertificateExpiry) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *CertificateExpiry) GetNotAfter() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NotAfter
+	}
+	return nil
+}
+
 type ControllerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -714,7 +786,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +798,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +811,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{8}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerStatus) GetMember() *Member {
@@ -824,14 +896,20 @@ type AgentSummary struct {
 	Outdated      []string `protobuf:"bytes,12,rep,name=outdated,proto3" json:"outdated,omitempty"`
 	DegradedCount uint32   `protobuf:"varint,13,opt,name=degraded_count,json=degradedCount,proto3" json:"degraded_count,omitempty"`
 	// Hypervisors whose agent reports a problem.
-	Degraded      []string `protobuf:"bytes,14,rep,name=degraded,proto3" json:"degraded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Degraded []string `protobuf:"bytes,14,rep,name=degraded,proto3" json:"degraded,omitempty"`
+	// The hypervisors in maintenance, which the other lists and their counts omit.
+	MaintenanceCount uint32   `protobuf:"varint,15,opt,name=maintenance_count,json=maintenanceCount,proto3" json:"maintenance_count,omitempty"`
+	Maintenance      []string `protobuf:"bytes,16,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// The connected agents whose hypervisor the intent lacks.
+	UnregisteredCount uint32   `protobuf:"varint,17,opt,name=unregistered_count,json=unregisteredCount,proto3" json:"unregistered_count,omitempty"`
+	Unregistered      []string `protobuf:"bytes,18,rep,name=unregistered,proto3" json:"unregistered,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AgentSummary) Reset() {
 	*x = AgentSummary{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +921,7 @@ func (x *AgentSummary) String() string {
 func (*AgentSummary) ProtoMessage() {}
 
 func (x *AgentSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +934,7 @@ func (x *AgentSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentSummary.ProtoReflect.Descriptor instead.
 func (*AgentSummary) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{9}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AgentSummary) GetRegisteredCount() uint32 {
@@ -957,6 +1035,34 @@ func (x *AgentSummary) GetDegraded() []string {
 	return nil
 }
 
+func (x *AgentSummary) GetMaintenanceCount() uint32 {
+	if x != nil {
+		return x.MaintenanceCount
+	}
+	return 0
+}
+
+func (x *AgentSummary) GetMaintenance() []string {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
+func (x *AgentSummary) GetUnregisteredCount() uint32 {
+	if x != nil {
+		return x.UnregisteredCount
+	}
+	return 0
+}
+
+func (x *AgentSummary) GetUnregistered() []string {
+	if x != nil {
+		return x.Unregistered
+	}
+	return nil
+}
+
 type DrainRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Controller string                 `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
@@ -968,7 +1074,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1086,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1099,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{10}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainRequest) GetController() string {
@@ -1019,7 +1125,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1137,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1150,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainResponse) GetVersion() uint64 {
@@ -1065,7 +1171,7 @@ type SetWeightRequest struct {
 
 func (x *SetWeightRequest) Reset() {
 	*x = SetWeightRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1183,7 @@ func (x *SetWeightRequest) String() string {
 func (*SetWeightRequest) ProtoMessage() {}
 
 func (x *SetWeightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1196,7 @@ func (x *SetWeightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWeightRequest.ProtoReflect.Descriptor instead.
 func (*SetWeightRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetWeightRequest) GetController() string {
@@ -1116,7 +1222,7 @@ type SetWeightResponse struct {
 
 func (x *SetWeightResponse) Reset() {
 	*x = SetWeightResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1234,7 @@ func (x *SetWeightResponse) String() string {
 func (*SetWeightResponse) ProtoMessage() {}
 
 func (x *SetWeightResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1247,7 @@ func (x *SetWeightResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWeightResponse.ProtoReflect.Descriptor instead.
 func (*SetWeightResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{13}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetWeightResponse) GetVersion() uint64 {
@@ -1160,7 +1266,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1278,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1291,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{14}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddMemberRequest) GetMember() *Member {
@@ -1204,7 +1310,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1322,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1335,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{15}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -1248,7 +1354,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1366,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1379,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{16}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1295,7 +1401,7 @@ type ReplaceMemberRequest struct {
 
 func (x *ReplaceMemberRequest) Reset() {
 	*x = ReplaceMemberRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1413,7 @@ func (x *ReplaceMemberRequest) String() string {
 func (*ReplaceMemberRequest) ProtoMessage() {}
 
 func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1426,7 @@ func (x *ReplaceMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMemberRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceMemberRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{17}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplaceMemberRequest) GetName() string {
@@ -1347,7 +1453,7 @@ type MemberChangeResponse struct {
 
 func (x *MemberChangeResponse) Reset() {
 	*x = MemberChangeResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1465,7 @@ func (x *MemberChangeResponse) String() string {
 func (*MemberChangeResponse) ProtoMessage() {}
 
 func (x *MemberChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1478,7 @@ func (x *MemberChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChangeResponse.ProtoReflect.Descriptor instead.
 func (*MemberChangeResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{18}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MemberChangeResponse) GetMembers() []*Member {
@@ -1390,7 +1496,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1508,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1521,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{19}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{20}
 }
 
 type BackupChunk struct {
@@ -1429,7 +1535,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1547,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1560,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{20}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1484,7 +1590,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1602,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1615,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{21}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeRequest) GetRole() string {
@@ -1548,7 +1654,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1666,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1679,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{22}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeResponse) GetVersion() uint64 {
@@ -1619,7 +1725,7 @@ type RaiseFeatureVersionRequest struct {
 
 func (x *RaiseFeatureVersionRequest) Reset() {
 	*x = RaiseFeatureVersionRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1737,7 @@ func (x *RaiseFeatureVersionRequest) String() string {
 func (*RaiseFeatureVersionRequest) ProtoMessage() {}
 
 func (x *RaiseFeatureVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1750,7 @@ func (x *RaiseFeatureVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFeatureVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFeatureVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{23}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RaiseFeatureVersionRequest) GetFeatureVersion() uint32 {
@@ -1683,7 +1789,7 @@ type RaiseFeatureVersionResponse struct {
 
 func (x *RaiseFeatureVersionResponse) Reset() {
 	*x = RaiseFeatureVersionResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1801,7 @@ func (x *RaiseFeatureVersionResponse) String() string {
 func (*RaiseFeatureVersionResponse) ProtoMessage() {}
 
 func (x *RaiseFeatureVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1814,7 @@ func (x *RaiseFeatureVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFeatureVersionResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFeatureVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{24}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RaiseFeatureVersionResponse) GetVersion() uint64 {
@@ -1750,7 +1856,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1868,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1881,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{25}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResumeRequest) GetDisksNotRestored() bool {
@@ -1794,7 +1900,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1912,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_api_holdfast_v1_cluster_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1925,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{26}
+	return file_api_holdfast_v1_cluster_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResumeResponse) GetLeader() string {
@@ -1877,7 +1983,7 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
 	"\bsuspects\x18\x03 \x03(\v2\x14.holdfast.v1.SuspectR\bsuspects\"\x12\n" +
-	"\x10GetStatusRequest\"\x96\x04\n" +
+	"\x10GetStatusRequest\"\xa9\x05\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1895,7 +2001,12 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	" \x03(\tR\x11revokedIdentities\x12'\n" +
 	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\x12:\n" +
 	"\x19supported_feature_version\x18\f \x01(\rR\x17supportedFeatureVersion\x128\n" +
-	"\x18feature_version_blockers\x18\r \x03(\tR\x16featureVersionBlockers\"\xc2\x02\n" +
+	"\x18feature_version_blockers\x18\r \x03(\tR\x16featureVersionBlockers\x12S\n" +
+	"\x15expiring_certificates\x18\x0e \x03(\v2\x1e.holdfast.v1.CertificateExpiryR\x14expiringCertificates\x12<\n" +
+	"\x1aexpiring_certificate_count\x18\x0f \x01(\rR\x18expiringCertificateCount\"h\n" +
+	"\x11CertificateExpiry\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x127\n" +
+	"\tnot_after\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\"\xc2\x02\n" +
 	"\x10ControllerStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.holdfast.v1.MemberR\x06member\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x12\x14\n" +
@@ -1906,7 +2017,7 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\fsafe_to_stop\x18\a \x01(\bR\n" +
 	"safeToStop\x12#\n" +
 	"\runsafe_reason\x18\b \x01(\tR\funsafeReason\x12.\n" +
-	"\asuspect\x18\t \x01(\v2\x14.holdfast.v1.SuspectR\asuspect\"\xea\x03\n" +
+	"\asuspect\x18\t \x01(\v2\x14.holdfast.v1.SuspectR\asuspect\"\x8c\x05\n" +
 	"\fAgentSummary\x12)\n" +
 	"\x10registered_count\x18\x01 \x01(\rR\x0fregisteredCount\x12'\n" +
 	"\x0fconnected_count\x18\x02 \x01(\rR\x0econnectedCount\x12\x1f\n" +
@@ -1926,7 +2037,11 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\x0eoutdated_count\x18\v \x01(\rR\routdatedCount\x12\x1a\n" +
 	"\boutdated\x18\f \x03(\tR\boutdated\x12%\n" +
 	"\x0edegraded_count\x18\r \x01(\rR\rdegradedCount\x12\x1a\n" +
-	"\bdegraded\x18\x0e \x03(\tR\bdegraded\"B\n" +
+	"\bdegraded\x18\x0e \x03(\tR\bdegraded\x12+\n" +
+	"\x11maintenance_count\x18\x0f \x01(\rR\x10maintenanceCount\x12 \n" +
+	"\vmaintenance\x18\x10 \x03(\tR\vmaintenance\x12-\n" +
+	"\x12unregistered_count\x18\x11 \x01(\rR\x11unregisteredCount\x12\"\n" +
+	"\funregistered\x18\x12 \x03(\tR\funregistered\"B\n" +
 	"\fDrainRequest\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -2006,7 +2121,7 @@ func file_api_holdfast_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_cluster_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_holdfast_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_holdfast_v1_cluster_service_proto_goTypes = []any{
 	(*Member)(nil),                      // 0: holdfast.v1.Member
 	(*GetLocalStatusRequest)(nil),       // 1: holdfast.v1.GetLocalStatusRequest
@@ -2016,71 +2131,74 @@ var file_api_holdfast_v1_cluster_service_proto_goTypes = []any{
 	(*Routing)(nil),                     // 5: holdfast.v1.Routing
 	(*GetStatusRequest)(nil),            // 6: holdfast.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),           // 7: holdfast.v1.GetStatusResponse
-	(*ControllerStatus)(nil),            // 8: holdfast.v1.ControllerStatus
-	(*AgentSummary)(nil),                // 9: holdfast.v1.AgentSummary
-	(*DrainRequest)(nil),                // 10: holdfast.v1.DrainRequest
-	(*DrainResponse)(nil),               // 11: holdfast.v1.DrainResponse
-	(*SetWeightRequest)(nil),            // 12: holdfast.v1.SetWeightRequest
-	(*SetWeightResponse)(nil),           // 13: holdfast.v1.SetWeightResponse
-	(*AddMemberRequest)(nil),            // 14: holdfast.v1.AddMemberRequest
-	(*PromoteMemberRequest)(nil),        // 15: holdfast.v1.PromoteMemberRequest
-	(*RemoveMemberRequest)(nil),         // 16: holdfast.v1.RemoveMemberRequest
-	(*ReplaceMemberRequest)(nil),        // 17: holdfast.v1.ReplaceMemberRequest
-	(*MemberChangeResponse)(nil),        // 18: holdfast.v1.MemberChangeResponse
-	(*BackupRequest)(nil),               // 19: holdfast.v1.BackupRequest
-	(*BackupChunk)(nil),                 // 20: holdfast.v1.BackupChunk
-	(*RevokeRequest)(nil),               // 21: holdfast.v1.RevokeRequest
-	(*RevokeResponse)(nil),              // 22: holdfast.v1.RevokeResponse
-	(*RaiseFeatureVersionRequest)(nil),  // 23: holdfast.v1.RaiseFeatureVersionRequest
-	(*RaiseFeatureVersionResponse)(nil), // 24: holdfast.v1.RaiseFeatureVersionResponse
-	(*ResumeRequest)(nil),               // 25: holdfast.v1.ResumeRequest
-	(*ResumeResponse)(nil),              // 26: holdfast.v1.ResumeResponse
-	(*timestamppb.Timestamp)(nil),       // 27: google.protobuf.Timestamp
+	(*CertificateExpiry)(nil),           // 8: holdfast.v1.CertificateExpiry
+	(*ControllerStatus)(nil),            // 9: holdfast.v1.ControllerStatus
+	(*AgentSummary)(nil),                // 10: holdfast.v1.AgentSummary
+	(*DrainRequest)(nil),                // 11: holdfast.v1.DrainRequest
+	(*DrainResponse)(nil),               // 12: holdfast.v1.DrainResponse
+	(*SetWeightRequest)(nil),            // 13: holdfast.v1.SetWeightRequest
+	(*SetWeightResponse)(nil),           // 14: holdfast.v1.SetWeightResponse
+	(*AddMemberRequest)(nil),            // 15: holdfast.v1.AddMemberRequest
+	(*PromoteMemberRequest)(nil),        // 16: holdfast.v1.PromoteMemberRequest
+	(*RemoveMemberRequest)(nil),         // 17: holdfast.v1.RemoveMemberRequest
+	(*ReplaceMemberRequest)(nil),        // 18: holdfast.v1.ReplaceMemberRequest
+	(*MemberChangeResponse)(nil),        // 19: holdfast.v1.MemberChangeResponse
+	(*BackupRequest)(nil),               // 20: holdfast.v1.BackupRequest
+	(*BackupChunk)(nil),                 // 21: holdfast.v1.BackupChunk
+	(*RevokeRequest)(nil),               // 22: holdfast.v1.RevokeRequest
+	(*RevokeResponse)(nil),              // 23: holdfast.v1.RevokeResponse
+	(*RaiseFeatureVersionRequest)(nil),  // 24: holdfast.v1.RaiseFeatureVersionRequest
+	(*RaiseFeatureVersionResponse)(nil), // 25: holdfast.v1.RaiseFeatureVersionResponse
+	(*ResumeRequest)(nil),               // 26: holdfast.v1.ResumeRequest
+	(*ResumeResponse)(nil),              // 27: holdfast.v1.ResumeResponse
+	(*timestamppb.Timestamp)(nil),       // 28: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_cluster_service_proto_depIdxs = []int32{
-	27, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
+	28, // 0: holdfast.v1.LocalStatus.started_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: holdfast.v1.LocalStatus.members:type_name -> holdfast.v1.Member
 	3,  // 2: holdfast.v1.LocalStatus.suspects:type_name -> holdfast.v1.Suspect
 	3,  // 3: holdfast.v1.Routing.suspects:type_name -> holdfast.v1.Suspect
-	8,  // 4: holdfast.v1.GetStatusResponse.controllers:type_name -> holdfast.v1.ControllerStatus
-	9,  // 5: holdfast.v1.GetStatusResponse.agents:type_name -> holdfast.v1.AgentSummary
-	0,  // 6: holdfast.v1.ControllerStatus.member:type_name -> holdfast.v1.Member
-	2,  // 7: holdfast.v1.ControllerStatus.status:type_name -> holdfast.v1.LocalStatus
-	3,  // 8: holdfast.v1.ControllerStatus.suspect:type_name -> holdfast.v1.Suspect
-	0,  // 9: holdfast.v1.AddMemberRequest.member:type_name -> holdfast.v1.Member
-	0,  // 10: holdfast.v1.ReplaceMemberRequest.replacement:type_name -> holdfast.v1.Member
-	0,  // 11: holdfast.v1.MemberChangeResponse.members:type_name -> holdfast.v1.Member
-	6,  // 12: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	1,  // 13: holdfast.v1.ClusterService.GetLocalStatus:input_type -> holdfast.v1.GetLocalStatusRequest
-	4,  // 14: holdfast.v1.ClusterService.WatchRouting:input_type -> holdfast.v1.WatchRoutingRequest
-	10, // 15: holdfast.v1.ClusterService.Drain:input_type -> holdfast.v1.DrainRequest
-	12, // 16: holdfast.v1.ClusterService.SetWeight:input_type -> holdfast.v1.SetWeightRequest
-	14, // 17: holdfast.v1.ClusterService.AddMember:input_type -> holdfast.v1.AddMemberRequest
-	15, // 18: holdfast.v1.ClusterService.PromoteMember:input_type -> holdfast.v1.PromoteMemberRequest
-	16, // 19: holdfast.v1.ClusterService.RemoveMember:input_type -> holdfast.v1.RemoveMemberRequest
-	17, // 20: holdfast.v1.ClusterService.ReplaceMember:input_type -> holdfast.v1.ReplaceMemberRequest
-	19, // 21: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	21, // 22: holdfast.v1.ClusterService.Revoke:input_type -> holdfast.v1.RevokeRequest
-	23, // 23: holdfast.v1.ClusterService.RaiseFeatureVersion:input_type -> holdfast.v1.RaiseFeatureVersionRequest
-	25, // 24: holdfast.v1.ClusterService.Resume:input_type -> holdfast.v1.ResumeRequest
-	7,  // 25: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
-	2,  // 26: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
-	5,  // 27: holdfast.v1.ClusterService.WatchRouting:output_type -> holdfast.v1.Routing
-	11, // 28: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
-	13, // 29: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
-	18, // 30: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
-	18, // 31: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
-	18, // 32: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
-	18, // 33: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
-	20, // 34: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	22, // 35: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
-	24, // 36: holdfast.v1.ClusterService.RaiseFeatureVersion:output_type -> holdfast.v1.RaiseFeatureVersionResponse
-	26, // 37: holdfast.v1.ClusterService.Resume:output_type -> holdfast.v1.ResumeResponse
-	25, // [25:38] is the sub-list for method output_type
-	12, // [12:25] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 4: holdfast.v1.GetStatusResponse.controllers:type_name -> holdfast.v1.ControllerStatus
+	10, // 5: holdfast.v1.GetStatusResponse.agents:type_name -> holdfast.v1.AgentSummary
+	8,  // 6: holdfast.v1.GetStatusResponse.expiring_certificates:type_name -> holdfast.v1.CertificateExpiry
+	28, // 7: holdfast.v1.CertificateExpiry.not_after:type_name -> google.protobuf.Timestamp
+	0,  // 8: holdfast.v1.ControllerStatus.member:type_name -> holdfast.v1.Member
+	2,  // 9: holdfast.v1.ControllerStatus.status:type_name -> holdfast.v1.LocalStatus
+	3,  // 10: holdfast.v1.ControllerStatus.suspect:type_name -> holdfast.v1.Suspect
+	0,  // 11: holdfast.v1.AddMemberRequest.member:type_name -> holdfast.v1.Member
+	0,  // 12: holdfast.v1.ReplaceMemberRequest.replacement:type_name -> holdfast.v1.Member
+	0,  // 13: holdfast.v1.MemberChangeResponse.members:type_name -> holdfast.v1.Member
+	6,  // 14: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	1,  // 15: holdfast.v1.ClusterService.GetLocalStatus:input_type -> holdfast.v1.GetLocalStatusRequest
+	4,  // 16: holdfast.v1.ClusterService.WatchRouting:input_type -> holdfast.v1.WatchRoutingRequest
+	11, // 17: holdfast.v1.ClusterService.Drain:input_type -> holdfast.v1.DrainRequest
+	13, // 18: holdfast.v1.ClusterService.SetWeight:input_type -> holdfast.v1.SetWeightRequest
+	15, // 19: holdfast.v1.ClusterService.AddMember:input_type -> holdfast.v1.AddMemberRequest
+	16, // 20: holdfast.v1.ClusterService.PromoteMember:input_type -> holdfast.v1.PromoteMemberRequest
+	17, // 21: holdfast.v1.ClusterService.RemoveMember:input_type -> holdfast.v1.RemoveMemberRequest
+	18, // 22: holdfast.v1.ClusterService.ReplaceMember:input_type -> holdfast.v1.ReplaceMemberRequest
+	20, // 23: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	22, // 24: holdfast.v1.ClusterService.Revoke:input_type -> holdfast.v1.RevokeRequest
+	24, // 25: holdfast.v1.ClusterService.RaiseFeatureVersion:input_type -> holdfast.v1.RaiseFeatureVersionRequest
+	26, // 26: holdfast.v1.ClusterService.Resume:input_type -> holdfast.v1.ResumeRequest
+	7,  // 27: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.GetStatusResponse
+	2,  // 28: holdfast.v1.ClusterService.GetLocalStatus:output_type -> holdfast.v1.LocalStatus
+	5,  // 29: holdfast.v1.ClusterService.WatchRouting:output_type -> holdfast.v1.Routing
+	12, // 30: holdfast.v1.ClusterService.Drain:output_type -> holdfast.v1.DrainResponse
+	14, // 31: holdfast.v1.ClusterService.SetWeight:output_type -> holdfast.v1.SetWeightResponse
+	19, // 32: holdfast.v1.ClusterService.AddMember:output_type -> holdfast.v1.MemberChangeResponse
+	19, // 33: holdfast.v1.ClusterService.PromoteMember:output_type -> holdfast.v1.MemberChangeResponse
+	19, // 34: holdfast.v1.ClusterService.RemoveMember:output_type -> holdfast.v1.MemberChangeResponse
+	19, // 35: holdfast.v1.ClusterService.ReplaceMember:output_type -> holdfast.v1.MemberChangeResponse
+	21, // 36: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	23, // 37: holdfast.v1.ClusterService.Revoke:output_type -> holdfast.v1.RevokeResponse
+	25, // 38: holdfast.v1.ClusterService.RaiseFeatureVersion:output_type -> holdfast.v1.RaiseFeatureVersionResponse
+	27, // 39: holdfast.v1.ClusterService.Resume:output_type -> holdfast.v1.ResumeResponse
+	27, // [27:40] is the sub-list for method output_type
+	14, // [14:27] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_cluster_service_proto_init() }
@@ -2094,7 +2212,7 @@ func file_api_holdfast_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_cluster_service_proto_rawDesc), len(file_api_holdfast_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

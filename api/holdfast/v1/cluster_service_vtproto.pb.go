@@ -198,6 +198,7 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.Agents = m.Agents.CloneVT()
 	r.FeatureVersion = m.FeatureVersion
 	r.SupportedFeatureVersion = m.SupportedFeatureVersion
+	r.ExpiringCertificateCount = m.ExpiringCertificateCount
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]*ControllerStatus, len(rhs))
 		for k, v := range rhs {
@@ -220,6 +221,13 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 		copy(tmpContainer, rhs)
 		r.FeatureVersionBlockers = tmpContainer
 	}
+	if rhs := m.ExpiringCertificates; rhs != nil {
+		tmpContainer := make([]*CertificateExpiry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ExpiringCertificates = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -228,6 +236,24 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 }
 
 func (m *GetStatusResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CertificateExpiry) CloneVT() *CertificateExpiry {
+	if m == nil {
+		return (*CertificateExpiry)(nil)
+	}
+	r := new(CertificateExpiry)
+	r.Identity = m.Identity
+	r.NotAfter = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.NotAfter).CloneVT())
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CertificateExpiry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -269,6 +295,8 @@ func (m *AgentSummary) CloneVT() *AgentSummary {
 	r.DuplicateCount = m.DuplicateCount
 	r.OutdatedCount = m.OutdatedCount
 	r.DegradedCount = m.DegradedCount
+	r.MaintenanceCount = m.MaintenanceCount
+	r.UnregisteredCount = m.UnregisteredCount
 	if rhs := m.Stale; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -298,6 +326,16 @@ func (m *AgentSummary) CloneVT() *AgentSummary {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Degraded = tmpContainer
+	}
+	if rhs := m.Maintenance; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Maintenance = tmpContainer
+	}
+	if rhs := m.Unregistered; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Unregistered = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -954,11 +992,53 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 			return false
 		}
 	}
+	if len(this.ExpiringCertificates) != len(that.ExpiringCertificates) {
+		return false
+	}
+	for i, vx := range this.ExpiringCertificates {
+		vy := that.ExpiringCertificates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &CertificateExpiry{}
+			}
+			if q == nil {
+				q = &CertificateExpiry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.ExpiringCertificateCount != that.ExpiringCertificateCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *GetStatusResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*GetStatusResponse)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CertificateExpiry) EqualVT(that *CertificateExpiry) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Identity != that.Identity {
+		return false
+	}
+	if !(*timestamppb1.Timestamp)(this.NotAfter).EqualVT((*timestamppb1.Timestamp)(that.NotAfter)) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CertificateExpiry) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CertificateExpiry)
 	if !ok {
 		return false
 	}
@@ -1087,6 +1167,30 @@ func (this *AgentSummary) EqualVT(that *AgentSummary) bool {
 	}
 	for i, vx := range this.Degraded {
 		vy := that.Degraded[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.MaintenanceCount != that.MaintenanceCount {
+		return false
+	}
+	if len(this.Maintenance) != len(that.Maintenance) {
+		return false
+	}
+	for i, vx := range this.Maintenance {
+		vy := that.Maintenance[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.UnregisteredCount != that.UnregisteredCount {
+		return false
+	}
+	if len(this.Unregistered) != len(that.Unregistered) {
+		return false
+	}
+	for i, vx := range this.Unregistered {
+		vy := that.Unregistered[i]
 		if vx != vy {
 			return false
 		}
@@ -1992,6 +2096,23 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiringCertificateCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiringCertificateCount))
+		i--
+		dAtA[i] = 0x78
+	}
+	if len(m.ExpiringCertificates) > 0 {
+		for iNdEx := len(m.ExpiringCertificates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ExpiringCertificates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
 	if len(m.FeatureVersionBlockers) > 0 {
 		for iNdEx := len(m.FeatureVersionBlockers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FeatureVersionBlockers[iNdEx])
@@ -2089,6 +2210,56 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.ClusterId)
 		copy(dAtA[i:], m.ClusterId)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClusterId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CertificateExpiry) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CertificateExpiry) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CertificateExpiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NotAfter != nil {
+		size, err := (*timestamppb1.Timestamp)(m.NotAfter).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Identity) > 0 {
+		i -= len(m.Identity)
+		copy(dAtA[i:], m.Identity)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Identity)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2231,6 +2402,40 @@ func (m *AgentSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Unregistered) > 0 {
+		for iNdEx := len(m.Unregistered) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unregistered[iNdEx])
+			copy(dAtA[i:], m.Unregistered[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unregistered[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x92
+		}
+	}
+	if m.UnregisteredCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnregisteredCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.Maintenance) > 0 {
+		for iNdEx := len(m.Maintenance) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Maintenance[iNdEx])
+			copy(dAtA[i:], m.Maintenance[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Maintenance[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if m.MaintenanceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceCount))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Degraded) > 0 {
 		for iNdEx := len(m.Degraded) - 1; iNdEx >= 0; iNdEx-- {
@@ -3365,6 +3570,33 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ExpiringCertificates) > 0 {
+		for _, e := range m.ExpiringCertificates {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ExpiringCertificateCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiringCertificateCount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CertificateExpiry) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Identity)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NotAfter != nil {
+		l = (*timestamppb1.Timestamp)(m.NotAfter).SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3475,6 +3707,24 @@ func (m *AgentSummary) SizeVT() (n int) {
 		for _, s := range m.Degraded {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.MaintenanceCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaintenanceCount))
+	}
+	if len(m.Maintenance) > 0 {
+		for _, s := range m.Maintenance {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UnregisteredCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnregisteredCount))
+	}
+	if len(m.Unregistered) > 0 {
+		for _, s := range m.Unregistered {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -5314,6 +5564,178 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FeatureVersionBlockers = append(m.FeatureVersionBlockers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiringCertificates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiringCertificates = append(m.ExpiringCertificates, &CertificateExpiry{})
+			if err := m.ExpiringCertificates[len(m.ExpiringCertificates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiringCertificateCount", wireType)
+			}
+			m.ExpiringCertificateCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiringCertificateCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CertificateExpiry) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CertificateExpiry: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CertificateExpiry: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Identity = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotAfter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NotAfter == nil {
+				m.NotAfter = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.NotAfter).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6009,6 +6431,108 @@ func (m *AgentSummary) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Degraded = append(m.Degraded, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceCount", wireType)
+			}
+			m.MaintenanceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maintenance", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Maintenance = append(m.Maintenance, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnregisteredCount", wireType)
+			}
+			m.UnregisteredCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnregisteredCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unregistered", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unregistered = append(m.Unregistered, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -482,6 +482,7 @@ type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	IncludeStatus bool                   `protobuf:"varint,3,opt,name=include_status,json=includeStatus,proto3" json:"include_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,11 +531,20 @@ func (x *GetRequest) GetId() string {
 	return ""
 }
 
+func (x *GetRequest) GetIncludeStatus() bool {
+	if x != nil {
+		return x.IncludeStatus
+	}
+	return false
+}
+
 type GetResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
 	// The intent version that was read.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// With include_status, for a port.
+	PortStatus    *PortStatus `protobuf:"bytes,3,opt,name=port_status,json=portStatus,proto3" json:"port_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +593,13 @@ func (x *GetResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *GetResponse) GetPortStatus() *PortStatus {
+	if x != nil {
+		return x.PortStatus
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty lists every kind.
@@ -601,6 +618,7 @@ type ListRequest struct {
 	Id     string            `protobuf:"bytes,9,opt,name=id,proto3" json:"id,omitempty"`
 	// If set, the page is read at this recent version, or the call fails with out_of_range.
 	Version       uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	IncludeStatus bool   `protobuf:"varint,11,opt,name=include_status,json=includeStatus,proto3" json:"include_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +723,13 @@ func (x *ListRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *ListRequest) GetIncludeStatus() bool {
+	if x != nil {
+		return x.IncludeStatus
+	}
+	return false
+}
+
 type ListResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Resources []*Resource            `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
@@ -714,7 +739,9 @@ type ListResponse struct {
 	// first page's if the controller no longer has that one, and below feature version 3.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// As in WatchResponse.
-	HistoryId     uint64 `protobuf:"fixed64,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"fixed64,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// With include_status: the current status of each port in resources, in the same order.
+	PortStatuses  []*PortStatus `protobuf:"bytes,5,rep,name=port_statuses,json=portStatuses,proto3" json:"port_statuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +802,13 @@ func (x *ListResponse) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
+}
+
+func (x *ListResponse) GetPortStatuses() []*PortStatus {
+	if x != nil {
+		return x.PortStatuses
+	}
+	return nil
 }
 
 type WatchRequest struct {
@@ -1015,6 +1049,130 @@ func (x *WatchedTransaction) GetIsIncomplete() bool {
 	return false
 }
 
+// WatchPortStatusResponse is a batch or a part of one. It is sent at least once a second.
+type WatchPortStatusResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Statuses []*PortStatus          `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// Resume from these two. They are absent if is_incomplete is set.
+	Version   uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	HistoryId uint64 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The next response has more of this batch.
+	IsIncomplete  bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchPortStatusResponse) Reset() {
+	*x = WatchPortStatusResponse{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchPortStatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchPortStatusResponse) ProtoMessage() {}
+
+func (x *WatchPortStatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchPortStatusResponse.ProtoReflect.Descriptor instead.
+func (*WatchPortStatusResponse) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *WatchPortStatusResponse) GetStatuses() []*PortStatus {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+func (x *WatchPortStatusResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *WatchPortStatusResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *WatchPortStatusResponse) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+type WaitForPortRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Default 5,000; at most 300,000.
+	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForPortRequest) Reset() {
+	*x = WaitForPortRequest{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForPortRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForPortRequest) ProtoMessage() {}
+
+func (x *WaitForPortRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForPortRequest.ProtoReflect.Descriptor instead.
+func (*WaitForPortRequest) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WaitForPortRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *WaitForPortRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 type WaitForVersionRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1033,7 +1191,7 @@ type WaitForVersionRequest struct {
 
 func (x *WaitForVersionRequest) Reset() {
 	*x = WaitForVersionRequest{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1203,7 @@ func (x *WaitForVersionRequest) String() string {
 func (*WaitForVersionRequest) ProtoMessage() {}
 
 func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1216,7 @@ func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionRequest.ProtoReflect.Descriptor instead.
 func (*WaitForVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{15}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WaitForVersionRequest) GetVersion() uint64 {
@@ -1108,14 +1266,20 @@ type WaitForVersionResponse struct {
 	DuplicateHypervisors []string `protobuf:"bytes,4,rep,name=duplicate_hypervisors,json=duplicateHypervisors,proto3" json:"duplicate_hypervisors,omitempty"`
 	// Up to 100 problems of the affected switches. A switch counts as lagging while it has one of
 	// scope switch, or of scope tunnel in a cluster of several hypervisors. Those switches come first.
-	Problems      []*SwitchProblem `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems []*SwitchProblem `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Up to 100 ports that have no usable interface on a switch that has the version: those in
+	// resources or, with all_hypervisors, any. They do not affect reached.
+	DownPorts     []*PortStatus `protobuf:"bytes,6,rep,name=down_ports,json=downPorts,proto3" json:"down_ports,omitempty"`
+	DownPortCount uint32        `protobuf:"varint,7,opt,name=down_port_count,json=downPortCount,proto3" json:"down_port_count,omitempty"`
+	// The affected hypervisors that are in maintenance, sorted. They are neither waited for nor counted.
+	SkippedHypervisors []string `protobuf:"bytes,8,rep,name=skipped_hypervisors,json=skippedHypervisors,proto3" json:"skipped_hypervisors,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WaitForVersionResponse) Reset() {
 	*x = WaitForVersionResponse{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1291,7 @@ func (x *WaitForVersionResponse) String() string {
 func (*WaitForVersionResponse) ProtoMessage() {}
 
 func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1304,7 @@ func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionResponse.ProtoReflect.Descriptor instead.
 func (*WaitForVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{16}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitForVersionResponse) GetReached() bool {
@@ -1178,6 +1342,27 @@ func (x *WaitForVersionResponse) GetProblems() []*SwitchProblem {
 	return nil
 }
 
+func (x *WaitForVersionResponse) GetDownPorts() []*PortStatus {
+	if x != nil {
+		return x.DownPorts
+	}
+	return nil
+}
+
+func (x *WaitForVersionResponse) GetDownPortCount() uint32 {
+	if x != nil {
+		return x.DownPortCount
+	}
+	return 0
+}
+
+func (x *WaitForVersionResponse) GetSkippedHypervisors() []string {
+	if x != nil {
+		return x.SkippedHypervisors
+	}
+	return nil
+}
+
 var File_api_holdfast_v1_intent_service_proto protoreflect.FileDescriptor
 
 const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
@@ -1210,14 +1395,17 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x121\n" +
-	"\bresource\x18\x04 \x01(\v2\x15.holdfast.v1.ResourceR\bresource\"0\n" +
+	"\bresource\x18\x04 \x01(\v2\x15.holdfast.v1.ResourceR\bresource\"W\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"Z\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12%\n" +
+	"\x0einclude_status\x18\x03 \x01(\bR\rincludeStatus\"\x94\x01\n" +
 	"\vGetResponse\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.holdfast.v1.ResourceR\bresource\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf9\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
+	"\vport_status\x18\x03 \x01(\v2\x17.holdfast.v1.PortStatusR\n" +
+	"portStatus\"\xa0\x03\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -1232,16 +1420,18 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\x06labels\x18\b \x03(\v2$.holdfast.v1.ListRequest.LabelsEntryR\x06labels\x12\x0e\n" +
 	"\x02id\x18\t \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\x04R\aversion\x1a9\n" +
+	" \x01(\x04R\aversion\x12%\n" +
+	"\x0einclude_status\x18\v \x01(\bR\rincludeStatus\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa4\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +
 	"\fListResponse\x123\n" +
 	"\tresources\x18\x01 \x03(\v2\x15.holdfast.v1.ResourceR\tresources\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x04 \x01(\x06R\thistoryId\"\xfd\x02\n" +
+	"history_id\x18\x04 \x01(\x06R\thistoryId\x12<\n" +
+	"\rport_statuses\x18\x05 \x03(\v2\x17.holdfast.v1.PortStatusR\fportStatuses\"\xfd\x02\n" +
 	"\fWatchRequest\x12&\n" +
 	"\ffrom_version\x18\x01 \x01(\x04H\x00R\vfromVersion\x88\x01\x01\x12\x1d\n" +
 	"\n" +
@@ -1267,26 +1457,42 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\x12WatchedTransaction\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\achanges\x18\x02 \x03(\v2\x1b.holdfast.v1.ResourceChangeR\achanges\x12#\n" +
-	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xde\x01\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xac\x01\n" +
+	"\x17WatchPortStatusResponse\x123\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x17.holdfast.v1.PortStatusR\bstatuses\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\x06R\thistoryId\x12#\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"C\n" +
+	"\x12WaitForPortRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\xde\x01\n" +
 	"\x15WaitForVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12'\n" +
 	"\x0fall_hypervisors\x18\x03 \x01(\bR\x0eallHypervisors\x12<\n" +
 	"\tresources\x18\x04 \x03(\v2\x1e.holdfast.v1.ResourceReferenceR\tresources\x12%\n" +
-	"\x0eonly_resources\x18\x05 \x01(\bR\ronlyResources\"\xf7\x01\n" +
+	"\x0eonly_resources\x18\x05 \x01(\bR\ronlyResources\"\x88\x03\n" +
 	"\x16WaitForVersionResponse\x12\x18\n" +
 	"\areached\x18\x01 \x01(\bR\areached\x12%\n" +
 	"\x0eaffected_count\x18\x02 \x01(\rR\raffectedCount\x12/\n" +
 	"\x13lagging_hypervisors\x18\x03 \x03(\tR\x12laggingHypervisors\x123\n" +
 	"\x15duplicate_hypervisors\x18\x04 \x03(\tR\x14duplicateHypervisors\x126\n" +
-	"\bproblems\x18\x05 \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems2\xb9\x03\n" +
+	"\bproblems\x18\x05 \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems\x126\n" +
+	"\n" +
+	"down_ports\x18\x06 \x03(\v2\x17.holdfast.v1.PortStatusR\tdownPorts\x12&\n" +
+	"\x0fdown_port_count\x18\a \x01(\rR\rdownPortCount\x12/\n" +
+	"\x13skipped_hypervisors\x18\b \x03(\tR\x12skippedHypervisors2\xd8\x04\n" +
 	"\rIntentService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12T\n" +
 	"\vApplyStream\x12\x1f.holdfast.v1.ApplyStreamRequest\x1a .holdfast.v1.ApplyStreamResponse(\x010\x01\x128\n" +
 	"\x03Get\x12\x17.holdfast.v1.GetRequest\x1a\x18.holdfast.v1.GetResponse\x12;\n" +
 	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12@\n" +
-	"\x05Watch\x12\x19.holdfast.v1.WatchRequest\x1a\x1a.holdfast.v1.WatchResponse0\x01\x12Y\n" +
+	"\x05Watch\x12\x19.holdfast.v1.WatchRequest\x1a\x1a.holdfast.v1.WatchResponse0\x01\x12T\n" +
+	"\x0fWatchPortStatus\x12\x19.holdfast.v1.WatchRequest\x1a$.holdfast.v1.WatchPortStatusResponse0\x01\x12G\n" +
+	"\vWaitForPort\x12\x1f.holdfast.v1.WaitForPortRequest\x1a\x17.holdfast.v1.PortStatus\x12Y\n" +
 	"\x0eWaitForVersion\x12\".holdfast.v1.WaitForVersionRequest\x1a#.holdfast.v1.WaitForVersionResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
 
 var (
@@ -1301,65 +1507,76 @@ func file_api_holdfast_v1_intent_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_intent_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
-	(*ApplyResponse)(nil),          // 0: holdfast.v1.ApplyResponse
-	(*ApplyStreamRequest)(nil),     // 1: holdfast.v1.ApplyStreamRequest
-	(*ApplyCall)(nil),              // 2: holdfast.v1.ApplyCall
-	(*ApplyStreamResponse)(nil),    // 3: holdfast.v1.ApplyStreamResponse
-	(*ApplyResult)(nil),            // 4: holdfast.v1.ApplyResult
-	(*ApplyError)(nil),             // 5: holdfast.v1.ApplyError
-	(*Refused)(nil),                // 6: holdfast.v1.Refused
-	(*ResourceChange)(nil),         // 7: holdfast.v1.ResourceChange
-	(*GetRequest)(nil),             // 8: holdfast.v1.GetRequest
-	(*GetResponse)(nil),            // 9: holdfast.v1.GetResponse
-	(*ListRequest)(nil),            // 10: holdfast.v1.ListRequest
-	(*ListResponse)(nil),           // 11: holdfast.v1.ListResponse
-	(*WatchRequest)(nil),           // 12: holdfast.v1.WatchRequest
-	(*WatchResponse)(nil),          // 13: holdfast.v1.WatchResponse
-	(*WatchedTransaction)(nil),     // 14: holdfast.v1.WatchedTransaction
-	(*WaitForVersionRequest)(nil),  // 15: holdfast.v1.WaitForVersionRequest
-	(*WaitForVersionResponse)(nil), // 16: holdfast.v1.WaitForVersionResponse
-	nil,                            // 17: holdfast.v1.ListRequest.LabelsEntry
-	nil,                            // 18: holdfast.v1.WatchRequest.LabelsEntry
-	(*ApplyRequest)(nil),           // 19: holdfast.v1.ApplyRequest
-	(*Resource)(nil),               // 20: holdfast.v1.Resource
-	(*ResourceReference)(nil),      // 21: holdfast.v1.ResourceReference
-	(*SwitchProblem)(nil),          // 22: holdfast.v1.SwitchProblem
+	(*ApplyResponse)(nil),           // 0: holdfast.v1.ApplyResponse
+	(*ApplyStreamRequest)(nil),      // 1: holdfast.v1.ApplyStreamRequest
+	(*ApplyCall)(nil),               // 2: holdfast.v1.ApplyCall
+	(*ApplyStreamResponse)(nil),     // 3: holdfast.v1.ApplyStreamResponse
+	(*ApplyResult)(nil),             // 4: holdfast.v1.ApplyResult
+	(*ApplyError)(nil),              // 5: holdfast.v1.ApplyError
+	(*Refused)(nil),                 // 6: holdfast.v1.Refused
+	(*ResourceChange)(nil),          // 7: holdfast.v1.ResourceChange
+	(*GetRequest)(nil),              // 8: holdfast.v1.GetRequest
+	(*GetResponse)(nil),             // 9: holdfast.v1.GetResponse
+	(*ListRequest)(nil),             // 10: holdfast.v1.ListRequest
+	(*ListResponse)(nil),            // 11: holdfast.v1.ListResponse
+	(*WatchRequest)(nil),            // 12: holdfast.v1.WatchRequest
+	(*WatchResponse)(nil),           // 13: holdfast.v1.WatchResponse
+	(*WatchedTransaction)(nil),      // 14: holdfast.v1.WatchedTransaction
+	(*WatchPortStatusResponse)(nil), // 15: holdfast.v1.WatchPortStatusResponse
+	(*WaitForPortRequest)(nil),      // 16: holdfast.v1.WaitForPortRequest
+	(*WaitForVersionRequest)(nil),   // 17: holdfast.v1.WaitForVersionRequest
+	(*WaitForVersionResponse)(nil),  // 18: holdfast.v1.WaitForVersionResponse
+	nil,                             // 19: holdfast.v1.ListRequest.LabelsEntry
+	nil,                             // 20: holdfast.v1.WatchRequest.LabelsEntry
+	(*ApplyRequest)(nil),            // 21: holdfast.v1.ApplyRequest
+	(*Resource)(nil),                // 22: holdfast.v1.Resource
+	(*PortStatus)(nil),              // 23: holdfast.v1.PortStatus
+	(*ResourceReference)(nil),       // 24: holdfast.v1.ResourceReference
+	(*SwitchProblem)(nil),           // 25: holdfast.v1.SwitchProblem
 }
 var file_api_holdfast_v1_intent_service_proto_depIdxs = []int32{
 	7,  // 0: holdfast.v1.ApplyResponse.changes:type_name -> holdfast.v1.ResourceChange
 	2,  // 1: holdfast.v1.ApplyStreamRequest.calls:type_name -> holdfast.v1.ApplyCall
-	19, // 2: holdfast.v1.ApplyCall.request:type_name -> holdfast.v1.ApplyRequest
+	21, // 2: holdfast.v1.ApplyCall.request:type_name -> holdfast.v1.ApplyRequest
 	4,  // 3: holdfast.v1.ApplyStreamResponse.results:type_name -> holdfast.v1.ApplyResult
 	5,  // 4: holdfast.v1.ApplyResult.error:type_name -> holdfast.v1.ApplyError
 	6,  // 5: holdfast.v1.ApplyError.refused:type_name -> holdfast.v1.Refused
-	20, // 6: holdfast.v1.ResourceChange.resource:type_name -> holdfast.v1.Resource
-	20, // 7: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
-	17, // 8: holdfast.v1.ListRequest.labels:type_name -> holdfast.v1.ListRequest.LabelsEntry
-	20, // 9: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
-	18, // 10: holdfast.v1.WatchRequest.labels:type_name -> holdfast.v1.WatchRequest.LabelsEntry
-	14, // 11: holdfast.v1.WatchResponse.transactions:type_name -> holdfast.v1.WatchedTransaction
-	7,  // 12: holdfast.v1.WatchedTransaction.changes:type_name -> holdfast.v1.ResourceChange
-	21, // 13: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
-	22, // 14: holdfast.v1.WaitForVersionResponse.problems:type_name -> holdfast.v1.SwitchProblem
-	19, // 15: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
-	1,  // 16: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
-	8,  // 17: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
-	10, // 18: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
-	12, // 19: holdfast.v1.IntentService.Watch:input_type -> holdfast.v1.WatchRequest
-	15, // 20: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
-	0,  // 21: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 22: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
-	9,  // 23: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
-	11, // 24: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
-	13, // 25: holdfast.v1.IntentService.Watch:output_type -> holdfast.v1.WatchResponse
-	16, // 26: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
-	21, // [21:27] is the sub-list for method output_type
-	15, // [15:21] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	22, // 6: holdfast.v1.ResourceChange.resource:type_name -> holdfast.v1.Resource
+	22, // 7: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
+	23, // 8: holdfast.v1.GetResponse.port_status:type_name -> holdfast.v1.PortStatus
+	19, // 9: holdfast.v1.ListRequest.labels:type_name -> holdfast.v1.ListRequest.LabelsEntry
+	22, // 10: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
+	23, // 11: holdfast.v1.ListResponse.port_statuses:type_name -> holdfast.v1.PortStatus
+	20, // 12: holdfast.v1.WatchRequest.labels:type_name -> holdfast.v1.WatchRequest.LabelsEntry
+	14, // 13: holdfast.v1.WatchResponse.transactions:type_name -> holdfast.v1.WatchedTransaction
+	7,  // 14: holdfast.v1.WatchedTransaction.changes:type_name -> holdfast.v1.ResourceChange
+	23, // 15: holdfast.v1.WatchPortStatusResponse.statuses:type_name -> holdfast.v1.PortStatus
+	24, // 16: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
+	25, // 17: holdfast.v1.WaitForVersionResponse.problems:type_name -> holdfast.v1.SwitchProblem
+	23, // 18: holdfast.v1.WaitForVersionResponse.down_ports:type_name -> holdfast.v1.PortStatus
+	21, // 19: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
+	1,  // 20: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
+	8,  // 21: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
+	10, // 22: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
+	12, // 23: holdfast.v1.IntentService.Watch:input_type -> holdfast.v1.WatchRequest
+	12, // 24: holdfast.v1.IntentService.WatchPortStatus:input_type -> holdfast.v1.WatchRequest
+	16, // 25: holdfast.v1.IntentService.WaitForPort:input_type -> holdfast.v1.WaitForPortRequest
+	17, // 26: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
+	0,  // 27: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 28: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
+	9,  // 29: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
+	11, // 30: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
+	13, // 31: holdfast.v1.IntentService.Watch:output_type -> holdfast.v1.WatchResponse
+	15, // 32: holdfast.v1.IntentService.WatchPortStatus:output_type -> holdfast.v1.WatchPortStatusResponse
+	23, // 33: holdfast.v1.IntentService.WaitForPort:output_type -> holdfast.v1.PortStatus
+	18, // 34: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
+	27, // [27:35] is the sub-list for method output_type
+	19, // [19:27] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_intent_service_proto_init() }
@@ -1376,7 +1593,7 @@ func file_api_holdfast_v1_intent_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_intent_service_proto_rawDesc), len(file_api_holdfast_v1_intent_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -116,7 +116,8 @@ type AgentStatus struct {
 	Hypervisor string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
 	// One of current, stale (it has lacked a change for over 5 s), held (it
 	// keeps its table until Adopt), outdated (it lacks the active feature version,
-	// and keeps its table until it is upgraded) and unconnected.
+	// and keeps its table until it is upgraded), unconnected, and
+	// revoked and maintenance, which replace unconnected.
 	State  string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Master string `protobuf:"bytes,3,opt,name=master,proto3" json:"master,omitempty"`
 	Epoch  uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -136,7 +137,9 @@ type AgentStatus struct {
 	// The highest feature version that the agent supports. 0 if it is unconnected, or its master is of the first release.
 	SupportedFeatureVersion uint32 `protobuf:"varint,13,opt,name=supported_feature_version,json=supportedFeatureVersion,proto3" json:"supported_feature_version,omitempty"`
 	// The most severe problems, first. With any, an agent that is otherwise current has the state degraded.
-	Problems      []*SwitchProblem `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems []*SwitchProblem `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Whether the hypervisor is in maintenance.
+	InMaintenance bool `protobuf:"varint,15,opt,name=in_maintenance,json=inMaintenance,proto3" json:"in_maintenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +270,13 @@ func (x *AgentStatus) GetProblems() []*SwitchProblem {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *AgentStatus) GetInMaintenance() bool {
+	if x != nil {
+		return x.InMaintenance
+	}
+	return false
 }
 
 type ListFlowsRequest struct {
@@ -485,7 +495,9 @@ type TraceResponse struct {
 	// The intent version that was traced.
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// The switches on the path whose state is unknown, and problems that do not stop this packet.
-	Warnings      []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The status of source_port, and of delivered_port if the intent delivers the packet.
+	PortStatuses  []*PortStatus `protobuf:"bytes,7,rep,name=port_statuses,json=portStatuses,proto3" json:"port_statuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +574,100 @@ func (x *TraceResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *TraceResponse) GetPortStatuses() []*PortStatus {
+	if x != nil {
+		return x.PortStatuses
+	}
+	return nil
+}
+
+// PortStatus says whether a port forwards. It comes from the agents, and is not part of the intent.
+type PortStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// One of
+	//
+	//	active: the switch has the port's flows and a working interface for it,
+	//	pending: the switch lacks the port's last change,
+	//	down: it has the flows, but the port has no usable interface or the switch cannot forward,
+	//	unknown: no agent vouches for the switch's table,
+	//	unbound: the port has no hypervisor, and
+	//	removed: the port is deleted, or no longer matches the filter of a watch.
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Why the port is not active.
+	Reason     string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Hypervisor string `protobuf:"bytes,4,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
+	// The version of the port that state refers to.
+	PortVersion   uint64 `protobuf:"varint,5,opt,name=port_version,json=portVersion,proto3" json:"port_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PortStatus) Reset() {
+	*x = PortStatus{}
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PortStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PortStatus) ProtoMessage() {}
+
+func (x *PortStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PortStatus.ProtoReflect.Descriptor instead.
+func (*PortStatus) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PortStatus) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PortStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *PortStatus) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *PortStatus) GetHypervisor() string {
+	if x != nil {
+		return x.Hypervisor
+	}
+	return ""
+}
+
+func (x *PortStatus) GetPortVersion() uint64 {
+	if x != nil {
+		return x.PortVersion
+	}
+	return 0
+}
+
 // TraceHop is the packet's path through one switch.
 type TraceHop struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -573,7 +679,7 @@ type TraceHop struct {
 
 func (x *TraceHop) Reset() {
 	*x = TraceHop{}
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +691,7 @@ func (x *TraceHop) String() string {
 func (*TraceHop) ProtoMessage() {}
 
 func (x *TraceHop) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +704,7 @@ func (x *TraceHop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceHop.ProtoReflect.Descriptor instead.
 func (*TraceHop) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{7}
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TraceHop) GetHypervisor() string {
@@ -632,7 +738,7 @@ type TraceStep struct {
 
 func (x *TraceStep) Reset() {
 	*x = TraceStep{}
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +750,7 @@ func (x *TraceStep) String() string {
 func (*TraceStep) ProtoMessage() {}
 
 func (x *TraceStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +763,7 @@ func (x *TraceStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceStep.ProtoReflect.Descriptor instead.
 func (*TraceStep) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{8}
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TraceStep) GetTable() uint32 {
@@ -705,7 +811,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +823,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +836,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{9}
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VerifyRequest) GetHypervisors() []string {
@@ -745,14 +851,16 @@ type VerifyResponse struct {
 	// The number of switches whose table equals the desired one.
 	MatchingCount uint32 `protobuf:"varint,1,opt,name=matching_count,json=matchingCount,proto3" json:"matching_count,omitempty"`
 	// The switches that differ or could not be checked, sorted by hypervisor.
-	Differences   []*SwitchDifference `protobuf:"bytes,2,rep,name=differences,proto3" json:"differences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Differences []*SwitchDifference `protobuf:"bytes,2,rep,name=differences,proto3" json:"differences,omitempty"`
+	// The hypervisors in maintenance, which are checked only if the request names them.
+	SkippedHypervisors []string `protobuf:"bytes,3,rep,name=skipped_hypervisors,json=skippedHypervisors,proto3" json:"skipped_hypervisors,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +872,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +885,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{10}
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VerifyResponse) GetMatchingCount() uint32 {
@@ -790,6 +898,13 @@ func (x *VerifyResponse) GetMatchingCount() uint32 {
 func (x *VerifyResponse) GetDifferences() []*SwitchDifference {
 	if x != nil {
 		return x.Differences
+	}
+	return nil
+}
+
+func (x *VerifyResponse) GetSkippedHypervisors() []string {
+	if x != nil {
+		return x.SkippedHypervisors
 	}
 	return nil
 }
@@ -813,7 +928,7 @@ type SwitchDifference struct {
 
 func (x *SwitchDifference) Reset() {
 	*x = SwitchDifference{}
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +940,7 @@ func (x *SwitchDifference) String() string {
 func (*SwitchDifference) ProtoMessage() {}
 
 func (x *SwitchDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +953,7 @@ func (x *SwitchDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchDifference.ProtoReflect.Descriptor instead.
 func (*SwitchDifference) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SwitchDifference) GetHypervisor() string {
@@ -904,7 +1019,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1031,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1044,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdoptRequest) GetHypervisors() []string {
@@ -963,7 +1078,7 @@ type AdoptResponse struct {
 
 func (x *AdoptResponse) Reset() {
 	*x = AdoptResponse{}
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1090,7 @@ func (x *AdoptResponse) String() string {
 func (*AdoptResponse) ProtoMessage() {}
 
 func (x *AdoptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1103,7 @@ func (x *AdoptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptResponse.ProtoReflect.Descriptor instead.
 func (*AdoptResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{13}
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdoptResponse) GetSwitches() []*SwitchDifference {
@@ -996,6 +1111,103 @@ func (x *AdoptResponse) GetSwitches() []*SwitchDifference {
 		return x.Switches
 	}
 	return nil
+}
+
+type SetMaintenanceRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Hypervisors []string               `protobuf:"bytes,1,rep,name=hypervisors,proto3" json:"hypervisors,omitempty"`
+	// End the maintenance.
+	Undo          bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenanceRequest) Reset() {
+	*x = SetMaintenanceRequest{}
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenanceRequest) ProtoMessage() {}
+
+func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SetMaintenanceRequest) GetHypervisors() []string {
+	if x != nil {
+		return x.Hypervisors
+	}
+	return nil
+}
+
+func (x *SetMaintenanceRequest) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+type SetMaintenanceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenanceResponse) Reset() {
+	*x = SetMaintenanceResponse{}
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenanceResponse) ProtoMessage() {}
+
+func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
+func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SetMaintenanceResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // SwitchProblem is a defect of a switch or its host that the agent cannot repair.
@@ -1014,7 +1226,7 @@ type SwitchProblem struct {
 
 func (x *SwitchProblem) Reset() {
 	*x = SwitchProblem{}
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1238,7 @@ func (x *SwitchProblem) String() string {
 func (*SwitchProblem) ProtoMessage() {}
 
 func (x *SwitchProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_switch_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1251,7 @@ func (x *SwitchProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProblem.ProtoReflect.Descriptor instead.
 func (*SwitchProblem) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{14}
+	return file_api_holdfast_v1_switch_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SwitchProblem) GetHypervisor() string {
@@ -1078,7 +1290,7 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\x11ListAgentsRequest\"\x7f\n" +
 	"\x12ListAgentsResponse\x120\n" +
 	"\x06agents\x18\x01 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x127\n" +
-	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\xec\x03\n" +
+	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\x93\x04\n" +
 	"\vAgentStatus\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1100,7 +1312,8 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\fswitch_error\x18\v \x01(\tR\vswitchError\x12#\n" +
 	"\rbuild_version\x18\f \x01(\tR\fbuildVersion\x12:\n" +
 	"\x19supported_feature_version\x18\r \x01(\rR\x17supportedFeatureVersion\x126\n" +
-	"\bproblems\x18\x0e \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems\"L\n" +
+	"\bproblems\x18\x0e \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems\x12%\n" +
+	"\x0ein_maintenance\x18\x0f \x01(\bR\rinMaintenance\"L\n" +
 	"\x10ListFlowsRequest\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1118,14 +1331,24 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\x12source_port_number\x18\x05 \x01(\rR\x10sourcePortNumber\x12\x1b\n" +
 	"\tsource_ip\x18\x06 \x01(\tR\bsourceIp\x12\x1d\n" +
 	"\n" +
-	"source_mac\x18\a \x01(\tR\tsourceMac\"\xc9\x01\n" +
+	"source_mac\x18\a \x01(\tR\tsourceMac\"\x87\x02\n" +
 	"\rTraceResponse\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12%\n" +
 	"\x0edelivered_port\x18\x03 \x01(\tR\rdeliveredPort\x12)\n" +
 	"\x04hops\x18\x04 \x03(\v2\x15.holdfast.v1.TraceHopR\x04hops\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bwarnings\x18\x06 \x03(\tR\bwarnings\"X\n" +
+	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12<\n" +
+	"\rport_statuses\x18\a \x03(\v2\x17.holdfast.v1.PortStatusR\fportStatuses\"\x8d\x01\n" +
+	"\n" +
+	"PortStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1e\n" +
+	"\n" +
+	"hypervisor\x18\x04 \x01(\tR\n" +
+	"hypervisor\x12!\n" +
+	"\fport_version\x18\x05 \x01(\x04R\vportVersion\"X\n" +
 	"\bTraceHop\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1138,10 +1361,11 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\vexplanation\x18\x04 \x01(\tR\vexplanation\x12\x1c\n" +
 	"\tresources\x18\x05 \x03(\tR\tresources\"1\n" +
 	"\rVerifyRequest\x12 \n" +
-	"\vhypervisors\x18\x01 \x03(\tR\vhypervisors\"x\n" +
+	"\vhypervisors\x18\x01 \x03(\tR\vhypervisors\"\xa9\x01\n" +
 	"\x0eVerifyResponse\x12%\n" +
 	"\x0ematching_count\x18\x01 \x01(\rR\rmatchingCount\x12?\n" +
-	"\vdifferences\x18\x02 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\vdifferences\"\xef\x01\n" +
+	"\vdifferences\x18\x02 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\vdifferences\x12/\n" +
+	"\x13skipped_hypervisors\x18\x03 \x03(\tR\x12skippedHypervisors\"\xef\x01\n" +
 	"\x10SwitchDifference\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1157,14 +1381,19 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\apreview\x18\x02 \x01(\bR\apreview\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"J\n" +
 	"\rAdoptResponse\x129\n" +
-	"\bswitches\x18\x01 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\bswitches\"s\n" +
+	"\bswitches\x18\x01 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\bswitches\"M\n" +
+	"\x15SetMaintenanceRequest\x12 \n" +
+	"\vhypervisors\x18\x01 \x03(\tR\vhypervisors\x12\x12\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"2\n" +
+	"\x16SetMaintenanceResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"s\n" +
 	"\rSwitchProblem\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
 	"hypervisor\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\tR\x04port\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage2\xbd\x03\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage2\x98\x04\n" +
 	"\rSwitchService\x12M\n" +
 	"\n" +
 	"ListAgents\x12\x1e.holdfast.v1.ListAgentsRequest\x1a\x1f.holdfast.v1.ListAgentsResponse\x12J\n" +
@@ -1172,7 +1401,8 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\vStreamFlows\x12\x1d.holdfast.v1.ListFlowsRequest\x1a\x1e.holdfast.v1.ListFlowsResponse0\x01\x12>\n" +
 	"\x05Trace\x12\x19.holdfast.v1.TraceRequest\x1a\x1a.holdfast.v1.TraceResponse\x12A\n" +
 	"\x06Verify\x12\x1a.holdfast.v1.VerifyRequest\x1a\x1b.holdfast.v1.VerifyResponse\x12>\n" +
-	"\x05Adopt\x12\x19.holdfast.v1.AdoptRequest\x1a\x1a.holdfast.v1.AdoptResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
+	"\x05Adopt\x12\x19.holdfast.v1.AdoptRequest\x1a\x1a.holdfast.v1.AdoptResponse\x12Y\n" +
+	"\x0eSetMaintenance\x12\".holdfast.v1.SetMaintenanceRequest\x1a#.holdfast.v1.SetMaintenanceResponseB=Z;github.com/nalora-cloud/holdfast/api/holdfast/v1;holdfastv1b\x06proto3"
 
 var (
 	file_api_holdfast_v1_switch_service_proto_rawDescOnce sync.Once
@@ -1186,49 +1416,55 @@ func file_api_holdfast_v1_switch_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_switch_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_switch_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_holdfast_v1_switch_service_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_holdfast_v1_switch_service_proto_goTypes = []any{
-	(*ListAgentsRequest)(nil),  // 0: holdfast.v1.ListAgentsRequest
-	(*ListAgentsResponse)(nil), // 1: holdfast.v1.ListAgentsResponse
-	(*AgentStatus)(nil),        // 2: holdfast.v1.AgentStatus
-	(*ListFlowsRequest)(nil),   // 3: holdfast.v1.ListFlowsRequest
-	(*ListFlowsResponse)(nil),  // 4: holdfast.v1.ListFlowsResponse
-	(*TraceRequest)(nil),       // 5: holdfast.v1.TraceRequest
-	(*TraceResponse)(nil),      // 6: holdfast.v1.TraceResponse
-	(*TraceHop)(nil),           // 7: holdfast.v1.TraceHop
-	(*TraceStep)(nil),          // 8: holdfast.v1.TraceStep
-	(*VerifyRequest)(nil),      // 9: holdfast.v1.VerifyRequest
-	(*VerifyResponse)(nil),     // 10: holdfast.v1.VerifyResponse
-	(*SwitchDifference)(nil),   // 11: holdfast.v1.SwitchDifference
-	(*AdoptRequest)(nil),       // 12: holdfast.v1.AdoptRequest
-	(*AdoptResponse)(nil),      // 13: holdfast.v1.AdoptResponse
-	(*SwitchProblem)(nil),      // 14: holdfast.v1.SwitchProblem
+	(*ListAgentsRequest)(nil),      // 0: holdfast.v1.ListAgentsRequest
+	(*ListAgentsResponse)(nil),     // 1: holdfast.v1.ListAgentsResponse
+	(*AgentStatus)(nil),            // 2: holdfast.v1.AgentStatus
+	(*ListFlowsRequest)(nil),       // 3: holdfast.v1.ListFlowsRequest
+	(*ListFlowsResponse)(nil),      // 4: holdfast.v1.ListFlowsResponse
+	(*TraceRequest)(nil),           // 5: holdfast.v1.TraceRequest
+	(*TraceResponse)(nil),          // 6: holdfast.v1.TraceResponse
+	(*PortStatus)(nil),             // 7: holdfast.v1.PortStatus
+	(*TraceHop)(nil),               // 8: holdfast.v1.TraceHop
+	(*TraceStep)(nil),              // 9: holdfast.v1.TraceStep
+	(*VerifyRequest)(nil),          // 10: holdfast.v1.VerifyRequest
+	(*VerifyResponse)(nil),         // 11: holdfast.v1.VerifyResponse
+	(*SwitchDifference)(nil),       // 12: holdfast.v1.SwitchDifference
+	(*AdoptRequest)(nil),           // 13: holdfast.v1.AdoptRequest
+	(*AdoptResponse)(nil),          // 14: holdfast.v1.AdoptResponse
+	(*SetMaintenanceRequest)(nil),  // 15: holdfast.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil), // 16: holdfast.v1.SetMaintenanceResponse
+	(*SwitchProblem)(nil),          // 17: holdfast.v1.SwitchProblem
 }
 var file_api_holdfast_v1_switch_service_proto_depIdxs = []int32{
 	2,  // 0: holdfast.v1.ListAgentsResponse.agents:type_name -> holdfast.v1.AgentStatus
-	14, // 1: holdfast.v1.AgentStatus.problems:type_name -> holdfast.v1.SwitchProblem
-	7,  // 2: holdfast.v1.TraceResponse.hops:type_name -> holdfast.v1.TraceHop
-	8,  // 3: holdfast.v1.TraceHop.steps:type_name -> holdfast.v1.TraceStep
-	11, // 4: holdfast.v1.VerifyResponse.differences:type_name -> holdfast.v1.SwitchDifference
-	14, // 5: holdfast.v1.SwitchDifference.problems:type_name -> holdfast.v1.SwitchProblem
-	11, // 6: holdfast.v1.AdoptResponse.switches:type_name -> holdfast.v1.SwitchDifference
-	0,  // 7: holdfast.v1.SwitchService.ListAgents:input_type -> holdfast.v1.ListAgentsRequest
-	3,  // 8: holdfast.v1.SwitchService.ListFlows:input_type -> holdfast.v1.ListFlowsRequest
-	3,  // 9: holdfast.v1.SwitchService.StreamFlows:input_type -> holdfast.v1.ListFlowsRequest
-	5,  // 10: holdfast.v1.SwitchService.Trace:input_type -> holdfast.v1.TraceRequest
-	9,  // 11: holdfast.v1.SwitchService.Verify:input_type -> holdfast.v1.VerifyRequest
-	12, // 12: holdfast.v1.SwitchService.Adopt:input_type -> holdfast.v1.AdoptRequest
-	1,  // 13: holdfast.v1.SwitchService.ListAgents:output_type -> holdfast.v1.ListAgentsResponse
-	4,  // 14: holdfast.v1.SwitchService.ListFlows:output_type -> holdfast.v1.ListFlowsResponse
-	4,  // 15: holdfast.v1.SwitchService.StreamFlows:output_type -> holdfast.v1.ListFlowsResponse
-	6,  // 16: holdfast.v1.SwitchService.Trace:output_type -> holdfast.v1.TraceResponse
-	10, // 17: holdfast.v1.SwitchService.Verify:output_type -> holdfast.v1.VerifyResponse
-	13, // 18: holdfast.v1.SwitchService.Adopt:output_type -> holdfast.v1.AdoptResponse
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 1: holdfast.v1.AgentStatus.problems:type_name -> holdfast.v1.SwitchProblem
+	8,  // 2: holdfast.v1.TraceResponse.hops:type_name -> holdfast.v1.TraceHop
+	7,  // 3: holdfast.v1.TraceResponse.port_statuses:type_name -> holdfast.v1.PortStatus
+	9,  // 4: holdfast.v1.TraceHop.steps:type_name -> holdfast.v1.TraceStep
+	12, // 5: holdfast.v1.VerifyResponse.differences:type_name -> holdfast.v1.SwitchDifference
+	17, // 6: holdfast.v1.SwitchDifference.problems:type_name -> holdfast.v1.SwitchProblem
+	12, // 7: holdfast.v1.AdoptResponse.switches:type_name -> holdfast.v1.SwitchDifference
+	0,  // 8: holdfast.v1.SwitchService.ListAgents:input_type -> holdfast.v1.ListAgentsRequest
+	3,  // 9: holdfast.v1.SwitchService.ListFlows:input_type -> holdfast.v1.ListFlowsRequest
+	3,  // 10: holdfast.v1.SwitchService.StreamFlows:input_type -> holdfast.v1.ListFlowsRequest
+	5,  // 11: holdfast.v1.SwitchService.Trace:input_type -> holdfast.v1.TraceRequest
+	10, // 12: holdfast.v1.SwitchService.Verify:input_type -> holdfast.v1.VerifyRequest
+	13, // 13: holdfast.v1.SwitchService.Adopt:input_type -> holdfast.v1.AdoptRequest
+	15, // 14: holdfast.v1.SwitchService.SetMaintenance:input_type -> holdfast.v1.SetMaintenanceRequest
+	1,  // 15: holdfast.v1.SwitchService.ListAgents:output_type -> holdfast.v1.ListAgentsResponse
+	4,  // 16: holdfast.v1.SwitchService.ListFlows:output_type -> holdfast.v1.ListFlowsResponse
+	4,  // 17: holdfast.v1.SwitchService.StreamFlows:output_type -> holdfast.v1.ListFlowsResponse
+	6,  // 18: holdfast.v1.SwitchService.Trace:output_type -> holdfast.v1.TraceResponse
+	11, // 19: holdfast.v1.SwitchService.Verify:output_type -> holdfast.v1.VerifyResponse
+	14, // 20: holdfast.v1.SwitchService.Adopt:output_type -> holdfast.v1.AdoptResponse
+	16, // 21: holdfast.v1.SwitchService.SetMaintenance:output_type -> holdfast.v1.SetMaintenanceResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_switch_service_proto_init() }
@@ -1242,7 +1478,7 @@ func file_api_holdfast_v1_switch_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_switch_service_proto_rawDesc), len(file_api_holdfast_v1_switch_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,8 @@
 package apiserver
 
 import (
+	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -37,7 +39,14 @@ func GetOutcome(err error) string {
 	if refused := holdfastv1.FindRefusal(err); refused != nil {
 		return refused.Reason
 	}
-	return connect.CodeOf(err).String()
+	switch code := connect.CodeOf(err); {
+	case code == connect.CodeUnknown && errors.Is(err, context.DeadlineExceeded):
+		return connect.CodeDeadlineExceeded.String()
+	case code == connect.CodeUnknown && errors.Is(err, context.Canceled):
+		return connect.CodeCanceled.String()
+	default:
+		return code.String()
+	}
 }
 
 func newOverloadRefusal(format string, arguments ...any) error {

@@ -43,6 +43,8 @@ type Policy struct {
 	// Streaming procedures read requests until the client or Shutdown ends the
 	// stream. Their handlers pass each request to Server.Admit.
 	Streaming bool
+	// MethodName is that of the registered descriptor, if the procedure has another.
+	MethodName protoreflect.FullName
 }
 
 // route is a served procedure.
@@ -107,7 +109,7 @@ func New(config Config) *Server {
 		policy.Pool.sharedBytes = &s.poolBytes
 		policy.MaxRequestBytes = cmp.Or(policy.MaxRequestBytes, defaultMaxRequestBytes)
 		// A procedure is the generated name of a registered method.
-		method, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(procedure[1:], "/", ".")))
+		method, _ := protoregistry.GlobalFiles.FindDescriptorByName(cmp.Or(policy.MethodName, protoreflect.FullName(strings.ReplaceAll(procedure[1:], "/", "."))))
 		s.routes[procedure] = route{policy, method.(protoreflect.MethodDescriptor)}
 	}
 	for index, class := range decodeClasses {

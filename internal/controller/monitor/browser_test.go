@@ -2,44 +2,20 @@ package monitor
 
 import (
 	"context"
+	"fmt"
 	"html"
+	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-)
+	"github.com/stretchr/testify/require"
 
-// renderPage returns the DOM of url after its scripts have run, and the browser's log.
-func renderPage(t *testing.T, url string) (document, log string) {
-	browser, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") == "true" {
-		t.Fatal(err)
-	} else if err != nil {
-		t.Skip("chromium is not installed")
-	}
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + t.TempDir(),
-		"--enable-logging=stderr", "--virtual-time-budget=2500", "--dump-dom", url,
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox") // Chromium's sandbox does not run as root.
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	var logOutput strings.Builder
-	command := exec.CommandContext(ctx, browser, arguments...)
-	command.Stderr = &logOutput
-	output, err := command.Output()
-	if err != nil {
-		t.Fatalf("%v: %s", err, &logOutput)
-	}
-	return string(output), logOutput.String()
-}
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/testbed/browsertest"
+)
 
 func TestStatusPageShowsAFailoverAndKeepsNamesAsText(t *testing.T) {
 	const markup = `<em>name</em>`
@@ -58,15 +34,15 @@ func TestStatusPageShowsAFailoverAndKeepsNamesAsText(t *testing.T) {
 	}))
 	defer server.Close()
 
-	document, log := renderPage(t, server.URL)
+	document, log := browsertest.RenderPage(t, server.URL)
 	escaped := html.EscapeString(markup)
 	for text, expectedCount := range map[string]int{
-		">Degraded<": 1, ">12,345<": 1, ">99 of 100<": 1, ">unreachable<": 1,
-		"Unconnected: " + escaped: 1,
-		`class="event failover"`:  4, // One in each chart.
-		`class="line"`:            4,
-		"<em>":                    0,
-		"NaN":                     0,
+		">1 warning<": 1, ">12,345<": 1, ">99<": 2, `registered</dt><dd class="">100<`: 1, ">unreachable<": 1,
+		"unconnected (1): " + escaped: 1,
+		`class="event failover"`:      4, // One in each chart.
+		`class="line"`:                4,
+		"<em>":                        0,
+		"NaN":                         0,
 	} {
 		if count := strings.Count(document, text); count != expectedCount {
 			t.Errorf("%q occurs %d times, expected %d", text, count, expectedCount)
@@ -74,5 +50,70 @@ func TestStatusPageShowsAFailoverAndKeepsNamesAsText(t *testing.T) {
 	}
 	if strings.Contains(log, "CONSOLE") || t.Failed() {
 		t.Errorf("document:\n%s\nbrowser log:\n%s", document, log)
+	}
+}
+
+// userScript selects text, opens a list and presses a key after the first update, and reports the effects after a later one.
+const userScript = `
+const observer = new MutationObserver(() => {
+  observer.disconnect();
+  getSelection().selectAllChildren(document.querySelector("#summary dd"));
+  document.querySelector("details").open = true;
+  document.querySelector("#changes-chart svg").dispatchEvent(new KeyboardEvent("keydown", { key: "ArrowLeft" }));
+  setTimeout(() => {
+    const labels = [...document.querySelectorAll("#changes-chart .time")].map((label) => label.getBoundingClientRect());
+    document.title = [
+      "selected " + getSelection(), "open " + document.querySelector("details")?.open,
+      "overlap " + labels.some((label, index) => index > 0 && label.left < labels[index - 1].right),
+    ].join(", ");
+  }, 1500);
+});
+document.body.style.width = "390px";
+observer.observe(document.querySelector("#summary"), { childList: true });`
+
+// renderWithUser serves the page with userScript. Its status.json fails after answerCount requests.
+func renderWithUser(t *testing.T, answerCount int32) (document string) {
+	status := &holdfastv1.GetStatusResponse{
+		ReportedBy: "survivor", Leader: "survivor", HasQuorum: true, Agents: &holdfastv1.AgentSummary{ConnectedCount: 77},
+		Controllers: []*holdfastv1.ControllerStatus{{Member: &holdfastv1.Member{Name: "survivor"}, Status: &holdfastv1.LocalStatus{Current: true}, SafeToStop: true}},
+	}
+	for index := range 150 {
+		status.Agents.Maintenance = append(status.Agents.Maintenance, fmt.Sprint("hv-", index))
+	}
+	handler := NewHandler(Config{
+		Metrics: NewMetrics(func(Scrape) {}), History: recordFailover(time.Now().Add(-10*time.Second), "first"),
+		GetStatus: func(context.Context) *holdfastv1.GetStatusResponse { return status },
+	})
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/status.json" && requestCount.Add(1) > answerCount {
+			panic(http.ErrAbortHandler)
+		}
+		if request.URL.Path != "/status.js" {
+			handler.ServeHTTP(response, request)
+			return
+		}
+		script, _ := embeddedFiles.ReadFile("page/status.js")
+		response.Header().Set("Content-Type", "text/javascript")
+		fmt.Fprint(response, string(script), userScript)
+	}))
+	defer server.Close()
+	document, _ = browsertest.RenderPage(t, server.URL)
+	return document
+}
+
+func TestUpdatesKeepWhatTheUserHasDone(t *testing.T) {
+	document := renderWithUser(t, 100)
+	require.Contains(t, document, "<title>selected survivor, open true, overlap false</title>")
+	require.Contains(t, document, "hv-149")
+	require.Regexp(t, `>at \d\d:\d\d:\d\d<`, document)
+	require.Contains(t, document, "survivor has no earlier record")
+}
+
+func TestPageOfADeadControllerShowsNoFigure(t *testing.T) {
+	document := renderWithUser(t, 1)
+	require.Regexp(t, `survivor does not answer. Its last report is from [\d:]+, \d+ s ago`, document)
+	for _, outdated := range []string{">Healthy<", ">77<", ">yes<", ">current<"} {
+		require.NotContains(t, document, outdated)
 	}
 }

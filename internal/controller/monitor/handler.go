@@ -88,13 +88,18 @@ func (h *statusHandler) getDocument(ctx context.Context) ([]byte, error) {
 	if time.Now().Before(h.expiry) {
 		return h.document, nil
 	}
-	status, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(h.config.GetStatus(ctx))
+	cluster, states := h.config.GetStatus(ctx), []string{}
+	for _, controller := range cluster.Controllers {
+		states = append(states, controller.DescribeState())
+	}
+	status, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(cluster)
 	if err != nil {
 		return nil, err
 	}
 	samples, events := h.config.History.copySeries()
 	h.document, err = json.Marshal(map[string]any{
 		"time_ms": time.Now().UnixMilli(), "status": json.RawMessage(status), "samples": samples, "events": events,
+		"controller_states": states, "history_start_ms": h.config.History.getStart(time.Now()).UnixMilli(),
 	})
 	if err == nil {
 		h.expiry = time.Now().Add(statusCacheDuration)

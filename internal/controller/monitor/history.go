@@ -24,10 +24,10 @@ type sample struct {
 	AgentCounts           map[string]uint32 `json:"agents"`
 }
 
-// event is a change of a controller's availability or of the leader.
+// event is a change of a controller's availability, of the leader or of the quorum.
 type event struct {
 	TimeMilliseconds int64 `json:"time_ms"`
-	// Kind is "failover", "return" or "leader".
+	// Kind is "failover" for a fault, "return" for its end, "leader" or "planned".
 	Kind string `json:"kind"`
 	Text string `json:"text"`
 }
@@ -48,6 +48,11 @@ type History struct {
 	observations map[string]observation
 	leader       string
 	term         uint64
+	// start is the time of the first round. hasHadQuorum and lacksQuorum spare a starting cluster an event.
+	start                     time.Time
+	hasHadQuorum, lacksQuorum bool
+	// suspects has the cause of each current verdict.
+	suspects map[string]string
 }
 
 // Record adds one polling round. reports has every member's name as a key, and
@@ -61,7 +66,11 @@ func (h *History) Record(now time.Time, reports map[string]*peerapi.Report) {
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		report, previous := reports[name], h.observations[name]
 		if report == nil {
-			if previous.reachable {
+			switch {
+			case !previous.reachable:
+			case previous.report.Status.Draining && previous.report.Status.SessionCount == 0:
+				h.addEvent(now, "planned", name+" stopped while it was drained")
+			default:
 				h.addEvent(now, "failover", fmt.Sprintf("%s stopped answering with %d agents", name, previous.report.Status.SessionCount))
 			}
 			observations[name] = observation{report: previous.report, time: previous.time}
@@ -82,6 +91,10 @@ func (h *History) Record(now time.Time, reports map[string]*peerapi.Report) {
 	}
 	h.observations = observations
 	h.recordLeader(now, reports)
+	h.recordQuorum(now, reports)
+	if h.start.IsZero() {
+		h.start = now
+	}
 	current.P50Milliseconds = 1000 * estimateQuantile(latencyCounts, 0.5)
 	current.P99Milliseconds = 1000 * estimateQuantile(latencyCounts, 0.99)
 	oldest := now.Add(-historyDuration).UnixMilli()
@@ -114,6 +127,46 @@ func (h *History) recordLeader(now time.Time, reports map[string]*peerapi.Report
 			h.leader, h.term = status.Name, status.Term
 		}
 	}
+}
+
+// recordQuorum also records the verdicts, which only a controller with a majority knows.
+func (h *History) recordQuorum(now time.Time, reports map[string]*peerapi.Report) {
+	hasQuorum, suspects := false, map[string]string{}
+	for _, report := range reports {
+		if report.GetStatus().HasMajority() {
+			hasQuorum = true
+			for _, suspect := range report.Status.Suspects {
+				suspects[suspect.Name] = suspect.Cause
+			}
+		}
+	}
+	if h.hasHadQuorum && len(reports) > 0 && hasQuorum == h.lacksQuorum {
+		if h.lacksQuorum = !hasQuorum; hasQuorum {
+			h.addEvent(now, "return", "The quorum is back")
+		} else {
+			h.addEvent(now, "failover", "The quorum is lost")
+		}
+	}
+	if !hasQuorum {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(suspects)) {
+		// A controller that does not answer has an event already.
+		if h.suspects[name] == "" && reports[name] != nil && h.hasHadQuorum {
+			h.addEvent(now, "failover", fmt.Sprintf("%s is suspected (%s)", name, suspects[name]))
+		}
+	}
+	h.hasHadQuorum, h.suspects = true, suspects
+}
+
+// getStart returns the time since which the events are complete.
+func (h *History) getStart(now time.Time) time.Time {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.start.IsZero() {
+		return now
+	}
+	return now.Add(-min(now.Sub(h.start), historyDuration))
 }
 
 func (h *History) addEvent(now time.Time, kind, text string) {

@@ -86,9 +86,11 @@ type Report struct {
 	// The addresses in this controller's peers that belong to no member and do not answer.
 	SilentSeeds []string `protobuf:"bytes,60,rep,name=silent_seeds,json=silentSeeds,proto3" json:"silent_seeds,omitempty"`
 	// How far this controller's sessions are behind its replica. It is unset without sessions.
-	BacklogAgeMs  *uint32 `protobuf:"varint,70,opt,name=backlog_age_ms,json=backlogAgeMs,proto3,oneof" json:"backlog_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BacklogAgeMs *uint32 `protobuf:"varint,70,opt,name=backlog_age_ms,json=backlogAgeMs,proto3,oneof" json:"backlog_age_ms,omitempty"`
+	// With include_agents: the certificates that this controller has seen and that expire soon.
+	ExpiringCertificates []*PresentedCertificate `protobuf:"bytes,80,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -177,6 +179,265 @@ func (x *Report) GetBacklogAgeMs() uint32 {
 	return 0
 }
 
+func (x *Report) GetExpiringCertificates() []*PresentedCertificate {
+	if x != nil {
+		return x.ExpiringCertificates
+	}
+	return nil
+}
+
+type PresentedCertificate struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Identity            string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	NotAfterUnixSeconds int64                  `protobuf:"varint,2,opt,name=not_after_unix_seconds,json=notAfterUnixSeconds,proto3" json:"not_after_unix_seconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PresentedCertificate) Reset() {
+	*x = PresentedCertificate{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PresentedCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PresentedCertificate) ProtoMessage() {}
+
+func (x *PresentedCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PresentedCertificate.ProtoReflect.Descriptor instead.
+func (*PresentedCertificate) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PresentedCertificate) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *PresentedCertificate) GetNotAfterUnixSeconds() int64 {
+	if x != nil {
+		return x.NotAfterUnixSeconds
+	}
+	return 0
+}
+
+type ListSwitchStatesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the last response. With another process_id, the response has every state.
+	ProcessId uint64 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Sequence  uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The call briefly waits for these switches to report awaited_version.
+	AwaitedHypervisors []string `protobuf:"bytes,3,rep,name=awaited_hypervisors,json=awaitedHypervisors,proto3" json:"awaited_hypervisors,omitempty"`
+	AwaitedVersion     uint64   `protobuf:"varint,4,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ListSwitchStatesRequest) Reset() {
+	*x = ListSwitchStatesRequest{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSwitchStatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSwitchStatesRequest) ProtoMessage() {}
+
+func (x *ListSwitchStatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSwitchStatesRequest.ProtoReflect.Descriptor instead.
+func (*ListSwitchStatesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListSwitchStatesRequest) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *ListSwitchStatesRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ListSwitchStatesRequest) GetAwaitedHypervisors() []string {
+	if x != nil {
+		return x.AwaitedHypervisors
+	}
+	return nil
+}
+
+func (x *ListSwitchStatesRequest) GetAwaitedVersion() uint64 {
+	if x != nil {
+		return x.AwaitedVersion
+	}
+	return 0
+}
+
+type ListSwitchStatesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	States        []*SwitchState         `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSwitchStatesResponse) Reset() {
+	*x = ListSwitchStatesResponse{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSwitchStatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSwitchStatesResponse) ProtoMessage() {}
+
+func (x *ListSwitchStatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSwitchStatesResponse.ProtoReflect.Descriptor instead.
+func (*ListSwitchStatesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListSwitchStatesResponse) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *ListSwitchStatesResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ListSwitchStatesResponse) GetStates() []*SwitchState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+type SwitchState struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Hypervisor string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
+	// 0 if the controller has no current report of that agent any more.
+	Epoch   uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Absent if it is unchanged.
+	Condition     *SwitchCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchState) Reset() {
+	*x = SwitchState{}
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchState) ProtoMessage() {}
+
+func (x *SwitchState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchState.ProtoReflect.Descriptor instead.
+func (*SwitchState) Descriptor() ([]byte, []int) {
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SwitchState) GetHypervisor() string {
+	if x != nil {
+		return x.Hypervisor
+	}
+	return ""
+}
+
+func (x *SwitchState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SwitchState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SwitchState) GetCondition() *SwitchCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 type FindCallerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the form role/name.
@@ -187,7 +448,7 @@ type FindCallerRequest struct {
 
 func (x *FindCallerRequest) Reset() {
 	*x = FindCallerRequest{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[2]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +460,7 @@ func (x *FindCallerRequest) String() string {
 func (*FindCallerRequest) ProtoMessage() {}
 
 func (x *FindCallerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[2]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +473,7 @@ func (x *FindCallerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCallerRequest.ProtoReflect.Descriptor instead.
 func (*FindCallerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FindCallerRequest) GetIdentity() string {
@@ -231,7 +492,7 @@ type FindCallerResponse struct {
 
 func (x *FindCallerResponse) Reset() {
 	*x = FindCallerResponse{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[3]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +504,7 @@ func (x *FindCallerResponse) String() string {
 func (*FindCallerResponse) ProtoMessage() {}
 
 func (x *FindCallerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[3]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +517,7 @@ func (x *FindCallerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCallerResponse.ProtoReflect.Descriptor instead.
 func (*FindCallerResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FindCallerResponse) GetFound() bool {
@@ -277,7 +538,7 @@ type WaitForSwitchesRequest struct {
 
 func (x *WaitForSwitchesRequest) Reset() {
 	*x = WaitForSwitchesRequest{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[4]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +550,7 @@ func (x *WaitForSwitchesRequest) String() string {
 func (*WaitForSwitchesRequest) ProtoMessage() {}
 
 func (x *WaitForSwitchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[4]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +563,7 @@ func (x *WaitForSwitchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSwitchesRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSwitchesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaitForSwitchesRequest) GetVersion() uint64 {
@@ -339,7 +600,7 @@ type WaitForSwitchesResponse struct {
 
 func (x *WaitForSwitchesResponse) Reset() {
 	*x = WaitForSwitchesResponse{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[5]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +612,7 @@ func (x *WaitForSwitchesResponse) String() string {
 func (*WaitForSwitchesResponse) ProtoMessage() {}
 
 func (x *WaitForSwitchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[5]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +625,7 @@ func (x *WaitForSwitchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSwitchesResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSwitchesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaitForSwitchesResponse) GetReached() []string {
@@ -407,7 +668,7 @@ type QuerySwitchesRequest struct {
 
 func (x *QuerySwitchesRequest) Reset() {
 	*x = QuerySwitchesRequest{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +680,7 @@ func (x *QuerySwitchesRequest) String() string {
 func (*QuerySwitchesRequest) ProtoMessage() {}
 
 func (x *QuerySwitchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[6]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +693,7 @@ func (x *QuerySwitchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuerySwitchesRequest.ProtoReflect.Descriptor instead.
 func (*QuerySwitchesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuerySwitchesRequest) GetKind() protocol.Query_Kind {
@@ -494,7 +755,7 @@ type QuerySwitchesResponse struct {
 
 func (x *QuerySwitchesResponse) Reset() {
 	*x = QuerySwitchesResponse{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +767,7 @@ func (x *QuerySwitchesResponse) String() string {
 func (*QuerySwitchesResponse) ProtoMessage() {}
 
 func (x *QuerySwitchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[7]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +780,7 @@ func (x *QuerySwitchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuerySwitchesResponse.ProtoReflect.Descriptor instead.
 func (*QuerySwitchesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuerySwitchesResponse) GetReplies() []*protocol.Reply {
@@ -537,7 +798,7 @@ type ListWitnessesRequest struct {
 
 func (x *ListWitnessesRequest) Reset() {
 	*x = ListWitnessesRequest{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +810,7 @@ func (x *ListWitnessesRequest) String() string {
 func (*ListWitnessesRequest) ProtoMessage() {}
 
 func (x *ListWitnessesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[8]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +823,7 @@ func (x *ListWitnessesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWitnessesRequest.ProtoReflect.Descriptor instead.
 func (*ListWitnessesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type ListWitnessesResponse struct {
@@ -575,7 +836,7 @@ type ListWitnessesResponse struct {
 
 func (x *ListWitnessesResponse) Reset() {
 	*x = ListWitnessesResponse{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +848,7 @@ func (x *ListWitnessesResponse) String() string {
 func (*ListWitnessesResponse) ProtoMessage() {}
 
 func (x *ListWitnessesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[9]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +861,7 @@ func (x *ListWitnessesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWitnessesResponse.ProtoReflect.Descriptor instead.
 func (*ListWitnessesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListWitnessesResponse) GetClusterId() string {
@@ -629,7 +890,7 @@ type AgentVersionReport struct {
 
 func (x *AgentVersionReport) Reset() {
 	*x = AgentVersionReport{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[10]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +902,7 @@ func (x *AgentVersionReport) String() string {
 func (*AgentVersionReport) ProtoMessage() {}
 
 func (x *AgentVersionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[10]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +915,7 @@ func (x *AgentVersionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentVersionReport.ProtoReflect.Descriptor instead.
 func (*AgentVersionReport) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AgentVersionReport) GetHypervisor() string {
@@ -680,18 +941,20 @@ func (x *AgentVersionReport) GetSwitchVersion() uint64 {
 
 // SwitchCondition is a part of an agent's last Probe.
 type SwitchCondition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hypervisor    string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
-	HoldReason    string                 `protobuf:"bytes,2,opt,name=hold_reason,json=holdReason,proto3" json:"hold_reason,omitempty"`
-	SwitchError   string                 `protobuf:"bytes,3,opt,name=switch_error,json=switchError,proto3" json:"switch_error,omitempty"`
-	Health        *protocol.Health       `protobuf:"bytes,4,opt,name=health,proto3" json:"health,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Hypervisor  string                 `protobuf:"bytes,1,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
+	HoldReason  string                 `protobuf:"bytes,2,opt,name=hold_reason,json=holdReason,proto3" json:"hold_reason,omitempty"`
+	SwitchError string                 `protobuf:"bytes,3,opt,name=switch_error,json=switchError,proto3" json:"switch_error,omitempty"`
+	Health      *protocol.Health       `protobuf:"bytes,4,opt,name=health,proto3" json:"health,omitempty"`
+	// Only in a SwitchState.
+	IsDuplicate   bool `protobuf:"varint,5,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SwitchCondition) Reset() {
 	*x = SwitchCondition{}
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[11]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +966,7 @@ func (x *SwitchCondition) String() string {
 func (*SwitchCondition) ProtoMessage() {}
 
 func (x *SwitchCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[11]
+	mi := &file_internal_controller_peerapi_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +979,7 @@ func (x *SwitchCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCondition.ProtoReflect.Descriptor instead.
 func (*SwitchCondition) Descriptor() ([]byte, []int) {
-	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_peerapi_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SwitchCondition) GetHypervisor() string {
@@ -747,13 +1010,20 @@ func (x *SwitchCondition) GetHealth() *protocol.Health {
 	return nil
 }
 
+func (x *SwitchCondition) GetIsDuplicate() bool {
+	if x != nil {
+		return x.IsDuplicate
+	}
+	return false
+}
+
 var File_internal_controller_peerapi_peer_proto protoreflect.FileDescriptor
 
 const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
 	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"9\n" +
 	"\x10GetReportRequest\x12%\n" +
-	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\x80\x03\n" +
+	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\xe0\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
@@ -762,8 +1032,30 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x11transaction_count\x18\x05 \x01(\x04R\x10transactionCount\x12-\n" +
 	"\x12unreachable_voters\x18\x06 \x03(\tR\x11unreachableVoters\x12!\n" +
 	"\fsilent_seeds\x18< \x03(\tR\vsilentSeeds\x12)\n" +
-	"\x0ebacklog_age_ms\x18F \x01(\rH\x00R\fbacklogAgeMs\x88\x01\x01B\x11\n" +
-	"\x0f_backlog_age_ms\"/\n" +
+	"\x0ebacklog_age_ms\x18F \x01(\rH\x00R\fbacklogAgeMs\x88\x01\x01\x12^\n" +
+	"\x15expiring_certificates\x18P \x03(\v2).holdfast.peerapi.v1.PresentedCertificateR\x14expiringCertificatesB\x11\n" +
+	"\x0f_backlog_age_ms\"g\n" +
+	"\x14PresentedCertificate\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x123\n" +
+	"\x16not_after_unix_seconds\x18\x02 \x01(\x03R\x13notAfterUnixSeconds\"\xae\x01\n" +
+	"\x17ListSwitchStatesRequest\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
+	"\x13awaited_hypervisors\x18\x03 \x03(\tR\x12awaitedHypervisors\x12'\n" +
+	"\x0fawaited_version\x18\x04 \x01(\x04R\x0eawaitedVersion\"\x8f\x01\n" +
+	"\x18ListSwitchStatesResponse\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x128\n" +
+	"\x06states\x18\x03 \x03(\v2 .holdfast.peerapi.v1.SwitchStateR\x06states\"\xa1\x01\n" +
+	"\vSwitchState\x12\x1e\n" +
+	"\n" +
+	"hypervisor\x18\x01 \x01(\tR\n" +
+	"hypervisor\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12B\n" +
+	"\tcondition\x18\x04 \x01(\v2$.holdfast.peerapi.v1.SwitchConditionR\tcondition\"/\n" +
 	"\x11FindCallerRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"*\n" +
 	"\x12FindCallerResponse\x12\x14\n" +
@@ -802,7 +1094,7 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
 	"hypervisor\x12'\n" +
 	"\x0freceipt_version\x18\x02 \x01(\x04R\x0ereceiptVersion\x12%\n" +
-	"\x0eswitch_version\x18\x03 \x01(\x04R\rswitchVersion\"\xab\x01\n" +
+	"\x0eswitch_version\x18\x03 \x01(\x04R\rswitchVersion\"\xce\x01\n" +
 	"\x0fSwitchCondition\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -810,12 +1102,14 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\vhold_reason\x18\x02 \x01(\tR\n" +
 	"holdReason\x12!\n" +
 	"\fswitch_error\x18\x03 \x01(\tR\vswitchError\x124\n" +
-	"\x06health\x18\x04 \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health2\xfb\x03\n" +
+	"\x06health\x18\x04 \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\x12!\n" +
+	"\fis_duplicate\x18\x05 \x01(\bR\visDuplicate2\xec\x04\n" +
 	"\vPeerService\x12O\n" +
 	"\tGetReport\x12%.holdfast.peerapi.v1.GetReportRequest\x1a\x1b.holdfast.peerapi.v1.Report\x12]\n" +
 	"\n" +
 	"FindCaller\x12&.holdfast.peerapi.v1.FindCallerRequest\x1a'.holdfast.peerapi.v1.FindCallerResponse\x12l\n" +
-	"\x0fWaitForSwitches\x12+.holdfast.peerapi.v1.WaitForSwitchesRequest\x1a,.holdfast.peerapi.v1.WaitForSwitchesResponse\x12f\n" +
+	"\x0fWaitForSwitches\x12+.holdfast.peerapi.v1.WaitForSwitchesRequest\x1a,.holdfast.peerapi.v1.WaitForSwitchesResponse\x12o\n" +
+	"\x10ListSwitchStates\x12,.holdfast.peerapi.v1.ListSwitchStatesRequest\x1a-.holdfast.peerapi.v1.ListSwitchStatesResponse\x12f\n" +
 	"\rQuerySwitches\x12).holdfast.peerapi.v1.QuerySwitchesRequest\x1a*.holdfast.peerapi.v1.QuerySwitchesResponse\x12f\n" +
 	"\rListWitnesses\x12).holdfast.peerapi.v1.ListWitnessesRequest\x1a*.holdfast.peerapi.v1.ListWitnessesResponseB>Z<github.com/nalora-cloud/holdfast/internal/controller/peerapib\x06proto3"
 
@@ -831,49 +1125,58 @@ func file_internal_controller_peerapi_peer_proto_rawDescGZIP() []byte {
 	return file_internal_controller_peerapi_peer_proto_rawDescData
 }
 
-var file_internal_controller_peerapi_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_controller_peerapi_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_controller_peerapi_peer_proto_goTypes = []any{
-	(*GetReportRequest)(nil),        // 0: holdfast.peerapi.v1.GetReportRequest
-	(*Report)(nil),                  // 1: holdfast.peerapi.v1.Report
-	(*FindCallerRequest)(nil),       // 2: holdfast.peerapi.v1.FindCallerRequest
-	(*FindCallerResponse)(nil),      // 3: holdfast.peerapi.v1.FindCallerResponse
-	(*WaitForSwitchesRequest)(nil),  // 4: holdfast.peerapi.v1.WaitForSwitchesRequest
-	(*WaitForSwitchesResponse)(nil), // 5: holdfast.peerapi.v1.WaitForSwitchesResponse
-	(*QuerySwitchesRequest)(nil),    // 6: holdfast.peerapi.v1.QuerySwitchesRequest
-	(*QuerySwitchesResponse)(nil),   // 7: holdfast.peerapi.v1.QuerySwitchesResponse
-	(*ListWitnessesRequest)(nil),    // 8: holdfast.peerapi.v1.ListWitnessesRequest
-	(*ListWitnessesResponse)(nil),   // 9: holdfast.peerapi.v1.ListWitnessesResponse
-	(*AgentVersionReport)(nil),      // 10: holdfast.peerapi.v1.AgentVersionReport
-	(*SwitchCondition)(nil),         // 11: holdfast.peerapi.v1.SwitchCondition
-	(*v1.LocalStatus)(nil),          // 12: holdfast.v1.LocalStatus
-	(*v1.AgentStatus)(nil),          // 13: holdfast.v1.AgentStatus
-	(protocol.Query_Kind)(0),        // 14: holdfast.protocol.v1.Query.Kind
-	(*protocol.Reply)(nil),          // 15: holdfast.protocol.v1.Reply
-	(*protocol.Health)(nil),         // 16: holdfast.protocol.v1.Health
+	(*GetReportRequest)(nil),         // 0: holdfast.peerapi.v1.GetReportRequest
+	(*Report)(nil),                   // 1: holdfast.peerapi.v1.Report
+	(*PresentedCertificate)(nil),     // 2: holdfast.peerapi.v1.PresentedCertificate
+	(*ListSwitchStatesRequest)(nil),  // 3: holdfast.peerapi.v1.ListSwitchStatesRequest
+	(*ListSwitchStatesResponse)(nil), // 4: holdfast.peerapi.v1.ListSwitchStatesResponse
+	(*SwitchState)(nil),              // 5: holdfast.peerapi.v1.SwitchState
+	(*FindCallerRequest)(nil),        // 6: holdfast.peerapi.v1.FindCallerRequest
+	(*FindCallerResponse)(nil),       // 7: holdfast.peerapi.v1.FindCallerResponse
+	(*WaitForSwitchesRequest)(nil),   // 8: holdfast.peerapi.v1.WaitForSwitchesRequest
+	(*WaitForSwitchesResponse)(nil),  // 9: holdfast.peerapi.v1.WaitForSwitchesResponse
+	(*QuerySwitchesRequest)(nil),     // 10: holdfast.peerapi.v1.QuerySwitchesRequest
+	(*QuerySwitchesResponse)(nil),    // 11: holdfast.peerapi.v1.QuerySwitchesResponse
+	(*ListWitnessesRequest)(nil),     // 12: holdfast.peerapi.v1.ListWitnessesRequest
+	(*ListWitnessesResponse)(nil),    // 13: holdfast.peerapi.v1.ListWitnessesResponse
+	(*AgentVersionReport)(nil),       // 14: holdfast.peerapi.v1.AgentVersionReport
+	(*SwitchCondition)(nil),          // 15: holdfast.peerapi.v1.SwitchCondition
+	(*v1.LocalStatus)(nil),           // 16: holdfast.v1.LocalStatus
+	(*v1.AgentStatus)(nil),           // 17: holdfast.v1.AgentStatus
+	(protocol.Query_Kind)(0),         // 18: holdfast.protocol.v1.Query.Kind
+	(*protocol.Reply)(nil),           // 19: holdfast.protocol.v1.Reply
+	(*protocol.Health)(nil),          // 20: holdfast.protocol.v1.Health
 }
 var file_internal_controller_peerapi_peer_proto_depIdxs = []int32{
-	12, // 0: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
-	13, // 1: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
-	11, // 2: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
-	14, // 3: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	15, // 4: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
-	10, // 5: holdfast.peerapi.v1.ListWitnessesResponse.reports:type_name -> holdfast.peerapi.v1.AgentVersionReport
-	16, // 6: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
-	0,  // 7: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
-	2,  // 8: holdfast.peerapi.v1.PeerService.FindCaller:input_type -> holdfast.peerapi.v1.FindCallerRequest
-	4,  // 9: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
-	6,  // 10: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
-	8,  // 11: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
-	1,  // 12: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
-	3,  // 13: holdfast.peerapi.v1.PeerService.FindCaller:output_type -> holdfast.peerapi.v1.FindCallerResponse
-	5,  // 14: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
-	7,  // 15: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
-	9,  // 16: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 0: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
+	17, // 1: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
+	2,  // 2: holdfast.peerapi.v1.Report.expiring_certificates:type_name -> holdfast.peerapi.v1.PresentedCertificate
+	5,  // 3: holdfast.peerapi.v1.ListSwitchStatesResponse.states:type_name -> holdfast.peerapi.v1.SwitchState
+	15, // 4: holdfast.peerapi.v1.SwitchState.condition:type_name -> holdfast.peerapi.v1.SwitchCondition
+	15, // 5: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
+	18, // 6: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	19, // 7: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
+	14, // 8: holdfast.peerapi.v1.ListWitnessesResponse.reports:type_name -> holdfast.peerapi.v1.AgentVersionReport
+	20, // 9: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
+	0,  // 10: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
+	6,  // 11: holdfast.peerapi.v1.PeerService.FindCaller:input_type -> holdfast.peerapi.v1.FindCallerRequest
+	8,  // 12: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
+	3,  // 13: holdfast.peerapi.v1.PeerService.ListSwitchStates:input_type -> holdfast.peerapi.v1.ListSwitchStatesRequest
+	10, // 14: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
+	12, // 15: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
+	1,  // 16: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
+	7,  // 17: holdfast.peerapi.v1.PeerService.FindCaller:output_type -> holdfast.peerapi.v1.FindCallerResponse
+	9,  // 18: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
+	4,  // 19: holdfast.peerapi.v1.PeerService.ListSwitchStates:output_type -> holdfast.peerapi.v1.ListSwitchStatesResponse
+	11, // 20: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
+	13, // 21: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_peerapi_peer_proto_init() }
@@ -888,7 +1191,7 @@ func file_internal_controller_peerapi_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_peerapi_peer_proto_rawDesc), len(file_internal_controller_peerapi_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

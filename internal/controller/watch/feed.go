@@ -58,6 +58,8 @@ type Feed struct {
 
 	windowMutex sync.RWMutex
 	window      window
+	// changed is window.changed.
+	changed chan struct{}
 }
 
 // window is the retained changes: all that lie after oldestVersion, up to version.
@@ -65,14 +67,15 @@ type window struct {
 	oldestVersion, version uint64
 	segments               []*segment
 	// changed is closed when a later window has other segments.
-	changed chan struct{}
+	changed <-chan struct{}
 }
 
 // NewFeed returns the feed of an empty state.
 func NewFeed(maxRetainedBytes int) *Feed {
+	changed := make(chan struct{})
 	return &Feed{
 		maxRetainedBytes: maxRetainedBytes,
-		names:            intent.NewState().Peek().CopyNames(), window: window{changed: make(chan struct{})},
+		names:            intent.NewState().Peek().CopyNames(), window: window{changed: changed}, changed: changed,
 	}
 }
 
@@ -146,8 +149,9 @@ func (f *Feed) Flush() (version uint64) {
 		w.oldestVersion, w.segments[0], w.segments = w.segments[0].getLastVersion(), nil, w.segments[1:]
 	}
 	if isReset || len(added) > 0 {
-		close(w.changed)
-		w.changed = make(chan struct{})
+		close(f.changed)
+		f.changed = make(chan struct{})
+		w.changed = f.changed
 	}
 	return version
 }
@@ -164,13 +168,14 @@ func (f *Feed) readWindow(version uint64, maxSegmentCount int) (window, error) {
 	w.segments = w.segments[sort.Search(len(w.segments), func(index int) bool { return w.segments[index].getLastVersion() > version }):]
 	if len(w.segments) > maxSegmentCount {
 		w.segments = w.segments[:maxSegmentCount]
-		w.version, w.changed = w.segments[maxSegmentCount-1].getLastVersion(), closedChannel
+		w.version, w.changed = w.segments[maxSegmentCount-1].getLastVersion(), ClosedChannel
 	}
 	w.segments = slices.Clone(w.segments)
 	return w, nil
 }
 
-var closedChannel = func() chan struct{} {
+// ClosedChannel is the signal of a watcher that has more to read.
+var ClosedChannel = func() <-chan struct{} {
 	channel := make(chan struct{})
 	close(channel)
 	return channel

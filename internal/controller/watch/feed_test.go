@@ -3,7 +3,9 @@ package watch_test
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -29,13 +31,34 @@ type fixture struct {
 	feed  *watch.Feed
 }
 
-func newFixture(t *testing.T, retainedBytes int) fixture {
-	return fixture{t, intent.NewState(), watch.NewFeed(retainedBytes)}
+func newFixture(t *testing.T, featureVersion uint32, retainedBytes int) fixture {
+	state := intent.NewStateAt(featureVersion)
+	state.SetCommandDecoder(func(encoded []byte) (*intent.Command, error) {
+		command := new(intent.Command)
+		return command, command.UnmarshalVT(encoded)
+	})
+	return fixture{t, state, watch.NewFeed(retainedBytes)}
 }
 
 func (f fixture) apply(request *holdfastv1.ApplyRequest) {
-	outcome := intenttest.Apply(f.state, request)
-	f.feed.Append(f.state.GetVersion(), append([]intent.Change(nil), outcome.Changes...))
+	f.applyCommand(intent.NewTransactionCommand(request))
+}
+
+func (f fixture) applyCommand(command *intent.Command) intent.Outcome {
+	outcome := f.state.Apply(f.state.GetVersion()+1, time.Time{}, command)
+	f.feed.Append(f.state.GetVersion(), slices.Clone(outcome.Changes))
+	return outcome
+}
+
+// applyUpload executes request speculatively, and reports whether its commit has used that.
+func (f fixture) applyUpload(request *holdfastv1.ApplyRequest) bool {
+	encoded, err := intent.NewTransactionCommand(request).MarshalVT()
+	require.NoError(f, err)
+	uploadIndex := f.applyCommand(intent.NewUploadSliceCommand(intent.SplitUpload(encoded)[0])).Result.Version
+	speculation := f.state.BeginSpeculation(uploadIndex)
+	speculation.Run(nil)
+	f.state.FinishSpeculation(speculation)
+	return f.applyCommand(intent.NewCommitUploadCommand(uploadIndex, nil)).Speculated != nil
 }
 
 func (f fixture) listAt(version uint64, filter intent.Filter, pageSize int) resourceSet {
@@ -82,9 +105,10 @@ func (f fixture) drawFilter(random *rand.Rand) intent.Filter {
 }
 
 func TestWatchAndEarlierListsEqualTheStates(t *testing.T) {
-	actions := map[string]bool{}
+	actions, hasSpeculated := map[string]bool{}, false
 	for seed := range uint64(60) {
-		f, generator, random := newFixture(t, watch.DefaultRetainedBytes), intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 1))
+		featureVersion := intent.SupportedFeatureVersion - uint32(seed%3/2)
+		f, generator, random := newFixture(t, featureVersion, watch.DefaultRetainedBytes), intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 1))
 		for range 60 {
 			f.apply(generator.GenerateRequest())
 		}
@@ -94,7 +118,17 @@ func TestWatchAndEarlierListsEqualTheStates(t *testing.T) {
 		filter, firstVersion := f.drawFilter(random), f.state.GetVersion()
 		expected := map[uint64]resourceSet{firstVersion: f.listAt(firstVersion, filter, 1000)}
 		for range 150 {
-			f.apply(generator.GenerateRequest())
+			switch request := generator.GenerateRequest(); random.IntN(10) {
+			case 0:
+				expected[f.state.GetVersion()+1] = expected[f.state.GetVersion()] // The slice changes nothing.
+				hasSpeculated = f.applyUpload(request) || hasSpeculated
+			case 1:
+				f.applyCommand(intent.NewRaiseCommand(intent.SupportedFeatureVersion))
+				fallthrough
+			default:
+				expected[f.state.GetVersion()] = f.listAt(f.state.GetVersion(), filter, 1000)
+				f.apply(request)
+			}
 			expected[f.state.GetVersion()] = f.listAt(f.state.GetVersion(), filter, 1000)
 			if random.IntN(20) == 0 {
 				f.feed.Flush()
@@ -120,11 +154,12 @@ func TestWatchAndEarlierListsEqualTheStates(t *testing.T) {
 		}
 		require.Empty(t, transactions)
 	}
+	require.True(t, hasSpeculated)
 	require.Len(t, actions, 5, "the generator must cause every action")
 }
 
 func TestLargeTransactionSpansResponses(t *testing.T) {
-	f := newFixture(t, watch.DefaultRetainedBytes)
+	f := newFixture(t, intent.SupportedFeatureVersion, watch.DefaultRetainedBytes)
 	f.apply(intenttest.NewRequest(intenttest.PutHypervisors(5000)...))
 	parts, ids := f.readAll(f.feed.NewWatcher(0, intent.Filter{})), map[string]bool{}
 	require.Greater(t, len(parts), 1)
@@ -139,7 +174,7 @@ func TestLargeTransactionSpansResponses(t *testing.T) {
 }
 
 func TestCompactedVersionIsAnError(t *testing.T) {
-	f, generator := newFixture(t, 4<<10), intenttest.NewGenerator(1)
+	f, generator := newFixture(t, intent.SupportedFeatureVersion, 4<<10), intenttest.NewGenerator(1)
 	slowWatcher := f.feed.NewWatcher(0, intent.Filter{})
 	for range 200 {
 		f.apply(generator.GenerateValidRequest())

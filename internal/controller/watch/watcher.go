@@ -75,7 +75,7 @@ func (w *Watcher) Read() (transactions []byte, more <-chan struct{}, err error) 
 		if len(w.message)+len(w.transaction) >= targetMessageBytes {
 			w.endTransaction(current, true)
 			w.skippedCount = recordCount - 1
-			return w.message, closedChannel, nil
+			return w.message, ClosedChannel, nil
 		}
 		w.addChange(s, r, action)
 	}

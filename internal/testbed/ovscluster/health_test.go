@@ -96,8 +96,19 @@ func TestCommandsReportWhatCannotForward(t *testing.T) {
 		s.requireCommand(t, exitCheckFailed, problem, "verify")
 		s.requireCommand(t, 0, "delivered", "%s", traceRemote)
 		s.requireCommand(t, 0, "problem: hv-0: port "+local.port.Id+": "+problem, "apply --wait -f %s", file)
+		s.requireCommand(t, 0, problem, "get port %s --status", local.port.Id)
+		s.requireCommand(t, exitCheckFailed, "is down on hv-0: "+problem, "wait %s --timeout 2s", local.port.Id)
 		local.MustRun(t, "ip link set eth0 up")
+		s.requireCommand(t, 0, "is active on hv-0", "wait %s", local.port.Id)
 		waitUntilHealthy(t)
+	})
+	t.Run("WaitNamesAPortWithoutInterface", func(t *testing.T) {
+		portFile := filepath.Join(t.TempDir(), "port.yaml")
+		require.NoError(t, os.WriteFile(portFile, fmt.Appendf(nil, "- port: {id: early, network: %s, mac: '02:00:00:00:77:01', hypervisor: hv-0}\n", local.port.Network), 0o600))
+		for _, command := range []string{"apply", "import"} {
+			s.requireCommand(t, 0, "port early is down on hv-0: no live interface has external_ids:iface-id=early", "%s --wait -f %s", command, portFile)
+		}
+		s.requireCommand(t, 0, "applied", "delete port early")
 	})
 	t.Run("PortWithoutInterface", func(t *testing.T) {
 		port := newPort("red-1", netip.MustParseAddr("10.0.1.13"), "hv-1", "red-open")

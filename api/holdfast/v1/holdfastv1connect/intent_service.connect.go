@@ -44,6 +44,12 @@ const (
 	IntentServiceListProcedure = "/holdfast.v1.IntentService/List"
 	// IntentServiceWatchProcedure is the fully-qualified name of the IntentService's Watch RPC.
 	IntentServiceWatchProcedure = "/holdfast.v1.IntentService/Watch"
+	// IntentServiceWatchPortStatusProcedure is the fully-qualified name of the IntentService's
+	// WatchPortStatus RPC.
+	IntentServiceWatchPortStatusProcedure = "/holdfast.v1.IntentService/WatchPortStatus"
+	// IntentServiceWaitForPortProcedure is the fully-qualified name of the IntentService's WaitForPort
+	// RPC.
+	IntentServiceWaitForPortProcedure = "/holdfast.v1.IntentService/WaitForPort"
 	// IntentServiceWaitForVersionProcedure is the fully-qualified name of the IntentService's
 	// WaitForVersion RPC.
 	IntentServiceWaitForVersionProcedure = "/holdfast.v1.IntentService/WaitForVersion"
@@ -73,6 +79,11 @@ type IntentServiceClient interface {
 	// Watch streams the transactions after from_version, in order, each once. It fails with
 	// out_of_range if this controller no longer has them all: try another, and then list again.
 	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error)
+	// WatchPortStatus streams the status of the matching ports, and then each change of it.
+	// With from_version, the first batch omits the ports that are active and unchanged since that version.
+	WatchPortStatus(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchPortStatusResponse], error)
+	// WaitForPort returns when a port is active, or when the timeout expires.
+	WaitForPort(context.Context, *connect.Request[v1.WaitForPortRequest]) (*connect.Response[v1.PortStatus], error)
 	// WaitForVersion returns when every switch that a version affects has
 	// applied it, or when the timeout expires.
 	WaitForVersion(context.Context, *connect.Request[v1.WaitForVersionRequest]) (*connect.Response[v1.WaitForVersionResponse], error)
@@ -119,6 +130,18 @@ func NewIntentServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(intentServiceMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		watchPortStatus: connect.NewClient[v1.WatchRequest, v1.WatchPortStatusResponse](
+			httpClient,
+			baseURL+IntentServiceWatchPortStatusProcedure,
+			connect.WithSchema(intentServiceMethods.ByName("WatchPortStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		waitForPort: connect.NewClient[v1.WaitForPortRequest, v1.PortStatus](
+			httpClient,
+			baseURL+IntentServiceWaitForPortProcedure,
+			connect.WithSchema(intentServiceMethods.ByName("WaitForPort")),
+			connect.WithClientOptions(opts...),
+		),
 		waitForVersion: connect.NewClient[v1.WaitForVersionRequest, v1.WaitForVersionResponse](
 			httpClient,
 			baseURL+IntentServiceWaitForVersionProcedure,
@@ -130,12 +153,14 @@ func NewIntentServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // intentServiceClient implements IntentServiceClient.
 type intentServiceClient struct {
-	apply          *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
-	applyStream    *connect.Client[v1.ApplyStreamRequest, v1.ApplyStreamResponse]
-	get            *connect.Client[v1.GetRequest, v1.GetResponse]
-	list           *connect.Client[v1.ListRequest, v1.ListResponse]
-	watch          *connect.Client[v1.WatchRequest, v1.WatchResponse]
-	waitForVersion *connect.Client[v1.WaitForVersionRequest, v1.WaitForVersionResponse]
+	apply           *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
+	applyStream     *connect.Client[v1.ApplyStreamRequest, v1.ApplyStreamResponse]
+	get             *connect.Client[v1.GetRequest, v1.GetResponse]
+	list            *connect.Client[v1.ListRequest, v1.ListResponse]
+	watch           *connect.Client[v1.WatchRequest, v1.WatchResponse]
+	watchPortStatus *connect.Client[v1.WatchRequest, v1.WatchPortStatusResponse]
+	waitForPort     *connect.Client[v1.WaitForPortRequest, v1.PortStatus]
+	waitForVersion  *connect.Client[v1.WaitForVersionRequest, v1.WaitForVersionResponse]
 }
 
 // Apply calls holdfast.v1.IntentService.Apply.
@@ -161,6 +186,16 @@ func (c *intentServiceClient) List(ctx context.Context, req *connect.Request[v1.
 // Watch calls holdfast.v1.IntentService.Watch.
 func (c *intentServiceClient) Watch(ctx context.Context, req *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error) {
 	return c.watch.CallServerStream(ctx, req)
+}
+
+// WatchPortStatus calls holdfast.v1.IntentService.WatchPortStatus.
+func (c *intentServiceClient) WatchPortStatus(ctx context.Context, req *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchPortStatusResponse], error) {
+	return c.watchPortStatus.CallServerStream(ctx, req)
+}
+
+// WaitForPort calls holdfast.v1.IntentService.WaitForPort.
+func (c *intentServiceClient) WaitForPort(ctx context.Context, req *connect.Request[v1.WaitForPortRequest]) (*connect.Response[v1.PortStatus], error) {
+	return c.waitForPort.CallUnary(ctx, req)
 }
 
 // WaitForVersion calls holdfast.v1.IntentService.WaitForVersion.
@@ -192,6 +227,11 @@ type IntentServiceHandler interface {
 	// Watch streams the transactions after from_version, in order, each once. It fails with
 	// out_of_range if this controller no longer has them all: try another, and then list again.
 	Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error
+	// WatchPortStatus streams the status of the matching ports, and then each change of it.
+	// With from_version, the first batch omits the ports that are active and unchanged since that version.
+	WatchPortStatus(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchPortStatusResponse]) error
+	// WaitForPort returns when a port is active, or when the timeout expires.
+	WaitForPort(context.Context, *connect.Request[v1.WaitForPortRequest]) (*connect.Response[v1.PortStatus], error)
 	// WaitForVersion returns when every switch that a version affects has
 	// applied it, or when the timeout expires.
 	WaitForVersion(context.Context, *connect.Request[v1.WaitForVersionRequest]) (*connect.Response[v1.WaitForVersionResponse], error)
@@ -234,6 +274,18 @@ func NewIntentServiceHandler(svc IntentServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(intentServiceMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	intentServiceWatchPortStatusHandler := connect.NewServerStreamHandler(
+		IntentServiceWatchPortStatusProcedure,
+		svc.WatchPortStatus,
+		connect.WithSchema(intentServiceMethods.ByName("WatchPortStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	intentServiceWaitForPortHandler := connect.NewUnaryHandler(
+		IntentServiceWaitForPortProcedure,
+		svc.WaitForPort,
+		connect.WithSchema(intentServiceMethods.ByName("WaitForPort")),
+		connect.WithHandlerOptions(opts...),
+	)
 	intentServiceWaitForVersionHandler := connect.NewUnaryHandler(
 		IntentServiceWaitForVersionProcedure,
 		svc.WaitForVersion,
@@ -252,6 +304,10 @@ func NewIntentServiceHandler(svc IntentServiceHandler, opts ...connect.HandlerOp
 			intentServiceListHandler.ServeHTTP(w, r)
 		case IntentServiceWatchProcedure:
 			intentServiceWatchHandler.ServeHTTP(w, r)
+		case IntentServiceWatchPortStatusProcedure:
+			intentServiceWatchPortStatusHandler.ServeHTTP(w, r)
+		case IntentServiceWaitForPortProcedure:
+			intentServiceWaitForPortHandler.ServeHTTP(w, r)
 		case IntentServiceWaitForVersionProcedure:
 			intentServiceWaitForVersionHandler.ServeHTTP(w, r)
 		default:
@@ -281,6 +337,14 @@ func (UnimplementedIntentServiceHandler) List(context.Context, *connect.Request[
 
 func (UnimplementedIntentServiceHandler) Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.IntentService.Watch is not implemented"))
+}
+
+func (UnimplementedIntentServiceHandler) WatchPortStatus(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchPortStatusResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.IntentService.WatchPortStatus is not implemented"))
+}
+
+func (UnimplementedIntentServiceHandler) WaitForPort(context.Context, *connect.Request[v1.WaitForPortRequest]) (*connect.Response[v1.PortStatus], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.IntentService.WaitForPort is not implemented"))
 }
 
 func (UnimplementedIntentServiceHandler) WaitForVersion(context.Context, *connect.Request[v1.WaitForVersionRequest]) (*connect.Response[v1.WaitForVersionResponse], error) {

@@ -47,6 +47,9 @@ const (
 	SwitchServiceVerifyProcedure = "/holdfast.v1.SwitchService/Verify"
 	// SwitchServiceAdoptProcedure is the fully-qualified name of the SwitchService's Adopt RPC.
 	SwitchServiceAdoptProcedure = "/holdfast.v1.SwitchService/Adopt"
+	// SwitchServiceSetMaintenanceProcedure is the fully-qualified name of the SwitchService's
+	// SetMaintenance RPC.
+	SwitchServiceSetMaintenanceProcedure = "/holdfast.v1.SwitchService/SetMaintenance"
 )
 
 // SwitchServiceClient is a client for the holdfast.v1.SwitchService service.
@@ -65,6 +68,9 @@ type SwitchServiceClient interface {
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
 	// Adopt lets agents that hold their tables accept this cluster incarnation.
 	Adopt(context.Context, *connect.Request[v1.AdoptRequest]) (*connect.Response[v1.AdoptResponse], error)
+	// SetMaintenance starts or ends the maintenance of hypervisors. Their agents still get every change,
+	// but no wait, verification or warning depends on them. It needs feature version 3.
+	SetMaintenance(context.Context, *connect.Request[v1.SetMaintenanceRequest]) (*connect.Response[v1.SetMaintenanceResponse], error)
 }
 
 // NewSwitchServiceClient constructs a client for the holdfast.v1.SwitchService service. By default,
@@ -114,17 +120,24 @@ func NewSwitchServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(switchServiceMethods.ByName("Adopt")),
 			connect.WithClientOptions(opts...),
 		),
+		setMaintenance: connect.NewClient[v1.SetMaintenanceRequest, v1.SetMaintenanceResponse](
+			httpClient,
+			baseURL+SwitchServiceSetMaintenanceProcedure,
+			connect.WithSchema(switchServiceMethods.ByName("SetMaintenance")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // switchServiceClient implements SwitchServiceClient.
 type switchServiceClient struct {
-	listAgents  *connect.Client[v1.ListAgentsRequest, v1.ListAgentsResponse]
-	listFlows   *connect.Client[v1.ListFlowsRequest, v1.ListFlowsResponse]
-	streamFlows *connect.Client[v1.ListFlowsRequest, v1.ListFlowsResponse]
-	trace       *connect.Client[v1.TraceRequest, v1.TraceResponse]
-	verify      *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
-	adopt       *connect.Client[v1.AdoptRequest, v1.AdoptResponse]
+	listAgents     *connect.Client[v1.ListAgentsRequest, v1.ListAgentsResponse]
+	listFlows      *connect.Client[v1.ListFlowsRequest, v1.ListFlowsResponse]
+	streamFlows    *connect.Client[v1.ListFlowsRequest, v1.ListFlowsResponse]
+	trace          *connect.Client[v1.TraceRequest, v1.TraceResponse]
+	verify         *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
+	adopt          *connect.Client[v1.AdoptRequest, v1.AdoptResponse]
+	setMaintenance *connect.Client[v1.SetMaintenanceRequest, v1.SetMaintenanceResponse]
 }
 
 // ListAgents calls holdfast.v1.SwitchService.ListAgents.
@@ -157,6 +170,11 @@ func (c *switchServiceClient) Adopt(ctx context.Context, req *connect.Request[v1
 	return c.adopt.CallUnary(ctx, req)
 }
 
+// SetMaintenance calls holdfast.v1.SwitchService.SetMaintenance.
+func (c *switchServiceClient) SetMaintenance(ctx context.Context, req *connect.Request[v1.SetMaintenanceRequest]) (*connect.Response[v1.SetMaintenanceResponse], error) {
+	return c.setMaintenance.CallUnary(ctx, req)
+}
+
 // SwitchServiceHandler is an implementation of the holdfast.v1.SwitchService service.
 type SwitchServiceHandler interface {
 	// ListAgents describes every registered hypervisor and every connected agent.
@@ -173,6 +191,9 @@ type SwitchServiceHandler interface {
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
 	// Adopt lets agents that hold their tables accept this cluster incarnation.
 	Adopt(context.Context, *connect.Request[v1.AdoptRequest]) (*connect.Response[v1.AdoptResponse], error)
+	// SetMaintenance starts or ends the maintenance of hypervisors. Their agents still get every change,
+	// but no wait, verification or warning depends on them. It needs feature version 3.
+	SetMaintenance(context.Context, *connect.Request[v1.SetMaintenanceRequest]) (*connect.Response[v1.SetMaintenanceResponse], error)
 }
 
 // NewSwitchServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -218,6 +239,12 @@ func NewSwitchServiceHandler(svc SwitchServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(switchServiceMethods.ByName("Adopt")),
 		connect.WithHandlerOptions(opts...),
 	)
+	switchServiceSetMaintenanceHandler := connect.NewUnaryHandler(
+		SwitchServiceSetMaintenanceProcedure,
+		svc.SetMaintenance,
+		connect.WithSchema(switchServiceMethods.ByName("SetMaintenance")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.SwitchService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SwitchServiceListAgentsProcedure:
@@ -232,6 +259,8 @@ func NewSwitchServiceHandler(svc SwitchServiceHandler, opts ...connect.HandlerOp
 			switchServiceVerifyHandler.ServeHTTP(w, r)
 		case SwitchServiceAdoptProcedure:
 			switchServiceAdoptHandler.ServeHTTP(w, r)
+		case SwitchServiceSetMaintenanceProcedure:
+			switchServiceSetMaintenanceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -263,4 +292,8 @@ func (UnimplementedSwitchServiceHandler) Verify(context.Context, *connect.Reques
 
 func (UnimplementedSwitchServiceHandler) Adopt(context.Context, *connect.Request[v1.AdoptRequest]) (*connect.Response[v1.AdoptResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.SwitchService.Adopt is not implemented"))
+}
+
+func (UnimplementedSwitchServiceHandler) SetMaintenance(context.Context, *connect.Request[v1.SetMaintenanceRequest]) (*connect.Response[v1.SetMaintenanceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.SwitchService.SetMaintenance is not implemented"))
 }

@@ -1,8 +1,9 @@
 // A time-series chart in SVG, with a vertical line for each event.
-import { createElement, createShape, createSwatch, formatNumber, formatTime } from "./elements.js";
+import { createElement, createShape, createSwatch, formatNumber, formatTime, updateChildren } from "./elements.js";
 
 const margin = { left: 44, right: 6, top: 8, bottom: 20 };
 const gridLineCount = 4;
+const minTimeLabelSpacing = 90;
 const compactFormat = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
 // Returns the smallest round step with which gridLineCount steps reach maximum.
@@ -18,7 +19,7 @@ function formatPath(points) {
 }
 
 // Draws series ({name, color, getValue}) into card. getValue returns null for a sample without a value.
-// The legend shows the sample under the pointer, or else the last one.
+// The legend shows the sample that the pointer, a touch or the arrow keys select, or else the last one.
 export function drawChart(card, { samples, events, start, end }, series, { stacked = false, filled = stacked } = {}) {
   const svg = card.querySelector("svg");
   const { width, height } = svg.getBoundingClientRect();
@@ -42,8 +43,10 @@ export function drawChart(card, { samples, events, start, end }, series, { stack
     shapes.push(
       createShape("line", { class: "grid", x1: margin.left, x2: width - margin.right, y1: y, y2: y }),
       createShape("text", { x: margin.left - 8, y: y + 4, "text-anchor": "end" }, compactFormat.format(line * step)),
-      createShape("text", { x: getX(time), y: height - 3, "text-anchor": anchor }, formatTime(time)),
     );
+    if (line % 2 === 0 || width >= gridLineCount * minTimeLabelSpacing + margin.left) {
+      shapes.push(createShape("text", { class: "time", x: getX(time), y: height - 3, "text-anchor": anchor }, formatTime(time)));
+    }
   }
   series.forEach(({ color }, index) => {
     const points = getPoints(tops[index]);
@@ -63,14 +66,26 @@ export function drawChart(card, { samples, events, start, end }, series, { stack
     const hovered = svg.pointerX === undefined ? undefined : samples.find((sample) => getX(sample.time_ms) >= svg.pointerX);
     const shown = hovered ?? samples.at(-1);
     cursor.replaceChildren(...(hovered ? [createVerticalLine("cursor", hovered.time_ms)] : []));
-    card.querySelector(".legend").replaceChildren(...series.map(({ name, color, getValue }) => {
+    const values = series.map(({ name, color, getValue }) => {
       const value = shown ? getValue(shown) : null;
       return createElement("span", "", createSwatch(color), `${name} `, createElement("b", "", value === null ? "–" : formatNumber(value)));
-    }));
+    });
+    updateChildren(card.querySelector(".legend"), [...values, createElement("span", "", hovered ? `at ${formatTime(hovered.time_ms)}` : "")]);
   };
-  svg.onpointermove = svg.onpointerleave = (event) => {
-    svg.pointerX = event.type === "pointermove" ? event.clientX - svg.getBoundingClientRect().left : undefined;
+  const selectX = (x) => {
+    svg.pointerX = x;
     updateLegend();
+  };
+  svg.onpointerdown = svg.onpointermove = (event) => selectX(event.clientX - svg.getBoundingClientRect().left);
+  // A finger leaves as soon as it is lifted, so its selection stays until the chart loses the focus.
+  svg.onpointerleave = (event) => event.pointerType === "mouse" && selectX(undefined);
+  svg.onblur = () => selectX(undefined);
+  svg.onkeydown = (event) => {
+    const direction = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
+    if (!direction || samples.length === 0) return;
+    const index = svg.pointerX === undefined ? -1 : samples.findIndex((sample) => getX(sample.time_ms) >= svg.pointerX);
+    const next = (index < 0 ? samples.length - 1 : index) + direction;
+    selectX(getX(samples[Math.min(Math.max(next, 0), samples.length - 1)].time_ms));
   };
   updateLegend();
 }

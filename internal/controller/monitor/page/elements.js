@@ -14,6 +14,28 @@ export function createShape(tag, attributes, ...children) {
   return shape;
 }
 
+// Makes the children of parent equal to nodes, and leaves equal ones in place, so that
+// a text selection, the focus and an opened <details> survive an update.
+export function updateChildren(parent, nodes) {
+  nodes.forEach((node, index) => {
+    const old = parent.childNodes[index];
+    if (!old) parent.append(node);
+    else if (old.nodeName !== node.nodeName) old.replaceWith(node);
+    else if (old.nodeType === Node.TEXT_NODE) {
+      if (old.data !== node.data) old.data = node.data;
+    } else {
+      old.className = node.className;
+      if (old.style.cssText !== node.style.cssText) old.style.cssText = node.style.cssText;
+      updateChildren(old, [...node.childNodes]);
+    }
+  });
+  while (parent.childNodes.length > nodes.length) parent.lastChild.remove();
+}
+
+export function updateText(element, text) {
+  updateChildren(element, [document.createTextNode(text)]);
+}
+
 export function createSwatch(color) {
   const swatch = createElement("span", "swatch");
   swatch.style.background = color;

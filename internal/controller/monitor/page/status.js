@@ -1,86 +1,96 @@
 // Polls status.json and renders it.
 import { drawChart } from "./chart.js";
-import { createElement, createSwatch, formatNumber, formatTime } from "./elements.js";
+import { createElement, createSwatch, formatNumber, formatTime, updateChildren, updateText } from "./elements.js";
 
 const pollIntervalMilliseconds = 1000;
 const requestTimeoutMilliseconds = 3000;
-const maxListedEvents = 20;
-const maxListedHypervisors = 10;
+const maxVisibleNames = 10;
 const palette = ["#3b7ddd", "#1fa89a", "#e9a23b", "#8f6bdc", "#e0709f", "#6aa84f", "#58b7e6", "#b5835a", "#7d8aa0", "#d9714e"];
 
 const getElement = (id) => document.getElementById(id);
 const getColor = (index) => palette[index % palette.length];
+const stateClasses = { current: "good", unreachable: "bad", suspected: "bad", lagging: "bad" };
 let lastDocument;
+// The browser's time of lastDocument, and whether a later request has failed.
+let lastReceived;
+let isOutdated = false;
 
 function setHealth(className, text) {
   getElement("health").className = `badge ${className}`;
-  getElement("health").textContent = text;
+  updateText(getElement("health"), text);
 }
 
-function renderSummary({ status, samples }) {
-  getElement("source").textContent = `cluster ${status.cluster_id || "unknown"} · reported by ${status.reported_by}`;
-  if (!status.has_quorum) setHealth("bad", "No quorum");
-  else if (status.warnings.length > 0) setHealth("warning", "Degraded");
+// Returns a list item with the same words as a line of `holdfast status`.
+function createNameList(label, names) {
+  const text = `${label} (${names.length}): ${names.slice(0, maxVisibleNames).join(", ")}`;
+  if (names.length <= maxVisibleNames) return createElement("li", "", text);
+  const summary = createElement("summary", "", `and ${names.length - maxVisibleNames} more`);
+  return createElement("li", "", text, createElement("details", "", summary, names.slice(maxVisibleNames).join(", ")));
+}
+
+function createNameLists(lists) {
+  return Object.entries(lists).filter(([, names]) => names.length > 0).map(([label, names]) => createNameList(label, names));
+}
+
+function renderSummary({ status, samples, time_ms: time }) {
+  const { agents, warnings } = status;
+  updateText(getElement("source"), `cluster ${status.cluster_id || "unknown"} · reported by ${status.reported_by}`);
+  if (isOutdated) setHealth("bad", "No answer");
+  else if (!status.has_quorum) setHealth("bad", "No quorum");
+  else if (warnings.length > 0) setHealth("warning", warnings.length === 1 ? "1 warning" : `${warnings.length} warnings`);
   else setHealth("good", "Healthy");
 
-  const { agents } = status;
-  const agentLists = { Unconnected: agents.unconnected, Stale: agents.stale, Degraded: agents.degraded, Held: agents.held, Duplicated: agents.duplicates };
-  const details = Object.entries(agentLists)
-    .filter(([, names]) => names.length > 0)
-    .map(([label, names]) => `${label}: ${names.slice(0, maxListedHypervisors).join(", ")}${names.length > maxListedHypervisors ? ", …" : ""}`);
-  getElement("warnings").replaceChildren(...[...status.warnings, ...details].map((text) => createElement("li", "", text)));
+  const ageSeconds = Math.round((Date.now() - lastReceived) / 1000);
+  const outdatedNotice = `${status.reported_by} does not answer. Its last report is from ${formatTime(time)}, ${ageSeconds} s ago. Open the page of another controller.`;
+  const { stale, degraded, held, outdated, unconnected, duplicates: duplicate, unregistered, maintenance } = agents;
+  const certificates = status.expiring_certificates.map(({ identity, not_after: notAfter }) => `${identity} (${notAfter.slice(0, 10)})`);
+  updateChildren(getElement("warnings"), isOutdated ? [createElement("li", "", outdatedNotice)] : [
+    ...warnings.map((text) => createElement("li", "", text)),
+    ...createNameLists({ stale, degraded, held, outdated, unconnected, duplicate, "expiring certificates": certificates }),
+  ]);
+  updateChildren(getElement("notes"), isOutdated ? [] : createNameLists({ unregistered, maintenance }));
 
   const latest = samples.at(-1);
   const figures = {
     Leader: status.leader || "none",
-    "Controllers ready": `${status.controllers.filter((controller) => controller.status?.ready).length} of ${status.controllers.length}`,
-    "Agents connected": `${formatNumber(agents.registered_count - agents.unconnected_count)} of ${formatNumber(agents.registered_count)}`,
-    "Intent version": formatNumber(status.version),
+    "Agents connected": formatNumber(agents.connected_count),
+    "Hypervisors registered": formatNumber(agents.registered_count),
+    Version: formatNumber(status.version),
     "Changes per second": formatNumber(Math.round(latest?.changes_per_second ?? 0)),
     "Commit latency p99": latest?.p99_ms ? `${formatNumber(latest.p99_ms)} ms` : "–",
   };
-  getElement("summary").replaceChildren(...Object.entries(figures).map(([label, value]) =>
-    createElement("div", "", createElement("dt", "", label), createElement("dd", "", value))));
+  updateChildren(getElement("summary"), Object.entries(figures).map(([label, value]) =>
+    createElement("div", "", createElement("dt", "", label), createElement("dd", "", isOutdated ? "–" : value))));
 }
 
-function describeState({ status, drained, suspect }) {
-  if (!status) return ["bad", "unreachable"];
-  if (status.recovery_state) return ["warning", "recovering"];
-  if (suspect && !suspect.recovering) return ["bad", `suspected: ${suspect.cause}`];
-  if (!status.current && !status.ready) return ["bad", "not current"];
-  if (status.draining) return ["warning", drained ? "drained" : "stopping"];
-  if (suspect) return ["warning", `hold-down: ${suspect.cause}`];
-  return ["good", "current"];
-}
-
-function renderControllers({ status: { controllers } }) {
+function renderControllers({ status: { controllers }, controller_states: states }) {
   const maxSessionCount = Math.max(1, ...controllers.map((controller) => controller.status?.session_count ?? 0));
-  getElement("controllers").replaceChildren(...controllers.map((controller, index) => {
-    const { member, status } = controller;
-    const [stateClass, stateText] = describeState(controller);
-    const state = createElement("span", `badge ${stateClass}`, stateText);
-    state.title = controller.error || status.recovery_state;
+  const reasons = [];
+  updateChildren(getElement("controllers"), controllers.map((controller, index) => {
+    const { name } = controller.member;
+    const status = isOutdated ? undefined : controller.status;
+    const state = isOutdated ? "unknown" : states[index];
     const bar = createElement("div", "bar");
     bar.style.width = `${(100 * (status?.session_count ?? 0)) / maxSessionCount}%`;
     bar.style.background = getColor(index);
-    const safety = createElement("td", controller.safe_to_stop ? "" : "warning", controller.safe_to_stop ? "yes" : "no");
-    safety.title = controller.unsafe_reason;
+    if (controller.error) reasons.push(`${name} is unreachable: ${controller.error}`);
+    if (controller.unsafe_reason) reasons.push(`${name} is not safe to stop: ${controller.unsafe_reason}`);
     const createNumberCell = (value) => createElement("td", "number", status ? formatNumber(value) : "–");
     return createElement("tr", "",
-      createElement("td", "", createSwatch(getColor(index)), member.name),
-      createElement("td", status?.role === "leader" ? "leader" : "", status?.role ?? (member.voter ? "voter" : "non-voter")),
-      createElement("td", "", state),
+      createElement("td", "", createSwatch(getColor(index)), name),
+      createElement("td", status?.role === "leader" ? "leader" : "", status?.role ?? "–"),
+      createElement("td", "", createElement("span", `badge ${stateClasses[state.split(":")[0]] ?? "warning"}`, state)),
+      createNumberCell(controller.lag),
       createNumberCell(status?.session_count),
       createElement("td", "bar-cell", bar),
-      createElement("td", "number", formatNumber(controller.weight)),
-      createNumberCell(status?.applied_index),
-      createNumberCell(controller.lag),
-      safety,
+      createElement("td", controller.safe_to_stop ? "" : "warning", isOutdated ? "–" : controller.safe_to_stop ? "yes" : "no"),
+      createElement("td", "number", isOutdated ? "–" : formatNumber(controller.weight)),
       createElement("td", "secondary", status?.build_version ?? "–"));
   }));
+  updateChildren(getElement("reasons"), isOutdated ? [] : reasons.map((text) => createElement("li", "", text)));
 }
 
-function renderHistory({ status, samples, events, time_ms: end }) {
+function renderHistory({ status, samples, events, time_ms: end, history_start_ms: historyStart }) {
   const start = end - 1000 * Number(getElement("duration").value);
   const isVisible = (item) => item.time_ms >= start;
   const range = { start, end, samples: samples.filter(isVisible), events: events.filter(isVisible) };
@@ -96,9 +106,10 @@ function renderHistory({ status, samples, events, time_ms: end }) {
   drawChart(getElement("writes-chart"), range,
     [{ name: "adds, modifies and deletes", color: palette[1], getValue: (sample) => sample.switch_writes_per_second }], { filled: true });
 
-  const items = events.slice(-maxListedEvents).reverse().map((event) =>
+  const items = events.toReversed().map((event) =>
     createElement("li", "", createElement("time", "", formatTime(event.time_ms)), createElement("span", event.kind, event.text)));
-  getElement("events").replaceChildren(...(items.length > 0 ? items : [createElement("li", "secondary", "No failover in the last 15 minutes.")]));
+  const coverage = `${items.length > 0 ? "These are the events" : "No event"} from ${formatTime(historyStart)} to ${formatTime(end)}. ${status.reported_by} has no earlier record.`;
+  updateChildren(getElement("events"), [...items, createElement("li", "secondary", coverage)]);
 }
 
 function renderPage() {
@@ -120,10 +131,11 @@ async function fetchDocument() {
 async function pollStatus() {
   const received = await fetchDocument();
   setTimeout(pollStatus, pollIntervalMilliseconds);
-  document.body.classList.toggle("disconnected", !received);
-  lastDocument = received ?? lastDocument;
+  isOutdated = !received;
+  if (received) [lastDocument, lastReceived] = [received, Date.now()];
+  else if (!lastDocument) setHealth("bad", "No answer");
+  document.body.classList.toggle("disconnected", isOutdated);
   renderPage();
-  if (!received) setHealth("bad", "This controller does not answer");
 }
 
 const redrawHistory = () => lastDocument && renderHistory(lastDocument);

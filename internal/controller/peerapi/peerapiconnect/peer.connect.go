@@ -42,6 +42,9 @@ const (
 	// PeerServiceWaitForSwitchesProcedure is the fully-qualified name of the PeerService's
 	// WaitForSwitches RPC.
 	PeerServiceWaitForSwitchesProcedure = "/holdfast.peerapi.v1.PeerService/WaitForSwitches"
+	// PeerServiceListSwitchStatesProcedure is the fully-qualified name of the PeerService's
+	// ListSwitchStates RPC.
+	PeerServiceListSwitchStatesProcedure = "/holdfast.peerapi.v1.PeerService/ListSwitchStates"
 	// PeerServiceQuerySwitchesProcedure is the fully-qualified name of the PeerService's QuerySwitches
 	// RPC.
 	PeerServiceQuerySwitchesProcedure = "/holdfast.peerapi.v1.PeerService/QuerySwitches"
@@ -58,6 +61,8 @@ type PeerServiceClient interface {
 	FindCaller(context.Context, *connect.Request[peerapi.FindCallerRequest]) (*connect.Response[peerapi.FindCallerResponse], error)
 	// WaitForSwitches waits for agents that the called controller masters.
 	WaitForSwitches(context.Context, *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error)
+	// ListSwitchStates returns what has changed in the reports of the agents that the called controller masters.
+	ListSwitchStates(context.Context, *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error)
 	// QuerySwitches relays one query to agents that the called controller masters.
 	QuerySwitches(context.Context, *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error)
 	// ListWitnesses returns the valid receipts that agents have recently presented to the called controller.
@@ -93,6 +98,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("WaitForSwitches")),
 			connect.WithClientOptions(opts...),
 		),
+		listSwitchStates: connect.NewClient[peerapi.ListSwitchStatesRequest, peerapi.ListSwitchStatesResponse](
+			httpClient,
+			baseURL+PeerServiceListSwitchStatesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListSwitchStates")),
+			connect.WithClientOptions(opts...),
+		),
 		querySwitches: connect.NewClient[peerapi.QuerySwitchesRequest, peerapi.QuerySwitchesResponse](
 			httpClient,
 			baseURL+PeerServiceQuerySwitchesProcedure,
@@ -110,11 +121,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	getReport       *connect.Client[peerapi.GetReportRequest, peerapi.Report]
-	findCaller      *connect.Client[peerapi.FindCallerRequest, peerapi.FindCallerResponse]
-	waitForSwitches *connect.Client[peerapi.WaitForSwitchesRequest, peerapi.WaitForSwitchesResponse]
-	querySwitches   *connect.Client[peerapi.QuerySwitchesRequest, peerapi.QuerySwitchesResponse]
-	listWitnesses   *connect.Client[peerapi.ListWitnessesRequest, peerapi.ListWitnessesResponse]
+	getReport        *connect.Client[peerapi.GetReportRequest, peerapi.Report]
+	findCaller       *connect.Client[peerapi.FindCallerRequest, peerapi.FindCallerResponse]
+	waitForSwitches  *connect.Client[peerapi.WaitForSwitchesRequest, peerapi.WaitForSwitchesResponse]
+	listSwitchStates *connect.Client[peerapi.ListSwitchStatesRequest, peerapi.ListSwitchStatesResponse]
+	querySwitches    *connect.Client[peerapi.QuerySwitchesRequest, peerapi.QuerySwitchesResponse]
+	listWitnesses    *connect.Client[peerapi.ListWitnessesRequest, peerapi.ListWitnessesResponse]
 }
 
 // GetReport calls holdfast.peerapi.v1.PeerService.GetReport.
@@ -130,6 +142,11 @@ func (c *peerServiceClient) FindCaller(ctx context.Context, req *connect.Request
 // WaitForSwitches calls holdfast.peerapi.v1.PeerService.WaitForSwitches.
 func (c *peerServiceClient) WaitForSwitches(ctx context.Context, req *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error) {
 	return c.waitForSwitches.CallUnary(ctx, req)
+}
+
+// ListSwitchStates calls holdfast.peerapi.v1.PeerService.ListSwitchStates.
+func (c *peerServiceClient) ListSwitchStates(ctx context.Context, req *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error) {
+	return c.listSwitchStates.CallUnary(ctx, req)
 }
 
 // QuerySwitches calls holdfast.peerapi.v1.PeerService.QuerySwitches.
@@ -150,6 +167,8 @@ type PeerServiceHandler interface {
 	FindCaller(context.Context, *connect.Request[peerapi.FindCallerRequest]) (*connect.Response[peerapi.FindCallerResponse], error)
 	// WaitForSwitches waits for agents that the called controller masters.
 	WaitForSwitches(context.Context, *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error)
+	// ListSwitchStates returns what has changed in the reports of the agents that the called controller masters.
+	ListSwitchStates(context.Context, *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error)
 	// QuerySwitches relays one query to agents that the called controller masters.
 	QuerySwitches(context.Context, *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error)
 	// ListWitnesses returns the valid receipts that agents have recently presented to the called controller.
@@ -181,6 +200,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("WaitForSwitches")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListSwitchStatesHandler := connect.NewUnaryHandler(
+		PeerServiceListSwitchStatesProcedure,
+		svc.ListSwitchStates,
+		connect.WithSchema(peerServiceMethods.ByName("ListSwitchStates")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceQuerySwitchesHandler := connect.NewUnaryHandler(
 		PeerServiceQuerySwitchesProcedure,
 		svc.QuerySwitches,
@@ -201,6 +226,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceFindCallerHandler.ServeHTTP(w, r)
 		case PeerServiceWaitForSwitchesProcedure:
 			peerServiceWaitForSwitchesHandler.ServeHTTP(w, r)
+		case PeerServiceListSwitchStatesProcedure:
+			peerServiceListSwitchStatesHandler.ServeHTTP(w, r)
 		case PeerServiceQuerySwitchesProcedure:
 			peerServiceQuerySwitchesHandler.ServeHTTP(w, r)
 		case PeerServiceListWitnessesProcedure:
@@ -224,6 +251,10 @@ func (UnimplementedPeerServiceHandler) FindCaller(context.Context, *connect.Requ
 
 func (UnimplementedPeerServiceHandler) WaitForSwitches(context.Context, *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.peerapi.v1.PeerService.WaitForSwitches is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListSwitchStates(context.Context, *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.peerapi.v1.PeerService.ListSwitchStates is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) QuerySwitches(context.Context, *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error) {

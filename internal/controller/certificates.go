@@ -1,0 +1,98 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/session"
+)
+
+// expiredCallerRetention is how long the expired certificate of an API client stays announced.
+const expiredCallerRetention = 24 * time.Hour
+
+// getAgentExpiry returns the zero time unless the agent's certificate expires soon. An
+// agent reports its current file, because its session can outlast a renewal by months.
+func getAgentExpiry(info *session.Info, presented map[pki.Identity]pki.Expiry) time.Time {
+	if info.CertificateExpiry != 0 {
+		return time.Unix(info.CertificateExpiry, 0)
+	}
+	expiry, isKnown := presented[pki.Identity{Role: pki.RoleAgent, Name: info.Hypervisor}]
+	if isKnown && expiry.IsNear() && info.Release.FeatureVersion < intent.FeatureVersion3 {
+		return expiry.NotAfter
+	}
+	return time.Time{}
+}
+
+// listExpiringCertificates covers this controller, the agents that it masters, and its API clients.
+func (c *controller) listExpiringCertificates() (certificates []*peerapi.PresentedCertificate) {
+	credentials, settings := c.config.Credentials, c.machine.settings.Load()
+	add := func(identity pki.Identity, notAfter time.Time) {
+		if !notAfter.IsZero() && !settings.IsRevoked(identity.String()) {
+			certificates = append(certificates, &peerapi.PresentedCertificate{Identity: identity.String(), NotAfterUnixSeconds: notAfter.Unix()})
+		}
+	}
+	if own := credentials.GetExpiry(); own.IsNear() {
+		add(credentials.GetIdentity(), own.NotAfter)
+	}
+	presented := credentials.GetPeerExpiries()
+	for _, info := range c.hub.ListSessions() {
+		add(pki.Identity{Role: pki.RoleAgent, Name: info.Hypervisor}, getAgentExpiry(&info, presented))
+	}
+	for identity, expiry := range presented {
+		if identity.Role != pki.RoleAgent && identity.Role != pki.RoleController && expiry.IsNear() && time.Since(expiry.NotAfter) < expiredCallerRetention {
+			add(identity, expiry.NotAfter)
+		}
+	}
+	return certificates
+}
+
+// sortCertificates returns each identity once, earliest first.
+func sortCertificates(certificates []*peerapi.PresentedCertificate) []*peerapi.PresentedCertificate {
+	slices.SortFunc(certificates, func(a, b *peerapi.PresentedCertificate) int {
+		return cmp.Or(cmp.Compare(a.NotAfterUnixSeconds, b.NotAfterUnixSeconds), cmp.Compare(a.Identity, b.Identity))
+	})
+	isListed := map[string]bool{}
+	return slices.DeleteFunc(certificates, func(certificate *peerapi.PresentedCertificate) bool {
+		wasListed := isListed[certificate.Identity]
+		isListed[certificate.Identity] = true
+		return wasListed
+	})
+}
+
+func addExpiringCertificates(status *holdfastv1.GetStatusResponse, reports []memberReport, maxListedCount int) {
+	var certificates []*peerapi.PresentedCertificate
+	for _, result := range reports {
+		certificates = append(certificates, result.report.GetExpiringCertificates()...)
+	}
+	if certificates = sortCertificates(certificates); len(certificates) == 0 {
+		return
+	}
+	status.ExpiringCertificateCount = uint32(len(certificates))
+	for _, certificate := range certificates[:min(len(certificates), maxListedCount)] {
+		status.ExpiringCertificates = append(status.ExpiringCertificates,
+			&holdfastv1.CertificateExpiry{Identity: certificate.Identity, NotAfter: &timestamppb.Timestamp{Seconds: certificate.NotAfterUnixSeconds}})
+	}
+	first := status.ExpiringCertificates[0]
+	status.Warnings = append(status.Warnings, fmt.Sprintf("Certificates to renew: %d. That of %s %s.", len(certificates), first.Identity, describeExpiry(first.NotAfter.AsTime())))
+}
+
+func describeExpiry(notAfter time.Time) string {
+	if time.Now().After(notAfter) {
+		return "expired at " + notAfter.UTC().Format(time.RFC3339)
+	}
+	return "expires at " + notAfter.UTC().Format(time.RFC3339)
+}
+
+func (c *controller) collectCertificateMetrics(scrape monitor.Scrape) {
+	scrape.AddGauge("certificate_expiry_timestamp_seconds", "When this controller's certificate or its CA expires.", float64(c.config.Credentials.GetExpiry().NotAfter.Unix()))
+	scrape.AddGauge("expiring_certificates", "Certificates of this controller, its agents and its API clients that should be renewed.", float64(len(c.listExpiringCertificates())))
+}

@@ -1,0 +1,24 @@
+package logbuffer
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFileKeepsAtMostTwiceItsLimit(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.log")
+	file, err := OpenFile(path, 8)
+	require.NoError(t, err)
+	for _, line := range []string{"1st\n", "2nd\n", "3rd\n", "4th\n", "5th\n"} {
+		_, err := file.Write([]byte(line))
+		require.NoError(t, err)
+	}
+	for name, expected := range map[string]string{path: "5th\n", path + ".old": "3rd\n4th\n"} {
+		content, err := os.ReadFile(name)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content))
+	}
+}

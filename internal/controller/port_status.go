@@ -1,0 +1,159 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// awaitedReportTimeout is how long a master waits for the reports that a ListSwitchStates call asks for.
+const awaitedReportTimeout = 25 * time.Millisecond
+
+// portStatusState is what a controller keeps for the status of ports.
+type portStatusState struct {
+	publisher *portstatus.Publisher
+	tracker   portstatus.Tracker
+	table     *portstatus.Table
+	refreshes sharedComputation[struct{}]
+}
+
+func (c *controller) initializePortStatus() {
+	c.ports.publisher = portstatus.NewPublisher(c.hub.ListSessions)
+	c.ports.table = portstatus.NewTable(portstatus.Source{
+		Feed: c.machine.feed, Tracker: &c.ports.tracker, ShareSnapshot: c.machine.shareSnapshot,
+		RefreshTracker: func() { c.refreshSwitchStates(listHypervisors) },
+	})
+}
+
+func (s peerService) ListSwitchStates(ctx context.Context, call *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error) {
+	ctx, cancel := context.WithTimeout(ctx, awaitedReportTimeout)
+	defer cancel()
+	s.hub.WaitForVersion(ctx, call.Msg.AwaitedVersion, call.Msg.AwaitedHypervisors)
+	return connect.NewResponse(s.ports.publisher.ListChanges(call.Msg)), nil
+}
+
+// refreshSwitchStates repeats its round while one of the hypervisors of interest may be changing masters.
+func (c *controller) refreshSwitchStates(listOfInterest func(*intent.Snapshot) []string) {
+	for isMoving := true; isMoving; {
+		c.runSwitchStateRound()
+		tracker, now := &c.ports.tracker, time.Now()
+		if tracker.IsWarm(now) {
+			return
+		}
+		snapshot := c.machine.getHypervisorSnapshot()
+		isMoving = false
+		for _, hypervisor := range listOfInterest(snapshot) {
+			if mastership := snapshot.GetMastership(hypervisor); mastership.Epoch != 0 && tracker.MayBeMoving(now, hypervisor, mastership.Controller) {
+				tracker.Await(hypervisor, mastership.Epoch)
+				isMoving = true
+			}
+		}
+	}
+}
+
+// runSwitchStateRound asks every member what has changed, in a round that all callers share.
+func (c *controller) runSwitchStateRound() {
+	c.ports.refreshes.getResult(func(ctx context.Context) struct{} {
+		start, members := time.Now(), c.node.GetStatus().Members
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
+		var names []string
+		for _, member := range members {
+			names = append(names, member.Name)
+		}
+		requests := c.ports.tracker.TakeRequests(names)
+		callMembers(members, func(member consensus.Member) error {
+			ctx, cancel := c.limitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= suspectReportTimeout })
+			defer cancel()
+			response, err := c.peers.getClient(member).ListSwitchStates(ctx, connect.NewRequest(requests[member.Name]))
+			if err == nil { // Otherwise the member's reports expire.
+				c.ports.tracker.RecordResponse(time.Now(), member.Name, requests[member.Name], response.Msg)
+			}
+			return err
+		})
+		return struct{}{}
+	})
+}
+
+// readPortStatuses waits for the masters, so the caller must hold no gate.
+func (c *controller) readPortStatuses(bindings ...portstatus.Binding) (statuses []*holdfastv1.PortStatus) {
+	if len(bindings) == 0 {
+		return nil
+	}
+	tracker, now, hypervisors := &c.ports.tracker, time.Now(), map[string]bool{}
+	for _, binding := range bindings {
+		hypervisors[binding.Hypervisor] = true
+		if tracker.GetSwitch(now, binding.Hypervisor).Version < binding.Version {
+			tracker.Await(binding.Hypervisor, binding.Version)
+		}
+	}
+	c.refreshSwitchStates(func(*intent.Snapshot) []string { return slices.Collect(maps.Keys(hypervisors)) })
+	now = time.Now()
+	for _, binding := range bindings {
+		statuses = append(statuses, binding.GetStatus(tracker.GetSwitch(now, binding.Hypervisor)))
+	}
+	return statuses
+}
+
+func (s intentService) WaitForPort(ctx context.Context, call *connect.Request[holdfastv1.WaitForPortRequest]) (*connect.Response[holdfastv1.PortStatus], error) {
+	deadline, err := getWaitDeadline(call.Msg.TimeoutMs)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		var binding portstatus.Binding
+		if err := s.inspectReplica(ctx, func(replica *intent.Snapshot) { binding = portstatus.FindBinding(replica, call.Msg.Id) }); err != nil {
+			return nil, err
+		}
+		if binding.Version == 0 {
+			return nil, newError(connect.CodeNotFound, "port %q does not exist", call.Msg.Id)
+		}
+		if status := s.readPortStatuses(binding)[0]; status.State == portstatus.StateActive || !time.Now().Before(deadline) {
+			return connect.NewResponse(status), nil
+		}
+		if err := cmp.Or(ctx.Err(), s.checkAvailable()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s intentService) WatchPortStatus(ctx context.Context, call *connect.Request[holdfastv1.WatchRequest], stream *connect.ServerStream[holdfastv1.WatchPortStatusResponse]) error {
+	filter, _, err := s.startWatch(ctx, call.Msg)
+	if err != nil {
+		return err
+	}
+	if filter.Kind != 0 && filter.Kind != intent.KindPort {
+		return newError(connect.CodeInvalidArgument, "kind is %q, expected port or none", call.Msg.Kind)
+	}
+	watcher, err := s.ports.table.NewWatcher(ctx, filter, call.Msg.FromVersion)
+	if err != nil {
+		return convertWatchError(err)
+	}
+	defer watcher.Close()
+	isInBatch := false
+	return serveWatch(ctx, s.controller, stream, func(isHeartbeat bool) (*holdfastv1.WatchPortStatusResponse, <-chan struct{}, error) {
+		response, changed, err := watcher.Read()
+		if errors.Is(err, portstatus.ErrWatcherTooSlow) {
+			return nil, nil, apiserver.NewRefusal(apiserver.ReasonOverloaded, err)
+		}
+		if len(response.Statuses) == 0 && !isHeartbeat && !isInBatch {
+			return nil, changed, nil
+		}
+		if isInBatch = response.IsIncomplete; !isInBatch {
+			response.HistoryId = s.getHistoryID(response.Version)
+		}
+		return response, changed, nil
+	})
+}

@@ -1,0 +1,153 @@
+package portstatus
+
+import (
+	"fmt"
+	"maps"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/watch"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/session"
+)
+
+type fakeMaster struct {
+	*Publisher
+	sessions map[string]session.Info
+}
+
+func newFakeMaster() *fakeMaster {
+	m := &fakeMaster{sessions: map[string]session.Info{}}
+	m.Publisher = NewPublisher(func() []session.Info { return slices.Collect(maps.Values(m.sessions)) })
+	return m
+}
+
+func pollMaster(tracker *Tracker, now time.Time, name string, master *fakeMaster) []*peerapi.SwitchState {
+	request := tracker.TakeRequests([]string{"a", "b"})[name]
+	response := master.ListChanges(request)
+	tracker.RecordResponse(now, name, request, response)
+	return response.States
+}
+
+func newHealth(unusableSlot int) *protocol.Health {
+	return &protocol.Health{UnusableSlots: new(big.Int).SetBit(new(big.Int), unusableSlot, 1).Bytes()}
+}
+
+func TestStatusSurvivesAFailoverAndOnlyChangesAreSent(t *testing.T) {
+	tracker, first, second, now := new(Tracker), newFakeMaster(), newFakeMaster(), time.Now()
+	port := Binding{ID: "p", Hypervisor: "hv", Version: 10, Slot: 9}
+	requireState := func(expected string) {
+		t.Helper()
+		require.Equal(t, expected, port.GetStatus(tracker.GetSwitch(now, "hv")).State)
+	}
+	requireState(StateUnknown)
+	first.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 1, Version: 9, Health: newHealth(9)}
+	require.Len(t, pollMaster(tracker, now, "a", first), 1)
+	requireState(StatePending)
+	require.Empty(t, pollMaster(tracker, now, "a", first))
+	first.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 1, Version: 10, Health: newHealth(9)}
+	require.Nil(t, pollMaster(tracker, now, "a", first)[0].Condition)
+	requireState(StateDown)
+	first.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 1, Version: 10, Health: newHealth(8)}
+	pollMaster(tracker, now, "a", first)
+	requireState(StateActive)
+
+	// The first master is silent, and the agent has not reported to the second one yet.
+	now = now.Add(time.Second)
+	second.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 2}
+	pollMaster(tracker, now, "b", second)
+	requireState(StateActive)
+	second.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 2, Version: 11, Health: newHealth(9)}
+	pollMaster(tracker, now, "b", second)
+	pollMaster(tracker, now, "a", first)
+	requireState(StateDown)
+
+	// A tracker that has been idle must not take an old departure for a recent one.
+	now = now.Add(time.Hour)
+	clear(second.sessions)
+	pollMaster(tracker, now, "b", second)
+	requireState(StateUnknown)
+	pollMaster(tracker, now, "a", first)
+	requireState(StateActive)
+	now = now.Add(reportLifetime)
+	pollMaster(tracker, now, "a", newFakeMaster())
+	requireState(StateUnknown)
+}
+
+// The table is updated incrementally, so each watcher is compared with a recomputation.
+func TestWatchersEqualARecomputation(t *testing.T) {
+	seenStates := map[string]bool{}
+	for seed := range uint64(20) {
+		state, generator, random := intent.NewState(), intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 2))
+		master, source := newFakeMaster(), Source{Feed: watch.NewFeed(watch.DefaultRetainedBytes), Tracker: new(Tracker)}
+		// mutex keeps the table's goroutine from state and master.
+		var mutex sync.Mutex
+		source.ShareSnapshot = func() (*intent.Snapshot, func()) { mutex.Lock(); return state.Peek(), mutex.Unlock }
+		source.RefreshTracker = func() {
+			time.Sleep(100 * time.Microsecond)
+			mutex.Lock()
+			defer mutex.Unlock()
+			pollMaster(source.Tracker, time.Now(), "a", master)
+		}
+		table, filter := NewTable(source), []intent.Filter{{}, {Hypervisor: intenttest.ListHypervisors()[0]}}[seed%2]
+		watcher, err := table.NewWatcher(t.Context(), filter, nil)
+		require.NoError(t, err)
+		mirror := map[string]string{}
+		readStatuses := func(w *Watcher, into map[string]string) {
+			for range 3 {
+				response, _, err := w.Read()
+				require.NoError(t, err)
+				for _, status := range response.Statuses {
+					require.NotEqual(t, into[status.Id], status.String(), "seed %d: a status is repeated", seed)
+					if seenStates[status.State], into[status.Id] = true, status.String(); status.State == StateRemoved {
+						delete(into, status.Id)
+					}
+				}
+			}
+		}
+		for range 25 {
+			mutex.Lock()
+			for range 8 {
+				outcome := intenttest.Apply(state, generator.GenerateValidRequest())
+				source.Feed.Append(state.GetVersion(), slices.Clone(outcome.Changes))
+			}
+			if random.IntN(10) == 0 {
+				source.Feed.Reset(state.Peek())
+			}
+			for _, hypervisor := range intenttest.ListHypervisors() {
+				if random.IntN(2) == 0 {
+					master.sessions[hypervisor] = session.Info{Hypervisor: hypervisor, Epoch: 1, Version: state.GetVersion(), Health: newHealth(random.IntN(4))}
+				}
+			}
+			mutex.Unlock()
+			fresh, err := table.NewWatcher(t.Context(), filter, nil)
+			require.NoError(t, err)
+
+			mutex.Lock()
+			ports, _, err := state.Peek().List(intent.Filter{Kind: intent.KindPort, Hypervisor: filter.Hypervisor}, "", 0)
+			require.NoError(t, err)
+			expected, listed := map[string]string{}, map[string]string{}
+			for _, port := range ports {
+				binding := FindBinding(state.Peek(), port.GetPort().Id)
+				expected[binding.ID] = binding.GetStatus(source.Tracker.GetSwitch(time.Now(), binding.Hypervisor)).String()
+			}
+			mutex.Unlock()
+			readStatuses(watcher, mirror)
+			readStatuses(fresh, listed)
+			fresh.Close()
+			require.Equal(t, expected, mirror, fmt.Sprint("seed ", seed))
+			require.Equal(t, expected, listed, fmt.Sprint("seed ", seed))
+		}
+		mutex.Lock() // It stops the table.
+	}
+	require.Len(t, seenStates, 6)
+}

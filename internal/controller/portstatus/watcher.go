@@ -1,0 +1,125 @@
+package portstatus
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/watch"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// maxStatusesPerResponse keeps a typical response at about 64 KiB.
+const maxStatusesPerResponse = 1024
+
+// ErrWatcherTooSlow ends a watcher whose next events are no longer retained.
+var ErrWatcherTooSlow = errors.New("the watcher has fallen too far behind: resume from its last version")
+
+// Watcher is a position in a Table.
+type Watcher struct {
+	table  *Table
+	filter intent.Terms
+	// batch is the unread rest of the batch that leads to version. The table's events continue at eventIndex.
+	batch      []event
+	version    uint64
+	eventIndex int
+}
+
+// NewWatcher waits for a round that starts after its call. Its first batch has every port that matches filter or,
+// with fromVersion, those that are not active or have changed since. The error is that of ctx or a *watch.CompactedError.
+func (t *Table) NewWatcher(ctx context.Context, filter intent.Filter, fromVersion *uint64) (*Watcher, error) {
+	filter.Kind = intent.KindPort
+	w := &Watcher{table: t, filter: filter.GetTerms()}
+	t.mutex.Lock()
+	if t.watcherCount++; !t.isRunning {
+		t.isRunning = true
+		go t.run()
+	}
+	for lastRound := t.roundCount + 2; t.roundCount < lastRound && ctx.Err() == nil; {
+		roundEnded := t.roundEnded
+		t.mutex.Unlock()
+		select {
+		case <-roundEnded:
+		case <-ctx.Done():
+		}
+		t.mutex.Lock()
+	}
+	err := ctx.Err()
+	if err == nil {
+		err = w.collectFirstBatch(filter, fromVersion)
+	}
+	t.mutex.Unlock()
+	if err != nil {
+		w.Close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// collectFirstBatch requires Table.mutex.
+func (w *Watcher) collectFirstBatch(filter intent.Filter, fromVersion *uint64) error {
+	t, changed := w.table, map[string]bool{}
+	if fromVersion != nil {
+		ids, err := t.source.Feed.ListChangedIDs(filter, *fromVersion)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			changed[id] = true
+		}
+	}
+	for _, h := range t.hosts {
+		for id, port := range h.ports {
+			if (fromVersion == nil || port.state != StateActive || changed[id]) && w.filter.Matches(port.terms) {
+				w.batch = append(w.batch, event{id: id, after: port})
+				delete(changed, id)
+			}
+		}
+	}
+	for id := range changed {
+		w.batch = append(w.batch, event{id: id, before: w.filter})
+	}
+	w.version, w.eventIndex = t.version, t.droppedEventCount+len(t.events)
+	return nil
+}
+
+// Read returns the next response, without a history ID, and a channel that is closed once there may be more.
+// The first batch ends with the first response that is not incomplete. The error is ErrWatcherTooSlow.
+func (w *Watcher) Read() (response *holdfastv1.WatchPortStatusResponse, more <-chan struct{}, err error) {
+	response = new(holdfastv1.WatchPortStatusResponse)
+	for ; len(w.batch) > 0; w.batch = w.batch[1:] {
+		if len(response.Statuses) == maxStatusesPerResponse {
+			response.IsIncomplete = true
+			return response, watch.ClosedChannel, nil
+		}
+		next := &w.batch[0]
+		switch matchedBefore, matchesAfter := w.filter.Matches(next.before), next.after != nil && w.filter.Matches(next.after.terms); {
+		case matchedBefore && matchesAfter && next.isSameStatus:
+		case matchesAfter:
+			response.Statuses = append(response.Statuses, next.after.exportStatus(next.after.state, next.after.reason))
+		case matchedBefore:
+			response.Statuses = append(response.Statuses, &holdfastv1.PortStatus{Id: next.id, State: StateRemoved})
+		}
+	}
+	response.Version = w.version
+
+	t := w.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if w.eventIndex < t.droppedEventCount {
+		return nil, nil, ErrWatcherTooSlow
+	}
+	w.batch, w.version, w.eventIndex = t.events[w.eventIndex-t.droppedEventCount:], t.version, t.droppedEventCount+len(t.events)
+	if len(w.batch) > 0 {
+		return response, watch.ClosedChannel, nil
+	}
+	return response, t.roundEnded, nil
+}
+
+// Close must be called once.
+func (w *Watcher) Close() {
+	w.table.mutex.Lock()
+	defer w.table.mutex.Unlock()
+	w.table.watcherCount, w.table.lastUse = w.table.watcherCount-1, time.Now()
+}

@@ -1,0 +1,79 @@
+package pki
+
+import (
+	"crypto/x509"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// warningPeriod is how long before its end a certificate is announced, but at most for a third of its validity.
+const warningPeriod = 30 * 24 * time.Hour
+
+// ExpiredError means that an identity's own certificate has expired.
+type ExpiredError struct {
+	Identity Identity
+	NotAfter time.Time
+}
+
+func (e *ExpiredError) Error() string {
+	return fmt.Sprintf("the certificate of %s expired at %s: renew it with `holdfast pki issue`", e.Identity, e.NotAfter.UTC().Format(time.RFC3339))
+}
+
+// Expiry is the end of a chain of certificates.
+type Expiry struct{ NotAfter, warnAfter time.Time }
+
+// IsNear reports whether the chain should be renewed now. That includes an expired one.
+func (e Expiry) IsNear() bool { return time.Now().After(e.warnAfter) }
+
+// GetChainExpiry returns the earliest expiry in chain, which is not empty.
+func GetChainExpiry(chain ...*x509.Certificate) (earliest Expiry) {
+	for index, certificate := range chain {
+		if end := certificate.NotAfter; index == 0 || end.Before(earliest.NotAfter) {
+			earliest = Expiry{end, end.Add(-min(warningPeriod, end.Sub(certificate.NotBefore)/3))}
+		}
+	}
+	return earliest
+}
+
+// getLatestExpiry returns the expiry of the longest-lived of chains, which is not empty.
+func getLatestExpiry(chains [][]*x509.Certificate) (latest Expiry) {
+	for _, chain := range chains {
+		if expiry := GetChainExpiry(chain...); expiry.NotAfter.After(latest.NotAfter) {
+			latest = expiry
+		}
+	}
+	return latest
+}
+
+// computeExpiry includes the CA if roots has it.
+func (m *material) computeExpiry() Expiry {
+	leaf := m.certificate.Leaf
+	options := x509.VerifyOptions{Roots: m.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	for _, encoded := range m.certificate.Certificate[1:] {
+		if intermediate, err := x509.ParseCertificate(encoded); err == nil {
+			options.Intermediates.AddCert(intermediate)
+		}
+	}
+	if chains, err := leaf.Verify(options); err == nil {
+		return getLatestExpiry(chains)
+	}
+	return GetChainExpiry(leaf)
+}
+
+func newMaterial(loaded material) *material {
+	loaded.getExpiry = sync.OnceValue(loaded.computeExpiry)
+	return &loaded
+}
+
+// GetExpiry returns the expiry of the current certificate and its CA. It reads the files if they have changed.
+func (c *Credentials) GetExpiry() Expiry { return c.getMaterial().getExpiry() }
+
+// GetPeerExpiries returns the expiry of the chain that each client last presented in a successful handshake.
+func (c *Credentials) GetPeerExpiries() map[Identity]Expiry {
+	expiries := map[Identity]Expiry{}
+	for identity, expiry := range c.clientExpiries.Range {
+		expiries[identity.(Identity)] = expiry.(Expiry)
+	}
+	return expiries
+}
