@@ -4,7 +4,7 @@
 
 Every controller executes every change on one goroutine. At ten times Nalora that took 29 to 44 µs of the 50 available ([scaling.md](scaling.md)), so replicas fell seconds behind. The goals were a third of that cost and at most 10 µs, no more total CPU, 25 ms for 10,000 operations, and a shorter restart and import.
 
-`BenchmarkApply` in `internal/controller` feeds `stateMachine.Apply` with the encoded workload of `holdfast bench` and three minutes of request records. All runs had 3 or 6 vCPUs of the shared 32-vCPU machine, at load averages of 40 to 66. A dependent cache miss took about 260 ns there. The same binary varied by up to 50% between runs, so only alternating runs are compared.
+`BenchmarkApply` in `internal/controller/statemachine` feeds `Machine.Apply` with the encoded workload of `holdfast bench` and three minutes of request records. All runs had 3 or 6 vCPUs of the shared 32-vCPU machine, at load averages of 40 to 66. A dependent cache miss took about 260 ns there. The same binary varied by up to 50% between runs, so only alternating runs are compared.
 
 ## Result
 

@@ -21,7 +21,7 @@ The cheap test had the whole 10x intent and 8 to 15% of the agents.
 
 - **Snapshots.** The checker's probe reads 36 times per second, and each `Get` froze
   the state. Nearly every write then copied its pages: 23 of the 75 µs.
-- **Three stages.** `internal/controller/apply.go` prepares, executes and publishes
+- **Three stages.** `internal/controller/statemachine/apply.go` prepares, executes and publishes
   groups of eight entries on three goroutines. The first looks up networks, groups and
   hypervisors in a frozen copy of those tables. The second uses a result only if its
   table is still that copy, so the outcome never depends on timing.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller"
+	"github.com/nalora-cloud/holdfast/internal/controller/goruntime"
 	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
 	"github.com/nalora-cloud/holdfast/internal/fastexit"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -56,8 +57,8 @@ calls in progress and exits.`,
 			if err := fastexit.Enable(); err != nil {
 				slog.Info("after a crash, connections will close only once memory is freed", "error", err)
 			}
-			controller.ConfigureRuntime()
-			go controller.TuneGarbageCollector(command.Context())
+			goruntime.Configure()
+			go goruntime.TuneGarbageCollector(command.Context())
 			return controller.Run(command.Context(), config)
 		},
 	}

@@ -40,5 +40,5 @@ func (c *controller) canDetectFailures() bool {
 			voterCount++
 		}
 	}
-	return voterCount >= minDetectingVoterCount && c.machine.settings.Load().FeatureVersion >= detectorFeatureVersion
+	return voterCount >= minDetectingVoterCount && c.machine.GetSettings().FeatureVersion >= detectorFeatureVersion
 }

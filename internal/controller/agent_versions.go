@@ -43,7 +43,7 @@ func (c *controller) reportAgentVersions(ctx context.Context) {
 		}
 		return response.Msg.Reports
 	})
-	c.node.ReportAgentVersions(summarizeAgentVersions(c.machine.getHypervisorSnapshot(), slices.Concat(lists...)))
+	c.node.ReportAgentVersions(summarizeAgentVersions(c.machine.GetHypervisorSnapshot(), slices.Concat(lists...)))
 }
 
 // summarizeAgentVersions counts each expected hypervisor once. The receipts of others still prove their versions.

@@ -1,19 +1,19 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 )
 
 // maxCallsPerMessage bounds the calls or results in one message, and the unsent
@@ -60,33 +60,33 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 			return newError(connect.CodeInvalidArgument, "ApplyStreamRequest has an unknown field")
 		}
 		queue.reserveResults(len(message.Calls))
-		requests, commits := make([]*holdfastv1.ApplyRequest, len(message.Calls)), make([]*commit, 0, len(message.Calls))
+		requests, commits := make([]*holdfastv1.ApplyRequest, len(message.Calls)), make([]*commit.Transaction, 0, len(message.Calls))
 		for index, call := range message.Calls {
 			requests[index] = call.Request
 		}
-		charges := s.machine.estimateCharges(caller.Text, requests...)
+		charges := s.writes.EstimateCharges(caller.Text, requests...)
 		for index, call := range message.Calls {
 			transaction, err := s.admitCall(ctx, caller, call, charges[index], queue)
 			if err != nil {
 				queue.addResult(call.CallId, 0, err)
-			} else if s.admitTransaction(transaction) {
+			} else {
 				commits = append(commits, transaction)
 			}
 		}
 		apiserver.FinishDecoding(ctx)
-		s.startTransactions(commits...)
+		s.writes.SubmitTransactions(commits...)
 	}
 }
 
 // admitCall authorizes, limits and counts call as a call of Apply. Its commit adds the result to queue.
-func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, call *holdfastv1.ApplyCall, charge tenantCharge, queue *resultQueue) (transaction *commit, err error) {
+func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, call *holdfastv1.ApplyCall, charge commit.Charge, queue *resultQueue) (transaction *commit.Transaction, err error) {
 	share, err := s.api.Admit(caller, api.IntentServiceApplyProcedure, int64(call.Request.SizeVT()))
 	if err != nil {
 		return nil, err
 	}
 	endCall := func(err error) {
 		share.Release()
-		s.metrics.CountCall(api.IntentServiceApplyProcedure, getApplyOutcome(err))
+		s.metrics.CountCall(api.IntentServiceApplyProcedure, commit.GetOutcome(err))
 	}
 	switch callID := call.CallId; {
 	case hasUnknownFields(call):
@@ -153,22 +153,16 @@ func (q *resultQueue) reserveResults(count int) {
 // addResult does not block.
 func (q *resultQueue) addResult(callID, version uint64, err error) {
 	result := &holdfastv1.ApplyResult{CallId: callID, Version: version}
-	if throttled, isThrottled := errors.AsType[*throttleError](err); isThrottled {
-		result.Error = throttled.streamed
+	if throttled, isThrottled := errors.AsType[*commit.ThrottleError](err); isThrottled {
+		result.Error = throttled.Streamed
 	} else if err != nil {
-		result.Error = newApplyError(err)
+		result.Error = apiserver.NewApplyError(err)
 	}
 	q.mutex.Lock()
 	q.results = append(q.results, result)
 	q.reservedCount--
 	q.mutex.Unlock()
 	q.canTake.Signal()
-}
-
-func newApplyError(err error) *holdfastv1.ApplyError {
-	failure, _ := errors.AsType[*connect.Error](err)
-	failure = cmp.Or(failure, connect.NewError(connect.CodeUnknown, err))
-	return &holdfastv1.ApplyError{Code: uint32(failure.Code()), Message: strings.ToValidUTF8(failure.Message(), "\uFFFD"), Refused: holdfastv1.FindRefusal(err)}
 }
 
 // close announces that reserveResults is not called again.
@@ -190,4 +184,9 @@ func (q *resultQueue) takeResults() []*holdfastv1.ApplyResult {
 	q.results = nil
 	q.wasTaken.Signal()
 	return results
+}
+
+// hasUnknownFields ignores the nested messages of message.
+func hasUnknownFields(message protoreflect.ProtoMessage) bool {
+	return len(message.ProtoReflect().GetUnknown()) > 0
 }

@@ -66,7 +66,7 @@ func (c *controller) describeIdentity(ctx context.Context, identity pki.Identity
 		return nil, err
 	}
 	response := &holdfastv1.RevokeResponse{}
-	c.machine.inspect(func(replica *intent.Snapshot) {
+	c.machine.Inspect(func(replica *intent.Snapshot) {
 		response.WasRevoked = replica.GetSettings().IsRevoked(identity.String())
 		response.Seen = identity.Role == pki.RoleAgent && replica.GetMastership(identity.Name).Epoch != 0
 	})

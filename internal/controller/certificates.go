@@ -34,7 +34,7 @@ func getAgentExpiry(info *session.Info, presented map[pki.Identity]pki.Expiry) t
 
 // listExpiringCertificates covers this controller, the agents that it masters, and its API clients.
 func (c *controller) listExpiringCertificates() (certificates []*peerapi.PresentedCertificate) {
-	credentials, settings := c.config.Credentials, c.machine.settings.Load()
+	credentials, settings := c.config.Credentials, c.machine.GetSettings()
 	add := func(identity pki.Identity, notAfter time.Time) {
 		if !notAfter.IsZero() && !settings.IsRevoked(identity.String()) {
 			certificates = append(certificates, &peerapi.PresentedCertificate{Identity: identity.String(), NotAfterUnixSeconds: notAfter.Unix()})

@@ -15,9 +15,10 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
-	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
+	"github.com/nalora-cloud/holdfast/internal/controller/statemachine"
 	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
@@ -28,13 +29,12 @@ type controller struct {
 	logger    *slog.Logger
 	startedAt time.Time
 
-	node      *consensus.Node
-	committer *committer
-	scheduler *admission.Scheduler[*commit]
-	machine   *stateMachine
-	hub       *session.Hub
-	api       *apiserver.Server
-	peers     *peerClients
+	node    *consensus.Node
+	writes  *commit.Pipeline
+	machine *statemachine.Machine
+	hub     *session.Hub
+	api     *apiserver.Server
+	peers   *peerClients
 
 	limits       *callLimits
 	sockets      listeners
@@ -78,7 +78,7 @@ func runOnce(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	c := &controller{config: config, logger: config.Logger, startedAt: time.Now(), machine: newStateMachine()}
+	c := &controller{config: config, logger: config.Logger, startedAt: time.Now(), machine: statemachine.New()}
 	c.limits, c.sockets = newCallLimits(config.MaxConcurrentWrites), sockets
 	c.settingsChanged = make(chan struct{}, 1)
 	c.metrics = monitor.NewMetrics(c.collectMetrics)
@@ -94,17 +94,21 @@ func runOnce(ctx context.Context, config Config) error {
 	if c.node == nil {
 		return err
 	}
-	c.committer, c.scheduler = newCommitter(c.node.StartProposals), c.newScheduler()
 	c.hub = session.NewHub(session.Config{
 		DatagramSocket: openDatagramSocket(&config, sockets.agent), Egress: egressScheduler,
 		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
-		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.history.Load, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
+		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.GetHistory, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
 		GetBacklog: func() time.Duration { return c.node.GetReplicaLag().Backlog },
+	})
+	c.writes = commit.NewPipeline(commit.Config{
+		Machine: c.machine, StartProposals: c.node.StartProposals, WaitForRead: c.waitForRead,
+		// The queued calls hold their shares of the write pool, and the rest of it is for the light tenants.
+		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4), GetBacklog: func() time.Duration { return c.hub.GetBacklog().Age },
 	})
 	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c}, config.Network.DialerAdapter)
 	c.initializePortStatus()
 	c.api = c.newAPIServer()
-	c.machine.attach(c.hub, c.applySettings)
+	c.machine.Attach(statemachine.Observers{Hub: c.hub, OnSettings: c.applySettings, OnExecutions: c.writes.Scheduler.RecordExecutions})
 	return errors.Join(c.serve(ctx, sockets), c.node.Close())
 }
 
@@ -161,8 +165,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 		context.AfterFunc(running, func() { _ = server.Close() }) // The process is exiting.
 		startListener("metrics", func() error { return server.Serve(sockets.metrics) })
 	}
-	tasks.Go(func() { c.committer.run(running, c.node.Done()) })
-	tasks.Go(func() { c.scheduler.Run(running) })
+	tasks.Go(func() { c.writes.Run(running, c.node.Done()) })
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { c.followSuspects(running) })
 	tasks.Go(func() { c.resignDrainedLeadership(running) })

@@ -11,6 +11,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // A raise cannot be undone, so the agents first check their hosts for what the flows of the new feature version require.
@@ -31,7 +32,7 @@ type hostCheck struct {
 
 // checkHosts asks the agents about target, which all connected ones support.
 func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*holdfastv1.AgentStatus) (check hostCheck) {
-	snapshot := c.machine.getHypervisorSnapshot()
+	snapshot := c.machine.GetHypervisorSnapshot()
 	describe := func(hypervisor, reason string) string { return fmt.Sprintf("%s (%s)", hypervisor, reason) }
 	query := &peerapi.QuerySwitchesRequest{Kind: protocol.Query_KIND_CHECK_FEATURE_VERSION, FeatureVersion: target}
 	for _, agent := range agents {
@@ -103,7 +104,7 @@ type hostCheckCache struct {
 // getCheck returns a recent result of check, or nil if there is none within reportTimeout.
 func (c *hostCheckCache) getCheck(check func() hostCheck) *hostCheck {
 	if finished := c.refreshIfDue(check); finished != nil {
-		isClosedWithin(finished, reportTimeout)
+		wait.IsClosedWithin(finished, reportTimeout)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -36,7 +36,7 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 	if err := c.waitForRead(ctx); err != nil {
 		return nil, err
 	}
-	snapshot := c.machine.getHypervisorSnapshot()
+	snapshot := c.machine.GetHypervisorSnapshot()
 	response := &holdfastv1.RaiseFeatureVersionResponse{PreviousFeatureVersion: snapshot.GetFeatureVersion()}
 	if target < response.PreviousFeatureVersion {
 		return nil, newError(connect.CodeFailedPrecondition, "feature version %d is below the active feature version %d, which cannot be lowered", target, response.PreviousFeatureVersion)
@@ -72,7 +72,7 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 // connected agent supports target. A member that lacks it would stop at the entry.
 func (c *controller) checkFeatureSupport(ctx context.Context, target uint32) ([]*holdfastv1.AgentStatus, error) {
 	reports := c.gatherReports(ctx, true)
-	agents := mergeAgents(reports, c.machine.getHypervisorSnapshot())
+	agents := mergeAgents(reports, c.machine.GetHypervisorSnapshot())
 	blockers := listFeatureBlockers(target, reports, agents)
 	// A controller that was just removed is not among the reports.
 	if len(blockers) == 0 && target > intent.SupportedFeatureVersion {

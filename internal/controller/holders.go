@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -28,7 +29,7 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 	for _, reference := range references {
 		kind, err := intent.ParseKind(reference.GetKind())
 		if err != nil {
-			return nil, convertError(err)
+			return nil, apiserver.ConvertError(err)
 		}
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -38,14 +39,14 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 			continue
 		}
 		var resource intent.Resource
-		c.machine.inspect(func(replica *intent.Snapshot) { resource = replica.FindResource(kind, reference.GetId()) })
+		c.machine.Inspect(func(replica *intent.Snapshot) { resource = replica.FindResource(kind, reference.GetId()) })
 		isLocated[key] = resource != nil
 		partitions = append(partitions, view.ListPartitions(resource)...)
 		if kind == intent.KindHypervisor {
 			endpoints = append(endpoints, reference.GetId())
 		}
 	}
-	for _, withdrawal := range c.machine.withdrawals.FindWithdrawals(isLocated) {
+	for _, withdrawal := range c.machine.Withdrawals.FindWithdrawals(isLocated) {
 		isLocated[withdrawal.Resource] = true
 		partitions = append(partitions, withdrawal.Partition)
 	}

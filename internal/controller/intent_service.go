@@ -2,18 +2,16 @@ package controller
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -30,9 +28,9 @@ func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfast
 	}
 	requestBytes := call.Msg.SizeVT()
 	version, err := s.commitTransaction(ctx, call.Msg)
-	if throttled, isThrottled := errors.AsType[*throttleError](err); isThrottled {
+	if throttled, isThrottled := errors.AsType[*commit.ThrottleError](err); isThrottled {
 		apiserver.DelayRefusal(ctx, requestBytes)
-		return nil, throttled.newRefusal()
+		return nil, throttled.NewRefusal()
 	} else if err != nil {
 		return nil, err
 	}
@@ -45,65 +43,35 @@ func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfast
 
 // commitTransaction consumes the operations of request.
 func (s intentService) commitTransaction(ctx context.Context, request *holdfastv1.ApplyRequest) (version uint64, err error) {
-	waiter := make(commitWaiter, 1)
-	charge := s.machine.estimateCharges(apiserver.GetCaller(ctx).Text, request)[0]
-	transaction, err := s.prepareTransaction(ctx, request, charge, waiter.finish)
+	charge := s.writes.EstimateCharges(apiserver.GetCaller(ctx).Text, request)[0]
+	transaction, err := s.prepareTransaction(ctx, request, charge, func(uint64, error) {})
 	request.Operations = nil // Only the encoded command has to stay in memory.
 	if err != nil {
 		return 0, err
 	}
 	apiserver.FinishDecoding(ctx)
 	defer s.config.FlushAuditLog()
-	return waiter.waitForCommit(transaction, s.submitTransactions)
+	return s.writes.CommitTransaction(transaction)
 }
 
-// prepareTransaction validates request and returns its commit, whose outcome is
+// prepareTransaction validates request and returns its transaction, whose outcome is
 // audited and then passed to finish. Apply and ApplyStream share it.
-func (s intentService) prepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, charge tenantCharge, finish func(uint64, error)) (*commit, error) {
+func (s intentService) prepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, charge commit.Charge, finish func(uint64, error)) (*commit.Transaction, error) {
+	var requestID, operations string
 	started := time.Now()
-	if s.scheduler.IsFull(charge.key) {
-		return nil, charge.refusal
-	}
-	if request.RequestId == "" {
-		request.RequestId = rand.Text()
-	}
-	if request.IssuedAt == nil {
-		request.IssuedAt = timestamppb.New(started)
-	}
-	command, proposal, err := s.encodeTransaction(request)
-	if err != nil {
-		return nil, err
-	}
-	charge.cost.OperationCount += max(proposal.OperationCount, len(command)/admission.BytesPerOperation)
-	requestID, operations := request.RequestId, describeOperations(request.Operations)
-	needsPreflight := proposal.ExceedsBudget || proposal.NeedsRaise || s.failsInlinePreflight(request)
-	return &commit{ctx: ctx, command: command, requestID: requestID, charge: charge, needsPreflight: needsPreflight, blocker: s.machine.findBlocker(request), finish: func(version uint64, err error) {
-		if _, isThrottled := errors.AsType[*throttleError](err); !isThrottled {
+	transaction, err := s.writes.PrepareTransaction(ctx, request, charge, func(version uint64, err error) {
+		if _, isThrottled := errors.AsType[*commit.ThrottleError](err); !isThrottled {
 			s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
 		}
 		if err == nil {
 			s.metrics.ObserveApply(time.Since(started))
 		}
 		finish(version, err)
-	}}, nil
-}
-
-// encodeTransaction returns the command for request, unless request is invalid in every state.
-// Its error is final without a record in the log, so it must not depend on settings or resources.
-func (s intentService) encodeTransaction(request *holdfastv1.ApplyRequest) (command []byte, proposal intent.Proposal, err error) {
-	command, err = intent.NewTransactionCommand(request).MarshalVT()
-	if err != nil {
-		return nil, proposal, connect.NewError(connect.CodeInternal, err)
+	})
+	if err == nil {
+		requestID, operations = request.RequestId, describeOperations(request.Operations)
 	}
-	// The request is the command's only field.
-	if err := checkUnknownFields(command[len(command)-request.SizeVT():]); err != nil {
-		return nil, proposal, err
-	}
-	proposal, err = intent.CheckProposal(request, s.machine.settings.Load())
-	if err != nil {
-		return nil, proposal, convertError(err)
-	}
-	return command, proposal, nil
+	return transaction, err
 }
 
 // getLeaderHint returns the leader's API address if another controller leads.
@@ -115,7 +83,7 @@ func (s intentService) getLeaderHint() string {
 }
 
 func (s intentService) executeDryRun(ctx context.Context, request *holdfastv1.ApplyRequest) (*connect.Response[holdfastv1.ApplyResponse], error) {
-	if _, _, err := s.encodeTransaction(request); err != nil {
+	if _, _, err := s.writes.EncodeTransaction(request); err != nil {
 		return nil, err
 	}
 	snapshot, err := s.readSnapshot(ctx)
@@ -124,7 +92,7 @@ func (s intentService) executeDryRun(ctx context.Context, request *holdfastv1.Ap
 	}
 	changes, err := snapshot.DryRun(request)
 	if err != nil {
-		return nil, convertError(err)
+		return nil, apiserver.ConvertError(err)
 	}
 	putResources := map[[2]string]bool{}
 	for _, operation := range request.Operations {
@@ -156,7 +124,7 @@ func (s intentService) executeDryRun(ctx context.Context, request *holdfastv1.Ap
 func (s intentService) Get(ctx context.Context, call *connect.Request[holdfastv1.GetRequest]) (*connect.Response[holdfastv1.GetResponse], error) {
 	kind, err := intent.ParseKind(call.Msg.Kind)
 	if err != nil {
-		return nil, convertError(err)
+		return nil, apiserver.ConvertError(err)
 	}
 	var response holdfastv1.GetResponse
 	var binding portstatus.Binding

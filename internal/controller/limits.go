@@ -33,7 +33,6 @@ type callLimits struct {
 	// lookupGate and waitGate admit the readers that compete with Apply for the lock of the state machine and of the hub.
 	lookupGate, waitGate                *apiserver.Gate
 	verifyGate, listingGate, backupGate *apiserver.Gate
-	preflightGate                       *apiserver.Gate
 }
 
 func newCallLimits(maxConcurrentWrites int64) *callLimits {
@@ -51,15 +50,14 @@ func newCallLimits(maxConcurrentWrites int64) *callLimits {
 		peerWaitPool:    apiserver.Pool{MaxCalls: maxConcurrentReads, MaxBytes: 32 << 20},
 		peerQueryPool:   apiserver.Pool{MaxCalls: 512, MaxBytes: 32 << 20},
 
-		scanGate:      apiserver.NewGate("lists and dry runs", coreCount),
-		compileGate:   apiserver.NewGate("traces and desired tables", coreCount),
-		watchGate:     apiserver.NewGate("watches", coreCount),
-		lookupGate:    apiserver.NewGate("reads", 1),
-		waitGate:      apiserver.NewGate("waits", coreCount),
-		verifyGate:    apiserver.NewGate("verifications", maxConcurrentSwitchQueries),
-		listingGate:   apiserver.NewGate("flow listings", maxConcurrentSwitchQueries),
-		backupGate:    apiserver.NewGate("backups", 2),
-		preflightGate: apiserver.NewGate("large transactions", 1),
+		scanGate:    apiserver.NewGate("lists and dry runs", coreCount),
+		compileGate: apiserver.NewGate("traces and desired tables", coreCount),
+		watchGate:   apiserver.NewGate("watches", coreCount),
+		lookupGate:  apiserver.NewGate("reads", 1),
+		waitGate:    apiserver.NewGate("waits", coreCount),
+		verifyGate:  apiserver.NewGate("verifications", maxConcurrentSwitchQueries),
+		listingGate: apiserver.NewGate("flow listings", maxConcurrentSwitchQueries),
+		backupGate:  apiserver.NewGate("backups", 2),
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 
 func (c *controller) commitSettings(ctx context.Context, change *intent.SettingsChange) (uint64, error) {
 	change.RequestId, change.IssuedAt = rand.Text(), timestamppb.Now()
-	return c.committer.commitCommand(ctx, intent.NewSettingsCommand(change), change.RequestId)
+	return c.writes.CommitCommand(ctx, intent.NewSettingsCommand(change), change.RequestId)
 }
 
 // changeController commits change, unless it would leave the agents without any master.
@@ -79,7 +79,7 @@ func (s clusterService) Drain(ctx context.Context, call *connect.Request[holdfas
 // that is down has lost both, once the others have a leader.
 func (s clusterService) waitUntilDrained(ctx context.Context, name string, version uint64) error {
 	for {
-		local, settings := s.node.GetStatus(), s.machine.settings.Load()
+		local, settings := s.node.GetStatus(), s.machine.GetSettings()
 		if !settings.GetController(name).Drained {
 			return newError(connect.CodeAborted, "the drain of controller %q was undone", name)
 		}
@@ -160,7 +160,7 @@ func (s clusterService) Backup(ctx context.Context, _ *connect.Request[holdfastv
 		return err
 	}
 	defer leave()
-	snapshot, release := s.machine.shareSnapshot()
+	snapshot, release := s.machine.ShareSnapshot()
 	defer release()
 	version = snapshot.GetVersion()
 	state := snapshot.Fork()

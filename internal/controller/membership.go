@@ -12,6 +12,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
@@ -62,7 +63,7 @@ func (s clusterService) prepareMember(ctx context.Context, requested *holdfastv1
 // finishMemberChange audits a membership call and builds its response.
 func (s clusterService) finishMemberChange(ctx context.Context, method string, err error, details ...slog.Attr) (*memberChangeResponse, error) {
 	if _, converted := errors.AsType[*connect.Error](err); err != nil && !converted {
-		err = convertError(err)
+		err = apiserver.ConvertError(err)
 	}
 	s.auditCall(ctx, method, err, details...)
 	if err != nil {

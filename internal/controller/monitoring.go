@@ -51,7 +51,7 @@ func (c *controller) sampleCluster(ctx context.Context) {
 		reports[result.member.Name] = result.report
 	}
 	c.history.Record(now, reports)
-	c.machine.recordClusterBacklog(reports)
+	c.writes.Scheduler.SetClusterBacklogs(listBacklogAges(reports))
 }
 
 func (c *controller) collectMetrics(scrape monitor.Scrape) {
@@ -61,23 +61,24 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddFlag("recovering", "Whether the disk is unproven or the controller is rejoining.", node.State != consensus.StateProven)
 	c.collectSuspectMetrics(scrape, node.Members)
 	scrape.AddCounter("leader_changes", "Leaders that this process has seen.", node.LeaderChanges)
-	scrape.AddGauge("queued_transactions", "Transactions that wait because their tenant is above its share.", float64(c.scheduler.GetQueuedCount()))
+	scrape.AddGauge("queued_transactions", "Transactions that wait because their tenant is above its share.", float64(c.writes.Scheduler.GetQueuedCount()))
 	scrape.AddGauge("raft_term", "The Raft term.", float64(node.Term))
 	scrape.AddGauge("commit_index", "The last log index known to be committed.", float64(node.CommitIndex))
 	scrape.AddGauge("applied_index", "The intent version of this replica.", float64(node.AppliedIndex))
 	scrape.AddGauge("checkpoint_index", "The log index of the last checkpoint.", float64(node.CheckpointIndex))
 	scrape.AddGauge("staleness_seconds", "Time since the replica was last known to be current.",
 		min(c.node.GetReplicaLag().Staleness, time.Since(c.startedAt)).Seconds())
-	scrape.AddCounter("transactions", "Successful transactions that this replica has applied, log replay included.", c.machine.transactionCount.Load())
-	scrape.AddGauge("pending_uploads", "Large transactions that this replica has received whole, and whose commit it expects.", float64(c.machine.uploadCount.Load()))
-	scrape.AddCounter("speculation_hits", "Large transactions that this replica executed beside other changes.", c.machine.speculationHitCount.Load())
-	scrape.AddCounter("speculation_misses", "Large transactions that this replica executed while other changes waited.", c.machine.speculationMissCount.Load())
+	applied := c.machine.GetStatistics()
+	scrape.AddCounter("transactions", "Successful transactions that this replica has applied, log replay included.", applied.TransactionCount)
+	scrape.AddGauge("pending_uploads", "Large transactions that this replica has received whole, and whose commit it expects.", float64(applied.UploadCount))
+	scrape.AddCounter("speculation_hits", "Large transactions that this replica executed beside other changes.", applied.SpeculationHitCount)
+	scrape.AddCounter("speculation_misses", "Large transactions that this replica executed while other changes waited.", applied.SpeculationMissCount)
 	scrape.AddGauge("concurrent_writes", "Apply calls in progress.", float64(c.limits.writePool.GetCallCount()))
 	scrape.AddCounter("connections_dropped", "Connections that a listener at its limit has closed.", c.sockets.countDropped())
 	scrape.AddCounter("log_records_dropped", "Log and audit records dropped because their sink was slow or failed.", c.config.GetDroppedLogCount())
 	c.collectCertificateMetrics(scrape)
 
-	snapshot := c.machine.getHypervisorSnapshot()
+	snapshot := c.machine.GetHypervisorSnapshot()
 	local, settings := c.listLocalAgents(), snapshot.GetSettings()
 	isExpected := func(hypervisor string) bool {
 		return snapshot.FindResource(intent.KindHypervisor, hypervisor) != nil && !settings.IsInMaintenance(hypervisor)
@@ -105,7 +106,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("connection_limited_ports", "Ports of mastered agents that are at their connection limit.", float64(c.countLimitedPorts()))
 	scrape.AddGauge("held_agents", "Mastered agents that hold their table until they are adopted.", float64(agents.HeldCount))
 	scrape.AddGauge("outdated_agents", "Agents that this controller refuses because they lack the active feature version.", float64(agents.OutdatedCount))
-	scrape.AddGauge("feature_version", "The active feature version.", float64(c.machine.settings.Load().FeatureVersion))
+	scrape.AddGauge("feature_version", "The active feature version.", float64(c.machine.GetSettings().FeatureVersion))
 	scrape.AddGauge("duplicate_agents", "Mastered agents whose identity another agent also uses.", float64(agents.DuplicateCount))
 	scrape.AddCounter("sessions_started", "Epochs granted to agents by this controller.", hub.SessionsStarted)
 	scrape.AddCounter("hellos_refused", "Agents' requests for an epoch that were refused.", hub.HellosRefused)
@@ -130,4 +131,14 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddCounter("snapshot_sent_bytes", "Bytes of snapshots sent to agents.", hub.SnapshotBytes)
 	scrape.AddCounter("snapshot_fallbacks", "Snapshots that should have been patches: the history lacked a change, or an agent rejected a digest.", hub.SnapshotFallbacks)
 	scrape.AddCounter("switch_writes", "Flow adds, modifies and deletes that mastered switches reported.", hub.SwitchWrites)
+}
+
+// listBacklogAges omits the controllers without sessions.
+func listBacklogAges(reports map[string]*peerapi.Report) (ages []time.Duration) {
+	for _, report := range reports {
+		if report != nil && report.BacklogAgeMs != nil {
+			ages = append(ages, time.Duration(*report.BacklogAgeMs)*time.Millisecond)
+		}
+	}
+	return ages
 }

@@ -141,7 +141,7 @@ func callMembers[Result any](members []consensus.Member, call func(consensus.Mem
 // and runs call for all groups at once. The group without a master gets nil.
 // A call's context ends once a hypervisor of its group has left a suspected master.
 func (c *controller) callMasters(ctx context.Context, hypervisors []string, call func(ctx context.Context, master peerClient, hypervisors []string)) {
-	snapshot, members := c.machine.getHypervisorSnapshot(), c.node.GetStatus().Members
+	snapshot, members := c.machine.GetHypervisorSnapshot(), c.node.GetStatus().Members
 	groups := map[string][]string{}
 	for _, hypervisor := range hypervisors {
 		master := snapshot.GetMastership(hypervisor).Controller
@@ -155,7 +155,7 @@ func (c *controller) callMasters(ctx context.Context, hypervisors []string, call
 		}
 		calls.Go(func() {
 			ctx, cancel := c.limitCallToSuspect(ctx, name, func() bool {
-				current := c.machine.getHypervisorSnapshot()
+				current := c.machine.GetHypervisorSnapshot()
 				return slices.ContainsFunc(group, func(hypervisor string) bool { return current.GetMastership(hypervisor).Controller != name })
 			})
 			defer cancel()

@@ -31,7 +31,7 @@ func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.
 	report := &peerapi.Report{
 		Status:             s.getLocalStatus(),
 		SwitchWrites:       hub.SwitchWrites,
-		TransactionCount:   s.machine.transactionCount.Load(),
+		TransactionCount:   s.machine.GetStatistics().TransactionCount,
 		ApplyLatencyCounts: s.metrics.GetApplyLatencyCounts(),
 		UnreachableVoters:  s.node.ListUnreachableVoters(),
 		SilentSeeds:        s.node.ListSilentSeeds(),

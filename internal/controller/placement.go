@@ -44,7 +44,7 @@ func (c *controller) followMembers(ctx context.Context) {
 	for {
 		membersChanged := c.node.MembersChanged()
 		members := c.node.GetStatus().Members
-		c.hub.SetPlacement(computePlacement(members, c.machine.settings.Load()))
+		c.hub.SetPlacement(computePlacement(members, c.machine.GetSettings()))
 		c.peers.retainMembers(members)
 		select {
 		case <-membersChanged:
@@ -87,7 +87,7 @@ func (c *controller) resignDrainedLeadership(ctx context.Context) {
 	var nextAttemptAt time.Time
 	backoff := minDrainBackoff
 	runPeriodically(ctx, drainInterval, func(ctx context.Context) {
-		settings := c.machine.settings.Load()
+		settings := c.machine.GetSettings()
 		isDrained := settings.GetController(c.config.Name).Drained
 		if !isDrained || time.Since(nextAttemptAt) > maxDrainBackoff {
 			nextAttemptAt, backoff = time.Time{}, minDrainBackoff

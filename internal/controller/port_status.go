@@ -32,7 +32,7 @@ type portStatusState struct {
 func (c *controller) initializePortStatus() {
 	c.ports.publisher = portstatus.NewPublisher(c.hub.ListSessions)
 	c.ports.table = portstatus.NewTable(portstatus.Source{
-		Feed: c.machine.feed, Tracker: &c.ports.tracker, ShareSnapshot: c.machine.shareSnapshot,
+		Feed: c.machine.Feed, Tracker: &c.ports.tracker, ShareSnapshot: c.machine.ShareSnapshot,
 		RefreshTracker: func() { c.refreshSwitchStates(listHypervisors) },
 	})
 }
@@ -52,7 +52,7 @@ func (c *controller) refreshSwitchStates(listOfInterest func(*intent.Snapshot) [
 		if tracker.IsWarm(now) {
 			return
 		}
-		snapshot := c.machine.getHypervisorSnapshot()
+		snapshot := c.machine.GetHypervisorSnapshot()
 		isMoving = false
 		for _, hypervisor := range listOfInterest(snapshot) {
 			if mastership := snapshot.GetMastership(hypervisor); mastership.Epoch != 0 && tracker.MayBeMoving(now, hypervisor, mastership.Controller) {

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -60,7 +61,7 @@ func (s quotaService) commitQuota(ctx context.Context, request *holdfastv1.SetQu
 		return 0, newError(connect.CodeInvalidArgument, "set either limit or inherit")
 	}
 	if err := intent.CheckQuotaChange(change); err != nil {
-		return 0, convertError(err)
+		return 0, apiserver.ConvertError(err)
 	}
 	snapshot, err := s.readHypervisorSnapshot(ctx)
 	if err != nil {

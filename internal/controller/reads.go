@@ -30,20 +30,20 @@ func (c *controller) readSnapshotThrough(ctx context.Context, gate *apiserver.Ga
 	if err := gate.EnterUntilResponse(ctx); err != nil {
 		return nil, err
 	}
-	snapshot, release := c.machine.shareSnapshot()
+	snapshot, release := c.machine.ShareSnapshot()
 	apiserver.ReleaseOnResponse(ctx, release)
 	return snapshot, nil
 }
 
-// readHypervisorSnapshot returns getHypervisorSnapshot after waitForRead. It stays valid and holds no gate.
+// readHypervisorSnapshot returns GetHypervisorSnapshot after waitForRead. It stays valid and holds no gate.
 func (c *controller) readHypervisorSnapshot(ctx context.Context) (*intent.Snapshot, error) {
 	if err := c.waitForRead(ctx); err != nil {
 		return nil, err
 	}
-	return c.machine.getHypervisorSnapshot(), nil
+	return c.machine.GetHypervisorSnapshot(), nil
 }
 
-// inspectReplica is stateMachine.inspect after waitForRead, for one call at a time.
+// inspectReplica is Machine.Inspect after waitForRead, for one call at a time.
 func (c *controller) inspectReplica(ctx context.Context, read func(*intent.Snapshot)) error {
 	if err := c.waitForRead(ctx); err != nil {
 		return err
@@ -53,7 +53,7 @@ func (c *controller) inspectReplica(ctx context.Context, read func(*intent.Snaps
 		return err
 	}
 	defer leave()
-	c.machine.inspect(read)
+	c.machine.Inspect(read)
 	return nil
 }
 

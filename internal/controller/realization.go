@@ -50,7 +50,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	if err := s.waitForRead(ctx); err != nil {
 		return nil, err
 	}
-	snapshot := s.machine.getHypervisorSnapshot()
+	snapshot := s.machine.GetHypervisorSnapshot()
 	if request.Version == 0 || request.Version > snapshot.GetVersion() {
 		return nil, newError(connect.CodeInvalidArgument, "version is %d, expected 1 to the current version %d", request.Version, snapshot.GetVersion())
 	}

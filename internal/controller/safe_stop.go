@@ -128,7 +128,7 @@ func (h memberHealth) explainUnsafeRemoval(name string) string {
 func (c *controller) checkRemovable(ctx context.Context, name string) error {
 	for deadline := time.Now().Add(removalCheckTimeout); ; {
 		reports := c.gatherReports(ctx, false)
-		status := summarizeControllers(c.getLocalStatus(), reports, c.machine.settings.Load())
+		status := summarizeControllers(c.getLocalStatus(), reports, c.machine.GetSettings())
 		reason := newMemberHealth(status.Controllers, reports).explainUnsafeRemoval(name)
 		if reason == "" {
 			return nil

@@ -35,7 +35,7 @@ func (c *controller) resignLeadership(ctx context.Context) {
 	status := c.node.GetStatus()
 	suspects, _ := c.node.GetSuspects()
 	// Without settings no voter counts as drained: a drained leader is better than an election.
-	for _, successor := range []string{chooseSuccessor(status, suspects, c.machine.settings.Load()), chooseSuccessor(status, suspects, nil)} {
+	for _, successor := range []string{chooseSuccessor(status, suspects, c.machine.GetSettings()), chooseSuccessor(status, suspects, nil)} {
 		if successor != "" {
 			c.transferLeadership(ctx, successor)
 			return

@@ -43,7 +43,7 @@ func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
 		CurrentForMs: convertToMilliseconds(replicaLag.CurrentFor),
 		SessionCount: uint32(c.hub.GetStatistics().Sessions),
 		Ready:        c.checkReady(node) == nil,
-		Draining:     c.stopping.Load() || c.machine.settings.Load().GetController(c.config.Name).Drained,
+		Draining:     c.stopping.Load() || c.machine.GetSettings().GetController(c.config.Name).Drained,
 		BuildVersion: buildinfo.GetVersion(), StartedAt: timestamppb.New(c.startedAt),
 		Members: exportMembers(node.Members), SupportedFeatureVersion: intent.SupportedFeatureVersion,
 		Suspects: c.exportSuspects(),
@@ -94,7 +94,7 @@ func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *
 	// The log position is read first, so that entries committed during the call do not count as lag.
 	local := c.getLocalStatus()
 	reports := c.gatherReportsPromptly(ctx)
-	snapshot := c.machine.getHypervisorSnapshot()
+	snapshot := c.machine.GetHypervisorSnapshot()
 	status := summarizeControllers(local, reports, snapshot.GetSettings())
 	agents := mergeAgents(reports, snapshot)
 	c.describeFeatureVersions(status, reports, agents)

@@ -79,7 +79,7 @@ func (c *controller) addDownPorts(response *holdfastv1.WaitForVersionResponse, r
 			continue
 		}
 		var bindings []portstatus.Binding
-		c.machine.inspect(func(replica *intent.Snapshot) {
+		c.machine.Inspect(func(replica *intent.Snapshot) {
 			bindings = portstatus.FindUnusableBindings(replica, hypervisor, condition.Health)
 		})
 		for _, binding := range bindings {

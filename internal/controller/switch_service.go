@@ -29,7 +29,7 @@ func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfa
 
 func (s switchService) listAgents(ctx context.Context) *holdfastv1.ListAgentsResponse {
 	reports := s.gatherReportsPromptly(ctx)
-	snapshot := s.machine.getHypervisorSnapshot()
+	snapshot := s.machine.GetHypervisorSnapshot()
 	response := &holdfastv1.ListAgentsResponse{Agents: markMaintenance(mergeAgents(reports, snapshot), snapshot.GetSettings())}
 	for _, agent := range response.Agents {
 		switch {

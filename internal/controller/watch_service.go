@@ -39,7 +39,7 @@ func parseFilter(request filteredRequest) (filter intent.Filter, err error) {
 	}
 	if request.GetKind() != "" {
 		if filter.Kind, err = intent.ParseKind(request.GetKind()); err != nil {
-			return filter, convertError(err)
+			return filter, apiserver.ConvertError(err)
 		}
 	}
 	return filter, nil
@@ -56,7 +56,7 @@ func splitPageToken(pageToken string) (version uint64, position string) {
 }
 
 func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
-	request, feed := call.Msg, s.machine.feed
+	request, feed := call.Msg, s.machine.Feed
 	filter, err := parseFilter(request)
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv
 		return nil, convertWatchError(err)
 	}
 	// The next page may come from a controller of an earlier release until the feature version is raised.
-	if response.NextPageToken != "" && s.machine.settings.Load().FeatureVersion >= intent.FeatureVersion3 {
+	if response.NextPageToken != "" && s.machine.GetSettings().FeatureVersion >= intent.FeatureVersion3 {
 		response.NextPageToken = fmt.Sprintf("%d/%s", response.Version, response.NextPageToken)
 	}
 	response.HistoryId = s.getHistoryID(response.Version)
@@ -102,14 +102,14 @@ func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv
 }
 
 func (c *controller) getHistoryID(version uint64) uint64 {
-	return uint64(c.machine.history.Load().GetID(version))
+	return uint64(c.machine.GetHistory().GetID(version))
 }
 
 func convertWatchError(err error) error {
 	if _, isCompacted := errors.AsType[*watch.CompactedError](err); isCompacted {
 		return connect.NewError(connect.CodeOutOfRange, err)
 	}
-	return convertError(err)
+	return apiserver.ConvertError(err)
 }
 
 // startWatch returns the filter of request, and the version after which the watch starts.
@@ -124,7 +124,7 @@ func (c *controller) startWatch(ctx context.Context, request *holdfastv1.WatchRe
 	if err := c.waitForRead(ctx); err != nil {
 		return filter, 0, err
 	}
-	currentVersion := c.machine.feed.Flush()
+	currentVersion := c.machine.Feed.Flush()
 	switch version = request.GetFromVersion(); {
 	case request.FromVersion == nil:
 		version = currentVersion
@@ -158,7 +158,7 @@ func (s intentService) Watch(ctx context.Context, call *connect.Request[holdfast
 	if err != nil {
 		return err
 	}
-	watcher, isJSON := s.machine.feed.NewWatcher(version, filter), strings.Contains(call.Header().Get("Content-Type"), "json")
+	watcher, isJSON := s.machine.Feed.NewWatcher(version, filter), strings.Contains(call.Header().Get("Content-Type"), "json")
 	return serveWatch(ctx, s.controller, stream, func(isHeartbeat bool) (*holdfastv1.WatchResponse, <-chan struct{}, error) {
 		transactions, changed, err := watcher.Read()
 		if err != nil {

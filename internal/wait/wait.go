@@ -36,3 +36,13 @@ func Signal(signal chan<- struct{}) {
 	default:
 	}
 }
+
+// IsClosedWithin reports whether channel is closed before timeout.
+func IsClosedWithin(channel <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-channel:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}

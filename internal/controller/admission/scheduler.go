@@ -10,6 +10,7 @@ import (
 	"container/heap"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,9 @@ type Key struct {
 	Class, Caller string
 }
 
+// HypervisorKey pays for writes of hypervisors. It has no Caller, so that the log can charge it too.
+var HypervisorKey = Key{Class: "hypervisors"}
+
 // Request is one transaction.
 type Request[Item any] struct {
 	Item Item
@@ -62,6 +66,8 @@ type Request[Item any] struct {
 type Execution struct {
 	Key  Key
 	Cost Cost
+	// LocalEntryCount is the number of entries that enter the views of this controller's sessions. The others get about as many.
+	LocalEntryCount int
 	// IsUpload marks a slice of a large transaction. Its tenant is unknown, and counts as heavy.
 	IsUpload bool
 }
@@ -122,6 +128,9 @@ type Scheduler[Item any] struct {
 	heavyAccount account
 	load         loadEstimator
 	isStopped    bool
+	// clusterBacklog and servingControllerCount are from SetClusterBacklogs.
+	clusterBacklog         time.Duration
+	servingControllerCount int
 }
 
 // NewScheduler returns a scheduler whose queues move while Run runs.
@@ -130,6 +139,18 @@ func NewScheduler[Item any](config Config[Item]) *Scheduler[Item] {
 		config: config, wake: make(chan struct{}, 1), tenants: map[Key]*tenant[Item]{},
 		// Until the log shows otherwise, there may be light tenants.
 		load: loadEstimator{contendedFor: contentionTimeout, rateFactor: 1, heavyClock: minHeavyRate, advancedAt: time.Now()},
+	}
+}
+
+// SetClusterBacklogs lets a controller without sessions admit by those of the others. ages has the backlog of each
+// controller with sessions, and is sorted in place. The median counts, so one slow controller does not slow the heavy tenants.
+func (s *Scheduler[Item]) SetClusterBacklogs(ages []time.Duration) {
+	slices.Sort(ages)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.servingControllerCount, s.clusterBacklog = len(ages), 0
+	if len(ages) > 0 {
+		s.clusterBacklog = ages[(len(ages)-1)/2]
 	}
 }
 
@@ -234,6 +255,7 @@ func (s *Scheduler[Item]) RecordExecutions(executions ...Execution) {
 	defer s.mutex.Unlock()
 	s.load.advanceClocks(now)
 	for _, execution := range executions {
+		execution.Cost.EntryCount += execution.LocalEntryCount * max(1, s.servingControllerCount)
 		owner, work := s.getTenant(execution.Key), execution.Cost.getWork()
 		if !execution.IsUpload && s.chargeTenant(owner, &owner.account.executed, work) && !owner.isHeavy {
 			sampledWork := min(work, maxSampledWork-owner.sampledWork)
@@ -283,7 +305,7 @@ func (s *Scheduler[Item]) Run(ctx context.Context) {
 		s.load.advanceClocks(now)
 		var refused []*Request[Item]
 		if isStopped || !now.Before(nextSample) {
-			s.load.addSample(now.Sub(nextSample)+sampleInterval, backlog)
+			s.load.addSample(now.Sub(nextSample)+sampleInterval, max(backlog, s.clusterBacklog))
 			refused, nextSample = s.sweepTenants(now), now.Add(sampleInterval)
 		}
 		started, delay := s.takeDueRequests()

@@ -1,4 +1,4 @@
-package controller
+package statemachine
 
 import (
 	"bytes"
@@ -16,12 +16,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/view"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // The reference executes every commit itself, because nothing starts a speculation on it.
 func TestUploadsArePublishedAlikeWithAndWithoutSpeculationOrRestore(t *testing.T) {
-	hub, machine, reference := newTestHub(t), newStateMachine(), intent.NewStateAt(intent.FeatureVersion1)
-	machine.attach(hub, func(*intent.Settings) {})
+	hub, machine, reference := newTestHub(t), New(), intent.NewStateAt(intent.FeatureVersion1)
+	machine.Attach(Observers{Hub: hub})
 	applyCommands := func(commands ...*intent.Command) {
 		var entries []consensus.Entry
 		for _, command := range commands {
@@ -56,13 +57,13 @@ func TestUploadsArePublishedAlikeWithAndWithoutSpeculationOrRestore(t *testing.T
 			require.NoError(t, err)
 			require.NoError(t, machine.Restore(reference.GetVersion(), &checkpoint))
 		default:
-			require.Nil(t, machine.waitForSpeculation(t.Context(), uploadIndex))
-			require.Nil(t, machine.findBlocker(intenttest.NewRequest(other.PutPorts(0, 1)...)))
+			require.Nil(t, machine.WaitForSpeculation(t.Context(), uploadIndex))
+			require.Nil(t, machine.FindBlocker(intenttest.NewRequest(other.PutPorts(0, 1)...)))
 		}
 		// Another tenant takes slots before and after the commit, in the same batch.
 		applyCommands(newCommand(other.PutPorts(10*round, 3)), intent.NewCommitUploadCommand(uploadIndex, nil), newCommand(other.PutPorts(10*round+3, 3)))
 
-		snapshot, release := machine.shareSnapshot()
+		snapshot, release := machine.ShareSnapshot()
 		for _, hypervisor := range []string{"hv-0", "hv-1", "hv-11", "hv-19"} {
 			expected := view.Compute(reference.Snapshot(), hypervisor)
 			_, records := hub.GetRecords(hypervisor)
@@ -77,7 +78,7 @@ func TestUploadsArePublishedAlikeWithAndWithoutSpeculationOrRestore(t *testing.T
 
 func TestUploadWithoutACommitBlocksItsTenantOnlyUntilCommitTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		machine, index := newStateMachine(), uint64(0)
+		machine, index := New(), uint64(0)
 		applyCommand := func(command *intent.Command) {
 			index++
 			require.Equal(t, [][]byte{nil}, machine.Apply([]consensus.Entry{{Index: index, Command: encodeCommand(t, command)}}))
@@ -89,11 +90,11 @@ func TestUploadWithoutACommitBlocksItsTenantOnlyUntilCommitTimeout(t *testing.T)
 		applyCommand(intent.NewUploadSliceCommand(intent.SplitUpload(encodeCommand(t, intent.NewTransactionCommand(request)))[0]))
 		synctest.Wait()
 
-		blocker := machine.findBlocker(request)
+		blocker := machine.FindBlocker(request)
 		require.NotNil(t, blocker)
-		require.False(t, isClosedWithin(blocker, commitTimeout/2))
-		require.True(t, isClosedWithin(blocker, time.Second), "the tenant is still blocked")
-		require.Nil(t, machine.findBlocker(request))
+		require.False(t, wait.IsClosedWithin(blocker, commitTimeout/2))
+		require.True(t, wait.IsClosedWithin(blocker, time.Second), "the tenant is still blocked")
+		require.Nil(t, machine.FindBlocker(request))
 		require.Zero(t, machine.uploadCount.Load())
 	})
 }

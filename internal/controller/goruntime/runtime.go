@@ -1,4 +1,5 @@
-package controller
+// Package goruntime adapts the Go runtime to a controller process.
+package goruntime
 
 import (
 	"context"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/hugepage"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -19,8 +21,8 @@ const (
 	gcInterval    = 250 * time.Millisecond
 )
 
-// ConfigureRuntime prepares the Go runtime of a controller process. Call it once, early.
-func ConfigureRuntime() {
+// Configure prepares the Go runtime of a controller process. Call it once, early.
+func Configure() {
 	const heapAdvice = 12 << 30 // The heap at ten times the reference size.
 	hugepage.AdviseHeap(heapAdvice)
 	// A controller keeps about two cores busy. On a larger host, more threads only
@@ -41,13 +43,13 @@ func TuneGarbageCollector(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	currentPercent, populatedGoal := 0, uint64(0)
-	runPeriodically(ctx, gcInterval, func(context.Context) {
+	for wait.Sleep(ctx, gcInterval) == nil {
 		metrics.Read(samples)
 		// SetGCPercent stops the world, so it is called only for a change.
 		if percent := computeGCPercent(samples[0].Value.Uint64()); percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
-			return
+			continue
 		}
 		// While a checkpoint is written, the apply loop of a large intent allocates
 		// faster than a virtual machine supplies new pages. See journal/scaling.md.
@@ -55,7 +57,7 @@ func TuneGarbageCollector(ctx context.Context) {
 			hugepage.PopulateHeap(int(goal + goal/16)) // The goal leaves out the unused parts of spans.
 			populatedGoal = goal
 		}
-	})
+	}
 }
 
 // computeGCPercent returns the multiple of 10 that starts the next collection nearest below heapGoalBytes.

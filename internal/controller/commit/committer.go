@@ -1,4 +1,4 @@
-package controller
+package commit
 
 import (
 	"context"
@@ -10,15 +10,21 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
-// expiryInterval is the resolution of replicationTimeout for writes.
+// Timeout bounds a write or a read barrier whose caller set no
+// deadline. It is far below intent.RequestRetention, so a repeated proposal is
+// always deduplicated.
+const Timeout = 30 * time.Second
+
+// expiryInterval is the resolution of Timeout for writes.
 const expiryInterval = 250 * time.Millisecond
 
-// commit is the replication of one command.
-type commit struct {
+// Transaction is the replication of one command.
+type Transaction struct {
 	// ctx is the caller's. Once it has ended, the command is not proposed again.
 	ctx context.Context
 	// command must carry requestID, so that proposing it again is idempotent.
@@ -29,7 +35,7 @@ type commit struct {
 	// only if no proposal can ever take effect.
 	finish func(version uint64, err error)
 	// charge is set for a transaction.
-	charge tenantCharge
+	charge Charge
 	// needsPreflight makes startTransactions call startAfterPreflight.
 	needsPreflight bool
 	// blocker, unless it is nil, makes startTransactions call startAfterBlocker.
@@ -40,9 +46,9 @@ type commit struct {
 }
 
 type proposalOutcome struct {
-	commit *commit
-	result consensus.Result
-	err    error
+	transaction *Transaction
+	result      consensus.Result
+	err         error
 }
 
 // committer replicates commands, and proposes them again when the leader is lost.
@@ -55,18 +61,18 @@ type committer struct {
 
 	mutex sync.Mutex
 	// pending is nil once run has returned.
-	pending  map[*commit]struct{}
+	pending  map[*Transaction]struct{}
 	outcomes []proposalOutcome
 }
 
 func newCommitter(startProposals func([]consensus.Proposal)) *committer {
-	return &committer{startProposals: startProposals, hasOutcomes: make(chan struct{}, 1), pending: map[*commit]struct{}{}}
+	return &committer{startProposals: startProposals, hasOutcomes: make(chan struct{}, 1), pending: map[*Transaction]struct{}{}}
 }
 
-func newCommitDeadline() time.Time { return time.Now().Add(replicationTimeout) }
+func newCommitDeadline() time.Time { return time.Now().Add(Timeout) }
 
 // startCommits proposes commits together, each as a log entry of its own.
-func (c *committer) startCommits(commits ...*commit) {
+func (c *committer) startCommits(commits ...*Transaction) {
 	if len(commits) == 0 {
 		return
 	}
@@ -90,7 +96,7 @@ func (c *committer) startCommits(commits ...*commit) {
 }
 
 // addPending returns false if the committer has stopped.
-func (c *committer) addPending(commits []*commit) bool {
+func (c *committer) addPending(commits []*Transaction) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending == nil {
@@ -106,14 +112,14 @@ func (c *committer) addPending(commits []*commit) bool {
 func (c *committer) queueOutcome(outcome proposalOutcome) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if _, isPending := c.pending[outcome.commit]; isPending {
+	if _, isPending := c.pending[outcome.transaction]; isPending {
 		c.moveToOutcomes(outcome)
 	}
 }
 
 // moveToOutcomes requires mutex.
 func (c *committer) moveToOutcomes(outcome proposalOutcome) {
-	delete(c.pending, outcome.commit)
+	delete(c.pending, outcome.transaction)
 	if c.outcomes = append(c.outcomes, outcome); len(c.outcomes) == 1 {
 		wait.Signal(c.hasOutcomes)
 	}
@@ -146,7 +152,7 @@ func (c *committer) expireCommits(now time.Time) {
 	defer c.mutex.Unlock()
 	for pending := range c.pending {
 		if !now.Before(pending.deadline) {
-			c.moveToOutcomes(proposalOutcome{commit: pending, err: context.DeadlineExceeded})
+			c.moveToOutcomes(proposalOutcome{transaction: pending, err: context.DeadlineExceeded})
 		}
 	}
 }
@@ -155,7 +161,7 @@ func (c *committer) stopCommits() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for pending := range c.pending {
-		c.moveToOutcomes(proposalOutcome{commit: pending, err: consensus.ErrClosed})
+		c.moveToOutcomes(proposalOutcome{transaction: pending, err: consensus.ErrClosed})
 	}
 	c.pending = nil
 }
@@ -166,9 +172,9 @@ func (c *committer) finishOutcomes(spare []proposalOutcome) []proposalOutcome {
 	outcomes := c.outcomes
 	c.outcomes = spare
 	c.mutex.Unlock()
-	var repeated []*commit
+	var repeated []*Transaction
 	for _, outcome := range outcomes {
-		switch finished := outcome.commit; {
+		switch finished := outcome.transaction; {
 		case outcome.err == nil:
 			finished.finish(decodeResult(outcome.result))
 		case errors.Is(outcome.err, consensus.ErrLeaderLost) && finished.ctx.Err() == nil && time.Now().Before(finished.deadline):
@@ -184,30 +190,30 @@ func (c *committer) finishOutcomes(spare []proposalOutcome) []proposalOutcome {
 }
 
 // runBeforeFinish makes finish call release first.
-func (c *commit) runBeforeFinish(release func()) {
-	finish := c.finish
-	c.finish = func(version uint64, err error) {
+func (t *Transaction) runBeforeFinish(release func()) {
+	finish := t.finish
+	t.finish = func(version uint64, err error) {
 		release()
 		finish(version, err)
 	}
 }
 
 // fail finishes the commit with the error of its last proposal.
-func (c *commit) fail(err error) {
+func (t *Transaction) fail(err error) {
 	// The refusal of a later proposal says nothing about an earlier one.
-	if !c.isRepeated && errors.Is(err, consensus.ErrRefused) {
-		c.finish(0, convertError(err))
+	if !t.isRepeated && errors.Is(err, consensus.ErrRefused) {
+		t.finish(0, apiserver.ConvertError(err))
 	} else {
-		c.finish(0, c.newUnknownOutcome(err))
+		t.finish(0, t.newUnknownOutcome(err))
 	}
 }
 
-func (c *commit) newUnknownOutcome(cause error) error {
+func (t *Transaction) newUnknownOutcome(cause error) error {
 	code := connect.CodeUnavailable
 	if errors.Is(cause, context.DeadlineExceeded) {
 		code = connect.CodeDeadlineExceeded
 	}
-	return newError(code, "the outcome is unknown; retry with request_id %q: %w", c.requestID, cause)
+	return connect.NewError(code, fmt.Errorf("the outcome is unknown; retry with request_id %q: %w", t.requestID, cause))
 }
 
 type commitOutcome struct {
@@ -215,30 +221,49 @@ type commitOutcome struct {
 	err     error
 }
 
-// commitWaiter passes the outcome of one commit to waitForCommit. Its capacity is 1.
-type commitWaiter chan commitOutcome
-
-func (w commitWaiter) finish(version uint64, err error) { w <- commitOutcome{version, err} }
-
-// waitForCommit passes started, whose finish must call that of w, to start and returns its outcome.
-func (w commitWaiter) waitForCommit(started *commit, start func(...*commit)) (uint64, error) {
-	if started.ctx.Err() == nil {
-		start(started)
+// waitForOutcome passes the commit to start, and returns its outcome after any finish that it has.
+func (t *Transaction) waitForOutcome(start func(...*Transaction)) (uint64, error) {
+	outcomes, finish := make(chan commitOutcome, 1), t.finish
+	t.finish = func(version uint64, err error) {
+		if finish != nil {
+			finish(version, err)
+		}
+		outcomes <- commitOutcome{version, err}
+	}
+	if t.ctx.Err() == nil {
+		start(t)
 	}
 	select {
-	case outcome := <-w:
+	case outcome := <-outcomes:
 		return outcome.version, outcome.err
-	case <-started.ctx.Done():
-		return 0, started.newUnknownOutcome(started.ctx.Err())
+	case <-t.ctx.Done():
+		return 0, t.newUnknownOutcome(t.ctx.Err())
 	}
 }
 
-// commitCommand replicates command, which must carry requestID, and returns what commit.finish receives.
+// commitCommand replicates command, which must carry requestID, and returns what Transaction.finish receives.
 func (c *committer) commitCommand(ctx context.Context, command *intent.Command, requestID string) (uint64, error) {
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return 0, connect.NewError(connect.CodeInternal, err)
 	}
-	waiter := make(commitWaiter, 1)
-	return waiter.waitForCommit(&commit{ctx: ctx, command: encoded, requestID: requestID, finish: waiter.finish}, c.startCommits)
+	return (&Transaction{ctx: ctx, command: encoded, requestID: requestID}).waitForOutcome(c.startCommits)
+}
+
+func decodeResult(applied consensus.Result) (uint64, error) {
+	if len(applied.Data) == 0 {
+		return applied.Index, nil
+	}
+	var result intent.Result
+	if err := result.UnmarshalVT(applied.Data); err != nil {
+		return 0, connect.NewError(connect.CodeInternal, err)
+	}
+	switch {
+	case result.Error == nil:
+		return result.Version, nil
+	case result.Error.Field == intent.FieldIssuedAt:
+		// Another attempt of the request may have been applied, so this is not a definite failure.
+		return 0, connect.NewError(connect.CodeOutOfRange, result.Error)
+	}
+	return 0, apiserver.ConvertError(result.Error)
 }

@@ -1,4 +1,4 @@
-package controller
+package commit
 
 import (
 	"context"
@@ -55,11 +55,11 @@ func TestUnfinishedProposalEndsWithUnknownOutcome(t *testing.T) {
 		go subject.run(t.Context(), nodeDone)
 		var outcomes []string
 		startCommit := func() {
-			subject.startCommits(&commit{ctx: t.Context(), finish: func(_ uint64, err error) { outcomes = append(outcomes, apiserver.GetOutcome(err)) }})
+			subject.startCommits(&Transaction{ctx: t.Context(), finish: func(_ uint64, err error) { outcomes = append(outcomes, apiserver.GetOutcome(err)) }})
 		}
 
 		startCommit()
-		time.Sleep(replicationTimeout + expiryInterval)
+		time.Sleep(Timeout + expiryInterval)
 		synctest.Wait()
 		proposals[0].Finish(consensus.Result{Index: 7}, nil) // A result after the timeout must not finish the commit again.
 		synctest.Wait()

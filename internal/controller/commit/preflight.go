@@ -1,4 +1,4 @@
-package controller
+package commit
 
 import (
 	"errors"
@@ -24,25 +24,22 @@ const (
 	maxInlinePreflightBytes = 1 << 10
 )
 
-// tryInline is intent.State.TryRequest on the local replica, which may lag.
-func (m *stateMachine) tryInline(request *holdfastv1.ApplyRequest) (isViolation bool, err error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.state.TryRequest(request, maxInlinePreflightWork)
+func (p *Pipeline) tryInline(request *holdfastv1.ApplyRequest) (isViolation bool, err error) {
+	return p.config.Machine.TryRequest(request, maxInlinePreflightWork)
 }
 
 // failsInlinePreflight reports whether feature version 1 requires startAfterPreflight for request.
-func (c *controller) failsInlinePreflight(request *holdfastv1.ApplyRequest) bool {
-	if c.machine.settings.Load().FeatureVersion >= intent.FeatureVersion2 {
+func (p *Pipeline) failsInlinePreflight(request *holdfastv1.ApplyRequest) bool {
+	if p.config.Machine.GetSettings().FeatureVersion >= intent.FeatureVersion2 {
 		return false
 	}
-	_, err := c.machine.tryInline(request)
+	_, err := p.tryInline(request)
 	return err != nil
 }
 
 // startAfterPreflight starts transaction, or its rejection if it breaks a rule of feature version 2 in the current state.
-func (c *controller) startAfterPreflight(transaction *commit) {
-	isViolation, err := c.runPreflight(transaction)
+func (p *Pipeline) startAfterPreflight(transaction *Transaction) {
+	isViolation, err := p.runPreflight(transaction)
 	rejection, isRejection := errors.AsType[*intent.Error](err)
 	switch {
 	case isViolation:
@@ -55,50 +52,50 @@ func (c *controller) startAfterPreflight(transaction *commit) {
 		return
 	}
 	transaction.needsPreflight = false
-	c.startTransactions(transaction)
+	p.startTransactions(transaction)
 }
 
 // replaceWithRejection makes the commit record rejection for its request_id, unless that already has an outcome.
-func (c *commit) replaceWithRejection(rejection *intent.Error) error {
-	request, err := c.decodeRequest()
+func (t *Transaction) replaceWithRejection(rejection *intent.Error) error {
+	request, err := t.decodeRequest()
 	if err != nil {
 		return err
 	}
-	c.command, err = intent.NewRejectionCommand(request, rejection).MarshalVT()
+	t.command, err = intent.NewRejectionCommand(request, rejection).MarshalVT()
 	return err
 }
 
-func (c *commit) decodeRequest() (*holdfastv1.ApplyRequest, error) {
+func (t *Transaction) decodeRequest() (*holdfastv1.ApplyRequest, error) {
 	var command intent.Command
-	if err := command.UnmarshalVT(c.command); err != nil {
+	if err := command.UnmarshalVT(t.command); err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	return command.GetTransaction(), nil
 }
 
-func (c *controller) runPreflight(transaction *commit) (isViolation bool, err error) {
+func (p *Pipeline) runPreflight(transaction *Transaction) (isViolation bool, err error) {
 	if len(transaction.command) <= maxInlinePreflightBytes {
-		isViolation, err = c.tryCurrent(transaction, c.machine.tryInline)
+		isViolation, err = p.tryCurrent(transaction, p.tryInline)
 		if !errors.Is(err, intent.ErrPreflightTooLarge) {
 			return isViolation, err
 		}
 	}
 	// The gate is held until the commit ends, so that the next check sees its effect.
-	leave, err := c.limits.preflightGate.Enter(transaction.ctx, 1)
+	leave, err := p.preflightGate.Enter(transaction.ctx, 1)
 	if err != nil {
 		return false, err
 	}
 	transaction.runBeforeFinish(leave)
-	return c.tryCurrent(transaction, func(request *holdfastv1.ApplyRequest) (bool, error) {
-		snapshot, release := c.machine.shareSnapshot()
+	return p.tryCurrent(transaction, func(request *holdfastv1.ApplyRequest) (bool, error) {
+		snapshot, release := p.config.Machine.ShareSnapshot()
 		defer release()
 		return snapshot.Fork().TryRequest(request, math.MaxInt)
 	})
 }
 
 // tryCurrent calls try with the request of transaction, after waitForRead.
-func (c *controller) tryCurrent(transaction *commit, try func(*holdfastv1.ApplyRequest) (bool, error)) (isViolation bool, err error) {
-	if err := c.waitForRead(transaction.ctx); err != nil {
+func (p *Pipeline) tryCurrent(transaction *Transaction, try func(*holdfastv1.ApplyRequest) (bool, error)) (isViolation bool, err error) {
+	if err := p.config.WaitForRead(transaction.ctx); err != nil {
 		return false, err
 	}
 	request, err := transaction.decodeRequest()

@@ -1,4 +1,4 @@
-package controller
+package statemachine
 
 import (
 	"fmt"
@@ -33,8 +33,8 @@ type entryGroup struct {
 	resolver intent.Resolver
 	// decodeErr describes the entry after entries. It is never cleared, because it stops the controller.
 	decodeErr error
-	// hub is nil if the entries were executed before attach.
-	hub          *session.Hub
+	// observers is empty if the entries were executed before Attach.
+	observers    Observers
 	changes      [maxGroupSize][]intent.Change
 	speculated   [maxGroupSize]*intent.Speculated
 	publications [maxGroupSize]session.Publication
@@ -49,7 +49,7 @@ type entryGroup struct {
 // Every controller executes every entry on one goroutine, which limits the
 // cluster's write rate. For a large batch, the other two stages
 // therefore run on goroutines of their own. See journal/log-execution.md.
-func (m *stateMachine) Apply(entries []consensus.Entry) [][]byte {
+func (m *Machine) Apply(entries []consensus.Entry) [][]byte {
 	results := make([][]byte, 0, len(entries))
 	first := &m.groups[0]
 	m.mutex.Lock()
@@ -143,11 +143,11 @@ func (g *entryGroup) prepareEntries(entries []consensus.Entry, targets *intent.T
 }
 
 // executeGroup applies the group's commands to the intent, and appends their results.
-func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
+func (m *Machine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 	m.mutex.Lock()
 	isWriting := false
 	defer func() { m.unlockAfterWrites(isWriting) }()
-	group.hub = m.hub
+	group.observers = m.observers
 	prefetchedCount := 0
 	for position, entry := range group.entries {
 		if isWriting {
@@ -159,7 +159,7 @@ func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byt
 		outcome := m.executeCommand(entry, &group.prepared[position])
 		// The slices of outcome are valid only until the next command.
 		group.changes[position] = slices.Clone(outcome.Changes)
-		m.feed.Append(entry.Index, group.changes[position])
+		m.Feed.Append(entry.Index, group.changes[position])
 		group.speculated[position], isWriting = outcome.Speculated, outcome.Speculated != nil
 		group.executions[position] = describeExecution(&group.prepared[position], outcome.Cost, len(entry.Command))
 		publication := &group.publications[position]
@@ -180,7 +180,7 @@ func (m *stateMachine) executeGroup(group *entryGroup, results [][]byte) [][]byt
 }
 
 // unlockAfterWrites does not block. No reader and no later entry sees the tables before the writes end.
-func (m *stateMachine) unlockAfterWrites(isWriting bool) {
+func (m *Machine) unlockAfterWrites(isWriting bool) {
 	if !isWriting {
 		m.mutex.Unlock()
 		return
@@ -197,7 +197,7 @@ func stopApplying(cause error) {
 	panic(consensus.ApplyError{Cause: fmt.Errorf("%w: upgrade this controller", cause)})
 }
 
-func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Prepared) intent.Outcome {
+func (m *Machine) executeCommand(entry consensus.Entry, prepared *intent.Prepared) intent.Outcome {
 	outcome := m.state.StartPrepared(entry.Index, entry.Time, prepared)
 	if outcome.Fatal != nil {
 		stopApplying(outcome.Fatal)
@@ -210,7 +210,7 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 			m.speculationHitCount.Add(1)
 		case prepared.IsCommitUpload():
 			m.speculationMissCount.Add(1)
-		case len(entry.Command) <= maxDirectCommandBytes:
+		case len(entry.Command) <= MaxDirectCommandBytes:
 			m.lastSmallTransaction = time.Now()
 		}
 	}
@@ -224,22 +224,22 @@ func (m *stateMachine) executeCommand(entry consensus.Entry, prepared *intent.Pr
 }
 
 // publishGroups leaves groups ready for prepareEntries.
-func (m *stateMachine) publishGroups(groups []*entryGroup) {
+func (m *Machine) publishGroups(groups []*entryGroup) {
 	for _, group := range groups {
-		if group.hub == nil {
+		if group.observers.Hub == nil {
 			continue
 		}
 		for position, changes := range group.changes[:len(group.entries)] {
 			if len(changes) > 0 {
 				group.publications[position].Update = &group.updates[position]
 				deriveUpdate(changes, group.speculated[position], &group.updates[position])
-				m.withdrawals.Append(group.updates[position].Withdrawals)
+				m.Withdrawals.Append(group.updates[position].Withdrawals)
 			}
 			m.publications = append(m.publications, group.publications[position])
 		}
 	}
 	if len(m.publications) > 0 {
-		groups[len(groups)-1].hub.Publish(m.publications...)
+		groups[len(groups)-1].observers.Hub.Publish(m.publications...)
 		m.publications = m.publications[:0]
 		m.chargeGroups(groups)
 	}
@@ -254,23 +254,36 @@ func (m *stateMachine) publishGroups(groups []*entryGroup) {
 }
 
 // chargeGroups tells admission what groups have cost. It follows their publication.
-func (m *stateMachine) chargeGroups(groups []*entryGroup) {
-	scheduler := m.scheduler.Load()
-	if scheduler == nil {
+func (m *Machine) chargeGroups(groups []*entryGroup) {
+	onExecutions := groups[len(groups)-1].observers.OnExecutions
+	if onExecutions == nil {
 		return
 	}
-	// This controller has measured its own sessions, and the others have about as many.
-	controllerCount := max(1, int(m.servingControllerCount.Load()))
 	for _, group := range groups {
 		for position, execution := range group.executions[:len(group.entries)] {
 			if execution.Cost.OperationCount > 0 {
-				execution.Cost.EntryCount += group.updates[position].EnteredEntryCount * controllerCount
+				execution.LocalEntryCount = group.updates[position].EnteredEntryCount
 				m.executions = append(m.executions, execution)
 			}
 		}
 	}
 	if len(m.executions) > 0 {
-		scheduler.RecordExecutions(m.executions...)
+		onExecutions(m.executions...)
 		m.executions = m.executions[:0]
 	}
+}
+
+// describeExecution returns what admission charges for a log entry of byteCount bytes.
+func describeExecution(prepared *intent.Prepared, cost intent.Cost, byteCount int) admission.Execution {
+	if prepared.IsUploadSlice() { // It pays for its speculation, also if no commit follows.
+		return admission.Execution{IsUpload: true, Cost: admission.Cost{OperationCount: 1 + byteCount/admission.BytesPerOperation}}
+	}
+	execution := admission.Execution{
+		Key:  admission.Key{Tenant: cost.Tenant},
+		Cost: admission.Cost{OperationCount: cost.OperationCount, SwitchCount: cost.SwitchCount, EntryCount: cost.EntryCount},
+	}
+	if cost.Tenant == 0 && cost.WritesHypervisor {
+		execution.Key = admission.HypervisorKey
+	}
+	return execution
 }

@@ -1,4 +1,4 @@
-package controller
+package statemachine
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/goruntime"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
@@ -18,12 +19,12 @@ import (
 // BenchmarkRestart times the phases of a restart that follow the opening of the log: it
 // restores the imported intent of -profile, and replays 100,000 changes. Run it with -benchtime 1x.
 func BenchmarkRestart(b *testing.B) {
-	ConfigureRuntime()
-	go TuneGarbageCollector(b.Context())
+	goruntime.Configure()
+	go goruntime.TuneGarbageCollector(b.Context())
 	profile, err := workload.ParseProfile(*benchmarkProfile)
 	require.NoError(b, err)
 	load := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: 20_000, Duration: 5 * time.Second})
-	log := benchmarkLog{machine: newStateMachine(), rate: profile.Rate}
+	log := benchmarkLog{machine: New(), rate: profile.Rate}
 	log.machine.state = intent.NewState()
 	log.applyEntries(b, log.encodeEntries(b, slices.Collect(slices.Chunk(load.Initial, 1000))), 4)
 	var checkpoint bytes.Buffer

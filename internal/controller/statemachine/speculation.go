@@ -1,4 +1,4 @@
-package controller
+package statemachine
 
 import (
 	"context"
@@ -8,12 +8,17 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/view"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // Nothing in this file affects the outcome of a log entry. It only decides whether
 // a CommitUpload finds a valid intent.Speculation, or executes its transaction itself.
 
 const (
+	// MaxDirectCommandBytes is about 600 ports, which take 5 ms to apply. A larger transaction is uploaded.
+	MaxDirectCommandBytes = 64 << 10
+	// idleTimeout is the time without a small transaction after which the cluster counts as idle.
+	idleTimeout = time.Second
 	// maxSpeculationCount is the number of times that one upload is executed before its commit.
 	maxSpeculationCount = 3
 	// commitTimeout is how long a finished speculation blocks its tenants if no commit follows.
@@ -23,7 +28,7 @@ const (
 // pendingUpload is a complete upload whose commit this replica expects.
 type pendingUpload struct {
 	index uint64
-	// footprint is that of the last finished speculation, or nil. stateMachine.mutex guards it.
+	// footprint is that of the last finished speculation, or nil. Machine.mutex guards it.
 	footprint *intent.Footprint
 	// ready is closed when the commit should be proposed, after rejection is set.
 	ready     chan struct{}
@@ -33,7 +38,7 @@ type pendingUpload struct {
 }
 
 // startSpeculation requires mutex.
-func (m *stateMachine) startSpeculation(uploadIndex uint64) {
+func (m *Machine) startSpeculation(uploadIndex uint64) {
 	upload := &pendingUpload{index: uploadIndex, ready: make(chan struct{}), ended: make(chan struct{})}
 	m.uploads = append(m.uploads, upload)
 	m.uploadCount.Add(1)
@@ -48,8 +53,8 @@ func (m *stateMachine) startSpeculation(uploadIndex uint64) {
 }
 
 // runSpeculations executes upload again after each conflict. Conflicts stop
-// once findBlocker holds back the transactions of its tenants.
-func (m *stateMachine) runSpeculations(state *intent.State, upload *pendingUpload) {
+// once FindBlocker holds back the transactions of its tenants.
+func (m *Machine) runSpeculations(state *intent.State, upload *pendingUpload) {
 	isReady := false
 	defer func() {
 		if !isReady {
@@ -71,14 +76,14 @@ func (m *stateMachine) runSpeculations(state *intent.State, upload *pendingUploa
 		upload.footprint = speculation.GetFootprint()
 		m.mutex.Unlock()
 		// The apply loop of a replica whose speculation is still running would wait for it.
-		if isClosedWithin(speculation.Obsolete(), duration/2) {
+		if wait.IsClosedWithin(speculation.Obsolete(), duration/2) {
 			continue
 		}
 		if !isReady {
 			upload.rejection, isReady = speculation.GetRejection(), true
 			close(upload.ready)
 		}
-		if !isClosedWithin(speculation.Obsolete(), commitTimeout) {
+		if !wait.IsClosedWithin(speculation.Obsolete(), commitTimeout) {
 			return
 		}
 	}
@@ -100,18 +105,9 @@ func deriveUpdate(changes []intent.Change, speculated *intent.Speculated, update
 	view.ReviseUpdate(speculated.Outdated, speculated.Revised, update)
 }
 
-func isClosedWithin(channel <-chan struct{}, timeout time.Duration) bool {
-	select {
-	case <-channel:
-		return true
-	case <-time.After(timeout):
-		return false
-	}
-}
-
-// waitForSpeculation returns when the upload, whose slices this replica has applied,
+// WaitForSpeculation returns when the upload, whose slices this replica has applied,
 // should be committed. rejection is the error of its transaction, if that is known.
-func (m *stateMachine) waitForSpeculation(ctx context.Context, uploadIndex uint64) (rejection *intent.Error) {
+func (m *Machine) WaitForSpeculation(ctx context.Context, uploadIndex uint64) (rejection *intent.Error) {
 	m.mutex.Lock()
 	position := slices.IndexFunc(m.uploads, func(upload *pendingUpload) bool { return upload.index == uploadIndex })
 	if position < 0 {
@@ -128,8 +124,8 @@ func (m *stateMachine) waitForSpeculation(ctx context.Context, uploadIndex uint6
 	}
 }
 
-// findBlocker returns the end of an upload whose speculation request would invalidate, or nil.
-func (m *stateMachine) findBlocker(request *holdfastv1.ApplyRequest) <-chan struct{} {
+// FindBlocker returns the end of an upload whose speculation request would invalidate, or nil.
+func (m *Machine) FindBlocker(request *holdfastv1.ApplyRequest) <-chan struct{} {
 	if m.uploadCount.Load() == 0 {
 		return nil
 	}
@@ -141,4 +137,16 @@ func (m *stateMachine) findBlocker(request *holdfastv1.ApplyRequest) <-chan stru
 		}
 	}
 	return nil
+}
+
+// NeedsUpload is for a large transaction. An upload takes twice as long, so an import
+// into an idle cluster does without, and so does a retry that has an outcome.
+// If isRateLimited, that time is free, and the slices tell the other controllers to wait.
+func (m *Machine) NeedsUpload(requestID string, isRateLimited bool) bool {
+	if m.settings.Load().FeatureVersion < intent.FeatureVersion2 {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return (isRateLimited || time.Since(m.lastSmallTransaction) < idleTimeout) && !m.state.HasOutcome(requestID)
 }

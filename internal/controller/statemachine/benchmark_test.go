@@ -1,4 +1,4 @@
-package controller
+package statemachine
 
 import (
 	"bytes"
@@ -18,6 +18,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/goruntime"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -39,18 +40,18 @@ func newTestHub(t testing.TB) *session.Hub {
 	return session.NewHub(session.Config{Credentials: credentials, GetClusterID: func() string { return "cluster" }})
 }
 
-// benchmarkLog feeds a stateMachine with entries whose log time advances at the profile's rate.
+// benchmarkLog feeds a Machine with entries whose log time advances at the profile's rate.
 type benchmarkLog struct {
-	machine   *stateMachine
+	machine   *Machine
 	rate      int
 	lastIndex uint64
 }
 
-func newBenchmarkMachine(b *testing.B) *stateMachine {
-	machine := newStateMachine()
+func newBenchmarkMachine(b *testing.B) *Machine {
+	machine := New()
 	machine.state = intent.NewState()
 	if *benchmarkPublish {
-		machine.attach(newTestHub(b), func(*intent.Settings) {})
+		machine.Attach(Observers{Hub: newTestHub(b)})
 	}
 	return machine
 }
@@ -107,8 +108,8 @@ func measurePhase(b *testing.B, name string, count int, run func()) {
 // one before, so the amount of work is fixed. Run it with -benchtime 1x.
 func BenchmarkApply(b *testing.B) {
 	const changesPerPhase = 100_000
-	ConfigureRuntime()
-	go TuneGarbageCollector(b.Context())
+	goruntime.Configure()
+	go goruntime.TuneGarbageCollector(b.Context())
 	profile, err := workload.ParseProfile(*benchmarkProfile)
 	require.NoError(b, err)
 	load := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: 20_000, Duration: 46 * time.Second, Fairness: true, BulkLoad: workload.BulkLoad(*benchmarkBulkLoad)})
@@ -173,7 +174,7 @@ func BenchmarkApply(b *testing.B) {
 		// These arrive during the speculation at 2,000 changes/s, and change the slots of some hypervisors.
 		log.applyEntries(b, entries[:300], 10)
 		entries = entries[300:]
-		require.Nil(b, log.machine.waitForSpeculation(b.Context(), uploadIndex))
+		require.Nil(b, log.machine.WaitForSpeculation(b.Context(), uploadIndex))
 		measurePhase(b, "bulk-commit", 1, func() { log.applyCommand(b, intent.NewCommitUploadCommand(uploadIndex, nil), bulk.Time) })
 	}
 	require.Zero(b, log.machine.speculationMissCount.Load())

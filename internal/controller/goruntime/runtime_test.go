@@ -1,6 +1,8 @@
-package controller
+package goruntime
 
-import "testing"
+import (
+	"testing"
+)
 
 func TestGCPercentKeepsTheHeapGoalAndAMinimumHeadroom(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: maxGCPercent, heapGoalBytes / 4: 300, heapGoalBytes / 2: 100, heapGoalBytes: minGCPercent, 10 * heapGoalBytes: minGCPercent} {

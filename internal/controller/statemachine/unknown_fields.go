@@ -1,4 +1,4 @@
-package controller
+package statemachine
 
 import (
 	"fmt"
@@ -11,11 +11,6 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
-
-// hasUnknownFields ignores the nested messages of message.
-func hasUnknownFields(message protoreflect.ProtoMessage) bool {
-	return len(message.ProtoReflect().GetUnknown()) > 0
-}
 
 // messageLayout holds the fields of a message type, indexed by number. Scanning
 // an encoding with it is many times faster than reflection on the message.
@@ -54,11 +49,11 @@ func buildMessageLayout(descriptor protoreflect.MessageDescriptor, built map[pro
 	return layout
 }
 
-// checkUnknownFields rejects an encoded ApplyRequest with a field of a later
+// CheckUnknownFields rejects an encoded ApplyRequest with a field of a later
 // release. In the log, that field would stop every replica.
-func checkUnknownFields(encoded []byte) error {
+func CheckUnknownFields(encoded []byte) error {
 	if path, number := getRequestLayout().findUnknownField(encoded); number != 0 {
-		return newError(connect.CodeInvalidArgument, "request%s has the unknown field number %d", path, number)
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("request%s has the unknown field number %d", path, number))
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package controller
+package statemachine
 
 import (
 	"runtime"
@@ -18,8 +18,8 @@ func BenchmarkRaise(b *testing.B) {
 	profile, err := workload.ParseProfile(*benchmarkProfile)
 	require.NoError(b, err)
 	load := workload.Generate(workload.Options{Profile: profile, Seed: 1, Rate: 1, Duration: time.Second})
-	log := benchmarkLog{machine: newStateMachine(), rate: profile.Rate}
-	log.machine.attach(newTestHub(b), func(*intent.Settings) {})
+	log := benchmarkLog{machine: New(), rate: profile.Rate}
+	log.machine.Attach(Observers{Hub: newTestHub(b)})
 	log.applyEntries(b, log.encodeEntries(b, slices.Collect(slices.Chunk(load.Initial, 1000))), 4)
 	raise := consensus.Entry{Index: log.lastIndex + 1, Command: encodeCommand(b, intent.NewRaiseCommand(intent.SupportedFeatureVersion))}
 	runtime.GC()

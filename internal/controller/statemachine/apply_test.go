@@ -1,4 +1,4 @@
-package controller
+package statemachine
 
 import (
 	"testing"
@@ -14,8 +14,8 @@ import (
 
 func TestApplyPublishesEveryEntryOfAnyBatchSize(t *testing.T) {
 	hub := newTestHub(t)
-	machine, reference, generator := newStateMachine(), intent.NewStateAt(intent.FeatureVersion1), intenttest.NewGeneratorAt(1, intent.FeatureVersion1)
-	machine.attach(hub, func(*intent.Settings) {})
+	machine, reference, generator := New(), intent.NewStateAt(intent.FeatureVersion1), intenttest.NewGeneratorAt(1, intent.FeatureVersion1)
+	machine.Attach(Observers{Hub: hub})
 
 	const pipelineSize = maxGroupSize * pipelineDepth
 	for _, batchSize := range []int{1, maxGroupSize, maxGroupSize + 1, pipelineSize, pipelineSize + 1, 5*pipelineSize + 3, 2} {

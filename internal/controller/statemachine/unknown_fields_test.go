@@ -1,4 +1,4 @@
-package controller
+package statemachine
 
 import (
 	"fmt"
@@ -65,7 +65,7 @@ func TestUnknownFieldAtAnyDepthIsFoundByBothProposerAndReplica(t *testing.T) {
 			if request := command.GetTransaction(); request != nil && position > 0 {
 				encoded, err := proto.Marshal(request)
 				require.NoError(t, err)
-				require.ErrorContains(t, checkUnknownFields(encoded), "unknown field number")
+				require.ErrorContains(t, CheckUnknownFields(encoded), "unknown field number")
 			}
 			message.SetUnknown(nil)
 		}
@@ -90,7 +90,7 @@ func TestApplyStopsBeforeAnEntryOfALaterRelease(t *testing.T) {
 			lastIndex := uint64(len(entries))
 			appendEntry(unsupported)
 			appendEntry(entries[0].Command)
-			machine := newStateMachine()
+			machine := New()
 			func() {
 				defer func() {
 					failure, isApplyError := recover().(consensus.ApplyError)

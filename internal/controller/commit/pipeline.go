@@ -1,0 +1,170 @@
+// Package commit is the write path of a controller. It validates a transaction, admits it when its
+// tenant has its turn, and replicates it, as one log entry or as an upload, until its outcome is known.
+package commit
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/admission"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/statemachine"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// Config configures a Pipeline.
+type Config struct {
+	Machine *statemachine.Machine
+	// StartProposals is consensus.Node.StartProposals.
+	StartProposals func([]consensus.Proposal)
+	// WaitForRead returns when Machine has every write that was acknowledged before the call.
+	WaitForRead func(context.Context) error
+	// MaxQueuedCalls and GetBacklog are those of admission.Config.
+	MaxQueuedCalls int
+	GetBacklog     func() time.Duration
+}
+
+// Pipeline is safe for concurrent use.
+type Pipeline struct {
+	// Scheduler must be given the executions of Config.Machine.
+	Scheduler *admission.Scheduler[*Transaction]
+
+	config        Config
+	committer     *committer
+	preflightGate *apiserver.Gate
+}
+
+type queuedCommit = admission.Request[*Transaction]
+
+// NewPipeline returns a pipeline whose transactions finish while Run runs.
+func NewPipeline(config Config) *Pipeline {
+	p := &Pipeline{config: config, committer: newCommitter(config.StartProposals), preflightGate: apiserver.NewGate("large transactions", 1)}
+	p.Scheduler = admission.NewScheduler(admission.Config[*Transaction]{
+		MaxQueuedCalls: config.MaxQueuedCalls, GetBacklog: config.GetBacklog, Start: p.startQueued,
+		Refuse: func(refused *queuedCommit) { refuseTransaction(refused.Item) },
+	})
+	return p
+}
+
+// Run fails the remaining transactions and returns when ctx ends. Those in the log also fail once nodeDone is closed.
+func (p *Pipeline) Run(ctx context.Context, nodeDone <-chan struct{}) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { p.Scheduler.Run(ctx) })
+	p.committer.run(ctx, nodeDone)
+	tasks.Wait()
+}
+
+// CommitCommand replicates command, which must carry requestID, without admission. It returns the version at which it took effect.
+func (p *Pipeline) CommitCommand(ctx context.Context, command *intent.Command, requestID string) (uint64, error) {
+	return p.committer.commitCommand(ctx, command, requestID)
+}
+
+// PrepareTransaction validates and encodes request, after it has set a missing request_id and issued_at.
+// Once the transaction is submitted, finish gets its outcome, and must not block.
+func (p *Pipeline) PrepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, charge Charge, finish func(version uint64, err error)) (*Transaction, error) {
+	if p.Scheduler.IsFull(charge.key) {
+		return nil, charge.refusal
+	}
+	if request.RequestId == "" {
+		request.RequestId = rand.Text()
+	}
+	if request.IssuedAt == nil {
+		request.IssuedAt = timestamppb.Now()
+	}
+	command, proposal, err := p.EncodeTransaction(request)
+	if err != nil {
+		return nil, err
+	}
+	charge.cost.OperationCount += max(proposal.OperationCount, len(command)/admission.BytesPerOperation)
+	return &Transaction{
+		ctx: ctx, command: command, requestID: request.RequestId, charge: charge, finish: finish, blocker: p.config.Machine.FindBlocker(request),
+		needsPreflight: proposal.ExceedsBudget || proposal.NeedsRaise || p.failsInlinePreflight(request),
+	}, nil
+}
+
+// EncodeTransaction returns the command for request, unless request is invalid in every state.
+// Its error is final without a record in the log, so it must not depend on settings or resources.
+func (p *Pipeline) EncodeTransaction(request *holdfastv1.ApplyRequest) (command []byte, proposal intent.Proposal, err error) {
+	command, err = intent.NewTransactionCommand(request).MarshalVT()
+	if err != nil {
+		return nil, proposal, connect.NewError(connect.CodeInternal, err)
+	}
+	// The request is the command's only field.
+	if err := statemachine.CheckUnknownFields(command[len(command)-request.SizeVT():]); err != nil {
+		return nil, proposal, err
+	}
+	proposal, err = intent.CheckProposal(request, p.config.Machine.GetSettings())
+	if err != nil {
+		return nil, proposal, apiserver.ConvertError(err)
+	}
+	return command, proposal, nil
+}
+
+func refuseTransaction(refused *Transaction) { refused.finish(0, refused.charge.refusal) }
+
+// admitTransaction reports whether the caller must start transaction. Otherwise it is queued or has finished.
+func (p *Pipeline) admitTransaction(transaction *Transaction) bool {
+	switch charge := &transaction.charge; p.Scheduler.Submit(queuedCommit{
+		Item: transaction, Key: charge.key, Cost: charge.cost, ByteCount: len(transaction.command), Done: transaction.ctx.Done(),
+	}) {
+	case admission.Refused:
+		refuseTransaction(transaction)
+		return false
+	case admission.Queued:
+		return false
+	case admission.AdmittedToWindow:
+		transaction.runBeforeFinish(func() { p.Scheduler.FinishAdmitted(charge.cost) })
+	case admission.Admitted:
+	}
+	return true
+}
+
+// SubmitTransactions starts each transaction when its tenant has its turn. It overwrites the slice, and does not block.
+func (p *Pipeline) SubmitTransactions(transactions ...*Transaction) {
+	admitted := transactions[:0]
+	for _, transaction := range transactions {
+		if p.admitTransaction(transaction) {
+			admitted = append(admitted, transaction)
+		}
+	}
+	p.startTransactions(admitted...)
+}
+
+// CommitTransaction submits transaction and returns its outcome, which is unknown if its context ends first.
+func (p *Pipeline) CommitTransaction(transaction *Transaction) (version uint64, err error) {
+	return transaction.waitForOutcome(p.SubmitTransactions)
+}
+
+func (p *Pipeline) startQueued(requests []*queuedCommit) {
+	transactions := make([]*Transaction, len(requests))
+	for index, request := range requests {
+		request.Item.runBeforeFinish(func() { p.Scheduler.FinishQueued(request.Cost) })
+		transactions[index] = request.Item
+	}
+	p.startTransactions(transactions...)
+}
+
+// startTransactions starts the commits of transactions that have been admitted. It does not block.
+func (p *Pipeline) startTransactions(transactions ...*Transaction) {
+	direct := transactions[:0]
+	for _, transaction := range transactions {
+		switch {
+		case transaction.blocker != nil:
+			go p.startAfterBlocker(transaction)
+		case transaction.needsPreflight:
+			go p.startAfterPreflight(transaction)
+		case transaction.isLarge():
+			go p.commitLargeTransaction(transaction)
+		default:
+			direct = append(direct, transaction)
+		}
+	}
+	p.committer.startCommits(direct...)
+}

@@ -1,0 +1,126 @@
+// Package statemachine applies the replicated log to the intent, publishes its
+// effect on the views, and gives readers access to the local replica.
+package statemachine
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/admission"
+	"github.com/nalora-cloud/holdfast/internal/controller/watch"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
+	"github.com/nalora-cloud/holdfast/internal/session"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// Machine is the consensus.StateMachine. Its methods are safe for concurrent use, apart from those of that interface.
+type Machine struct {
+	settings atomic.Pointer[intent.Settings]
+	// history is stored before the hub learns of any version that it names.
+	history                                                     atomic.Pointer[loghistory.Table]
+	transactionCount, speculationHitCount, speculationMissCount atomic.Uint64
+	// uploadCount is the length of uploads.
+	uploadCount atomic.Int32
+	// Withdrawals tells a wait which switches held a resource before it moved or was deleted.
+	Withdrawals view.WithdrawalLog
+	// Feed has been given every version that a reader of state can see.
+	Feed *watch.Feed
+
+	// A reader holds mutex only for State.ShareSnapshot or a single lookup.
+	mutex   sync.Mutex
+	state   *intent.State
+	uploads []*pendingUpload
+	// lastSmallTransaction is when this replica last applied one that needs no upload.
+	lastSmallTransaction time.Time
+	// observers is empty until Attach: they need the node, which
+	// applies its log as soon as it starts.
+	observers Observers
+
+	// The buffers of Apply.
+	groups       [pipelineDepth]entryGroup
+	publications []session.Publication
+	executions   []admission.Execution
+}
+
+// Observers receive the effects of the log. Only Hub is required, and the functions must not block.
+type Observers struct {
+	Hub *session.Hub
+	// OnSettings receives the current settings, and each change before any caller learns of it.
+	OnSettings func(*intent.Settings)
+	// OnExecutions receives the cost of the entries that have been published.
+	OnExecutions func(...admission.Execution)
+}
+
+// New returns a machine with an empty intent.
+func New() *Machine {
+	// A cluster at a later feature version has a checkpoint or a log entry that says so.
+	m := &Machine{state: intent.NewStateAt(intent.FeatureVersion1), Feed: watch.NewFeed(watch.DefaultRetainedBytes)}
+	m.state.SetCommandDecoder(decodeCommand)
+	m.publishSettings()
+	return m
+}
+
+// Attach gives observers the current views and all later changes. Call it once.
+func (m *Machine) Attach(observers Observers) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.observers = observers
+	if m.state.GetVersion() > 0 {
+		m.publishState()
+	}
+}
+
+func (m *Machine) publishSettings() {
+	settings := m.state.Peek().GetSettings()
+	m.settings.Store(settings)
+	if m.observers.OnSettings != nil {
+		m.observers.OnSettings(settings)
+	}
+}
+
+// advanceHistory follows the execution of entry. The caller holds mutex.
+func (m *Machine) advanceHistory(entry consensus.Entry) {
+	named := loghistory.Entry{Index: entry.Index, Term: entry.Term}
+	if entry.Command != nil {
+		named.Stamp = [...]uint64{entry.Nonce, entry.Sequence, uint64(entry.Time.UnixNano())}
+	}
+	if history := m.state.AdvanceHistory(named); history != m.history.Load() {
+		m.history.Store(history)
+	}
+}
+
+func (m *Machine) publishState() {
+	m.history.Store(m.state.Peek().GetHistory())
+	m.publishSettings()
+	if m.observers.Hub != nil {
+		defer m.state.ReleaseSnapshot()
+		m.observers.Hub.Reset(m.state.GetVersion(), view.DeriveState(m.state.ShareSnapshot()))
+	}
+}
+
+// Checkpoint is ShareSnapshot.
+func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) { return m.ShareSnapshot() }
+
+// Restore replaces the intent with the checkpoint at index, and ends all sessions.
+func (m *Machine) Restore(index uint64, reader io.Reader) error {
+	state, err := intent.ReadCheckpoint(reader)
+	if err != nil {
+		return err
+	}
+	if state.GetVersion() > index {
+		return fmt.Errorf("the checkpoint at index %d holds intent version %d", index, state.GetVersion())
+	}
+	state.SetCommandDecoder(decodeCommand)
+	state.Apply(index, time.Time{}, nil) // A new incarnation may start above the version of its checkpoint.
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state = state
+	m.Feed.Reset(state.Peek())
+	m.publishState()
+	return nil
+}
