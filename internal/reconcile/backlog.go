@@ -1,16 +1,18 @@
 package reconcile
 
 import (
+	"slices"
+
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
 )
 
-// Backlog sums consecutive changes of one Input. However many it gets, it holds
-// only their net difference, which is within one table. The zero value is empty.
+// Backlog sums consecutive changes of one Input. However many it gets, it holds only the first and
+// the net difference of the others, each of which is within one table. The zero value is empty.
 type Backlog struct {
-	// The net difference is either in removed and added, which saves a single change the hashing, or in transitions.
+	// removed and added are the first change. It is never indexed, so a small change behind a large one costs little.
 	removed, added []entry.Record
-	// transitions is indexed by partition and key.
+	// transitions has the later changes, by partition and key.
 	transitions hashtable.Table[[2]uint64, transition]
 }
 
@@ -24,23 +26,15 @@ type optionalValue struct {
 
 // Add does not retain change.
 func (b *Backlog) Add(change *Change) {
-	if b.getCount() == 0 {
+	if len(b.removed)+len(b.added) == 0 {
 		b.removed, b.added = append(b.removed, change.Removed...), append(b.added, change.Added...)
 		return
 	}
-	b.transitions.Reserve(b.getCount() + len(change.Removed) + len(change.Added))
-	b.mergeRecords(b.removed, b.added)
-	b.removed, b.added = b.removed[:0], b.added[:0]
-	b.mergeRecords(change.Removed, change.Added)
-}
-
-func (b *Backlog) getCount() int { return len(b.removed) + len(b.added) + b.transitions.Len() }
-
-func (b *Backlog) mergeRecords(removed, added []entry.Record) {
-	for _, record := range removed {
+	b.transitions.Reserve(b.transitions.Len() + len(change.Removed) + len(change.Added))
+	for _, record := range change.Removed {
 		b.mergeTransition(record, transition{before: optionalValue{record.Value, true}})
 	}
-	for _, record := range added {
+	for _, record := range change.Added {
 		b.mergeTransition(record, transition{after: optionalValue{record.Value, true}})
 	}
 }
@@ -57,9 +51,27 @@ func (b *Backlog) mergeTransition(record entry.Record, next transition) {
 	}
 }
 
+// prependValue makes the transition of record's key start from before, and reports whether there is one.
+func (b *Backlog) prependValue(record entry.Record, before optionalValue) bool {
+	merged := b.transitions.GetPointer([2]uint64{uint64(record.Partition), record.Key})
+	if merged != nil {
+		merged.before = before
+	}
+	return merged != nil
+}
+
 // GetDifference returns the net effect of the changes, as in a Change. It is valid until the next Add.
 func (b *Backlog) GetDifference() (removed, added []entry.Record) {
+	if b.transitions.Len() == 0 {
+		return b.removed, b.added
+	}
+	// The order matters for a key that is in both lists.
+	b.added = slices.DeleteFunc(b.added, func(record entry.Record) bool { return b.prependValue(record, optionalValue{}) })
+	b.removed = slices.DeleteFunc(b.removed, func(record entry.Record) bool { return b.prependValue(record, optionalValue{record.Value, true}) })
 	for recordKey, merged := range b.transitions.All() {
+		if merged.before == merged.after {
+			continue
+		}
 		record := entry.Record{Partition: entry.PartitionID(recordKey[0]), Entry: entry.Entry{Key: recordKey[1]}}
 		if merged.before.isPresent {
 			record.Value = merged.before.value

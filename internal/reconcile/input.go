@@ -317,8 +317,10 @@ func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit
 	for index := range staged {
 		putCount += staged[index].puts.Len()
 	}
+	// This is exact if the change is verified.
+	removedCount := putCount + int(summary.Count) - int(min(expected.Count, summary.Count+uint64(putCount)))
 	*change = Change{
-		Removed: change.Removed[:0], Added: slices.Grow(change.Added[:0], putCount),
+		Removed: slices.Grow(change.Removed[:0], removedCount), Added: slices.Grow(change.Added[:0], putCount),
 		IsSnapshot: in.phase == phaseSnapshot, IsFirst: !in.fence.IsPinned(), IsReplayable: !in.stage.needsContext,
 	}
 	for index := range staged {
