@@ -27,6 +27,9 @@ const (
 	// minApplyDuration, or checkpointDurationRatio times the last one's duration.
 	minApplyDuration        = 3 * time.Second
 	checkpointDurationRatio = 8
+	// minCheckpointTimePerByte, which is 100 MB/s, keeps a fast disk from making checkpoints more
+	// frequent, because each also costs page copies. It also applies before the first one of a process.
+	minCheckpointTimePerByte = 10 * time.Nanosecond
 	// backlogFactor raises both thresholds while the state machine is behind,
 	// because writing a checkpoint slows it further.
 	backlogFactor = 4
@@ -93,7 +96,7 @@ func (a *applier) runTask(task replica.Task) error {
 		a.logBytes, a.applyDuration = 0, 0
 		a.checkpointBytes.Store(size)
 	case task.PruneIndex != 0:
-		a.startWorker(func() error { return a.directory.checkpoints.Prune(task.PruneIndex) })
+		a.startWorker(func() error { return a.directory.checkpoints.Prune(a.ctx, task.PruneIndex) })
 	default:
 		return a.applyEntries(task)
 	}
@@ -135,7 +138,8 @@ func (a *applier) isCheckpointDue(hasBacklog bool) bool {
 		factor *= backlogFactor
 	}
 	byteLimit := max(a.config.CheckpointLogBytes, a.checkpointBytes.Load()/checkpointSizeRatio)
-	durationLimit := max(int64(minApplyDuration), a.checkpointDuration.Load()*checkpointDurationRatio)
+	checkpointDuration := max(a.checkpointDuration.Load(), a.checkpointBytes.Load()*int64(minCheckpointTimePerByte))
+	durationLimit := max(int64(minApplyDuration), checkpointDuration*checkpointDurationRatio)
 	return max(float64(a.logBytes)/float64(byteLimit), float64(a.applyDuration)/float64(durationLimit)) >= factor
 }
 

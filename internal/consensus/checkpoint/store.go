@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,10 @@ type Store struct {
 	fileSystem     vfs.FS
 	directory      string
 	temporaryCount atomic.Uint64
+
+	mutex sync.Mutex
+	// readerCounts has the number of open files for each path.
+	readerCounts map[string]int
 }
 
 // Open opens or creates directory, and removes unfinished files.
@@ -36,8 +41,8 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
-	s := &Store{fileSystem: fileSystem, directory: directory}
-	return s, s.removeFiles(func(name string) bool { return strings.HasSuffix(name, temporarySuffix) })
+	s := &Store{fileSystem: fileSystem, directory: directory, readerCounts: map[string]int{}}
+	return s, s.removeFiles(func(name string) bool { return strings.HasSuffix(name, temporarySuffix) }, fileSystem.Remove)
 }
 
 func (s *Store) getPath(index uint64) string {
@@ -52,8 +57,7 @@ func (s *Store) Write(ctx context.Context, header Header, payload io.WriterTo) (
 // Receive stores a file that a peer sends, if it is intact and has the expected index and term.
 func (s *Store) Receive(ctx context.Context, index, term uint64, content io.Reader) error {
 	copyContent := func(output io.Writer) error {
-		// A vfs.File may modify what it is given, so content must not write its own memory.
-		_, err := io.CopyBuffer(output, struct{ io.Reader }{content}, make([]byte, bufferSize))
+		_, err := io.Copy(output, content)
 		return err
 	}
 	_, err := s.createFile(ctx, index, copyContent, func(path string) error {
@@ -74,8 +78,12 @@ func (s *Store) createFile(ctx context.Context, index uint64, writeContent func(
 		return 0, err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	output := &cancelableWriter{ctx: ctx, writer: file}
+	direct := newDirectWriter(file)
+	output := &cancelableWriter{ctx: ctx, writer: direct}
 	if err = writeContent(output); err == nil {
+		err = direct.finish()
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil && verify != nil {
@@ -139,7 +147,7 @@ func (s *Store) OpenFile(index uint64) (io.ReadCloser, int64, error) {
 }
 
 func (s *Store) openFile(path string) (vfs.File, int64, error) {
-	file, err := s.fileSystem.Open(path)
+	file, err := s.openCounted(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, fmt.Errorf("%w: %w", schema.ErrCorrupt, err)
 	} else if err != nil {
@@ -152,21 +160,13 @@ func (s *Store) openFile(path string) (vfs.File, int64, error) {
 	return file, info.Size(), nil
 }
 
-// Prune removes the checkpoints before index.
-func (s *Store) Prune(index uint64) error {
-	return s.removeFiles(func(name string) bool {
-		fileIndex, err := strconv.ParseUint(strings.TrimSuffix(name, finalSuffix), 10, 64)
-		return err == nil && fileIndex < index
-	})
-}
-
-func (s *Store) removeFiles(isObsolete func(name string) bool) error {
+func (s *Store) removeFiles(isObsolete func(name string) bool, remove func(path string) error) error {
 	names, err := s.fileSystem.List(s.directory)
 	for _, name := range names {
 		if !isObsolete(name) {
 			continue
 		}
-		if removeErr := s.fileSystem.Remove(s.fileSystem.PathJoin(s.directory, name)); !errors.Is(removeErr, fs.ErrNotExist) {
+		if removeErr := remove(s.fileSystem.PathJoin(s.directory, name)); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}
 	}

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -71,7 +74,7 @@ func TestPruneKeepsTheCurrentAndLaterCheckpoints(t *testing.T) {
 		_, err := store.Write(t.Context(), Header{Index: index}, strings.NewReader("payload"))
 		require.NoError(t, err)
 	}
-	require.NoError(t, store.Prune(10))
+	require.NoError(t, store.Prune(t.Context(), 10))
 	_, err := store.Read(9, nil)
 	require.ErrorIs(t, err, schema.ErrCorrupt)
 	requirePayload(t, store, 10)
@@ -92,4 +95,36 @@ func FuzzDecode(f *testing.F) {
 		require.NoError(t, encode(&file, header, bytes.NewReader(content)))
 		require.Equal(t, data, file.Bytes())
 	})
+}
+
+func TestLargeCheckpointOnADiskSurvivesPruningWhileItHasAReaderOrALink(t *testing.T) {
+	directory := t.TempDir()
+	store, err := Open(vfs.Default, directory)
+	require.NoError(t, err)
+	payload := make([]byte, 2*truncationBytes+12345)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(payload) // It never fails.
+	for index := range uint64(3) {
+		_, err = store.Write(t.Context(), Header{Index: index + 1, Term: 1}, bytes.NewReader(payload))
+		require.NoError(t, err)
+	}
+	reader, size, err := store.OpenFile(1)
+	require.NoError(t, err)
+	defer reader.Close()
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Link(store.getPath(2), link))
+
+	require.NoError(t, store.Prune(t.Context(), 4))
+	names, err := vfs.Default.List(directory)
+	require.NoError(t, err)
+	require.Empty(t, names)
+	info, err := os.Stat(link)
+	require.NoError(t, err)
+	require.Equal(t, size, info.Size())
+	require.NoError(t, store.Receive(t.Context(), 1, 1, reader))
+	_, err = store.Read(1, func(reader io.Reader) error {
+		restored, err := io.ReadAll(reader)
+		require.True(t, bytes.Equal(payload, restored))
+		return err
+	})
+	require.NoError(t, err)
 }
