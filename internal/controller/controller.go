@@ -103,7 +103,7 @@ func runOnce(ctx context.Context, config Config) error {
 	c.writes = commit.NewPipeline(commit.Config{
 		Machine: c.machine, StartProposals: c.node.StartProposals, WaitForRead: c.waitForRead,
 		// The queued calls hold their shares of the write pool, and the rest of it is for the light tenants.
-		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4), GetBacklog: func() time.Duration { return c.hub.GetBacklog().Age },
+		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4), GetBacklog: func() time.Duration { return c.hub.GetBacklogAge() },
 	})
 	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c}, config.Network.DialerAdapter)
 	c.initializePortStatus()

@@ -123,7 +123,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("bulk_base_delay_seconds", "The delay on the link that they do not cause.", hub.Bulk.BaseDelay.Seconds())
 	scrape.AddCounter("bulk_wait_milliseconds", "The time that they have waited for their turns.", uint64(hub.Bulk.WaitTime.Milliseconds()))
 	scrape.AddGauge("waiting_transfers", "Snapshots, large deltas and checkpoints that wait for their turn.", float64(hub.Bulk.WaitingCount))
-	scrape.AddGauge("session_backlog_seconds", "The 90th percentile over the sessions of the age of their oldest unsent or unapplied change.", c.hub.GetBacklog().Age.Seconds())
+	scrape.AddGauge("session_backlog_seconds", "The 90th percentile over the sessions of the age of their oldest unsent or unapplied change.", c.hub.GetBacklogAge().Seconds())
 	scrape.AddGauge("datagram_sessions", "Mastered agents whose deltas are sent over UDP. The others use TCP.", float64(hub.DatagramSessions))
 	scrape.AddCounter("datagrams_sent", "UDP datagrams sent to agents.", hub.DatagramsSent)
 	scrape.AddCounter("datagram_fallbacks", "Times that a session has moved from UDP to TCP.", hub.DatagramFallbacks)

@@ -37,7 +37,7 @@ func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.
 		SilentSeeds:        s.node.ListSilentSeeds(),
 	}
 	if hub.Sessions > 0 {
-		report.BacklogAgeMs = new(uint32(s.hub.GetBacklog().Age.Milliseconds()))
+		report.BacklogAgeMs = new(uint32(s.hub.GetBacklogAge().Milliseconds()))
 	}
 	if call.Msg.IncludeAgents {
 		report.Agents, report.ExpiringCertificates = s.listLocalAgents(), s.listExpiringCertificates()

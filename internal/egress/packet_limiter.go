@@ -29,9 +29,9 @@ const (
 	minDrain     = time.Millisecond
 	rateDecrease = 0.9
 	rateIncrease = 1.02
-	// The rate is between one packet per session in MaxQueueTime, and one in MinQueueTime.
+	// The rate is between one packet per session in MaxQueueTime, and one in minQueueTime.
 	// An agent takes a master for silent after 100 ms.
-	MinQueueTime = 14 * time.Millisecond
+	minQueueTime = 14 * time.Millisecond
 	MaxQueueTime = 80 * time.Millisecond
 	// minPeakRate is one system call per millisecond.
 	minPeakRate = 64_000
@@ -90,7 +90,7 @@ func (l *PacketLimiter) AddSent(now time.Time, packetCount int) (packetRate floa
 }
 
 func (l *PacketLimiter) getPeakRate() float64 {
-	return max(minPeakRate, float64(l.sessionCount)/MinQueueTime.Seconds())
+	return max(minPeakRate, float64(l.sessionCount)/minQueueTime.Seconds())
 }
 
 func (l *PacketLimiter) getFloorRate() float64 {

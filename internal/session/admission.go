@@ -45,7 +45,7 @@ func (h *Hub) admitSession(hello *protocol.Hello) *protocol.Refusal {
 	if h.hasRoom(h.verdicts.Load()) || h.sessions[hello.Hypervisor] != nil {
 		return nil
 	}
-	keepsUp := !h.isLagging() && h.GetBacklog().Age < protocol.LagLimit && h.config.Egress.GetStatistics().WaitingCount < spareSessionCount
+	keepsUp := !h.isLagging() && h.GetBacklogAge() < protocol.LagLimit && h.config.Egress.GetStatistics().WaitingCount < spareSessionCount
 	if hello.LastResort && keepsUp && h.returnLimiter.Allow() {
 		return nil
 	}

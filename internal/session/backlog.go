@@ -5,18 +5,10 @@ import (
 	"time"
 )
 
-// Backlog says how far the sessions are behind the published changes.
-type Backlog struct {
-	// Age is how long the oldest change that a session has not been sent, or that its switch has not applied, has waited.
-	// It is the 90th percentile over the sessions with a snapshot, so a few slow agents do not raise it.
-	// A switch's delay is that at its last report. Agents report once a second, each at its own time.
-	Age time.Duration
-}
-
-// GetBacklog returns the backlog of at most protocol.HeartbeatInterval ago. It takes no lock.
-func (h *Hub) GetBacklog() Backlog {
-	return Backlog{time.Duration(h.sender.backlogAge.Load())}
-}
+// GetBacklogAge returns how long the oldest change that a session has not been sent, or that its switch has not applied, has
+// waited, as of at most protocol.HeartbeatInterval ago. It is the 90th percentile over the sessions with a snapshot, so a few
+// slow agents do not raise it. A switch's delay is that at its last report, which comes once a second. It takes no lock.
+func (h *Hub) GetBacklogAge() time.Duration { return time.Duration(h.sender.backlogAge.Load()) }
 
 // lagState dates a session's backlog. Hub.mutex guards it.
 type lagState struct {

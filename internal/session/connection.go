@@ -306,11 +306,9 @@ func (c *connection) end(refusal *protocol.Refusal) {
 
 // write sends frames without blocking, over TCP, and reports success. A loss is repaired in a round trip.
 func (c *connection) write(frames []byte) bool {
-	defer c.protectWrite()
+	defer c.repair.ScheduleTailLossProbe(lossrepair.PromptDelay)
 	return c.stream.WriteReliably(frames)
 }
-
-func (c *connection) protectWrite() { c.repair.ScheduleTailLossProbe(lossrepair.PromptDelay) }
 
 // writeConnection lies below stream. An error closes the connection, which its reader then notices.
 func (c *connection) writeConnection(frames []byte) bool {

@@ -53,7 +53,7 @@ func (h *Hub) SetFeatureVersion(featureVersion uint32) {
 		return
 	}
 	h.featureVersion = featureVersion
-	for c := range h.getConnections {
+	for _, c := range h.sender.connections {
 		if c.state != stateStandby && c.state != stateEnded && c.isOutdated() {
 			c.end(c.recordOutdated())
 		}

@@ -31,6 +31,10 @@ import (
 // DefaultHoldDown is how long a controller must run without lagging before agents return to it.
 const DefaultHoldDown = 5 * time.Second
 
+// DefaultMessageRate is the number of deltas per second up to which a change is sent at once. A message costs
+// far more than its bytes, so above this rate a change waits for others to the same agent. See journal/datagrams.md.
+const DefaultMessageRate = 20_000
+
 // handoverRate is the number of agents per second that return to a controller or leave a drained one.
 const handoverRate = 500
 
@@ -233,7 +237,7 @@ func (h *Hub) Reset(version uint64, state iter.Seq[*view.Update]) {
 	store := view.NewStore(entry.NewSeed(clusterID), version, state)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for c := range h.getConnections {
+	for _, c := range h.sender.connections {
 		if c.state != stateStandby {
 			c.end(&protocol.Refusal{Reason: protocol.Refusal_REASON_RESYNCHRONIZE, Detail: "the controller loaded a checkpoint"})
 		}
@@ -241,11 +245,6 @@ func (h *Hub) Reset(version uint64, state iter.Seq[*view.Update]) {
 	}
 	h.store, h.clusterID = store, clusterID
 	h.hasState.Store(true)
-}
-
-// getConnections iterates over all connections. The caller holds mutex.
-func (h *Hub) getConnections(yield func(*connection) bool) {
-	slices.Values(h.sender.connections)(yield)
 }
 
 // SetPlacement announces the controllers to the agents. If this controller has
@@ -261,7 +260,7 @@ func (h *Hub) SetPlacement(controllers []protocol.Controller) {
 		return controller.Name == h.config.Name && controller.Weight > 0
 	}))
 	welcome := h.encodeWelcome()
-	for c := range h.getConnections {
+	for _, c := range h.sender.connections {
 		c.queueFrames(welcome)
 	}
 }
@@ -285,7 +284,7 @@ func (h *Hub) SetRevoked(hypervisors []string) {
 	for _, hypervisor := range hypervisors {
 		h.revoked[hypervisor] = true
 	}
-	for c := range h.getConnections {
+	for _, c := range h.sender.connections {
 		if h.revoked[c.hypervisor] {
 			c.end(nil)
 			go c.transport.Close()

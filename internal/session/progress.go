@@ -155,15 +155,10 @@ func (h *Hub) WaitForVersion(ctx context.Context, version uint64, hypervisors []
 }
 
 // FindDuplicates returns those of hypervisors whose session here reports that another agent uses its identity.
-func (h *Hub) FindDuplicates(hypervisors []string) (duplicates []string) {
+func (h *Hub) FindDuplicates(hypervisors []string) []string {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for _, hypervisor := range hypervisors {
-		if c := h.sessions[hypervisor]; c != nil && c.probe.DuplicateIdentity {
-			duplicates = append(duplicates, hypervisor)
-		}
-	}
-	return duplicates
+	return slices.DeleteFunc(slices.Clone(hypervisors), func(name string) bool { return h.sessions[name] == nil || !h.sessions[name].probe.DuplicateIdentity })
 }
 
 // needsProbe reports whether a waiter needs a report that the agent has not been asked for.
@@ -188,4 +183,24 @@ func (c *connection) releaseWaiters() {
 		}
 		return true
 	})
+}
+
+// Condition is what an agent's last Probe says about its ability to forward.
+type Condition struct {
+	Hypervisor  string
+	HoldReason  string
+	SwitchError string
+	Health      *protocol.Health
+}
+
+// ListConditions returns those of hypervisors that have a session here and something to report.
+func (h *Hub) ListConditions(hypervisors []string) (conditions []Condition) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, hypervisor := range hypervisors {
+		if c := h.sessions[hypervisor]; c != nil && (c.probe.HoldReason != "" || c.probe.SwitchError != "" || c.probe.Health != nil) {
+			conditions = append(conditions, Condition{hypervisor, c.probe.HoldReason, c.probe.SwitchError, c.probe.Health})
+		}
+	}
+	return conditions
 }

@@ -21,9 +21,6 @@ type queuedConn struct {
 	mutex   sync.Mutex
 	queue   []byte
 	drained chan struct{} // Closed when the congestion ends.
-	// unwritten and writeSocket let Write use socket without allocating a closure.
-	unwritten   []byte
-	writeSocket func(descriptor uintptr)
 }
 
 func newQueuedConn(conn net.Conn) *queuedConn {
@@ -31,29 +28,23 @@ func newQueuedConn(conn net.Conn) *queuedConn {
 	if source, isSocket := conn.(syscall.Conn); isSocket {
 		queued.socket, _ = source.SyscallConn()
 	}
-	queued.writeSocket = func(descriptor uintptr) {
-		// After an error, the queue's goroutine meets it again and closes the connection.
-		if count, err := syscall.Write(int(descriptor), queued.unwritten); err == nil {
-			queued.unwritten = queued.unwritten[count:]
-		}
-	}
 	return queued
 }
 
 func (q *queuedConn) Write(data []byte) (int, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.unwritten = data
-	defer func() { q.unwritten = nil }()
+	writtenCount := 0
 	if !q.congested.Load() && q.socket != nil {
-		if err := q.socket.Control(q.writeSocket); err != nil {
+		// After a write error, the queue's goroutine meets it again and closes the connection.
+		if err := q.socket.Control(func(descriptor uintptr) { writtenCount, _ = syscall.Write(int(descriptor), data) }); err != nil {
 			return 0, err
 		}
 	}
-	if len(q.unwritten) == 0 {
+	if writtenCount == len(data) {
 		return len(data), nil
 	}
-	q.queue = append(q.queue, q.unwritten...)
+	q.queue = append(q.queue, data[max(0, writtenCount):]...)
 	if !q.congested.Swap(true) {
 		q.drained = make(chan struct{})
 		go q.drainQueue()

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
@@ -24,9 +26,8 @@ const (
 // sender writes the small deltas and control frames of all connections, in short
 // rounds: first control frames and tail loss probes, then the oldest changes.
 type sender struct {
-	hub    *Hub
-	signal chan struct{}
-	// backlogAge is Backlog.Age.
+	hub        *Hub
+	signal     chan struct{}
 	backlogAge atomic.Int64
 
 	// Hub.mutex guards these fields.
@@ -35,8 +36,8 @@ type sender struct {
 	scheduled, urgent timedQueue
 
 	// The remaining fields belong to the goroutine of run.
-	coalescer coalescer
-	policy    datagram.RepairPolicy
+	pacer  egress.Pacer
+	policy datagram.RepairPolicy
 	// lossProbes has the connections that may need a tail loss probe, by the time of their last datagram.
 	lossProbes                   timedQueue
 	isUnhealthy, announcesHealth bool
@@ -44,13 +45,12 @@ type sender struct {
 	nextScan, nextBacklog        time.Time
 	backlogAges                  []time.Duration
 	roundNumber                  uint64
-	// packetCount counts the packets of the last round.
-	packetCount int
 
 	// The output of one round.
-	frames  []byte
-	outputs []output
-	chunks  []entry.Chunk
+	frames      []byte
+	outputs     []output
+	chunks      []entry.Chunk
+	packetCount int
 	// batches has one element per writer.
 	batches []datagram.Batch
 }
@@ -66,7 +66,7 @@ type output struct {
 func newSender(hub *Hub) *sender {
 	s := &sender{hub: hub, signal: make(chan struct{}, 1), batches: make([]datagram.Batch, min(maxWriterCount, max(1, runtime.GOMAXPROCS(0)/2)))}
 	if tuning := hub.config.Tuning; !tuning.DisableCoalescing {
-		s.coalescer.messageRate = float64(tuning.MessageRate)
+		s.pacer.MessageRate = float64(tuning.MessageRate)
 	}
 	return s
 }
@@ -95,14 +95,14 @@ func (s *sender) run(ctx context.Context) {
 		if hasBacklog {
 			signal, nextRound = nil, 0
 		}
-		timer.Reset(max(nextRound, roundInterval) - time.Since(now))
+		timer.Reset(max(nextRound, egress.RoundInterval) - time.Since(now))
 	}
 }
 
 // prepareRound encodes the frames that are due, and reports whether changes remain.
 func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
 	packetRate, isRedundant := s.hub.packetLimiter.AddSent(now, s.packetCount)
-	s.coalescer.startRound(now, packetRate)
+	s.pacer.StartRound(now, packetRate)
 	clear(s.outputs)
 	s.frames, s.outputs, s.packetCount = s.frames[:0], s.outputs[:0], 0
 	h := s.hub
@@ -115,12 +115,12 @@ func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
 	for !s.urgent.isEmpty() && len(s.outputs) < maxWriterCount*outputsPerWriter {
 		c := s.urgent.pop().connection
 		c.isUrgent = false
-		s.appendOutput(c, now, status, s.coalescer.hasBudget())
+		s.appendOutput(c, now, status, s.pacer.HasBudget())
 	}
-	for s.lossProbes.getWaitTime(now) >= s.policy.TailLossProbeDelay && s.coalescer.hasBudget() {
+	for s.lossProbes.getWaitTime(now) >= s.policy.TailLossProbeDelay && s.pacer.HasBudget() {
 		s.appendLossProbe(now, status)
 	}
-	for !s.scheduled.isEmpty() && s.coalescer.hasBudget() && s.coalescer.isDue(s.scheduled.getWaitTime(now), len(s.scheduled.items)) {
+	for !s.scheduled.isEmpty() && s.pacer.IsDue(s.scheduled.getWaitTime(now), len(s.scheduled.items)) {
 		if next := s.scheduled.pop(); next.time.Equal(next.connection.scheduledTime) {
 			next.connection.scheduledTime = time.Time{}
 			s.appendOutput(next.connection, now, status, true)
@@ -141,7 +141,7 @@ func (s *sender) appendLossProbe(now time.Time, status *protocol.Status) {
 	}
 	s.appendOutput(c, now, status, true)
 	if c.roundNumber != s.roundNumber {
-		s.coalescer.packetTokens--
+		s.pacer.AddPackets(1)
 		s.addOutput(c, len(s.frames), datagram.DeliveryDeferred)
 	}
 }
@@ -160,7 +160,7 @@ func (s *sender) scanConnections(now time.Time, status *protocol.Status) {
 		switch {
 		case c.state == stateStandby && len(c.frames) == 0:
 		case c.scheduledTime.IsZero():
-			s.appendOutput(c, now, status, s.coalescer.hasBudget())
+			s.appendOutput(c, now, status, s.pacer.HasBudget())
 		case isSilentTooLong(now.Sub(c.scheduledTime), now.Sub(c.lastStatus), c.needsFrequentHeartbeats(status)):
 			// The heartbeat takes along changes that cost no further packet.
 			c.hasPendingStatus = true
@@ -180,7 +180,7 @@ func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Sta
 	probedVersion := c.probedVersion
 	if s.appendSessionFrames(c, now, status, hasBudget) {
 		delivery, reason = datagram.DeliveryUrgent, causeDelta
-		s.coalescer.addDelta(countPackets(len(s.frames) - start))
+		s.pacer.AddDelta(countPackets(len(s.frames) - start))
 	}
 	if c.probedVersion != probedVersion {
 		delivery = datagram.DeliveryUrgent
@@ -213,7 +213,7 @@ func (s *sender) writeRound() {
 			output.needsLossProbe = !c.stream.Send(now, s.frames[output.start:output.end], output.delivery, s.policy, batch).IsZero()
 			// Datagrams repair their own stream, and on TCP the next delta reveals the loss of one.
 			if output.delivery == datagram.DeliveryReliable && !c.stream.IsActive() {
-				c.protectWrite()
+				c.repair.ScheduleTailLossProbe(lossrepair.PromptDelay)
 			}
 		}
 		s.hub.flushBatch(batch)
@@ -296,4 +296,32 @@ func (s *sender) appendDelta(c *connection) {
 
 func (c *connection) appendDeltaFrame(buffer []byte, baseVersion uint64, changes view.Changes) []byte {
 	return protocol.AppendDelta(buffer, baseVersion, changes.Version, c.hub.getHistoryID(changes.Version), changes.Summary)
+}
+
+// timedQueue holds connections in the order of their arrival.
+type timedQueue struct{ items []timedConnection }
+
+type timedConnection struct {
+	connection *connection
+	time       time.Time
+}
+
+func (q *timedQueue) isEmpty() bool { return len(q.items) == 0 }
+
+// getWaitTime returns how long the first connection has waited, or 0.
+func (q *timedQueue) getWaitTime(now time.Time) time.Duration {
+	if q.isEmpty() {
+		return 0
+	}
+	return now.Sub(q.items[0].time)
+}
+
+func (q *timedQueue) push(c *connection, at time.Time) {
+	q.items = append(q.items, timedConnection{c, at})
+}
+
+func (q *timedQueue) pop() timedConnection {
+	first := q.items[0]
+	q.items[0], q.items = timedConnection{}, q.items[1:]
+	return first
 }

@@ -59,7 +59,7 @@ func (h *Hub) requestSketches(c *connection) (requested *view.Reconciliation, re
 	frame := protocol.AppendMessage(nil, request)
 	c.accessSnapshot(func() {
 		requested, c.sketchAnswers = reconciliation, make(chan *protocol.Sketches, 1)
-		h.statistics.SnapshotBytes += uint64(len(frame))
+		h.traffic.snapshotBytes.Add(uint64(len(frame)))
 		c.queueFrames(frame)
 	})
 	return requested, len(frame)

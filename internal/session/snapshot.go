@@ -26,46 +26,25 @@ func (t *transferContent) appendNext(buffer []byte, size int) (frames []byte, is
 	return append(buffer, t.last...), true
 }
 
-// estimateSnapshotSize returns the expected size of c's snapshot in bytes, which orders the transfers.
-// It waits until subscribed is closed, and for reconcileSnapshot.
-func (h *Hub) estimateSnapshotSize(c *connection, subscribed <-chan struct{}) int {
-	<-subscribed
-	h.reconcileSnapshot(c)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if c.state != stateSnapshot {
-		return 0
-	}
-	return c.subscriber.GetQueuedSize()
-}
-
 // takeSnapshot returns the view at the current version, which is at least c's
 // epoch, or nil if the session has ended. It is called when the transfer starts.
 func (h *Hub) takeSnapshot(c *connection) *transferContent {
-	begin, snapshot := h.startStreaming(c)
+	var begin *protocol.SnapshotBegin
+	var snapshot view.Changes
+	c.accessSnapshot(func() {
+		snapshot = h.store.TakeChanges(c.subscriber, nil)
+		c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
+		begin = &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(h.getHistoryID(c.switchVersion))}
+	})
 	if begin == nil {
 		return nil
 	}
 	snapshot = c.compactChanges(snapshot)
-	h.mutex.Lock()
-	h.statistics.SnapshotBytes += uint64(snapshot.Size)
-	h.mutex.Unlock()
+	h.traffic.snapshotBytes.Add(uint64(snapshot.Size))
 	return &transferContent{
 		first: protocol.AppendMessage(nil, begin), chunks: snapshot.Chunks,
 		last: protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, h.getHistoryID(snapshot.Version), snapshot.Summary),
 	}
-}
-
-// startStreaming takes the snapshot from c's queue. The message is nil if the session has ended.
-func (h *Hub) startStreaming(c *connection) (*protocol.SnapshotBegin, view.Changes) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if c.state != stateSnapshot {
-		return nil, view.Changes{}
-	}
-	snapshot := h.store.TakeChanges(c.subscriber, nil)
-	c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
-	return &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(h.getHistoryID(c.switchVersion))}, snapshot
 }
 
 // compactChanges returns changes in the shortest form that c's agent decodes.

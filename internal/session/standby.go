@@ -28,7 +28,7 @@ func (h *Hub) SetSuspects(suspects []*protocol.Suspect, detectsFailures bool) {
 	}
 	var standbys []*connection
 	h.mutex.Lock()
-	for c := range h.getConnections {
+	for _, c := range h.sender.connections {
 		if c.state == stateStandby {
 			standbys = append(standbys, c)
 		}

@@ -27,8 +27,8 @@ var causeNames = [...]string{
 
 // trafficCounters count what is sent to agents, without the headers of TLS, TCP, UDP and IP.
 type trafficCounters struct {
-	messages, bytes      [len(causeNames)]atomic.Uint64
-	datagrams, fallbacks atomic.Uint64
+	messages, bytes                     [len(causeNames)]atomic.Uint64
+	datagrams, fallbacks, snapshotBytes atomic.Uint64
 }
 
 func (t *trafficCounters) addMessage(reason cause, size int) {
@@ -52,5 +52,5 @@ func (t *trafficCounters) fillStatistics(statistics *Statistics) {
 		statistics.MessagesSent += statistics.MessagesByCause[name]
 		statistics.BytesSent += statistics.BytesByCause[name]
 	}
-	statistics.DatagramsSent, statistics.DatagramFallbacks = t.datagrams.Load(), t.fallbacks.Load()
+	statistics.DatagramsSent, statistics.DatagramFallbacks, statistics.SnapshotBytes = t.datagrams.Load(), t.fallbacks.Load(), t.snapshotBytes.Load()
 }

@@ -18,9 +18,12 @@ const (
 
 var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// sendSnapshot sends c's snapshot. Changes queue up behind it.
+// sendSnapshot sends c's snapshot once subscribed is closed. Changes queue up behind it.
 func (h *Hub) sendSnapshot(c *connection, subscribed <-chan struct{}) {
-	size, weight := h.estimateSnapshotSize(c, subscribed), 1
+	<-subscribed
+	h.reconcileSnapshot(c)
+	size, weight := 0, 1
+	c.accessSnapshot(func() { size = c.subscriber.GetQueuedSize() })
 	// A short one belongs to a present agent that has changed its master.
 	if size >= egress.SliceSize {
 		weight = snapshotWeight
