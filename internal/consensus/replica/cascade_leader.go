@@ -20,8 +20,10 @@ const (
 	minPlanInterval = time.Millisecond
 )
 
-// treeState says when the leader plans the replication tree, apart from every tick.
-type treeState struct {
+// treePlanner is the leader's side of the replication tree.
+type treePlanner struct {
+	*Replica
+	// needsPlan asks for a plan before the next tick.
 	needsPlan  bool
 	nextPlanAt time.Duration
 }
@@ -43,17 +45,17 @@ type cascadeProgress struct {
 }
 
 // isCascaded reports whether another member replicates to p in place of this leader.
-func (r *Replica) isCascaded(p *peer) bool {
+func (r *treePlanner) isCascaded(p *peer) bool {
 	return p.cascade.hasUpstream && !p.isVoter && r.role == raft.StateLeader
 }
 
 // planTree sends an Assignment to each non-voter that must move. It returns its next deadline.
-func (r *Replica) planTree(isTick bool) time.Duration {
-	if r.role != raft.StateLeader || (!isTick && !r.tree.needsPlan) {
+func (r *treePlanner) planTree(isTick bool) time.Duration {
+	if r.role != raft.StateLeader || (!isTick && !r.needsPlan) {
 		return never
 	}
-	if !isTick && r.now < r.tree.nextPlanAt {
-		return r.tree.nextPlanAt
+	if !isTick && r.now < r.nextPlanAt {
+		return r.nextPlanAt
 	}
 	isLive := func(p *peer) bool {
 		return p != nil && p.isMember && p.cascade.request != nil && !p.isDisconnected && r.now-p.heardAt <= relaySilenceTimeout
@@ -62,7 +64,7 @@ func (r *Replica) planTree(isTick bool) time.Duration {
 	if !schema.HasMajority(r.voterSets, func(id uint64) bool { return id == r.self.id || isLive(r.peersByID[id]) }) {
 		return never
 	}
-	r.tree = treeState{nextPlanAt: r.now + minPlanInterval}
+	r.needsPlan, r.nextPlanAt = false, r.now+minPlanInterval
 	var members []cascade.Member
 	for _, p := range r.peers {
 		status := p.cascade.request.GetDownstream()
@@ -90,9 +92,9 @@ func (r *Replica) planTree(isTick bool) time.Duration {
 }
 
 // recordUpstream keeps the input of planTree, and stops or resumes direct replication to from as request asks.
-func (r *Replica) recordUpstream(from *peer, request *schema.ReadRequest) {
+func (r *treePlanner) recordUpstream(from *peer, request *schema.ReadRequest) {
 	previous := from.cascade
-	r.tree.needsPlan = r.tree.needsPlan || previous.request == nil || request.Downstream.GetTimeoutCount() > previous.request.Downstream.GetTimeoutCount() ||
+	r.needsPlan = r.needsPlan || previous.request == nil || request.Downstream.GetTimeoutCount() > previous.request.Downstream.GetTimeoutCount() ||
 		!slices.Equal(request.Downstream.GetAvoidedUpstreams(), previous.request.Downstream.GetAvoidedUpstreams())
 	// A member stays behind until it has all that was confirmed. Release abd0186 reports no commit index.
 	isBehind := (request.CommitIndex > 0 && request.CommitIndex < r.oldIndex) || (previous.isBehind && request.CommitIndex < request.ConfirmedIndex)
@@ -115,7 +117,7 @@ func (r *Replica) recordUpstream(from *peer, request *schema.ReadRequest) {
 }
 
 // withholdResponse reports whether Raft must not see a response from a member now.
-func (r *Replica) withholdResponse(from *peer, message *raftpb.Message) bool {
+func (r *treePlanner) withholdResponse(from *peer, message *raftpb.Message) bool {
 	if !r.isCascaded(from) {
 		return false
 	}
@@ -127,7 +129,7 @@ func (r *Replica) withholdResponse(from *peer, message *raftpb.Message) bool {
 
 // withholdCheckpoint reports whether the checkpoint for to is left to its upstream. A returning
 // non-voter answers a heartbeat before it sends a read request, so the leader waits for that.
-func (r *Replica) withholdCheckpoint(to *peer, message *raftpb.Message) bool {
+func (r *treePlanner) withholdCheckpoint(to *peer, message *raftpb.Message) bool {
 	maySubscribe := to.cascade.request == nil && r.isCascadeEnabled() && r.canSubscribe(to)
 	if to.id != message.GetTo() || (!r.isCascaded(to) && !maySubscribe) {
 		return false

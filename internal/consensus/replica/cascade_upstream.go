@@ -30,8 +30,9 @@ type subscriber struct {
 	busyUntil time.Duration
 }
 
-// upstreamState is an upstream's side of cascading replication.
-type upstreamState struct {
+// upstream serves a replica's log to its subscribers. It changes nothing that Raft reads.
+type upstream struct {
+	*Replica
 	// checkpointReceiver is the subscriber that is being sent the checkpoint at sentCheckpointIndex.
 	// There is one at a time, so that transfers do not fill the link.
 	checkpointReceiver                        *peer
@@ -42,12 +43,12 @@ type upstreamState struct {
 
 // canServeSubscribers requires a committed entry of the current term: only then is this
 // log known to be a prefix of the leader's, and not one that has diverged from it.
-func (r *Replica) canServeSubscribers() bool {
+func (r *upstream) canServeSubscribers() bool {
 	return r.raft != nil && r.role == raft.StateFollower && r.leader != nil && r.committedTerm == r.term &&
 		r.log.compactedIndex >= r.state.CompactedIndex
 }
 
-func (r *Replica) receiveSubscription(from *peer, request *schema.Subscription) {
+func (r *upstream) receiveSubscription(from *peer, request *schema.Subscription) {
 	if request.Term == 0 || !from.isMember || from.isVoter {
 		from.subscriber = nil
 		return
@@ -75,7 +76,7 @@ func (r *Replica) receiveSubscription(from *peer, request *schema.Subscription) 
 }
 
 // isBusyForSubscriber reports whether s waits for something that another upstream would not deliver sooner.
-func (r *Replica) isBusyForSubscriber(s *subscriber, needsCheckpoint bool) bool {
+func (r *upstream) isBusyForSubscriber(s *subscriber, needsCheckpoint bool) bool {
 	if needsCheckpoint {
 		return r.checkpointReceiver != nil || r.canServeSubscribers()
 	}
@@ -88,7 +89,7 @@ func (r *Replica) isBusyForSubscriber(s *subscriber, needsCheckpoint bool) bool 
 }
 
 // serveSubscribers sends what is due to each subscriber, and returns its next deadline.
-func (r *Replica) serveSubscribers() time.Duration {
+func (r *upstream) serveSubscribers() time.Duration {
 	wakeAt := never
 	if !r.canServeSubscribers() {
 		return wakeAt
@@ -107,7 +108,7 @@ func (r *Replica) serveSubscribers() time.Duration {
 	return wakeAt
 }
 
-func (r *Replica) serveSubscriber(s *subscriber) {
+func (r *upstream) serveSubscriber(s *subscriber) {
 	switch {
 	case s.request.Term != r.term || s.nextIndex > r.state.CommitIndex || s.inflights.Full() || s.peer == r.checkpointReceiver:
 	case s.nextIndex <= r.log.compactedIndex:
@@ -121,7 +122,7 @@ func (r *Replica) serveSubscriber(s *subscriber) {
 }
 
 // findRecentEntries returns committed entries from index low on, from the cache and then from the writes in flight.
-func (r *Replica) findRecentEntries(low uint64) (entries []*raftpb.Entry) {
+func (r *upstream) findRecentEntries(low uint64) (entries []*raftpb.Entry) {
 	if low <= r.committedIndex {
 		entries, _ = r.readEntries(low, r.committedIndex+1, maxAppendBytes) // The cache has them.
 	}
@@ -136,7 +137,7 @@ func (r *Replica) findRecentEntries(low uint64) (entries []*raftpb.Entry) {
 }
 
 // sendLoadedEntries passes the result of load to its subscriber, if that still needs it.
-func (r *Replica) sendLoadedEntries(load *Load) {
+func (r *upstream) sendLoadedEntries(load *Load) {
 	if s := r.getPeer(load.Name).subscriber; s != nil && s.nextIndex == load.Low && s.request.Term == r.term && !s.inflights.Full() && r.canServeSubscribers() {
 		r.sendCascadedEntries(s, load.Entries, load.MaxBytes)
 		s.nextSendAt = r.now // The acknowledgements pace the loads.
@@ -144,7 +145,7 @@ func (r *Replica) sendLoadedEntries(load *Load) {
 }
 
 // sendCascadedEntries sends a prefix of entries, which are committed and start at s.nextIndex.
-func (r *Replica) sendCascadedEntries(s *subscriber, entries []*raftpb.Entry, maxBytes uint64) {
+func (r *upstream) sendCascadedEntries(s *subscriber, entries []*raftpb.Entry, maxBytes uint64) {
 	count, size := 0, 0
 	for count < len(entries) && (count == 0 || uint64(size+len(entries[count].Data)) <= maxBytes) {
 		size += len(entries[count].Data)
@@ -171,18 +172,18 @@ func (r *Replica) sendCascadedEntries(s *subscriber, entries []*raftpb.Entry, ma
 	}
 }
 
-func (r *Replica) sendCascadedCheckpoint(s *subscriber) {
+func (r *upstream) sendCascadedCheckpoint(s *subscriber) {
 	if r.checkpointReceiver != nil || r.now < r.refusesCheckpointsUntil {
 		return
 	}
 	message := r.buildCascadedMessage(s, raftpb.MsgSnap)
-	message.Snapshot, _ = raftStorage{r}.Snapshot() // It always returns nil.
+	message.Snapshot, _ = raftStorage{r.Replica}.Snapshot() // It always returns nil.
 	r.checkpointReceiver, r.checkpointReceiverID, r.sentCheckpointIndex = s.peer, message.GetTo(), message.Snapshot.Metadata.GetIndex()
 	r.sendCheckpoint(s.peer, message)
 }
 
 // finishCascadedCheckpoint handles the end of the transfer to checkpointReceiver.
-func (r *Replica) finishCascadedCheckpoint(succeeded bool) {
+func (r *upstream) finishCascadedCheckpoint(succeeded bool) {
 	if s := r.checkpointReceiver.subscriber; s != nil && succeeded {
 		s.nextIndex = max(s.nextIndex, r.sentCheckpointIndex+1)
 	} else if !succeeded {
@@ -191,7 +192,7 @@ func (r *Replica) finishCascadedCheckpoint(succeeded bool) {
 	r.checkpointReceiver = nil
 }
 
-func (r *Replica) buildCascadedMessage(s *subscriber, messageType raftpb.MessageType) *raftpb.Message {
+func (r *upstream) buildCascadedMessage(s *subscriber, messageType raftpb.MessageType) *raftpb.Message {
 	return &raftpb.Message{
 		Type: messageType.Enum(), From: new(r.leader.id), To: new(s.request.MemberId), Term: new(r.term), Context: schema.CascadedContext,
 	}

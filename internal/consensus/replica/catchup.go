@@ -147,7 +147,7 @@ func (r *Replica) CompleteLoad(load *Load) {
 		}
 	}()
 	if load.memberID == raft.None {
-		r.sendLoadedEntries(load)
+		r.upstream.sendLoadedEntries(load)
 		return
 	}
 	if r.role != raft.StateLeader || !r.isResponsive(load.memberID) {

@@ -17,7 +17,7 @@ const (
 // probeNonMembers asks for the membership of each controller that is not a member,
 // or that addresses another ID. A replica with a leader would not otherwise
 // learn that its own membership has been superseded.
-func (r *Replica) probeNonMembers() {
+func (r *diskRecovery) probeNonMembers() {
 	if r.now < r.nextNonMemberProbeAt {
 		return
 	}
@@ -32,7 +32,7 @@ func (r *Replica) probeNonMembers() {
 
 // admitMembership handles a committed membership that a peer reported. It
 // returns false if the peer has another history, whose reports are not evidence.
-func (r *Replica) admitMembership(clusterID string, reported *schema.Membership) bool {
+func (r *diskRecovery) admitMembership(clusterID string, reported *schema.Membership) bool {
 	if r.membership == nil || reported.GetIndex() <= r.membership.Index {
 		r.noteMembership(clusterID, reported)
 		return true
@@ -54,7 +54,7 @@ func (r *Replica) admitMembership(clusterID string, reported *schema.Membership)
 
 // contradictsLog reports whether a membership that is newer than the applied one
 // cannot belong to this replica's history.
-func (r *Replica) contradictsLog(newer *schema.Membership) bool {
+func (r *diskRecovery) contradictsLog(newer *schema.Membership) bool {
 	if newer.Index <= r.committedIndex {
 		return true
 	}
@@ -68,7 +68,7 @@ func listsID(membership *schema.Membership, id uint64) bool {
 }
 
 // withdraw stops voting and leading until the replica has rejoined under a new ID.
-func (r *Replica) withdraw(reason string) {
+func (r *diskRecovery) withdraw(reason string) {
 	r.Logger.Warn("disk is unproven", "reason", reason)
 	r.stopRaft()
 	r.unprovenReason, r.isConfirmed, r.voteFloor = reason, false, schema.Position{}
@@ -78,7 +78,7 @@ func (r *Replica) withdraw(reason string) {
 
 // markDiverged withdraws a replica that has committed entries of another history.
 // It must not rejoin with that log, because Raft never replaces a committed entry.
-func (r *Replica) markDiverged(evidence string) {
+func (r *diskRecovery) markDiverged(evidence string) {
 	if r.state.IsDiverged {
 		return
 	}
@@ -88,7 +88,7 @@ func (r *Replica) markDiverged(evidence string) {
 }
 
 // conflictsWithCommittedEntry reports whether the leader's log has another term at a committed index.
-func (r *Replica) conflictsWithCommittedEntry(entry schema.Position) bool {
+func (r *diskRecovery) conflictsWithCommittedEntry(entry schema.Position) bool {
 	return entry.Index > 0 && entry.Index >= r.log.compactedIndex && entry.Index <= min(r.committedIndex, r.log.lastIndex) &&
 		r.log.getTerm(entry.Index) != entry.Term
 }

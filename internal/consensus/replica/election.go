@@ -139,7 +139,7 @@ func (r *Replica) runElectionTimers() time.Duration {
 // canCampaign is false until the previous attempt's sync has completed, which
 // adapts the rate of attempts to the disk.
 func (r *Replica) canCampaign() bool {
-	return r.isVotingMember() && r.durableState.Term == r.term && !r.isLogBelowFloor() && r.getWriteAge() < diskStallTimeout &&
+	return r.isVotingMember() && r.durableState.Term == r.term && !r.recovery.isLogBelowFloor() && r.getWriteAge() < diskStallTimeout &&
 		!r.isBarredFromElection(r.self) && !r.isAwaitingSuccessor()
 }
 
@@ -210,7 +210,7 @@ func (r *Replica) admitElectionMessage(from *peer, message *raftpb.Message) bool
 		if len(message.Context) > 0 {
 			r.transferTerm, r.transferEndsAt = message.GetTerm(), r.now+leaderSilenceTimeout
 		}
-		return !candidateEnd.IsBefore(r.voteFloor)
+		return !candidateEnd.IsBefore(r.recovery.voteFloor)
 	case raftpb.MsgPreVoteResp:
 		// Raft would count a grant from the campaign for the previous term.
 		return message.GetReject() || (!r.hasYielded && message.GetTerm() == r.term+1)
@@ -223,7 +223,7 @@ func (r *Replica) admitElectionMessage(from *peer, message *raftpb.Message) bool
 		}
 		r.countVoteAsResponse(from, message)
 	case raftpb.MsgTimeoutNow:
-		return !r.isLogBelowFloor()
+		return !r.recovery.isLogBelowFloor()
 	}
 	return true
 }
@@ -254,7 +254,7 @@ func (r *Replica) admitPreVote(from *peer, message *raftpb.Message, candidateEnd
 		from.heldPreVote, from.heldPreVoteAt = message, r.now
 		return false
 	}
-	if candidateEnd.IsBefore(r.voteFloor) || r.isBarredFromElection(from) {
+	if candidateEnd.IsBefore(r.recovery.voteFloor) || r.isBarredFromElection(from) {
 		return false
 	}
 	// With this, a majority has persisted term t before anyone campaigns for t+1.

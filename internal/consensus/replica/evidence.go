@@ -24,23 +24,23 @@ func (r *Replica) BuildReport() *schema.Report {
 	}
 	end := r.log.getEnd()
 	report.Term, report.LastTerm, report.LastIndex = r.durableState.Term, end.Term, end.Index
-	report.KnownCommitIndex = max(r.committedIndex, r.agentVersions.HighestIndex)
-	report.CountedIds, report.IsUnverified, report.IsConfirmed = getCountedIDs(r.state), !r.isProven(), r.isConfirmed
+	report.KnownCommitIndex = max(r.committedIndex, r.recovery.agentVersions.HighestIndex)
+	report.CountedIds, report.IsUnverified, report.IsConfirmed = getCountedIDs(r.state), !r.isProven(), r.recovery.isConfirmed
 	report.HasLeader, report.IsLeader = r.leader != nil, r.leader == r.self && r.hasResponsiveMajority()
 	report.Membership, report.PendingMemberships = r.membership, r.log.getMembershipsAfter(r.membership.GetIndex())
 	if r.raft != nil {
 		report.RunningId = r.self.id
-		report.WasStopped = r.startedProven && r.leaderChangeCount == 0 && r.isVotingMember()
+		report.WasStopped = r.recovery.startedProven && r.leaderChangeCount == 0 && r.isVotingMember()
 	}
 	return report
 }
 
-func (r *Replica) hasFreshReport(p *peer) bool {
+func (r *diskRecovery) hasFreshReport(p *peer) bool {
 	return p.report != nil && r.now-p.reportAt < reportLifetime && (p.report.ClusterId == r.state.ClusterId || p.report.ClusterId == "")
 }
 
 // collectEvidence omits each disk that may still help a leader from before the fence.
-func (r *Replica) collectEvidence() recovery.Evidence {
+func (r *diskRecovery) collectEvidence() recovery.Evidence {
 	result := recovery.Evidence{
 		Reports: []*schema.Report{r.BuildReport()}, Membership: r.newestMembership,
 		IsDiscoveryOver: r.now >= r.discoveryEndsAt, AgentVersions: r.getCurrentAgentVersions(),
@@ -76,16 +76,16 @@ func (r *Replica) ConfirmDisks() {
 	if !r.IsSearching() {
 		return
 	}
-	r.confirmDisk()
+	r.recovery.confirmDisk()
 	for _, p := range r.peers {
-		if r.hasFreshReport(p) {
+		if r.recovery.hasFreshReport(p) {
 			p.confirmedNonce = p.report.ProcessNonce
 		}
 	}
-	r.sendProbes()
+	r.recovery.sendProbes()
 }
 
-func (r *Replica) confirmDisk() {
+func (r *diskRecovery) confirmDisk() {
 	if !r.isConfirmed && !r.isSettled() {
 		r.Logger.Warn("an operator has asserted that the disk was not restored from a copy")
 		r.isConfirmed = true
@@ -102,11 +102,11 @@ type agentVersionState struct {
 
 // ReportAgentVersions replaces the agents' evidence. HighestIndex never decreases.
 func (r *Replica) ReportAgentVersions(agentVersions recovery.AgentVersions) {
-	agentVersions.HighestIndex = max(agentVersions.HighestIndex, r.agentVersions.HighestIndex)
-	r.agentVersions, r.agentVersionsExpireAt = agentVersions, r.now+agentVersionsLifetime
+	agentVersions.HighestIndex = max(agentVersions.HighestIndex, r.recovery.agentVersions.HighestIndex)
+	r.recovery.agentVersions, r.recovery.agentVersionsExpireAt = agentVersions, r.now+agentVersionsLifetime
 }
 
-func (r *Replica) getCurrentAgentVersions() recovery.AgentVersions {
+func (r *diskRecovery) getCurrentAgentVersions() recovery.AgentVersions {
 	if r.now >= r.agentVersionsExpireAt {
 		return recovery.AgentVersions{HighestIndex: r.agentVersions.HighestIndex}
 	}

@@ -167,11 +167,11 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgSnap:
-		if !r.withholdCheckpoint(to, message) {
+		if !r.tree.withholdCheckpoint(to, message) {
 			r.sendCheckpoint(to, message)
 		}
 	case raftpb.MsgApp:
-		if r.isCascaded(to) {
+		if r.tree.isCascaded(to) {
 			return
 		}
 		// A retired ID shares its name with the learner that replaces it. Its

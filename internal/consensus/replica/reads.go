@@ -169,7 +169,7 @@ func (r *Replica) expireReads() {
 func (r *Replica) receiveReadRequest(from *peer, request *schema.ReadRequest) {
 	if r.role == raft.StateLeader && from.isMember {
 		from.readRequest, r.hasReadRequests = request, true
-		r.recordUpstream(from, request)
+		r.tree.recordUpstream(from, request)
 		if request.HasBacklog {
 			from.backlogExpiresAt = r.now + leaderBacklogTimeout
 		}

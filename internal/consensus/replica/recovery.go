@@ -39,7 +39,10 @@ const (
 	maxPreviousIDs  = 8
 )
 
-type recoveryState struct {
+// diskRecovery proves a member's disk, or withdraws it. It starts and stops Raft, so it sees the whole
+// replica, which in turn reaches it only through Replica.recovery.
+type diskRecovery struct {
+	*Replica
 	agentVersionState
 	unprovenReason string
 	// recoveryDetail says what a recovery waits for.
@@ -62,11 +65,11 @@ func (r *Replica) isProven() bool {
 }
 
 // isSettled reports whether the disk is proven for every ID that it answers for.
-func (r *Replica) isSettled() bool {
+func (r *diskRecovery) isSettled() bool {
 	return r.state.Condition == schema.Condition_CONDITION_PROVEN && len(r.state.PreviousIds) == 0
 }
 
-func (r *Replica) isLogBelowFloor() bool { return r.log.getEnd().IsBefore(r.voteFloor) }
+func (r *diskRecovery) isLogBelowFloor() bool { return r.log.getEnd().IsBefore(r.voteFloor) }
 
 // IsSearching reports whether the replica needs news of its cluster. The host
 // then asks its seeds and calls ReportDiscovery.
@@ -80,18 +83,18 @@ func (r *Replica) IsSearching() bool {
 
 // ReportDiscovery reports the answer of seed, which is empty if its disk is.
 func (r *Replica) ReportDiscovery(seed, clusterID string, membership *schema.Membership) {
-	if r.isOtherCluster(clusterID) {
+	if r.recovery.isOtherCluster(clusterID) {
 		return
 	}
 	if clusterID == "" {
 		membership = nil // It came from another seed, and may belong to any cluster.
 	}
-	if r.admitMembership(clusterID, membership) && !slices.Contains(r.answeredSeeds, seed) {
-		r.answeredSeeds = append(r.answeredSeeds, seed)
+	if r.recovery.admitMembership(clusterID, membership) && !slices.Contains(r.recovery.answeredSeeds, seed) {
+		r.recovery.answeredSeeds = append(r.recovery.answeredSeeds, seed)
 	}
 }
 
-func (r *Replica) tickRecovery() {
+func (r *diskRecovery) tickRecovery() {
 	if !r.IsSearching() {
 		r.recoveryDetail = ""
 		r.probeNonMembers()
@@ -103,7 +106,7 @@ func (r *Replica) tickRecovery() {
 	r.advanceRecovery()
 }
 
-func (r *Replica) sendProbes() {
+func (r *diskRecovery) sendProbes() {
 	r.nextProbeAt = r.now + probeInterval
 	isVoter := r.newestMembership.FindMember(r.Name).GetVoter()
 	for _, p := range r.peers {
@@ -115,7 +118,7 @@ func (r *Replica) sendProbes() {
 	}
 }
 
-func (r *Replica) sendProbe(to *peer) {
+func (r *diskRecovery) sendProbe(to *peer) {
 	probe := &schema.Probe{Nonce: r.nonce, ConfirmedNonce: to.confirmedNonce}
 	if r.IsSearching() {
 		probe.FenceTerm = r.fenceTerm
@@ -123,7 +126,7 @@ func (r *Replica) sendProbe(to *peer) {
 	r.sendControl(to, &schema.Control{Body: &schema.Control_Probe{Probe: probe}})
 }
 
-func (r *Replica) receiveProbe(from *peer, probe *schema.Probe) {
+func (r *diskRecovery) receiveProbe(from *peer, probe *schema.Probe) {
 	if probe.ConfirmedNonce == r.nonce {
 		r.confirmDisk()
 	}
@@ -141,7 +144,7 @@ func (r *Replica) receiveProbe(from *peer, probe *schema.Probe) {
 	sendReport()
 }
 
-func (r *Replica) receiveReport(from *peer, report *schema.Report) {
+func (r *diskRecovery) receiveReport(from *peer, report *schema.Report) {
 	if report.Nonce != r.nonce || r.isOtherCluster(report.ClusterId) || !r.admitMembership(report.ClusterId, report.Membership) {
 		return
 	}
@@ -157,11 +160,11 @@ func (r *Replica) receiveReport(from *peer, report *schema.Report) {
 	}
 }
 
-func (r *Replica) isOtherCluster(clusterID string) bool {
+func (r *diskRecovery) isOtherCluster(clusterID string) bool {
 	return clusterID != "" && r.state.ClusterId != "" && clusterID != r.state.ClusterId
 }
 
-func (r *Replica) joinLeader(leader *peer, report *schema.Report) {
+func (r *diskRecovery) joinLeader(leader *peer, report *schema.Report) {
 	member := report.Membership.FindMember(r.Name)
 	if member == nil {
 		return
@@ -189,7 +192,7 @@ func (r *Replica) joinLeader(leader *peer, report *schema.Report) {
 }
 
 // switchID restarts Raft as id, voting only for logs that reach voteFloor.
-func (r *Replica) switchID(id uint64, voteFloor schema.Position) {
+func (r *diskRecovery) switchID(id uint64, voteFloor schema.Position) {
 	r.stopRaft()
 	previousIDs := slices.DeleteFunc(getCountedIDs(r.state), func(previous uint64) bool { return previous == id })
 	if len(previousIDs) > maxPreviousIDs {
@@ -206,7 +209,7 @@ func (r *Replica) switchID(id uint64, voteFloor schema.Position) {
 	r.runWhenDurable(r.finishSwitch)
 }
 
-func (r *Replica) finishSwitch() {
+func (r *diskRecovery) finishSwitch() {
 	if len(r.writes) > 0 {
 		r.runWhenDurable(r.finishSwitch)
 		return
@@ -218,7 +221,7 @@ func (r *Replica) finishSwitch() {
 }
 
 // finishRecovery proves the disk once its log has reached the vote floor.
-func (r *Replica) finishRecovery() {
+func (r *diskRecovery) finishRecovery() {
 	r.state.BetterLogs = selectBetterLogs(r.state.BetterLogs, r.log.getEnd())
 	if r.raft == nil || r.state.Condition != schema.Condition_CONDITION_UNVERIFIED || r.isLogBelowFloor() {
 		return
@@ -228,7 +231,7 @@ func (r *Replica) finishRecovery() {
 }
 
 // advanceRecovery takes the next step of a recovery without a leader.
-func (r *Replica) advanceRecovery() {
+func (r *diskRecovery) advanceRecovery() {
 	if r.isSettled() || r.isSwitchingID || r.state.IsDiverged || r.durableState.Term < r.fenceTerm {
 		return
 	}
@@ -251,7 +254,7 @@ func (r *Replica) advanceRecovery() {
 	}
 }
 
-func (r *Replica) startFence(result recovery.Evaluation) {
+func (r *diskRecovery) startFence(result recovery.Evaluation) {
 	if r.chooseRecoveryID(result) == raft.None || result.HasLeader {
 		return
 	}
@@ -267,7 +270,7 @@ func (r *Replica) startFence(result recovery.Evaluation) {
 }
 
 // chooseRecoveryID returns the voter ID to resume, or raft.None if no recovery is possible or needed.
-func (r *Replica) chooseRecoveryID(result recovery.Evaluation) uint64 {
+func (r *diskRecovery) chooseRecoveryID(result recovery.Evaluation) uint64 {
 	if r.recoveryDetail == "" || !result.HasLeader {
 		r.recoveryDetail = result.Shortfall
 	}

@@ -108,17 +108,19 @@ type Replica struct {
 	proposalState
 	batchState
 	readState
-	recoveryState
 	suspicionState
-	upstreamState
+
+	recovery   diskRecovery
+	upstream   upstream
 	downstream cascade.Downstream
-	tree       treeState
+	tree       treePlanner
 }
 
 // New returns a replica at time 0. It takes ownership of disk. record is nil
 // if the runtime directory holds none.
 func New(config Config, disk Disk, record *Record) *Replica {
 	r := &Replica{Config: config, nonce: config.Random.Uint64() | 1}
+	r.recovery.Replica, r.upstream.Replica, r.tree.Replica = r, r, r
 	r.peersByName, r.peersByID = map[string]*peer{}, map[uint64]*peer{}
 	r.self, r.verdictCounts = r.getPeer(config.Name), map[health.Cause]uint64{}
 	r.detector = health.New(health.Config{
@@ -140,8 +142,8 @@ func New(config Config, disk Disk, record *Record) *Replica {
 	if r.state.CheckpointIndex > 0 {
 		r.restoreCheckpoint(r.state.CheckpointIndex)
 	}
-	r.discoveryEndsAt = discoveryPeriod
-	r.classifyDisk(record)
+	r.recovery.discoveryEndsAt = discoveryPeriod
+	r.recovery.classifyDisk(record)
 	return r
 }
 
@@ -170,7 +172,7 @@ func (r *Replica) Flush() (deadline time.Duration) {
 		r.tickLeader()
 		r.expireProposals()
 		r.expireReads()
-		r.tickRecovery()
+		r.recovery.tickRecovery()
 	}
 	wakeAt := min(r.nextTickAt, r.runDetector(), r.runElectionTimers())
 	r.recordEarlyCheckpoint()
@@ -182,7 +184,7 @@ func (r *Replica) Flush() (deadline time.Duration) {
 	r.processReady()
 	r.deliverEntries()
 	r.startLoads()
-	wakeAt = min(wakeAt, r.planTree(isTick), r.serveSubscribers(), r.flushPeers())
+	wakeAt = min(wakeAt, r.tree.planTree(isTick), r.upstream.serveSubscribers(), r.flushPeers())
 	r.deadline = r.realNow + max(0, wakeAt-r.now)
 	return r.deadline
 }
@@ -303,13 +305,13 @@ func (r *Replica) Receive(name string, message schema.Message) {
 	case *schema.Control_TransferRequest:
 		r.startTransfer(body.TransferRequest.Name)
 	case *schema.Control_Probe:
-		r.receiveProbe(from, body.Probe)
+		r.recovery.receiveProbe(from, body.Probe)
 	case *schema.Control_Report:
-		r.receiveReport(from, body.Report)
+		r.recovery.receiveReport(from, body.Report)
 	case *schema.Control_JoinRequest:
 		r.receiveJoinRequest(from, body.JoinRequest)
 	case *schema.Control_Subscription:
-		r.receiveSubscription(from, body.Subscription)
+		r.upstream.receiveSubscription(from, body.Subscription)
 	case *schema.Control_SubscriptionStatus:
 		r.downstream.ReceiveStatus(r.now, name, body.SubscriptionStatus)
 	case *schema.Control_Assignment:
@@ -342,7 +344,7 @@ func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
 			if !message.GetReject() {
 				from.neededIndex = max(from.neededIndex, message.GetIndex()+1)
 			}
-			if r.withholdResponse(from, message) {
+			if r.tree.withholdResponse(from, message) {
 				return
 			}
 		}
@@ -374,11 +376,11 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 	}
 	// A heartbeat's commit index never exceeds what this member acknowledged.
 	if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.log.lastIndex {
-		r.markDiskLost(fmt.Sprintf("it acknowledged index %d but its log ends at %d", message.GetCommit(), r.log.lastIndex))
+		r.recovery.markDiskLost(fmt.Sprintf("it acknowledged index %d but its log ends at %d", message.GetCommit(), r.log.lastIndex))
 		return false
 	}
-	if message.GetType() == raftpb.MsgApp && r.conflictsWithCommittedEntry(schema.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
-		r.markDiverged(fmt.Sprintf("the leader has term %d at the committed index %d", message.GetLogTerm(), message.GetIndex()))
+	if message.GetType() == raftpb.MsgApp && r.recovery.conflictsWithCommittedEntry(schema.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
+		r.recovery.markDiverged(fmt.Sprintf("the leader has term %d at the committed index %d", message.GetLogTerm(), message.GetIndex()))
 		return false
 	}
 	return true

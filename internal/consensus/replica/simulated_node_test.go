@@ -112,8 +112,8 @@ func (n *simulatedNode) start() {
 		n.replica.overrideSuspects = func() []health.Suspect { return n.getVerdicts(n) }
 	}
 	if n.hasStaleReceipts {
-		n.replica.discoveryEndsAt = 0
-		n.replica.agentVersionState = agentVersionState{recovery.AgentVersions{ExpectedCount: 1, PresentedCount: 1}, never}
+		n.replica.recovery.discoveryEndsAt = 0
+		n.replica.recovery.agentVersionState = agentVersionState{recovery.AgentVersions{ExpectedCount: 1, PresentedCount: 1}, never}
 	}
 	n.runStep(func() {})
 	n.connect()

@@ -57,7 +57,7 @@ func (r *Replica) GetStatus() Status {
 		ClusterID:         r.state.ClusterId,
 		IsProven:          r.isProven(),
 		IsJoining:         r.newestMembership.FindMember(r.Name).GetId() != r.state.MemberId || r.membership.FindMember(r.Name).GetId() != r.state.MemberId,
-		Detail:            r.recoveryDetail,
+		Detail:            r.recovery.recoveryDetail,
 		Upstream:          r.downstream.GetUpstream(),
 		Term:              r.term,
 		FirstIndex:        r.log.compactedIndex + 1,
@@ -69,13 +69,13 @@ func (r *Replica) GetStatus() Status {
 		Membership:        r.newestMembership,
 	}
 	if r.state.IsDiverged {
-		status.Detail = r.unprovenReason
+		status.Detail = r.recovery.unprovenReason
 	} else if r.isRemoved() {
 		status.Detail = fmt.Sprintf("%q is not a member of cluster %q; add it with a member command", r.Name, r.newestClusterID)
 	} else if !status.IsProven && status.Detail != "" {
-		status.Detail = r.unprovenReason + "; " + status.Detail
+		status.Detail = r.recovery.unprovenReason + "; " + status.Detail
 	} else if !status.IsProven {
-		status.Detail = r.unprovenReason
+		status.Detail = r.recovery.unprovenReason
 	}
 	if r.leader != nil {
 		status.Leader = r.leader.name

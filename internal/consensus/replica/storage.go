@@ -139,7 +139,7 @@ func (r *Replica) CompleteWrite() {
 		callback()
 	}
 	r.releaseHeldVotes()
-	r.finishRecovery()
+	r.recovery.finishRecovery()
 }
 
 // stepSnapshot passes a snapshot to Raft without moving the membership backwards.
@@ -210,8 +210,8 @@ func (r *Replica) ReportCheckpointSent(id uint64, succeeded bool) {
 			p.neededUntil = r.now + requestTimeout
 		}
 	}
-	if r.checkpointReceiver != nil && id == r.checkpointReceiverID {
-		r.finishCascadedCheckpoint(succeeded)
+	if r.upstream.checkpointReceiver != nil && id == r.upstream.checkpointReceiverID {
+		r.upstream.finishCascadedCheckpoint(succeeded)
 		return
 	}
 	if r.raft == nil {

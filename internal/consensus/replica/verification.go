@@ -26,7 +26,7 @@ func NewRecord(state *schema.DiskState) (Record, bool) {
 }
 
 // classifyDisk compares the disk with the runtime record, and starts Raft if it is proven.
-func (r *Replica) classifyDisk(record *Record) {
+func (r *diskRecovery) classifyDisk(record *Record) {
 	expected, _ := NewRecord(r.state)
 	switch {
 	case r.state.ClusterId == "":
@@ -54,7 +54,7 @@ func (r *Replica) classifyDisk(record *Record) {
 }
 
 // markDiskLost withdraws the disk from votes and from recoveries until it has a new member ID.
-func (r *Replica) markDiskLost(evidence string) {
+func (r *diskRecovery) markDiskLost(evidence string) {
 	r.unprovenReason = "the data directory is old: " + evidence
 	r.Logger.Error("disk is unproven", "reason", r.unprovenReason)
 	r.stopRaft()

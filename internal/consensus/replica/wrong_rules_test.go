@@ -70,7 +70,7 @@ func (rule wrongRule) alterMessage(from, to *simulatedNode, message schema.Messa
 	case noVoteFloor:
 		report.LastTerm, report.LastIndex = 0, 0
 	case noFence:
-		report.Term = max(report.Term, to.replica.fenceTerm)
+		report.Term = max(report.Term, to.replica.recovery.fenceTerm)
 	}
 	return schema.Message{Control: control}
 }

@@ -64,11 +64,11 @@ func (m *mirror) recordWrite(now time.Time, messages []schema.Message, isStalled
 	}
 }
 
-// sendCopy drops message if the peer has no padded lane.
+// sendCopy drops message until the padded lane is connected. Between non-voters, the first stall dials it.
 func (s *sender) sendCopy(message schema.Message) {
 	t := s.transport
 	t.mutex.Lock()
-	padded := t.senders[streamKey{s.key.name, paddedLane}]
+	padded := t.getSender(streamKey{s.key.name, paddedLane})
 	t.mutex.Unlock()
 	if padded != nil {
 		padded.enqueue(message)
