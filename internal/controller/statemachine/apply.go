@@ -16,14 +16,12 @@ import (
 
 const (
 	// maxGroupSize and maxGroupBytes bound how long Apply holds its own lock.
-	maxGroupSize  = 32
+	maxGroupSize  = 16
 	maxGroupBytes = 16 << 10
-	// minPipelinedBytes is the size of the commands below which waking two goroutines takes longer than it saves.
-	minPipelinedBytes = 16 << 10
 	// pipelineDepth is the number of groups that are between preparation and publication.
-	pipelineDepth = 16
+	pipelineDepth = 32
 	// maxPublishedGroups bounds how long Apply holds the hub's lock.
-	maxPublishedGroups = 6
+	maxPublishedGroups = 12
 )
 
 // entryGroup carries consecutive entries through three stages: prepare, execute and publish.
@@ -47,7 +45,7 @@ type entryGroup struct {
 // that succeeded at its own index. All entries are published when it returns.
 //
 // Every controller executes every entry on one goroutine, which limits the
-// cluster's write rate. For a large batch, the other two stages
+// cluster's write rate. For more than one group, the other two stages
 // therefore run on goroutines of their own. See journal/log-execution.md.
 func (m *Machine) Apply(entries []consensus.Entry) [][]byte {
 	results := make([][]byte, 0, len(entries))
@@ -56,11 +54,9 @@ func (m *Machine) Apply(entries []consensus.Entry) [][]byte {
 	targets := m.state.GetTargets()
 	m.mutex.Unlock()
 	firstEntries, laterEntries := splitGroup(entries)
-	if len(laterEntries) == 0 || countCommandBytes(entries) < minPipelinedBytes {
-		for chunk := range splitGroups(entries) {
-			results = m.executeGroup(first.prepareEntries(chunk, targets), results)
-			m.publishGroups([]*entryGroup{first})
-		}
+	if len(laterEntries) == 0 {
+		results = m.executeGroup(first.prepareEntries(firstEntries, targets), results)
+		m.publishGroups([]*entryGroup{first})
 		return results
 	}
 	unused, prepared, executed := make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth)
@@ -94,13 +90,6 @@ func (m *Machine) Apply(entries []consensus.Entry) [][]byte {
 	close(executed)
 	stages.Wait()
 	return results
-}
-
-func countCommandBytes(entries []consensus.Entry) (count int) {
-	for i := range entries {
-		count += len(entries[i].Command)
-	}
-	return count
 }
 
 // splitGroup returns the entries of the first group, and the rest.
