@@ -7,7 +7,10 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/nalora-cloud/holdfast/internal/hugepage"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -16,9 +19,11 @@ import (
 const (
 	// heapGoalBytes leaves room for stacks, the log store and socket buffers within 1 GiB.
 	heapGoalBytes = 640 << 20
-	minGCPercent  = 50
-	maxGCPercent  = 400
-	gcInterval    = 250 * time.Millisecond
+	// largeHeapBytes is the live heap of about three times the reference size.
+	largeHeapBytes = 1 << 30
+	minGCPercent   = 50
+	maxGCPercent   = 400
+	gcInterval     = 250 * time.Millisecond
 )
 
 // Configure prepares the Go runtime of a controller process. Call it once, early.
@@ -41,27 +46,69 @@ func TuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	memoryBytes, _ := memlimit.FromSystem() // It is 0 after an error, which selects minGCPercent.
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		memoryBytes = min(memoryBytes, limit)
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	var cycle collectionCycle
 	currentPercent, populatedGoal := 0, uint64(0)
-	for wait.Sleep(ctx, gcInterval) == nil {
+	var isPopulating atomic.Bool
+	for wait.Sleep(ctx, time.Until(time.Now().Truncate(gcInterval).Add(gcInterval))) == nil {
+		now := time.Now()
 		metrics.Read(samples)
+		liveBytes, goal, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		if number := samples[3].Value.Uint64(); number != cycle.number {
+			cycle = collectionCycle{number, now, allocatedBytes}
+		}
 		// SetGCPercent stops the world, so it is called only for a change.
-		if percent := computeGCPercent(samples[0].Value.Uint64()); percent != currentPercent {
+		percent := computeGCPercent(liveBytes, memoryBytes)
+		switch {
+		case percent != currentPercent:
 			debug.SetGCPercent(percent)
 			currentPercent = percent
-			continue
-		}
+		case liveBytes <= largeHeapBytes:
+		case cycle.isDue(now, allocatedBytes, liveBytes*uint64(percent)/100):
+			runtime.GC()
 		// While a checkpoint is written, the apply loop of a large intent allocates
 		// faster than a virtual machine supplies new pages. See journal/scaling.md.
-		if goal := samples[1].Value.Uint64(); samples[0].Value.Uint64() > heapGoalBytes && goal != populatedGoal {
-			hugepage.PopulateHeap(int(goal + goal/16)) // The goal leaves out the unused parts of spans.
+		case goal != populatedGoal && !isPopulating.Swap(true):
 			populatedGoal = goal
+			go func() {
+				defer isPopulating.Store(false)
+				hugepage.PopulateHeap(int(goal))
+			}()
 		}
 	}
 }
 
-// computeGCPercent returns the multiple of 10 that starts the next collection nearest below heapGoalBytes.
-func computeGCPercent(liveBytes uint64) int {
-	percent := int(100*heapGoalBytes/max(liveBytes, 1<<20)) - 100
-	return min(max(percent/10*10, minGCPercent), maxGCPercent)
+// computeGCPercent returns the multiple of 10 that starts the next collection nearest below
+// heapGoalBytes or, above largeHeapBytes, below half of memoryBytes.
+func computeGCPercent(liveBytes, memoryBytes uint64) int {
+	goal, maxPercent := uint64(heapGoalBytes), maxGCPercent
+	if liveBytes > largeHeapBytes {
+		goal, maxPercent = memoryBytes/2, maxGCPercent/2
+	}
+	percent := int(100*goal/max(liveBytes, 1<<20)) - 100
+	return min(max(percent/10*10, minGCPercent), maxPercent)
+}
+
+// collectionCycle describes the end of the last collection.
+type collectionCycle struct {
+	number  uint64
+	endedAt time.Time
+	// allocatedBytes counts from the start of the process.
+	allocatedBytes uint64
+}
+
+// isDue selects the times at which all controllers collect a large heap together. That takes 100 ms
+// or more, and a change waits for its slowest controller, so collections at different times add up.
+//
+// A time is a multiple of a power of two of gcInterval. It is selected if headroomBytes would not last
+// until the next multiple of a higher power. The reserve of an eighth keeps the runtime from starting first.
+func (c collectionCycle) isDue(now time.Time, allocatedBytes, headroomBytes uint64) bool {
+	tick, elapsed := now.UnixNano()/int64(gcInterval), max(now.Sub(c.endedAt), gcInterval)
+	remaining := time.Duration(tick&-tick) * gcInterval
+	remaining += remaining / 4 // Otherwise a slightly higher rate would select one of the times between.
+	return float64(allocatedBytes-c.allocatedBytes)*(1+remaining.Seconds()/elapsed.Seconds()) > float64(headroomBytes-headroomBytes/8)
 }
