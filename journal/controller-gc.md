@@ -20,3 +20,16 @@ A controller should stay under 1 GiB at the `nalora` size, and each collection c
 | Adaptive | 1.4%, 2.3%, 2.8% | 323, 338, 191 MiB |
 
 The effect on p99, and the memory at the `nalora` size, were not measured here.
+
+## Large heaps
+
+At ten times Nalora, 2.6 GB are live, and a non-voter allocates 120 MB/s. With 50% of headroom it collected every 12 s, and was 100 to 600 ms stale each time. A wide change waits for the slowest of 40 such controllers, so one of them was nearly always collecting.
+
+One controller with that intent, 400 agents and 20,000 changes/s on 8 cores showed the cause. A mark phase takes 100 to 200 ms and 0.6 CPU seconds, for 2.1 million objects, of which 1.3 million are `pagetree` nodes and their two slices. Assists were under 3 ms. I expected a goroutine to be stuck behind a mark worker; an execution trace showed none, only 1 to 5 ms in the run queue at each of a change's hops, and half of the usual throughput.
+
+| Option | Verdict |
+|---|---|
+| Allocate less | The 5.9 KB per change are spread over about 40 call sites, none above 8%. Not done. |
+| A `pagetree` without pointers | It would remove most of the marking, but needs its own reclamation of pages that snapshots share. Not built. |
+| More headroom | Chosen: up to 200%, within half of the machine's or the cgroup's memory. Alone it leaves 40 pauses in every period. |
+| All controllers collect at once | Chosen. Times are multiples of a power of two on the wall clock, so controllers with different allocation rates share them without a message. Clocks that disagree only lose the gain. In the unit test, 40 controllers collect at no more than one tick in 60; a first version without a margin for the rate used one in 36. |
