@@ -27,6 +27,8 @@ type linkConfig struct {
 	roundTrips []time.Duration
 	extraDelay time.Duration
 	lossRatio  float64
+	// socketDelay defers the acknowledgement of all but the first two segments of a slice, as slow start does.
+	socketDelay time.Duration
 	// maxJitter bounds a delay of all acknowledgements that changes every 30 ms.
 	maxJitter time.Duration
 	// In every 400 ms, no acknowledgement arrives for stallDuration.
@@ -88,8 +90,9 @@ func (l *link) runTransfer(ctx context.Context, size int) {
 	transfer := l.scheduler.NewTransfer(socket, size, 1)
 	for size > 0 && transfer.WaitForTurn(ctx) == nil {
 		sliceSize := min(size, transfer.GetSliceSize())
-		_ = wait.Sleep(ctx, rand.N(maxTurnDuration+1))
+		_ = wait.Sleep(ctx, rand.N(maxTurnDuration/2+1))
 		socket.write(sliceSize)
+		_ = wait.Sleep(ctx, rand.N(maxTurnDuration/2+1))
 		transfer.EndTurn(sliceSize)
 		size -= sliceSize
 	}
@@ -149,10 +152,13 @@ func (s *modelSocket) write(size int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.sentSize += size
-	for ; size > 0; size -= segmentSize {
+	for index := 0; size > 0; index, size = index+1, size-segmentSize {
 		segment := modelSegment{size: min(size, segmentSize)}
 		segment.acknowledgedAt = l.sendSegment(segment.size, s.roundTrip+s.readDelay)
 		s.readDelay = 0
+		if index >= 2 {
+			segment.acknowledgedAt = segment.acknowledgedAt.Add(l.socketDelay)
+		}
 		switch isLost := l.random.Float64() < l.lossRatio; {
 		case isLost && size <= segmentSize:
 			segment.acknowledgedAt = segment.acknowledgedAt.Add(retransmissionTimeout)
@@ -181,5 +187,5 @@ func (s *modelSocket) GetTCPInfo() (*unix.TCPInfo, error) {
 		s.acknowledgedSize += s.segments[0].size
 	}
 	roundTrip := uint32(s.roundTrip.Microseconds())
-	return &unix.TCPInfo{Snd_mss: segmentSize, Rtt: roundTrip, Min_rtt: roundTrip, Bytes_acked: uint64(s.acknowledgedSize)}, nil
+	return &unix.TCPInfo{Snd_mss: segmentSize, Unacked: uint32(len(s.segments)), Rtt: roundTrip, Min_rtt: roundTrip, Bytes_acked: uint64(s.acknowledgedSize)}, nil
 }

@@ -3,6 +3,7 @@ package egress
 import (
 	"bytes"
 	"context"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,7 +74,8 @@ func TestCanceledWriterLeavesTheQueue(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		defer cancel()
 		var destination bytes.Buffer
-		count, err := s.NewWriter(ctx, &destination, &modelSocket{link: l, isDead: true}).Write(data)
+		socket := &modelSocket{link: l, isDead: true}
+		count, err := s.NewWriter(ctx, io.MultiWriter(&destination, socketWriter{socket}), socket).Write(data)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Zero(t, s.GetStatistics().WaitingCount)
 		require.Greater(t, s.GetProgress(), uint64(1))

@@ -58,12 +58,13 @@ func (t *Transfer) getInFlightSize() int {
 }
 
 func (t *Transfer) isStalled(now time.Time) bool {
-	return t.getInFlightSize() > 0 && now.Sub(t.lastProgress) > t.scheduler.window.getStallTimeout(t.minRoundTrip)
+	return t.reservedSize == 0 && t.getInFlightSize() > 0 && now.Sub(t.lastProgress) > t.scheduler.window.getStallTimeout(t.minRoundTrip)
 }
 
 // pollSocket passes the kernel's acknowledgements to the window. They do not depend on the peer's process.
 func (t *Transfer) pollSocket(now time.Time) {
-	if t.socket == nil {
+	// During a turn, the kernel may acknowledge bytes that endOffset does not cover yet.
+	if t.socket == nil || t.reservedSize > 0 {
 		return
 	}
 	info, err := tcpinfo.Get(t.socket)
@@ -74,10 +75,14 @@ func (t *Transfer) pollSocket(now time.Time) {
 	t.lastPoll, t.segmentSize, t.minRoundTrip = now, int(info.Snd_mss), time.Duration(min(info.Min_rtt, info.Rtt))*time.Microsecond
 	w := &t.scheduler.window
 	if byteCount := min(info.Bytes_acked, t.endOffset) - t.acknowledgedOffset; byteCount > 0 {
-		w.addAcknowledgement(int(byteCount), t.minRoundTrip)
+		w.addAcknowledgement(int(byteCount), t.minRoundTrip, t.isStalled(now))
 		t.lastProgress = now
 	}
 	t.acknowledgedOffset, t.endOffset = info.Bytes_acked, max(t.endOffset, info.Bytes_acked)
+	// A waiting transfer has written all its bytes, so no miscount can outlast an empty socket.
+	if t.isWaiting && info.Unacked == 0 && info.Notsent_bytes == 0 {
+		t.endOffset = t.acknowledgedOffset
+	}
 	if !t.timedAt.IsZero() && t.acknowledgedOffset > t.timedOffset {
 		w.addDelay(max(0, now.Sub(t.timedAt)-t.minRoundTrip))
 		t.timedAt = time.Time{}

@@ -12,6 +12,8 @@ const (
 	roundTripGain = 1.25
 	// maxDelay bounds a measured delay. A longer one is that of a receiver, or of a link that no window can help.
 	maxDelay = 100 * time.Millisecond
+	// maxHeadroom bounds window.headroom.
+	maxHeadroom = 3 * targetDelay
 	// minWindow is the number of bytes that may always be in flight.
 	minWindow = 16 << 10
 	// The rate halves in rateHalfLife samples that the window has limited, and otherwise in idleHalfLife.
@@ -28,6 +30,9 @@ const (
 type window struct {
 	// rate is a decaying maximum of the samples, in bytes per second.
 	rate float64
+	// headroom lengthens the flight time while the link has no standing queue. Bytes also spend
+	// time in a turn, in a socket's slow start and at a busy receiver, and would otherwise leave the link idle.
+	headroom time.Duration
 	// baseDelay is the part of the round trips, above their paths' minimum, that even minWindow does not end.
 	baseDelay time.Duration
 	// queueDelay is the least such delay of the last sample, with the queue. It halves in a sample without any.
@@ -37,10 +42,10 @@ type window struct {
 
 // rateSample collects the acknowledgements of two flight times, so a burst of them adds at most half to the rate.
 type rateSample struct {
-	start                   time.Time
-	byteCount               int
-	maxFlightTime, minDelay time.Duration
-	hasDelay, isLimited     bool
+	start                    time.Time
+	byteCount, lateByteCount int
+	maxFlightTime, minDelay  time.Duration
+	hasDelay, isLimited      bool
 }
 
 // load is what is in flight. rate is the sum of each path's bytes divided by its flight time.
@@ -50,12 +55,12 @@ type load struct {
 }
 
 func (w *window) getFlightTime(minRoundTrip time.Duration) time.Duration {
-	return time.Duration(roundTripGain*float64(minRoundTrip+w.baseDelay)) + targetDelay
+	return time.Duration(roundTripGain*float64(minRoundTrip+w.baseDelay)) + targetDelay + w.headroom
 }
 
 // getStallTimeout returns the time without an acknowledgement after which a path's bytes are in no shared queue.
 func (w *window) getStallTimeout(minRoundTrip time.Duration) time.Duration {
-	return 2 * (w.getFlightTime(minRoundTrip) + max(0, w.queueDelay-w.baseDelay))
+	return 2*(w.getFlightTime(minRoundTrip)+max(0, w.queueDelay-w.baseDelay)) - w.headroom
 }
 
 // getSize returns the window in bytes, if all paths are short.
@@ -65,8 +70,14 @@ func (w *window) hasRoom(inFlight load) bool {
 	return inFlight.byteCount < minWindow || inFlight.rate < w.rate
 }
 
-func (w *window) addAcknowledgement(byteCount int, minRoundTrip time.Duration) {
+// addAcknowledgement counts at most half a window of late bytes per sample.
+// They had left the window, so after a stall several windows of them arrive at once.
+func (w *window) addAcknowledgement(byteCount int, minRoundTrip time.Duration, isLate bool) {
 	s := &w.sample
+	if isLate {
+		byteCount = max(0, min(byteCount, w.getSize()/2-s.lateByteCount))
+		s.lateByteCount += byteCount
+	}
 	s.byteCount, s.maxFlightTime = s.byteCount+byteCount, max(s.maxFlightTime, w.getFlightTime(minRoundTrip))
 }
 
@@ -97,6 +108,12 @@ func (w *window) updateRate(now time.Time) {
 		w.queueDelay = s.minDelay
 	}
 	w.rate = max(w.rate*math.Exp2(-halvingCount), sampleRate)
+	switch {
+	case !s.isLimited || !s.hasDelay || s.minDelay > targetDelay:
+		w.headroom = 0
+	case s.minDelay < targetDelay/2:
+		w.headroom = min(w.headroom+targetDelay/2, maxHeadroom)
+	}
 	// Above minWindow, the window's own queue would raise baseDelay without limit.
 	if s.isLimited && s.hasDelay && w.getSize() == minWindow {
 		w.baseDelay = s.minDelay

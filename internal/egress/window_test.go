@@ -1,9 +1,11 @@
 package egress
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,7 +62,7 @@ func TestOtherCausesDoNotCloseTheWindow(t *testing.T) {
 		"a longer path":    {func(c *linkConfig) { c.extraDelay = 80 * time.Millisecond }, 0.97},
 		"two sites":        {func(c *linkConfig) { c.roundTrips = append(c.roundTrips, 60*time.Millisecond) }, 0.97},
 		"slow receivers":   {func(c *linkConfig) { c.slowShare = 0.5 }, 0.8},
-		"a busy CPU":       {func(c *linkConfig) { c.maxTurnDuration = 4 * time.Millisecond }, 0.8},
+		"a busy CPU":       {func(c *linkConfig) { c.maxTurnDuration = 4 * time.Millisecond }, 0.9},
 		"dead receivers":   {func(c *linkConfig) { c.deadShare = 0.2 }, 0.97},
 	} {
 		runOnLink(t, name, newLinkConfig(), func(t *testing.T, l *link) {
@@ -72,6 +74,35 @@ func TestOtherCausesDoNotCloseTheWindow(t *testing.T) {
 			require.Less(t, steady.p99QueueDelay, 60*time.Millisecond)
 		})
 	}
+}
+
+// The acknowledgements of a slice then arrive before its turn has ended.
+func TestTransfersCompleteAlthoughTheirTurnsOutlastTheRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newLinkConfig()
+		config.maxTurnDuration = 40 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		l := newLink(ctx, config, 0, 0)
+		var transfers sync.WaitGroup
+		for range 100 {
+			transfers.Go(func() { l.runTransfer(ctx, 100<<10) })
+		}
+		transfers.Wait()
+		require.NoError(t, ctx.Err())
+	})
+}
+
+func TestWindowGrowsWhileTheLinkHasNoQueue(t *testing.T) {
+	config := newLinkConfig()
+	config.socketDelay = 2 * targetDelay
+	runOnLink(t, "bytes wait in their sockets", config, func(t *testing.T, l *link) {
+		l.measure(500*time.Millisecond, nil)
+		steady := l.measure(2*time.Second, nil)
+		t.Logf("%+v", steady)
+		require.Greater(t, steady.utilization, 0.9)
+		require.Less(t, steady.p99QueueDelay, 4*targetDelay)
+	})
 }
 
 func TestWindowFollowsAChangeOfTheLink(t *testing.T) {
