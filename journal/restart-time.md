@@ -20,7 +20,7 @@ second of the restart, and the replica gains only about 55,000 a second. The tar
 
 ## Changes
 
-`GOMAXPROCS=8 go test ./internal/controller -run '^$' -bench 'Restart$' -benchtime 1x -profile nalora-10x`, two builds side by side at raised priority,
+`GOMAXPROCS=8 go test ./internal/controller/statemachine -run '^$' -bench 'Restart$' -benchtime 1x -profile nalora-10x`, two builds side by side at raised priority,
 one run each, at a load average of 50 to 70:
 
 | Change | Before | After |
