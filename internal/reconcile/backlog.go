@@ -7,87 +7,79 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
 )
 
-// Backlog sums consecutive changes of one Input. However many it gets, it holds only the first and
-// the net difference of the others, each of which is within one table. The zero value is empty.
+// Backlog sums consecutive changes of one Input. However many it gets, its size
+// stays within a few tables, and its net difference within one. The zero value is empty.
+//
+// A change removes only present records and adds only absent ones, so the net difference
+// is each record's additions minus its removals, which may be counted in any order.
 type Backlog struct {
-	// removed and added are the first change. It is never indexed, so a small change behind a large one costs little.
+	// removed and added are the largest change. It is not indexed, which would cost more than its write.
 	removed, added []entry.Record
-	// transitions has the later changes, by partition and key.
-	transitions hashtable.Table[[2]uint64, transition]
+	// counts has the sum of the other changes, by partition, key and value. It holds no zero.
+	counts hashtable.Table[[3]uint64, int32]
 }
 
-// transition is the net change of one key. The value of an absent entry is the zero optionalValue.
-type transition struct{ before, after optionalValue }
-
-type optionalValue struct {
-	value     uint64
-	isPresent bool
+func getRecordKey(record entry.Record) [3]uint64 {
+	return [3]uint64{uint64(record.Partition), record.Key, record.Value}
 }
 
 // Add does not retain change.
 func (b *Backlog) Add(change *Change) {
-	if len(b.removed)+len(b.added) == 0 {
-		b.removed, b.added = append(b.removed, change.Removed...), append(b.added, change.Added...)
+	if len(change.Removed)+len(change.Added) <= len(b.removed)+len(b.added) {
+		b.countRecords(change.Removed, change.Added)
 		return
 	}
-	b.transitions.Reserve(b.transitions.Len() + len(change.Removed) + len(change.Added))
-	for _, record := range change.Removed {
-		b.mergeTransition(record, transition{before: optionalValue{record.Value, true}})
+	b.countRecords(b.removed, b.added)
+	b.removed, b.added = append(b.removed[:0], change.Removed...), append(b.added[:0], change.Added...)
+}
+
+func (b *Backlog) countRecords(removed, added []entry.Record) {
+	b.counts.Reserve(b.counts.Len() + len(removed) + len(added))
+	for _, record := range removed {
+		b.addCount(record, -1)
 	}
-	for _, record := range change.Added {
-		b.mergeTransition(record, transition{after: optionalValue{record.Value, true}})
+	for _, record := range added {
+		b.addCount(record, 1)
 	}
 }
 
-func (b *Backlog) mergeTransition(record entry.Record, next transition) {
-	recordKey := [2]uint64{uint64(record.Partition), record.Key}
-	switch merged, found := b.transitions.Insert(recordKey); {
-	case !found:
-		*merged = next
-	case merged.before == next.after:
-		b.transitions.Delete(recordKey)
-	default:
-		merged.after = next.after
+func (b *Backlog) addCount(record entry.Record, difference int32) {
+	count, _ := b.counts.Insert(getRecordKey(record))
+	if *count += difference; *count == 0 {
+		b.counts.Delete(getRecordKey(record))
 	}
 }
 
-// prependValue makes the transition of record's key start from before, and reports whether there is one.
-func (b *Backlog) prependValue(record entry.Record, before optionalValue) bool {
-	merged := b.transitions.GetPointer([2]uint64{uint64(record.Partition), record.Key})
-	if merged != nil {
-		merged.before = before
-	}
-	return merged != nil
+// moveToCounts adds difference to the count of each of records that has one, and returns the others.
+func (b *Backlog) moveToCounts(records []entry.Record, difference int32) []entry.Record {
+	return slices.DeleteFunc(records, func(record entry.Record) bool {
+		_, isCounted := b.counts.Find(getRecordKey(record))
+		if isCounted {
+			b.addCount(record, difference)
+		}
+		return isCounted
+	})
 }
 
 // GetDifference returns the net effect of the changes, as in a Change. It is valid until the next Add.
 func (b *Backlog) GetDifference() (removed, added []entry.Record) {
-	if b.transitions.Len() == 0 {
-		return b.removed, b.added
+	if b.counts.Len() > 0 {
+		b.removed, b.added = b.moveToCounts(b.removed, -1), b.moveToCounts(b.added, 1)
 	}
-	// The order matters for a key that is in both lists.
-	b.added = slices.DeleteFunc(b.added, func(record entry.Record) bool { return b.prependValue(record, optionalValue{}) })
-	b.removed = slices.DeleteFunc(b.removed, func(record entry.Record) bool { return b.prependValue(record, optionalValue{record.Value, true}) })
-	for recordKey, merged := range b.transitions.All() {
-		if merged.before == merged.after {
-			continue
-		}
-		record := entry.Record{Partition: entry.PartitionID(recordKey[0]), Entry: entry.Entry{Key: recordKey[1]}}
-		if merged.before.isPresent {
-			record.Value = merged.before.value
+	for key, count := range b.counts.All() {
+		record := entry.Record{Partition: entry.PartitionID(key[0]), Entry: entry.Entry{Key: key[1], Value: key[2]}}
+		if count < 0 {
 			b.removed = append(b.removed, record)
-		}
-		if merged.after.isPresent {
-			record.Value = merged.after.value
+		} else {
 			b.added = append(b.added, record)
 		}
 	}
-	b.transitions.Clear()
+	b.counts.Clear()
 	return b.removed, b.added
 }
 
 // Reset empties the backlog.
 func (b *Backlog) Reset() {
 	b.removed, b.added = b.removed[:0], b.added[:0]
-	b.transitions.Clear()
+	b.counts.Clear()
 }

@@ -36,7 +36,7 @@ func TestBacklogIsTheNetDifferenceAndStaysBounded(t *testing.T) {
 			next := drawTable(random)
 			backlog.Add(&Change{Removed: listRecords(current.subtract(next)), Added: listRecords(next.subtract(current))})
 			current = next
-			require.LessOrEqual(t, len(backlog.removed)+len(backlog.added)+backlog.transitions.Len(), 6*keyCount, "seed %d", seed)
+			require.LessOrEqual(t, len(backlog.removed)+len(backlog.added)+backlog.counts.Len(), 6*keyCount, "seed %d", seed)
 		}
 		removed, added := backlog.GetDifference()
 		require.ElementsMatch(t, listRecords(written.subtract(current)), removed, "seed %d", seed)
