@@ -23,6 +23,10 @@ A package for each kind was considered and not built: it would have to export th
 | Create or delete a port | 10.1, 12.9, 11.5 µs | 12.0, 15.6, 10.7 µs |
 | Derive the whole state | 589, 735, 552 ms | 639, 579, 560 ms |
 
+## The proof
+
+`floating_ip` is one new file in `intent`. Outside it the kind has a line each in the registry, `resource.go`, the CLI's list and columns, the checker's keys, and the generator. It has no derive function, because its port derives its entries.
+
 ## What still names a kind
 
 The view budgets (`view_changes.go`, `budget.go`, `usage.go`, `cost.go`, `owner.go`), the reallocation of slots after a speculation (`write_plan.go`, `speculation.go`) and the fields of `Filter`. The entries and flows of feature versions 1 and 2 stay in the `switch` statements of `pipeline`, `flow` and `trace`, where the hot path inlines them. Later ones are declared once, in a `feature` of package `flow`.

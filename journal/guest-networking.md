@@ -17,3 +17,30 @@ A VM got no address, its gateway answered no ping, and a reused IP was unreachab
 **The DHCP flow does not match the source port.** That would unwildcard it for every UDP packet of the network, and give each connection a datapath flow.
 
 **New protocols use a free bit of the rule's key.** A number, or an ICMP type and code, takes the bits of the port range, so a rule is still one 16-byte entry and old entries are unchanged.
+
+## Virtual IPs
+
+The intent cannot say which of two ports holds an address, and there is no broadcast. The options, none of them measured against another:
+
+| Option | Why not |
+|---|---|
+| The agent reports the holder, and a controller commits it | A move would need a majority. |
+| Send each packet to every candidate | A backup that forwards, such as a router, would duplicate or loop it. |
+| The `learn` action | The revalidator repeats it for cached flows, in no defined order, so two quick moves could end at the wrong port. |
+| The agent relays each VRRP advertisement | Both VMs would become master during an agent's upgrade. |
+| **Agents write learned flows into one table** | Chosen. It is an exception to "a table is exactly the compiled view", so these flows only pick a MAC, and the view's flows do the rest. |
+
+In `TestVirtualIPs`, with keepalived and no controller, a client in the network and a routed one both reached the backup 122 and 169 ms after the primary got SIGTERM (two runs, userspace datapath, clients that retry every 100 ms).
+
+## Floating IPs
+
+**The port has a copy of its floating IPs.** As a target of references, ports would have made every port write resolve its references at execution, and copy pages. A floating IP with a copy of its port's slot would have been wrong after a speculation allocates slots again. With the copy in the port, a port without one pays one empty hook.
+
+**Translation has no state.** Conntrack NAT would translate ICMP errors by itself, but it needs a zone that outsiders can fill, and a flush when an address moves. The agent translates the errors instead.
+
+## Failures
+
+- Rewriting a port for its floating IP first went through `refreshResource`, whose resolver is not started in a transaction that has resolved ahead. Replicas could have disagreed. `TestTargetsOfAnyAgeDoNotChangeTheOutcome` caught it.
+- A packet that the agent returned with a patch port as its input port was lost. With the controller port it arrives.
+- On the kernel datapath, a connection from a port to its own floating IP stalled after the handshake. The packet passes the same zone twice, so the inbound translation now has `ct_clear`.
+- The differential test found that the userspace datapath of Open vSwitch 3.1 tracks SCTP without ports.

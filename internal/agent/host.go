@@ -33,6 +33,11 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 			}
 		case entry.KindHost:
 			requirements.TunnelIP = record.Host().TunnelIP
+		case entry.KindProvider:
+			if requirements.Providers == nil {
+				requirements.Providers = map[uint32]entry.Provider{}
+			}
+			requirements.Providers[record.Partition.Number()] = record.Provider()
 		case entry.KindPortNetwork:
 			tenants[record.PortNetwork().Slot] = record.PortNetwork().Tenant
 		case entry.KindPortName:
@@ -53,7 +58,8 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 }
 
 func hasRequirements(partition entry.PartitionID) bool {
-	return partition.Kind() == entry.PartitionLocalPorts || partition.Kind() == entry.PartitionTunnelPeers
+	kind := partition.Kind()
+	return kind == entry.PartitionLocalPorts || kind == entry.PartitionTunnelPeers || kind == entry.PartitionServices
 }
 
 func affectsRequirements(record entry.Record) bool { return hasRequirements(record.Partition) }

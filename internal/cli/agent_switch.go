@@ -14,8 +14,9 @@ import (
 
 // switchOptions are the flags that select an agent's switch.
 type switchOptions struct {
-	kind string
-	ovs  ovs.Config
+	kind           string
+	ovs            ovs.Config
+	bridgeMappings []string
 }
 
 func addSwitchFlags(flags *pflag.FlagSet) *switchOptions {
@@ -24,6 +25,7 @@ func addSwitchFlags(flags *pflag.FlagSet) *switchOptions {
 	flags.StringVar(&options.ovs.Bridge, "bridge", "br-int", "Open vSwitch bridge, created if absent")
 	flags.StringVar(&options.ovs.RunDirectory, "ovs-run-directory", ovs.DefaultRunDirectory, "directory of the Open vSwitch sockets")
 	flags.StringVar(&options.ovs.DatapathType, "datapath-type", "system", "datapath of a bridge that the agent creates: system (kernel) or netdev")
+	flags.StringSliceVar(&options.bridgeMappings, "bridge-mappings", nil, "PHYSICAL_NETWORK:BRIDGE pairs: the existing bridges that lead to provider networks")
 	return options
 }
 
@@ -38,6 +40,9 @@ func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory string)
 		}
 		config := o.ovs
 		config.RuntimeDirectory = runtimeDirectory
+		if config.BridgeMappings, err = ovs.ParseBridgeMappings(o.bridgeMappings, config.Bridge); err != nil {
+			return nil, nil, fmt.Errorf("--bridge-mappings: %w", err)
+		}
 		bridge, err := ovs.Open(ctx, config)
 		if err != nil {
 			return nil, nil, err

@@ -91,6 +91,9 @@ func isSameResource(written, stored *holdfastv1.Resource) bool {
 	written.Version = stored.Version
 	if port := written.GetPort(); port != nil {
 		normalizeMAC(&port.Mac)
+		for _, pair := range port.AllowedAddressPairs {
+			normalizeMAC(&pair.Mac)
+		}
 	}
 	for _, attachment := range written.GetRouter().GetInterfaces() {
 		normalizeMAC(&attachment.Mac)

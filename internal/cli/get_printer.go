@@ -71,6 +71,7 @@ var resourceHeadings = map[string][]any{
 	"security_group": {"TENANT"},
 	"security_rule":  {"SECURITY_GROUP", "DIRECTION", "PROTOCOL", "PORTS", "REMOTE"},
 	"router":         {"TENANT", "INTERFACES", "ROUTES"},
+	"floating_ip":    {"NETWORK", "IP", "PORT", "PORT_IP"},
 }
 
 func (p *resourcePrinter) addTableRow(resource *holdfastv1.Resource, status *holdfastv1.PortStatus) {
@@ -115,6 +116,8 @@ func getResourceCells(resource *holdfastv1.Resource) []any {
 		return []any{rule.GetSecurityGroup(), rule.GetDirection(), rule.GetProtocol(), ports, cmp.Or(rule.GetRemoteGroup(), rule.GetRemoteCidr(), "any")}
 	case *holdfastv1.Resource_Router:
 		return []any{kind.Router.GetTenant(), len(kind.Router.GetInterfaces()), len(kind.Router.GetRoutes())}
+	case *holdfastv1.Resource_FloatingIp:
+		return []any{kind.FloatingIp.GetNetwork(), kind.FloatingIp.GetIp(), kind.FloatingIp.GetPort(), kind.FloatingIp.GetPortIp()}
 	}
 	return nil
 }

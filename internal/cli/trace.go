@@ -16,7 +16,7 @@ func newTraceCommand() *cobra.Command {
 		Long: `Follow the first packet of a connection through the flow tables that the current
 intent calls for. DESTINATION is a port ID or an IPv4 address. The verdict also
 reflects what the agents on the path report about their switches. The exit code
-is 7 unless the packet is delivered or answered.`,
+is 7 if the packet is dropped or its fate is unknown.`,
 		Example: "  holdfast trace web-1 db-1 --protocol tcp --port 5432\n  holdfast trace web-1 10.0.1.5 --flows",
 		Args:    cobra.ExactArgs(2),
 	}
@@ -43,7 +43,7 @@ is 7 unless the packet is delivered or answered.`,
 		if response.GetVerdict() == "unknown" {
 			return newExitError(exitCheckFailed, "a switch on the path does not hold the traced flows")
 		}
-		if response.GetVerdict() != "delivered" && response.GetVerdict() != "answered" {
+		if response.GetVerdict() == "dropped" || response.GetVerdict() == "unknown" {
 			return newExitError(exitCheckFailed, "the packet is %s", response.GetVerdict())
 		}
 		return nil

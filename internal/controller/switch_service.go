@@ -61,7 +61,7 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 	if response.DeliveredPort != "" {
 		bindings = append(bindings, portstatus.FindBinding(snapshot, response.DeliveredPort))
 	}
-	if response.Verdict != "dropped" {
+	if response.Verdict != "dropped" && response.Verdict != "unknown" {
 		source, destination := newTraceEndpoint(snapshot, call.Msg.SourcePort), newTraceEndpoint(snapshot, cmp.Or(response.DeliveredPort, call.Msg.SourcePort))
 		apiserver.ReleaseEarly(ctx)
 		s.correctTraceVerdict(ctx, response, source, destination)

@@ -43,7 +43,13 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindDomainPrefix, Entry.DomainPrefix, DomainPrefix{}, DomainPrefix{Prefix{ip, 32}, MaxNetwork})
 	checkRoundTrip(t, KindDHCPServer, Entry.DHCPServer, DHCPServer{number, 65535})
 	checkRoundTrip(t, KindDNSServer, Entry.DNSServer, DNSServer{255, ip})
-	checkRoundTrip(t, KindGuestRoute, Entry.GuestRoute, GuestRoute{}, GuestRoute{Prefix{ip, 32}, ip})
+	checkRoundTrip(t, KindGuestRoute, Entry.GuestRoute, GuestRoute{}, GuestRoute{Prefix{ip, 32}, ip, true})
+	checkRoundTrip(t, KindPortSecurity, Entry.PortSecurity, PortSecurity{MaxSlot, true})
+	checkRoundTrip(t, KindPortAddressPair, Entry.PortAddressPair, PortAddressPair{}, PortAddressPair{MaxSlot, 255, Prefix{ip, 32}, mac})
+	checkRoundTrip(t, KindVirtualPrefix, Entry.VirtualPrefix, VirtualPrefix{}, VirtualPrefix{Prefix{ip, 32}})
+	checkRoundTrip(t, KindAddressCandidate, Entry.AddressCandidate, AddressCandidate{mac, 255, Prefix{ip, 32}})
+	checkRoundTrip(t, KindProvider, Entry.Provider, Provider{HashPhysicalNetwork("public"), 4094})
+	checkRoundTrip(t, KindFloatingIP, Entry.FloatingIP, FloatingIP{MaxNetwork, ip, MaxNetwork, ip})
 }
 
 func TestLargePartitionIsSplitIntoBoundedChunks(t *testing.T) {

@@ -32,16 +32,22 @@ const (
 
 // The extended kinds take eight bits of a key, whose first four are all ones.
 const (
-	KindHost          Kind = 0xf0
-	KindTunnelPeers   Kind = 0xf1
-	KindPortZone      Kind = 0xf2
-	KindDomainNetwork Kind = 0xf3
-	KindDomainPrefix  Kind = 0xf4
-	KindDHCPServer    Kind = 0xf5
-	KindDNSServer     Kind = 0xf6
-	KindGuestRoute    Kind = 0xf7
+	KindHost             Kind = 0xf0
+	KindTunnelPeers      Kind = 0xf1
+	KindPortZone         Kind = 0xf2
+	KindDomainNetwork    Kind = 0xf3
+	KindDomainPrefix     Kind = 0xf4
+	KindDHCPServer       Kind = 0xf5
+	KindDNSServer        Kind = 0xf6
+	KindGuestRoute       Kind = 0xf7
+	KindPortSecurity     Kind = 0xf8
+	KindPortAddressPair  Kind = 0xf9
+	KindVirtualPrefix    Kind = 0xfa
+	KindAddressCandidate Kind = 0xfb
+	KindProvider         Kind = 0xfc
+	KindFloatingIP       Kind = 0xfd
 
-	extendedKindLimit Kind = 0xf8
+	extendedKindLimit Kind = 0xfe
 	firstExtendedKind Kind = 0xf0
 )
 

@@ -5,7 +5,8 @@ package entry
 // DHCPServer says that the agent answers the DHCP requests of the network's ports.
 type DHCPServer struct {
 	LeaseSeconds uint32
-	MTU          uint16
+	// MTU is 0 if it is not offered.
+	MTU uint16
 }
 
 // Encode returns the entry.
@@ -34,12 +35,16 @@ func (e Entry) DNSServer() DNSServer { return DNSServer{uint8(e.Key), IP(e.Value
 type GuestRoute struct {
 	Destination Prefix
 	NextHop     IP
+	// IsProvider says that floating IPs use the route as well.
+	IsProvider bool
 }
 
 // Encode returns the entry.
 func (r GuestRoute) Encode() Entry {
-	return newExtendedEntry(KindGuestRoute, encodeBool(r.NextHop == 0)<<38|r.Destination.encode(), uint64(r.NextHop))
+	return newExtendedEntry(KindGuestRoute, encodeBool(r.NextHop == 0)<<38|r.Destination.encode(), encodeBool(r.IsProvider)<<32|uint64(r.NextHop))
 }
 
 // GuestRoute decodes an entry of KindGuestRoute.
-func (e Entry) GuestRoute() GuestRoute { return GuestRoute{decodePrefix(e.Key), IP(e.Value)} }
+func (e Entry) GuestRoute() GuestRoute {
+	return GuestRoute{decodePrefix(e.Key), IP(e.Value), e.Value>>32 == 1}
+}

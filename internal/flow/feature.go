@@ -16,7 +16,7 @@ type feature struct {
 type template func(scope, operands, value uint64) Rule
 
 type entryDeclaration struct {
-	// compile and describe are nil for an entry that only the agent reads.
+	// compile is nil if the flows depend on the bindings too. An entry that only the agent reads needs no declaration.
 	compile  func(record entry.Record) flowList
 	describe func(record entry.Record, names Names) string
 }
@@ -31,7 +31,7 @@ type Names struct {
 }
 
 // features is append-only, because an index is part of the keys of static flows.
-var features = []*feature{&agentFeature, &dhcpFeature, &routerICMPFeature}
+var features = []*feature{&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature}
 
 // templates and entryDeclarations are indexed by shape and by entry.Kind.
 var templates, entryDeclarations = func() (templates [256]template, declarations [256]entryDeclaration) {

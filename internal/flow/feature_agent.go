@@ -1,5 +1,7 @@
 package flow
 
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
 // Request says why the switch passes a packet to the agent.
 type Request uint8
 
@@ -7,11 +9,30 @@ type Request uint8
 const (
 	RequestDHCP Request = iota + 1
 	RequestTimeExceeded
+	// RequestResolve has a packet for RegisterNeighborIP, which has no flow in TableLearned.
+	RequestResolve
+	// The next three have ARP: from a local port's address pair, from another agent, and from a physical network.
+	RequestPortARP
+	RequestTunnelARP
+	RequestProviderARP
+	// The last two have an ICMP error whose outer header a floating IP has translated.
+	RequestOutboundError
+	RequestInboundError
+)
+
+// These meters are for the packets that come from no local port. Each source has
+// its own, so that a flood from a physical network delays no other request.
+const (
+	meterTunnelARP = entry.MaxSlot + 1 + iota
+	meterProviderARPRequest
+	meterProviderARPReply
+	meterInboundError
 )
 
 func (r Request) String() string {
 	return [...]string{
-		"", "answers the DHCP request", "reports the expired TTL to the sender",
+		"", "answers the DHCP request", "reports the expired TTL to the sender", "resolves the next hop with ARP",
+		"learns from the ARP packet", "learns from the ARP packet", "learns from the ARP packet", "translates the ICMP error", "translates the ICMP error",
 	}[r]
 }
 
@@ -20,12 +41,21 @@ func newRequest(request Request) []Action {
 	return []Action{SetField{RegisterRequest, uint64(request)}, Resubmit{TableAgent}}
 }
 
+// newSharedRequest is newRequest for a packet from no local port. A meter can only precede all actions of a flow.
+func newSharedRequest(request Request, meter uint64) []Action {
+	return append([]Action{SetField{RegisterSlot, meter}}, newRequest(request)...)
+}
+
+func newAgentRule(meter uint64) Rule {
+	return Rule{TableAgent, priorityNormal, []Match{matchExact(RegisterSlot, meter)}, []Action{Meter{uint32(meter)}, Output{PortAgent}}}
+}
+
 // agentFeature meters each port in the datapath, so that a flood delays no other port's requests.
 var agentFeature = feature{
-	staticRules: []Rule{{Table: TableAgent}},
+	staticRules: []Rule{
+		{Table: TableAgent}, newAgentRule(meterTunnelARP), newAgentRule(meterProviderARPRequest), newAgentRule(meterProviderARPReply), newAgentRule(meterInboundError),
+	},
 	templates: map[shape]template{
-		shapePortAgent: func(slot, _, _ uint64) Rule {
-			return Rule{TableAgent, priorityNormal, []Match{matchExact(RegisterSlot, slot)}, []Action{Meter{uint32(slot)}, Output{PortAgent}}}
-		},
+		shapePortAgent: func(slot, _, _ uint64) Rule { return newAgentRule(slot) },
 	},
 }

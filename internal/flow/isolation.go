@@ -104,7 +104,7 @@ func AppendHost(flows []Flow, host entry.Host) []Flow {
 		flows = append(flows, newFlow(shapeIsolation, 0, uint64(index), 0))
 	}
 	if host.HasServices {
-		flows = appendFeatureStatic(flows)
+		flows = append(appendFeatureStatic(flows), newFlow(shapeTunnelARP, 0, uint64(host.TunnelIP), 0))
 	}
 	return append(flows, newFlow(shapeTunnelDestination, 0, uint64(host.TunnelIP), 0), newFlow(shapeTunnelOutput, 0, 0, uint64(host.TunnelIP)))
 }

@@ -1,5 +1,7 @@
 package flow
 
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
 // Rule is a flow in OpenFlow's terms.
 type Rule struct {
 	Table    Table
@@ -48,7 +50,7 @@ const (
 	FieldTunnelDestination
 	FieldMetadata
 	FieldInPort
-	FieldVLAN // OXM_OF_VLAN_VID, matched only on VLANPresent.
+	FieldVLAN // OXM_OF_VLAN_VID, matched on VLANPresent or exactly: 0 is no tag.
 	FieldEthSource
 	FieldEthDestination
 	FieldSourceIP
@@ -116,7 +118,7 @@ type Match struct {
 func (m Match) IsExact() bool { return m.Mask == m.Field.FullMask() }
 
 // Action is one of SetField, Move, MoveBits, Push, Pop, DecrementTTL, Resubmit,
-// Output, Track, Commit, CommitMark, Conjunction and Meter.
+// Output, Track, Commit, CommitMark, Conjunction, Meter, Untrack, PushVLAN and PopVLAN.
 type Action interface {
 	appendText(text []byte) []byte
 }
@@ -166,7 +168,21 @@ const (
 type Meter struct{ ID uint32 }
 
 // GetLimit returns the packets per second and the burst size of the meter.
-func (m Meter) GetLimit() (rate, burst uint32) { return 50, 100 }
+func (m Meter) GetLimit() (rate, burst uint32) {
+	if m.ID > entry.MaxSlot {
+		return 500, 500
+	}
+	return 50, 100
+}
+
+// Untrack makes the packet lose its connection and its conntrack fields (NXAST_CT_CLEAR).
+type Untrack struct{}
+
+// PushVLAN adds an 802.1Q tag.
+type PushVLAN struct{}
+
+// PopVLAN removes the tag.
+type PopVLAN struct{}
 
 // Track looks the packet up in the conntrack zone given by the low 16 bits of
 // Zone, sets the conntrack fields and continues in Table (NXAST_CT). It is

@@ -42,6 +42,24 @@ const (
 	shapeFeatureStatic
 	shapePortAgent
 	shapeDHCPServer
+	shapeTunnelARP
+	shapePairIP
+	shapePairARP
+	shapePairAnnouncement
+	shapePortVRRP
+	shapePortDelivery
+	shapePortUnfiltered
+	shapeVirtualPrefix
+	shapeProviderInput
+	shapeProviderARPInput
+	shapeProviderNeighbor
+	shapeProviderARP
+	shapeProviderResolved
+	shapeProviderOutput
+	shapeProviderRoute
+	shapeFloatingInbound
+	shapeFloatingARP
+	shapeFloatingOutbound
 )
 
 const shapeShift = 56

@@ -8,6 +8,7 @@ const (
 	TableClassify      Table = 0
 	TableTunnelSource  Table = 1
 	TablePortSecurity  Table = 10
+	TableProviderInput Table = 12
 	TablePortContext   Table = 15
 	TableConntrack     Table = 20
 	TableZone          Table = 21
@@ -24,7 +25,10 @@ const (
 	TableAdmitted      Table = 36
 	TableRouterInput   Table = 40
 	TableRoutes        Table = 45
+	TableOutbound      Table = 47
+	TableInbound       Table = 48
 	TableNeighbors     Table = 50
+	TableLearned       Table = 51
 	TableResolved      Table = 55
 	TableLocalSwitch   Table = 60
 	TableRemoteSwitch  Table = 65
@@ -57,6 +61,10 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableLocalSwitch:   {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
 	TableRemoteSwitch:  {"remote switching", "no bound port of the network has the destination MAC"},
 	TableOutput:        {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
+	TableProviderInput: {"provider input", "the frame from the physical network is neither IPv4 nor ARP"},
+	TableOutbound:      {"floating IP: outbound", "the destination is outside the provider network, which has no dhcp.gateway"},
+	TableInbound:       {"floating IP: inbound", "the source is the IP of a port in the floating IP's routing domain"},
+	TableLearned:       {"learned addresses", "the address has not been learned"},
 	TableAgent:         {"agent", "the packet is for the agent, but from no local port"},
 }
 
@@ -100,6 +108,8 @@ const (
 	RegisterDestination = FieldRegister13
 	// RegisterOrigin is 0 unless the packet has entered without passing port security or a tunnel.
 	RegisterOrigin = FieldRegister14
+	// RegisterDelivering is 1 once the packet is about to leave through a port with address pairs.
+	RegisterDelivering = FieldRegister15
 )
 
 // Values of RegisterLookup.
@@ -113,6 +123,7 @@ const (
 const (
 	originVerified = iota
 	originDHCPClient
+	originProvider
 )
 
 const (

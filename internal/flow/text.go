@@ -121,6 +121,10 @@ func (m Match) appendText(text []byte) []byte {
 		return append(text, "udp"...)
 	case m.Field == FieldProtocol:
 		text = append(text, "ip,"...)
+	case m.Field == FieldVLAN && m.IsExact() && m.Value == 0:
+		return append(text, "vlan_tci=0x0000/0x1fff"...)
+	case m.Field == FieldVLAN && m.IsExact():
+		return fmt.Appendf(text, "dl_vlan=%d", m.Value&^VLANPresent)
 	case m.Field == FieldFragment && m.Value == 0:
 		return append(text, "nw_frag=no"...)
 	}
@@ -153,7 +157,11 @@ func (m Match) appendStateFlags(text []byte) []byte {
 
 func (a SetField) appendText(text []byte) []byte {
 	syntax := &fieldSyntaxes[a.Field]
-	text = syntax.notation.appendValue(append(text, "set_field:"...), a.Value)
+	valueNotation := syntax.notation
+	if a.Field == FieldVLAN {
+		valueNotation = decimal
+	}
+	text = valueNotation.appendValue(append(text, "set_field:"...), a.Value)
 	return append(append(text, "->"...), syntax.setName...)
 }
 
@@ -210,3 +218,9 @@ func (a Conjunction) appendText(text []byte) []byte {
 }
 
 func (a Meter) appendText(text []byte) []byte { return fmt.Appendf(text, "meter:%d", a.ID) }
+
+func (PushVLAN) appendText(text []byte) []byte { return append(text, "push_vlan:0x8100"...) }
+
+func (PopVLAN) appendText(text []byte) []byte { return append(text, "pop_vlan"...) }
+
+func (Untrack) appendText(text []byte) []byte { return append(text, "ct_clear"...) }

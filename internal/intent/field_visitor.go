@@ -48,6 +48,14 @@ func (v fieldVisitor) visitBool(value *bool) {
 	}
 }
 
+func (v fieldVisitor) visitString(value *string) {
+	if v.isDecoding() {
+		*value = string(v.decoder.readBytes())
+	} else {
+		v.encoder.writeString(*value)
+	}
+}
+
 func (v fieldVisitor) visitIP(value *entry.IP) {
 	if v.isDecoding() {
 		*value = v.decoder.readIP()

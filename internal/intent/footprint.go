@@ -12,7 +12,7 @@ var _ = tableSet(1 << (tableLimit - 1)) // Every table has a bit.
 //
 //   - the resources that it names, whether they exist or not;
 //   - its tenants, to which every target, index scope and usage that it uses belongs;
-//   - the hypervisors, and the number tables from which it allocates.
+//   - the hypervisors, the number tables from which it allocates, and tableProviders if it writes that.
 //
 // It is immutable.
 type Footprint struct {

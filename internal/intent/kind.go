@@ -18,8 +18,9 @@ const (
 	KindRouter        Kind = 4
 	KindSecurityRule  Kind = 5
 	KindPort          Kind = 6
+	KindFloatingIP    Kind = 7
 
-	kindLimit Kind = 7
+	kindLimit Kind = 8
 )
 
 // kinds is set by init, because the functions of the descriptors refer to it.
@@ -27,7 +28,7 @@ var kinds kindRegistry
 
 func init() {
 	// A transaction puts the kinds in this order, so each follows those that it refers to.
-	kinds = newKindRegistry(&hypervisorKind, &networkKind, &securityGroupKind, &routerKind, &securityRuleKind, &portKind)
+	kinds = newKindRegistry(&hypervisorKind, &networkKind, &securityGroupKind, &routerKind, &securityRuleKind, &portKind, &floatingIPKind)
 }
 
 // descriptor and the methods of Resource are what the transaction engine knows of a kind.

@@ -32,7 +32,8 @@ type Network struct {
 
 // NetworkServices has the fields of FeatureVersion3. Each may be nil.
 type NetworkServices struct {
-	DHCP *DHCP
+	DHCP     *DHCP
+	Provider *Provider
 }
 
 // HasServices reports whether the network has an entry.PartitionServices.
@@ -42,6 +43,9 @@ func (n *Network) HasServices() bool { return n.NetworkServices != NetworkServic
 func (n *Network) countServiceEntries() (count int) {
 	if n.HasServices() {
 		count += len(n.CIDRs)
+	}
+	if n.Provider != nil {
+		count++
 	}
 	if n.DHCP != nil {
 		count += 1 + len(n.DHCP.DNSServers) + len(n.DHCP.ListRoutes())
@@ -62,9 +66,8 @@ func newNetwork() *Network {
 // GetKind returns KindNetwork.
 func (*Network) GetKind() Kind { return KindNetwork }
 
-func (*Network) copyTargetValues([]reference)                   {}
-func (*Network) listIndexKeys(*keyList, Resource, retainedKeys) {}
-func (n *Network) countEntries() int                            { return 1 + len(n.CIDRs) + n.countServiceEntries() }
+func (*Network) copyTargetValues([]reference) {}
+func (n *Network) countEntries() int          { return 1 + len(n.CIDRs) + n.countServiceEntries() }
 
 func (n *Network) changesDependencies(other Resource) bool {
 	network, isPut := other.(*Network)
@@ -81,6 +84,10 @@ func (n *Network) visitFields(v fieldVisitor) {
 	if visitPresence(v, &n.DHCP) {
 		n.DHCP.visitFields(v)
 	}
+	if visitPresence(v, &n.Provider) {
+		v.visitString(&n.Provider.PhysicalNetwork)
+		visitVarint(v, &n.Provider.VLAN)
+	}
 }
 
 func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
@@ -95,12 +102,12 @@ func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
 		}
 		network.CIDRs[i] = cidr
 	}
-	network.DHCP = p.parseDHCP(source.Dhcp, network)
+	network.DHCP, network.Provider = p.parseDHCP(source.Dhcp, network), p.parseProvider(source.Provider)
 	return network
 }
 
 func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
-	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Dhcp: n.DHCP.export(), Labels: n.Labels.toMap()}
+	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Dhcp: n.DHCP.export(), Provider: n.Provider.export(), Labels: n.Labels.toMap()}
 	for _, cidr := range n.CIDRs {
 		network.Cidrs = append(network.Cidrs, cidr.String())
 	}
@@ -109,7 +116,13 @@ func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
 
 func (n *Network) addToIndexes(t *transaction, current *operation) *Error {
 	n.Tag = t.selectTag(current.Old)
-	return nil
+	return t.claimProvider(n, current.Old)
+}
+
+func (n *Network) listIndexKeys(keys *keyList, _ Resource, _ retainedKeys) {
+	if n.Provider != nil {
+		keys.add(tableProviders, n.Provider.newKey())
+	}
 }
 
 // findCIDR returns the CIDR of n that contains ip.

@@ -35,7 +35,7 @@ var portKind = descriptor{
 	predictKeys:       predictPortKeys,
 	countLocalWork: func(resource Resource) int {
 		port := resource.(*Port)
-		return 4 + 3*len(port.IPs) + len(port.Groups)
+		return 4 + 3*len(port.IPs) + len(port.Groups) + 3*len(port.Pairs)
 	},
 	initialize: func(s *Snapshot, created Resource) {
 		// Conntrack tells a port from an earlier one with its ID by this number.
@@ -43,7 +43,7 @@ var portKind = descriptor{
 			created.GetMetadata().Number = uint32(s.version)
 		}
 	},
-	hooks: hooks{phaseBeforePuts: (*transaction).retainSlot},
+	hooks: hooks{phaseBeforePuts: (*transaction).retainSlot, phaseEndState: (*transaction).keepTranslations},
 }
 
 // Port is the resolved form of a port.
@@ -58,6 +58,19 @@ type Port struct {
 	Hypervisor uint32
 	TunnelIP   entry.IP
 	Slot       uint16
+	PortExtension
+}
+
+// PortExtension has the fields of FeatureVersion3.
+type PortExtension struct {
+	IsSecurityDisabled bool
+	Pairs              []AddressPair
+	// Translations is a copy of the port's floating IPs, each with its PortIP.
+	Translations []Translation
+}
+
+func (e *PortExtension) isUsed() bool {
+	return e.IsSecurityDisabled || len(e.Pairs)+len(e.Translations) > 0
 }
 
 // newPort puts the elements of typical lists into the port's own allocation.
@@ -86,7 +99,17 @@ func (p *Port) visitFields(v fieldVisitor) {
 	for i := range visitLength(v, &p.Groups) {
 		v.visitGroup(&p.Groups[i])
 	}
-	v.visitTag(&p.NetworkTag, false)
+	if v.visitTag(&p.NetworkTag, p.isUsed()); !hasExtension(v, &p.PortExtension, p.isUsed()) {
+		return
+	}
+	v.visitBool(&p.IsSecurityDisabled)
+	for i := range visitLength(v, &p.Pairs) {
+		v.visitPrefix(&p.Pairs[i].Prefix)
+		v.visitMAC(&p.Pairs[i].MAC)
+	}
+	for i := range visitLength(v, &p.Translations) {
+		p.Translations[i].visitFields(v)
+	}
 }
 
 func (p *parser) parsePort(source *holdfastv1.Port) *Port {
@@ -106,6 +129,7 @@ func (p *parser) parsePort(source *holdfastv1.Port) *Port {
 	for i := range port.Groups {
 		p.checkName(newElementField("security_groups", i, ""), source.SecurityGroups[i])
 	}
+	p.parsePortSecurity(source, port)
 	return port
 }
 
@@ -116,6 +140,8 @@ func (p *Port) export(s *Snapshot) *holdfastv1.Resource {
 		Mac:        p.MAC.String(),
 		Hypervisor: s.GetID(KindHypervisor, p.Hypervisor),
 		Labels:     p.Labels.toMap(),
+
+		AllowedAddressPairs: p.exportPairs(), PortSecurityDisabled: p.IsSecurityDisabled,
 	}
 	for _, ip := range p.IPs {
 		port.Ips = append(port.Ips, ip.String())
@@ -162,7 +188,9 @@ func scanPortTargets(resource Resource, yield func(Kind, uint32) bool) {
 }
 
 // countEntries does not depend on the binding, so a quota never prevents a migration.
-func (p *Port) countEntries() int { return 1 + len(p.IPs) + len(p.Groups)*(1+2*max(1, len(p.IPs))) }
+func (p *Port) countEntries() int {
+	return 1 + len(p.IPs) + p.countPairEntries() + len(p.Groups)*(1+2*max(1, len(p.IPs)+len(p.Pairs)))
+}
 
 func (p *Port) changesDependencies(other Resource) bool {
 	port, isPut := other.(*Port)
@@ -186,7 +214,7 @@ func getPortIDFromSlot(key, value []byte) string {
 func findRetainedPortKeys(oldForm, replacement Resource) retainedKeys {
 	old, port := oldForm.(*Port), replacement.(*Port)
 	return retainedKeys{
-		addresses: port.Network == old.Network && port.MAC == old.MAC && slices.Equal(port.IPs, old.IPs),
+		addresses: port.Network == old.Network && port.MAC == old.MAC && port.hasEqualAddresses(old),
 		slot:      port.Hypervisor == old.Hypervisor,
 	}
 }
@@ -201,6 +229,9 @@ func (p *Port) listIndexKeys(keys *keyList, other Resource, retained retainedKey
 		keys.add(tableMACs, newMACKey(p.Network, p.MAC))
 		for _, ip := range p.IPs {
 			keys.add(tableIPs, newPairKey(p.Network, uint32(ip)))
+		}
+		if p.countPairEntries() > 0 {
+			keys.add(tableCandidates, newNameKey(p.Network, p.ID))
 		}
 	}
 	for _, group := range p.Groups {
@@ -247,7 +278,7 @@ func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
 		}
 	}
 	t.value.reset()
-	for _, ip := range p.IPs {
+	for _, ip := range p.ListMemberIPs() {
 		t.value.writeIP(ip)
 	}
 	for _, group := range p.Groups {
@@ -298,6 +329,9 @@ func (t *transaction) claimPortAddresses(port *Port, network *Network, current *
 	}
 	if err := t.claimMAC(field{name: "mac"}, func() string { return current.source.GetPort().Mac }, network, location, port); err != nil {
 		return err
+	}
+	if port.countPairEntries() > 0 {
+		t.putKey(tableCandidates, newNameKey(port.Network, port.ID), nil)
 	}
 	for i, ip := range port.IPs {
 		if err := t.claimIP(newElementField("ips", i, ""), network, entry.Neighbor{IP: ip, MAC: port.MAC}); err != nil {

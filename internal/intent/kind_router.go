@@ -206,6 +206,9 @@ func (t *transaction) addInterface(router *Router, index int, current *operation
 	if err != nil {
 		return err
 	}
+	if network.Provider != nil {
+		return newConflict(path.String(), network.ID, "is a provider network; gateways with source NAT are not supported, so use a floating_ip")
+	}
 	owner, attached := t.putName(tableAttachments, newScopeKey(network.Number), router.ID)
 	if attached && string(owner) != router.ID {
 		return newConflict(path.String(), network.ID, "the network is already attached to router %q", owner)

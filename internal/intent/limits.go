@@ -15,6 +15,7 @@ const (
 	MaxRoutesPerRouter     = 16384
 	MaxPortsPerHypervisor  = entry.MaxSlot
 	MaxGroupsPerTenant     = entry.MaxGroupIndex
+	MaxAddressPairs        = 256
 	MaxDNSServers          = 8
 	MaxDHCPRoutes          = 24 // They fit into one DHCP option.
 	MaxLabels              = 64

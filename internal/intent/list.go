@@ -25,7 +25,7 @@ type Filter struct {
 	IDPrefix string
 	// Tenant matches every resource of that tenant.
 	Tenant string
-	// Network matches that network, its ports and its router.
+	// Network matches that network, its ports, its floating IPs and its router.
 	Network string
 	// Hypervisor matches that hypervisor and its ports.
 	Hypervisor string

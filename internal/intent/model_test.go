@@ -1,6 +1,7 @@
 package intent_test
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -39,10 +40,31 @@ func (m model) getTenant(name string) string {
 	if port := resource.GetPort(); port != nil {
 		return m.getTenant("network/" + port.Network)
 	}
+	if floating := resource.GetFloatingIp(); floating != nil {
+		return m.getTenant("network/" + floating.Network)
+	}
 	if rule := resource.GetSecurityRule(); rule != nil {
 		return m.getTenant("security_group/" + rule.SecurityGroup)
 	}
 	return resource.GetNetwork().GetTenant() + resource.GetSecurityGroup().GetTenant() + resource.GetRouter().GetTenant()
+}
+
+func (m model) isProvider(network string) bool {
+	return m["network/"+network].GetNetwork().GetProvider() != nil
+}
+
+// keepsProviders reports whether next has replaced all referrers of each network that gains or loses its provider.
+func (m model) keepsProviders(next model) bool {
+	for name, resource := range m {
+		networks := []string{resource.GetPort().GetNetwork(), resource.GetFloatingIp().GetNetwork()}
+		for _, attachment := range resource.GetRouter().GetInterfaces() {
+			networks = append(networks, attachment.Network)
+		}
+		if next[name] == resource && slices.ContainsFunc(networks, func(network string) bool { return m.isProvider(network) != next.isProvider(network) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // containsAddress excludes the first and last address of each CIDR. The generator has no /31 or /32.
@@ -67,6 +89,19 @@ func (m model) isValid() bool {
 		switch kind := resource.Kind.(type) {
 		case *holdfastv1.Resource_Hypervisor:
 			claim("tunnels", kind.Hypervisor.TunnelIp)
+		case *holdfastv1.Resource_Network:
+			if provider := kind.Network.Provider; provider != nil {
+				claim("providers", provider.String())
+			}
+		case *holdfastv1.Resource_FloatingIp:
+			floating, port := kind.FloatingIp, m["port/"+kind.FloatingIp.Port].GetPort()
+			claim(floating.Network, floating.Ip)
+			check(m.isProvider(floating.Network) && containsAddress(getCIDRs(floating.Network), floating.Ip))
+			if check(floating.Port == "" || len(port.GetIps()) > 0); len(port.GetIps()) > 0 {
+				portIP := cmp.Or(floating.PortIp, port.Ips[0])
+				claim(port.Id, portIP)
+				check(slices.Contains(port.Ips, portIP) && !m.isProvider(port.Network))
+			}
 		case *holdfastv1.Resource_SecurityRule:
 			remote := kind.SecurityRule.RemoteGroup
 			check(tenant != "" && (remote == "" || m.getTenant("security_group/"+remote) == tenant))
@@ -85,6 +120,7 @@ func (m model) isValid() bool {
 			var cidrs, networks []string
 			for _, attachment := range kind.Router.Interfaces {
 				claim(attachment.Network, attachment.Ip)
+				check(!m.isProvider(attachment.Network))
 				check(m.getTenant("network/"+attachment.Network) == tenant && containsAddress(getCIDRs(attachment.Network), attachment.Ip))
 				if !slices.Contains(networks, attachment.Network) {
 					claim(attachment.Network, attachment.Mac)

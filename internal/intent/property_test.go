@@ -35,7 +35,7 @@ func TestValidationEqualsModel(t *testing.T) {
 		for range stepCount {
 			request := generator.GenerateRequest()
 			next := expected.applyRequest(request, state.GetVersion()+1)
-			valid := intent.CheckRequest(request) == nil && next.isValid()
+			valid := intent.CheckRequest(request) == nil && next.isValid() && expected.keepsProviders(next)
 			result := intenttest.Apply(state, request).Result
 			require.Equal(t, valid, result.Error == nil, "%v: %v", request, result.Error)
 			if valid {
@@ -152,7 +152,7 @@ func TestSnapshotsAreReadWhileTheStateChanges(t *testing.T) {
 func matchesFilter(resources model, name string, filter intent.Filter) bool {
 	resource := resources[name]
 	kind, id, _ := strings.Cut(name, "/")
-	networks := []string{resource.GetNetwork().GetId(), resource.GetPort().GetNetwork()}
+	networks := []string{resource.GetNetwork().GetId(), resource.GetPort().GetNetwork(), resource.GetFloatingIp().GetNetwork()}
 	for _, attachment := range resource.GetRouter().GetInterfaces() {
 		networks = append(networks, attachment.Network)
 	}

@@ -28,7 +28,6 @@ func (t *transaction) refreshReferrers(target Resource, kind Kind, changedField,
 		if _, refreshed := t.lastIndexes[resourceName{kind, id}]; refreshed {
 			continue
 		}
-		t.lastIndexes[resourceName{kind, id}] = -1
 		switch err := t.refreshResource(kind, id); {
 		case err == nil:
 		case err.Field == BudgetWork:
@@ -42,6 +41,7 @@ func (t *transaction) refreshReferrers(target Resource, kind Kind, changedField,
 
 // refreshResource keeps the resource's version, because its API form does not change.
 func (t *transaction) refreshResource(kind Kind, id string) *Error {
+	t.lastIndexes[resourceName{kind, id}] = ^len(t.changes)
 	refresh := &operation{resourceName: resourceName{kind, id}, Change: Change{Old: t.FindResource(kind, id), New: t.FindResource(kind, id)}}
 	if refresh.Old == nil {
 		return newConflict("id", id, "is in an index but does not exist")
@@ -55,4 +55,16 @@ func (t *transaction) refreshResource(kind Kind, id string) *Error {
 	t.resolver.flush()
 	t.removeFromIndexes(refresh)
 	return t.storeChange(refresh)
+}
+
+// findNewForm returns the form in t.changes of a resource that the request names or has refreshed, which is nil after a delete.
+func (t *transaction) findNewForm(name resourceName) (form Resource, isChanged bool) {
+	switch index, isChanged := t.lastIndexes[name]; {
+	case !isChanged:
+		return nil, false
+	case index < 0:
+		return t.changes[^index].New, true
+	default:
+		return t.operations[index].New, true
+	}
 }

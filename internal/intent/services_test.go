@@ -44,25 +44,58 @@ func newProtocolRule(protocol string, icmpType, icmpCode *uint32) *holdfastv1.Se
 	return &holdfastv1.SecurityRule{Id: "rule", SecurityGroup: "group", Direction: "ingress", Protocol: protocol, IcmpType: icmpType, IcmpCode: icmpCode}
 }
 
+func newProviderNetwork(id string, vlan uint32) *holdfastv1.Network {
+	return &holdfastv1.Network{Id: id, Tenant: "operator", Cidrs: []string{"198.51.100.0/24"}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical", Vlan: vlan}}
+}
+
+func newPairPort(isSecurityDisabled bool, cidrs ...string) *holdfastv1.Port {
+	port := &holdfastv1.Port{Id: "port", Network: "net", Mac: "02:00:00:00:00:01", Ips: []string{"10.0.0.2"}, PortSecurityDisabled: isSecurityDisabled}
+	for _, cidr := range cidrs {
+		port.AllowedAddressPairs = append(port.AllowedAddressPairs, &holdfastv1.AddressPair{Cidr: cidr})
+	}
+	return port
+}
+
+func newFloatingIP(id, network, ip, port, portIP string) *holdfastv1.FloatingIP {
+	return &holdfastv1.FloatingIP{Id: id, Network: network, Ip: ip, Port: port, PortIp: portIP}
+}
+
 func TestInvalidServiceFieldsAreNamed(t *testing.T) {
 	state, zero := newServiceState(t, intent.FeatureVersion3), new(uint32(0))
+	require.NoError(t, putResources(state, newFloatingIP("first", "public", "198.51.100.2", "port", "10.0.0.2"), newProviderNetwork("public", 7), newPairPort(false)))
+	renumbered, notProvider := newPairPort(false), newProviderNetwork("public", 7)
+	renumbered.Ips, notProvider.Provider = []string{"10.0.0.3"}, nil
 	numberedWithPorts := newProtocolRule("47", nil, nil)
 	numberedWithPorts.PortMax = 1
 	for expected, resource := range map[string]any{
-		`protocol "0": must be one of`:                        newProtocolRule("0", nil, nil),
-		`protocol "256": must be one of`:                      newProtocolRule("256", nil, nil),
-		`protocol "6x": must be one of`:                       newProtocolRule("6x", nil, nil),
-		`protocol "ipv6-icmp": IPv6 is not supported`:         newProtocolRule("ipv6-icmp", nil, nil),
-		`port_max "1": port_min and port_max must be 0`:       numberedWithPorts,
-		`icmp_type "0": needs protocol "icmp"`:                newProtocolRule("tcp", zero, nil),
-		`icmp_type "256": must be at most 255`:                newProtocolRule("icmp", new(uint32(256)), nil),
-		`icmp_code "0": needs icmp_type`:                      newProtocolRule("icmp", nil, zero),
-		`dhcp.gateway "10.0.1.1": is outside the cidrs`:       newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.1.1"}),
-		`dhcp.gateway "10.0.0.255": is the broadcast`:         newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.0.255"}),
-		`dhcp.mtu "575": must be from 576`:                    newDHCPNetwork(&holdfastv1.DHCP{Mtu: 575}),
-		`dhcp.dns_servers[0] "::1": IPv6 is not supported`:    newDHCPNetwork(&holdfastv1.DHCP{DnsServers: []string{"::1"}}),
-		`dhcp.dns_servers "9": the element count exceeds`:     newDHCPNetwork(&holdfastv1.DHCP{DnsServers: slices.Repeat([]string{"1.1.1.1"}, 9)}),
-		`dhcp.routes[0].destination "0.0.0.0/0": already has`: newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.0.1", Routes: []*holdfastv1.Route{{Destination: "0.0.0.0/0", NextHop: "10.0.0.2"}}}),
+		`port_security_disabled "true": must not be set together`:                               newPairPort(true, "10.0.0.9/32"),
+		`allowed_address_pairs[0].cidr "::/0": IPv6 is not supported`:                           newPairPort(false, "::/0"),
+		`allowed_address_pairs[1].cidr "10.0.0.9/32": is listed twice`:                          newPairPort(false, "10.0.0.9/32", "10.0.0.9/32"),
+		`provider.vlan "4095": must be at most 4094`:                                            newProviderNetwork("other", 4095),
+		`provider.vlan "7": is already used on physical network "physical" by network "public"`: newProviderNetwork("other", 7),
+		`provider "": cannot be added or removed while floating_ip "first"`:                     notProvider,
+		`interfaces[0].network "public": is a provider network; gateways with source NAT`:       &holdfastv1.Router{Id: "r", Tenant: "operator", Interfaces: []*holdfastv1.RouterInterface{{Network: "public", Ip: "198.51.100.9", Mac: "02:00:00:00:00:09"}}},
+		`network "net": is not a provider network`:                                              newFloatingIP("second", "net", "10.0.0.9", "", ""),
+		`ip "198.51.100.2": is already used in network "public" by floating_ip "first"`:         newFloatingIP("second", "public", "198.51.100.2", "", ""),
+		`port "absent": the port does not exist`:                                                newFloatingIP("second", "public", "198.51.100.3", "absent", ""),
+		`port_ip "10.0.0.2": cannot have both floating IPs`:                                     newFloatingIP("second", "public", "198.51.100.3", "port", ""),
+		`port_ip "10.0.0.2": needs port`:                                                        newFloatingIP("second", "public", "198.51.100.3", "", "10.0.0.2"),
+		`conflicts with floating_ip "first": port_ip "10.0.0.2": is not an IP of port`:          renumbered,
+		`id "port": cannot be deleted because floating_ip "first" refers to it`:                 intenttest.Delete(intent.KindPort, "port"),
+		`protocol "0": must be one of`:                                                          newProtocolRule("0", nil, nil),
+		`protocol "256": must be one of`:                                                        newProtocolRule("256", nil, nil),
+		`protocol "6x": must be one of`:                                                         newProtocolRule("6x", nil, nil),
+		`protocol "ipv6-icmp": IPv6 is not supported`:                                           newProtocolRule("ipv6-icmp", nil, nil),
+		`port_max "1": port_min and port_max must be 0`:                                         numberedWithPorts,
+		`icmp_type "0": needs protocol "icmp"`:                                                  newProtocolRule("tcp", zero, nil),
+		`icmp_type "256": must be at most 255`:                                                  newProtocolRule("icmp", new(uint32(256)), nil),
+		`icmp_code "0": needs icmp_type`:                                                        newProtocolRule("icmp", nil, zero),
+		`dhcp.gateway "10.0.1.1": is outside the cidrs`:                                         newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.1.1"}),
+		`dhcp.gateway "10.0.0.255": is the broadcast`:                                           newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.0.255"}),
+		`dhcp.mtu "575": must be from 576`:                                                      newDHCPNetwork(&holdfastv1.DHCP{Mtu: 575}),
+		`dhcp.dns_servers[0] "::1": IPv6 is not supported`:                                      newDHCPNetwork(&holdfastv1.DHCP{DnsServers: []string{"::1"}}),
+		`dhcp.dns_servers "9": the element count exceeds`:                                       newDHCPNetwork(&holdfastv1.DHCP{DnsServers: slices.Repeat([]string{"1.1.1.1"}, 9)}),
+		`dhcp.routes[0].destination "0.0.0.0/0": already has`:                                   newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.0.1", Routes: []*holdfastv1.Route{{Destination: "0.0.0.0/0", NextHop: "10.0.0.2"}}}),
 	} {
 		require.ErrorContains(t, putResources(state, resource), expected)
 	}
@@ -71,6 +104,7 @@ func TestInvalidServiceFieldsAreNamed(t *testing.T) {
 func TestServiceFieldsNeedFeatureVersion3(t *testing.T) {
 	for _, resource := range []any{
 		newProtocolRule("sctp", nil, nil), newProtocolRule("6", nil, nil), newProtocolRule("icmp", new(uint32(0)), nil), newDHCPNetwork(&holdfastv1.DHCP{}),
+		newProviderNetwork("public", 0), newPairPort(false, "10.0.0.9/32"), newPairPort(true), intenttest.Delete(intent.KindFloatingIP, "absent"),
 	} {
 		state := newServiceState(t, intent.FeatureVersion2)
 		require.ErrorContains(t, putResources(state, resource), "needs feature version 3")

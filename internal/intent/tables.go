@@ -43,7 +43,14 @@ const (
 	tableRequests    tableID = 23 // requestKey -> requestRecord
 	tableUploads     tableID = 24 // upload index -> uploadHeader; (upload index, slice number) -> data. Empty at FeatureVersion1.
 
-	storedTableLimit tableID = 25
+	// The remaining tables are empty before FeatureVersion3.
+	tableFloatingIPs        tableID = 25 // A resource table.
+	tableNetworkFloatingIPs tableID = 26 // (network, floating IP ID) -> nothing
+	tablePortFloatingIPs    tableID = 27 // (port ID, 0, floating IP ID) -> network, IP, port IP or 0
+	tableProviders          tableID = 28 // (VLAN, physical network) -> network ID
+	tableCandidates         tableID = 29 // (network, ID of a port with virtual prefixes) -> nothing
+
+	storedTableLimit tableID = 30
 
 	// tableUsage is derived from the resources, and is not part of a checkpoint.
 	tableUsage = storedTableLimit // tenant -> Usage
@@ -94,7 +101,7 @@ type resourceName struct {
 	id   string
 }
 
-// decodeMACOwner returns the port or router in a value of tableMACs.
+// decodeMACOwner returns the resource in a value of tableMACs.
 func decodeMACOwner(value []byte) resourceName {
 	d := decoder{remaining: value}
 	d.readIP()

@@ -29,7 +29,8 @@ type transaction struct {
 	*Snapshot
 	prepared   *Prepared
 	operations []operation
-	// lastIndexes has the index of the last operation on each resource.
+	// lastIndexes has the index of the last operation on each resource, or
+	// for a refreshed one the complement of its index in changes.
 	lastIndexes map[resourceName]int
 	// byKind has those last operations.
 	byKind [kindLimit][]*operation
@@ -243,10 +244,14 @@ func (t *transaction) checkUnreferenced(current *operation) *Error {
 	}
 	for _, referrer := range kinds.referrers {
 		for id := range t.scanReferrers(current.kind, current.Old.GetMetadata().Number, referrer.kind) {
-			return newConflict("id", current.id, "cannot be deleted because %s %q refers to it", referrer.kind, id)
+			return newReferenceConflict(current.id, resourceName{referrer.kind, id})
 		}
 	}
 	return nil
+}
+
+func newReferenceConflict(id string, referrer resourceName) *Error {
+	return newConflict("id", id, "cannot be deleted because %s %q refers to it", referrer.kind, referrer.id)
 }
 
 func (t *transaction) putNewForm(current *operation) *Error {
@@ -283,11 +288,15 @@ func (t *transaction) storeChange(current *operation) *Error {
 	if err := change.New.addToIndexes(t, current); err != nil {
 		return err
 	}
-	t.value.reset().writeResource(change.New)
-	t.putKey(change.New.GetKind().getTable(), []byte(change.New.GetMetadata().ID), t.value.buffer)
+	t.storeResource(change.New)
 	change.tenantName = getStatedTenant(source)
 	t.changes = append(t.changes, change)
 	return nil
+}
+
+func (t *transaction) storeResource(resource Resource) {
+	t.value.reset().writeResource(resource)
+	t.putKey(resource.GetKind().getTable(), []byte(resource.GetMetadata().ID), t.value.buffer)
 }
 
 // putKey writes to a table and logs the inverse. previous is valid until the table is written again.

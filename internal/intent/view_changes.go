@@ -95,7 +95,7 @@ type portScanKey struct {
 }
 
 // measureViewChanges returns the entries that t.changes adds to views or
-// modifies in them, and those that it removes, except the entries of local ports.
+// modifies in them, and those that it removes, except the entries of local ports and what their floating IPs need.
 func (t *transaction) measureViewChanges() (added, removed int, err *Error) {
 	m := viewMeter{
 		transaction: t, hypervisorIndexes: map[uint32]int{}, changed: make(map[resourceName]Change, len(t.changes)),
@@ -238,16 +238,16 @@ func (r *SecurityRule) hasEqualEntries(other *SecurityRule) bool {
 }
 
 func (m *viewMeter) addPort(port, other *Port, side side, isMoved bool) {
-	hasEqualIPs := other != nil && slices.Equal(port.IPs, other.IPs)
+	hasEqualIPs := other != nil && port.hasEqualAddresses(other)
 	if !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC || port.Tenant != other.Tenant {
-		m.addEntries(entry.PartitionNetwork, port.Network, side, 1+len(port.IPs))
+		m.addEntries(entry.PartitionNetwork, port.Network, side, 1+len(port.IPs)+port.countPairEntries())
 	} else if port.TunnelIP != other.TunnelIP && port.Hypervisor != 0 {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, 1)
 	}
 	for _, group := range port.Groups {
 		if !hasEqualIPs || port.Tenant != other.Tenant || !slices.Contains(other.Groups, group) {
-			m.addEntries(entry.PartitionSources, group.Number, side, len(port.IPs))
-			m.addEntries(entry.PartitionDestinations, group.Number, side, len(port.IPs))
+			m.addEntries(entry.PartitionSources, group.Number, side, len(port.IPs)+len(port.Pairs))
+			m.addEntries(entry.PartitionDestinations, group.Number, side, len(port.IPs)+len(port.Pairs))
 		}
 	}
 	if isMoved && port.Hypervisor != 0 {
@@ -374,7 +374,7 @@ func (m *viewMeter) scanPorts(kind Kind, number uint32) *portScan {
 	scan.isComplete = true
 	m.scanIndex(kinds.referenceTables[kind][KindPort][0], number, KindPort, func(resource Resource, isChanged bool) {
 		port := resource.(*Port)
-		scan.ipCount += len(port.IPs)
+		scan.ipCount += len(port.IPs) + port.countPairEntries()
 		if port.Hypervisor == 0 {
 			return
 		}

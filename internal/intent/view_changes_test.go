@@ -1,6 +1,7 @@
 package intent_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,15 @@ import (
 // computeSharedView omits what the budget of view changes counts separately or leaves to the work budget.
 func computeSharedView(snapshot *intent.Snapshot, hypervisor string) map[[2]uint64]uint64 {
 	values := map[[2]uint64]uint64{}
+	var ports []*intent.Port
+	if registered := snapshot.FindResource(intent.KindHypervisor, hypervisor); registered != nil {
+		ports = snapshot.ListLocalPorts(registered.GetMetadata().Number)
+	}
 	for _, record := range view.Compute(snapshot, hypervisor) {
+		isProvider := record.Partition.Kind() == entry.PartitionServices && snapshot.FindNetwork(record.Partition.Number()).Provider != nil
+		if isProvider && !slices.ContainsFunc(ports, func(port *intent.Port) bool { return port.Network == record.Partition.Number() }) {
+			continue // Only a floating IP needs it.
+		}
 		if kind := record.Partition.Kind(); kind != entry.PartitionLocalPorts && kind != entry.PartitionTunnelPeers {
 			values[[2]uint64{uint64(record.Partition), record.Key}] = record.Value
 		}

@@ -93,7 +93,7 @@ func newWritePlan(t *transaction, base *Snapshot) *writePlan {
 		if kinds.resourceTables&(1<<table) == 0 {
 			keys[table] = append(keys[table], key)
 		}
-		if bytes.Equal(key, cursorKey) && slices.Contains(kinds.numberTables, table) {
+		if table == tableProviders || bytes.Equal(key, cursorKey) && slices.Contains(kinds.numberTables, table) {
 			plan.footprint.tables |= 1 << table
 		}
 	}

@@ -61,7 +61,7 @@ func (c *Content) RequireFileVersions() {
 var resourceKinds = new(holdfastv1.Resource).ProtoReflect().Descriptor().Oneofs().ByName("kind")
 
 // Kinds lists the resource kinds, each after the kinds that it can refer to.
-var Kinds = []string{"hypervisor", "network", "security_group", "security_rule", "router", "port"}
+var Kinds = []string{"hypervisor", "network", "security_group", "security_rule", "router", "port", "floating_ip"}
 
 // getBody returns the kind of resource and its message, or "" and nil if it has none.
 func getBody(resource *holdfastv1.Resource) (string, protoreflect.Message) {

@@ -57,7 +57,7 @@ func (p *Pipeline) AppendTable(flows []flow.Flow, records iter.Seq[entry.Record]
 
 func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }
 
-// maxFlowsPerRecord bounds the number of flows that AppendFlows appends, except for an entry.Host.
+// maxFlowsPerRecord bounds the number of flows that AppendFlows appends, except for an entry.Host or an entry.Provider.
 const maxFlowsPerRecord = 4
 
 // AppendFlows appends the flows of one record. It is the only mapping from
@@ -102,17 +102,28 @@ func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Fl
 		return append(flows, flow.NewDomainNetwork(number, record.DomainNetwork()))
 	case entry.KindDomainPrefix:
 		return append(flows, flow.NewDomainPrefix(number, record.DomainPrefix()))
+	case entry.KindProvider:
+		provider := record.Provider()
+		if port, bound := p.findPort(provider.PhysicalNetwork, flow.GetSimulatedPort(provider.PhysicalNetwork)); bound {
+			return flow.AppendProvider(flows, number, provider, port)
+		}
 	}
 	return flow.AppendDeclared(flows, record)
 }
 
+// findPort returns simulatedPort if there are no bindings.
+func (p *Pipeline) findPort(name entry.NameHash, simulatedPort uint32) (port uint32, bound bool) {
+	if p.bindings == nil {
+		return simulatedPort, true
+	}
+	port, bound = p.bindings[name]
+	return port, bound
+}
+
 func (p *Pipeline) appendBindingFlows(flows []flow.Flow, name entry.PortName) []flow.Flow {
-	port := uint32(name.Slot)
-	if p.bindings != nil {
-		var bound bool
-		if port, bound = p.bindings[name.Name]; !bound {
-			return flows
-		}
+	port, bound := p.findPort(name.Name, uint32(name.Slot))
+	if !bound {
+		return flows
 	}
 	return append(flows, flow.NewPortInput(name.Slot, port), flow.NewPortOutput(name.Slot, port), flow.NewPortHairpin(name.Slot, port))
 }

@@ -75,6 +75,8 @@ func CheckMessage(message protoreflect.Message, fields *Fields, allowsZeroValues
 	switch typed := message.Interface().(type) {
 	case *holdfastv1.SecurityRule:
 		return checkRule(typed, written, allowsZeroValues)
+	case *holdfastv1.Provider:
+		return written.rejectBlank("use untagged frames", "vlan")
 	case *holdfastv1.Resource:
 		return written.rejectBlank("replace any version", "version")
 	case *holdfastv1.Operation:

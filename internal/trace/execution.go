@@ -11,7 +11,9 @@ type execution struct {
 	fields      fieldValues
 	stack       []uint64
 	lookupCount int
-	result      Result
+	// packet has the headers from before the current flow.
+	packet Packet
+	result Result
 }
 
 // executeTables follows the packet from table until a flow does not end in another table.
@@ -28,7 +30,7 @@ func (e *execution) executeTables(table flow.Table, isSubroutine bool) {
 			e.result.Steps = append(e.result.Steps, Step{table, match.flow, clauses})
 		}
 		table, continues = e.executeActions(match.rule.Actions)
-		e.result.Packet = e.result.Packet.applyFields(&e.fields)
+		e.packet = e.packet.applyFields(&e.fields)
 	}
 }
 
@@ -52,13 +54,19 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 				return 0, false
 			}
 			fields[flow.FieldTTL]--
+		case flow.Untrack:
+			e.setConntrackFields(0, 0, Tuple{})
+		case flow.PushVLAN:
+			fields[flow.FieldVLAN] = flow.VLANPresent
+		case flow.PopVLAN:
+			fields[flow.FieldVLAN] = 0
 		case flow.Output:
-			recordOutput(action.Port, fields, &e.result)
+			e.recordOutput(action.Port)
 		case flow.Commit:
-			e.connections.commitPacket(uint16(fields[action.Zone]), e.result.Packet, fields[flow.FieldConntrackMark], false)
+			e.connections.commitPacket(uint16(fields[action.Zone]), e.packet, fields[flow.FieldConntrackMark], false)
 			e.setConntrackFields(0, 0, Tuple{})
 		case flow.CommitMark:
-			e.connections.commitPacket(uint16(fields[action.Zone]), e.result.Packet, fields[action.Mark], action.Force)
+			e.connections.commitPacket(uint16(fields[action.Zone]), e.packet, fields[action.Mark], action.Force)
 			e.trackPacket(uint16(fields[action.Zone]))
 			return action.Table, true
 		case flow.Track:
@@ -75,7 +83,7 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 }
 
 func (e *execution) trackPacket(zone uint16) {
-	state, original := e.connections.trackPacket(zone, e.result.Packet)
+	state, original := e.connections.trackPacket(zone, e.packet)
 	e.setConntrackFields(zone, state, original)
 }
 

@@ -35,6 +35,7 @@ var icmpTypes = [...]uint64{EchoRequest: flow.ICMPEchoRequest, EchoReply: flow.I
 type Packet struct {
 	SourceMAC, DestinationMAC entry.MAC
 	HasVLAN                   bool
+	VLANID                    uint16
 	EthType                   uint16
 	// In ARP, SourceIP is the sender's IP and DestinationIP is the target's.
 	Tuple
@@ -115,7 +116,7 @@ func (p Packet) parseFields() fieldValues {
 	fields[flow.FieldEthDestination] = uint64(p.DestinationMAC)
 	fields[flow.FieldEthType] = uint64(p.EthType)
 	if p.HasVLAN {
-		fields[flow.FieldVLAN] = flow.VLANPresent
+		fields[flow.FieldVLAN] = flow.VLANPresent | uint64(p.VLANID)
 	}
 	switch p.EthType {
 	case flow.EthTypeIPv4:
@@ -139,6 +140,7 @@ func (p Packet) parseFields() fieldValues {
 func (p Packet) applyFields(fields *fieldValues) Packet {
 	p.SourceMAC = entry.MAC(fields[flow.FieldEthSource])
 	p.DestinationMAC = entry.MAC(fields[flow.FieldEthDestination])
+	p.HasVLAN, p.VLANID = fields[flow.FieldVLAN] != 0, uint16(fields[flow.FieldVLAN]&^flow.VLANPresent)
 	switch p.EthType {
 	case flow.EthTypeIPv4:
 		p.SourceIP = entry.IP(fields[flow.FieldSourceIP])

@@ -27,10 +27,12 @@ const (
 	Answered
 	// Requested means that the switch passed the packet to the agent, for Result.Request.
 	Requested
+	// External means that the packet left through a flow.GetSimulatedPort.
+	External
 )
 
 func (v Verdict) String() string {
-	return [...]string{"dropped", "delivered", "tunneled", "answered", "passed to the agent"}[v]
+	return [...]string{"dropped", "delivered", "tunneled", "answered", "passed to the agent", "sent to a physical network"}[v]
 }
 
 // Step is one flow that a packet matched.
@@ -46,7 +48,7 @@ type Result struct {
 	Verdict Verdict
 	// Steps omits the lookups of a resubmit action that other actions follow.
 	Steps []Step
-	// Packet has the headers as they were after the last step.
+	// Packet has the headers as they were at the output or the drop.
 	Packet Packet
 	// Table is the last table that the packet reached.
 	Table flow.Table
@@ -102,32 +104,39 @@ func (s *Switch) ReceiveFromTunnel(tunnel Tunnel, packet Packet) Result {
 }
 
 func (s *Switch) processPacket(port uint32, tunnel Tunnel, packet Packet) Result {
-	e := execution{Switch: s, fields: packet.parseFields(), result: Result{Packet: packet}}
+	e := execution{Switch: s, fields: packet.parseFields(), packet: packet}
 	e.fields[flow.FieldInPort], e.fields[flow.FieldTunnelID] = uint64(port), uint64(tunnel.VNI)
 	e.fields[flow.FieldTunnelSource], e.fields[flow.FieldTunnelDestination] = uint64(tunnel.SourceIP), uint64(tunnel.TunnelIP)
 	e.executeTables(flow.TableClassify, false)
+	if e.result.Verdict == Dropped {
+		e.result.Packet = e.packet
+	}
 	return e.result
 }
 
-func recordOutput(port uint32, fields *fieldValues, result *Result) {
+// recordOutput keeps the last output, but a copy for the agent only if there is no other.
+func (e *execution) recordOutput(port uint32) {
+	fields, result := &e.fields, &e.result
 	switch inPort := uint32(fields[flow.FieldInPort]); port {
 	case inPort:
 		return // OpenFlow ignores an output to the input port's own number.
 	case flow.PortIngress:
 		port = inPort
 	case flow.PortAgent:
-		result.Verdict, result.Request = Requested, flow.Request(fields[flow.RegisterRequest])
+		if result.Verdict == Dropped {
+			result.Verdict, result.Request, result.Packet = Requested, flow.Request(fields[flow.RegisterRequest]), e.packet
+		}
 		return
 	}
-	result.Verdict, result.Port = Delivered, port
+	result.Verdict, result.Port, result.Packet = Delivered, port, e.packet.applyFields(fields)
 	switch {
 	case port == flow.PortTunnel:
 		result.Verdict = Tunneled
 		result.Tunnel = Tunnel{entry.IP(fields[flow.FieldTunnelSource]), entry.IP(fields[flow.FieldTunnelDestination]), uint32(fields[flow.FieldTunnelID])}
-	// result.Packet still has the headers from before the current flow.
-	case fields[flow.FieldARPOperation] != uint64(result.Packet.ARPOperation),
-		fields[flow.FieldEthType] == flow.EthTypeIPv4 && fields[flow.FieldICMPType] != icmpTypes[result.Packet.ICMP]:
+	case result.Packet.ARPOperation != e.packet.ARPOperation || result.Packet.ICMP != e.packet.ICMP:
 		result.Verdict = Answered
+	case port > flow.PortTunnel:
+		result.Verdict = External
 	}
 }
 

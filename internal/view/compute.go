@@ -56,6 +56,9 @@ func (v *Computer) ComputePartitions(hypervisor string) [][]entry.Record {
 	for _, port := range c.ports {
 		c.selectRoutingDomain(port.Network)
 		c.selectPartition(entry.PartitionServices, port.Network)
+		for _, translation := range port.Translations {
+			c.selectPartition(entry.PartitionServices, translation.Network)
+		}
 		for _, group := range port.Groups {
 			c.selectGroup(group.Number)
 		}
@@ -144,8 +147,16 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 			c.addEntry(partition, location.Encode())
 		}
 		for neighbor := range c.snapshot.ScanNeighbors(number) {
-			neighbor.Owner = c.findOwner(number, neighbor.IP)
-			c.addEntry(partition, neighbor.Encode())
+			kind, id := c.snapshot.GetMACOwner(number, neighbor.MAC)
+			if kind == intent.KindPort && c.hasIsolation() {
+				neighbor.Owner = c.computeOwner(c.snapshot.FindResource(kind, id).(*intent.Port))
+			}
+			if kind != intent.KindFloatingIP {
+				c.addEntry(partition, neighbor.Encode())
+			}
+		}
+		for _, port := range c.snapshot.ListCandidatePorts(number) {
+			c.addCandidateEntries(port)
 		}
 	case entry.PartitionRouter:
 		c.addRouterEntries(c.routers[number])
@@ -162,15 +173,4 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 			}
 		}
 	}
-}
-
-// findOwner returns 0 unless a port has ip in network.
-func (c *computation) findOwner(network uint32, ip entry.IP) entry.Owner {
-	if !c.hasIsolation() {
-		return 0
-	}
-	if kind, id := c.snapshot.GetIPOwner(network, ip); kind == intent.KindPort {
-		return c.computeOwner(c.snapshot.FindResource(kind, id).(*intent.Port))
-	}
-	return 0
 }

@@ -238,8 +238,10 @@ func (c *derivation) addPort(port *intent.Port) {
 	for _, ip := range port.IPs {
 		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner}.Encode())
 	}
+	c.addCandidateEntries(port)
+	memberIPs := port.ListMemberIPs()
 	for _, group := range port.Groups {
-		for _, ip := range port.IPs {
+		for _, ip := range memberIPs {
 			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index}.Encode())
 		}
 	}
@@ -252,6 +254,9 @@ func (c *derivation) addPort(port *intent.Port) {
 	c.addDependency(local, entry.NewPartitionID(entry.PartitionAttachment, port.Network))
 	for _, group := range port.Groups {
 		c.addDependency(local, entry.NewPartitionID(entry.PartitionRules, group.Number))
+	}
+	for _, translation := range port.Translations {
+		c.addDependency(local, entry.NewPartitionID(entry.PartitionServices, translation.Network))
 	}
 }
 
@@ -269,6 +274,7 @@ func (c *derivation) addLocalPortEntries(port *intent.Port) {
 	for index, ip := range port.IPs {
 		c.addEntry(local, entry.PortIP{Slot: port.Slot, IP: ip, MAC: port.MAC, IsSecondary: index > 0 && c.hasServices()}.Encode())
 	}
+	c.addLocalServiceEntries(local, port)
 	c.addEntry(local, entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 	c.addEntry(local, entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())

@@ -28,16 +28,46 @@ func (c *derivation) addNetwork(network *intent.Network) {
 
 func (c *derivation) addServiceEntries(network *intent.Network) {
 	partition := entry.NewPartitionID(entry.PartitionServices, network.Number)
+	isProvider, fallbackMTU := network.Provider != nil, uint16(defaultMTU)
+	if isProvider {
+		c.addEntry(partition, entry.Provider{PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN}.Encode())
+		fallbackMTU = 0
+	}
 	for _, cidr := range network.CIDRs {
-		c.addEntry(partition, entry.GuestRoute{Destination: cidr}.Encode())
+		c.addEntry(partition, entry.GuestRoute{Destination: cidr, IsProvider: isProvider}.Encode())
 	}
 	if dhcp := network.DHCP; dhcp != nil {
-		c.addEntry(partition, entry.DHCPServer{LeaseSeconds: cmp.Or(dhcp.LeaseSeconds, defaultLeaseSeconds), MTU: cmp.Or(dhcp.MTU, defaultMTU)}.Encode())
+		c.addEntry(partition, entry.DHCPServer{LeaseSeconds: cmp.Or(dhcp.LeaseSeconds, defaultLeaseSeconds), MTU: cmp.Or(dhcp.MTU, fallbackMTU)}.Encode())
 		for index, server := range dhcp.DNSServers {
 			c.addEntry(partition, entry.DNSServer{Index: uint8(index), IP: server}.Encode())
 		}
 		for _, route := range dhcp.ListRoutes() {
+			route.IsProvider = isProvider
 			c.addEntry(partition, route.Encode())
 		}
+	}
+}
+
+// addCandidateEntries adds the entries of the port's virtual prefixes.
+func (c *derivation) addCandidateEntries(port *intent.Port) {
+	network := entry.NewPartitionID(entry.PartitionNetwork, port.Network)
+	for index, prefix := range port.ListVirtualPrefixes() {
+		c.addEntry(network, entry.VirtualPrefix{Prefix: prefix}.Encode())
+		c.addEntry(network, entry.AddressCandidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix}.Encode())
+	}
+}
+
+func (c *derivation) addLocalServiceEntries(local entry.PartitionID, port *intent.Port) {
+	if port.IsSecurityDisabled || len(port.Pairs) > 0 {
+		c.addEntry(local, entry.PortSecurity{Slot: port.Slot, IsDisabled: port.IsSecurityDisabled}.Encode())
+	}
+	if port.IsSecurityDisabled {
+		c.addEntry(local, entry.PortAddressPair{Slot: port.Slot}.Encode())
+	}
+	for index, pair := range port.Pairs {
+		c.addEntry(local, entry.PortAddressPair{Slot: port.Slot, Index: uint8(index), Prefix: pair.Prefix, MAC: cmp.Or(pair.MAC, port.MAC)}.Encode())
+	}
+	for _, translation := range port.Translations {
+		c.addEntry(local, entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP}.Encode())
 	}
 }

@@ -29,6 +29,7 @@ type Update struct {
 //	               attachment -> services
 //	local ports -> rules -> sources, destinations
 //	local ports -> tunnel peers
+//	local ports -> services, of the networks of floating IPs
 type Dependency struct {
 	Parent, Child entry.PartitionID
 }

@@ -32,6 +32,8 @@ type Requirements struct {
 	Peers []entry.Prefix
 	// Ports is sorted by slot.
 	Ports []LocalPort
+	// Providers has the provider networks of the ports and of their floating IPs, by network number.
+	Providers map[uint32]entry.Provider
 }
 
 // LocalPort is a port that the intent binds to this hypervisor.

@@ -15,6 +15,8 @@ func (x *Resource) GetLabels() map[string]string {
 		return kind.SecurityRule.GetLabels()
 	case *Resource_Router:
 		return kind.Router.GetLabels()
+	case *Resource_FloatingIp:
+		return kind.FloatingIp.GetLabels()
 	}
 	return nil
 }

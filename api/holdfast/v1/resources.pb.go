@@ -97,7 +97,9 @@ type Network struct {
 	// IPv4 prefixes that contain the addresses of its ports and router interface.
 	Cidrs []string `protobuf:"bytes,3,rep,name=cidrs,proto3" json:"cidrs,omitempty"`
 	// If set, each port's hypervisor answers its DHCP requests. From feature version 3.
-	Dhcp          *DHCP             `protobuf:"bytes,4,opt,name=dhcp,proto3" json:"dhcp,omitempty"`
+	Dhcp *DHCP `protobuf:"bytes,4,opt,name=dhcp,proto3" json:"dhcp,omitempty"`
+	// If set, the network is a segment of a physical network. From feature version 3.
+	Provider      *Provider         `protobuf:"bytes,5,opt,name=provider,proto3" json:"provider,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -161,11 +163,73 @@ func (x *Network) GetDhcp() *DHCP {
 	return nil
 }
 
+func (x *Network) GetProvider() *Provider {
+	if x != nil {
+		return x.Provider
+	}
+	return nil
+}
+
 func (x *Network) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
 	}
 	return nil
+}
+
+// A flat or VLAN segment of a physical network. The pair of values is unique within the cluster.
+type Provider struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name in the agents' --bridge-mappings.
+	PhysicalNetwork string `protobuf:"bytes,1,opt,name=physical_network,json=physicalNetwork,proto3" json:"physical_network,omitempty"`
+	// From 1 to 4094, or 0 for untagged frames.
+	Vlan          uint32 `protobuf:"varint,2,opt,name=vlan,proto3" json:"vlan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Provider) Reset() {
+	*x = Provider{}
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Provider) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Provider) ProtoMessage() {}
+
+func (x *Provider) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Provider.ProtoReflect.Descriptor instead.
+func (*Provider) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Provider) GetPhysicalNetwork() string {
+	if x != nil {
+		return x.PhysicalNetwork
+	}
+	return ""
+}
+
+func (x *Provider) GetVlan() uint32 {
+	if x != nil {
+		return x.Vlan
+	}
+	return 0
 }
 
 // What DHCP tells the ports of a network besides their first IP. Every field is optional.
@@ -174,7 +238,7 @@ type DHCP struct {
 	// The default router, an address in the network's cidrs.
 	Gateway    string   `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	DnsServers []string `protobuf:"bytes,2,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
-	// 0 means 1450, which fits into Geneve on an underlay with an MTU of 1500.
+	// 0 means 1450, which fits into Geneve on an underlay with an MTU of 1500, or no value in a provider network.
 	Mtu uint32 `protobuf:"varint,3,opt,name=mtu,proto3" json:"mtu,omitempty"`
 	// 0 means 43200.
 	LeaseSeconds uint32 `protobuf:"varint,4,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
@@ -186,7 +250,7 @@ type DHCP struct {
 
 func (x *DHCP) Reset() {
 	*x = DHCP{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +262,7 @@ func (x *DHCP) String() string {
 func (*DHCP) ProtoMessage() {}
 
 func (x *DHCP) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +275,7 @@ func (x *DHCP) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DHCP.ProtoReflect.Descriptor instead.
 func (*DHCP) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{2}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DHCP) GetGateway() string {
@@ -259,15 +323,19 @@ type Port struct {
 	// Empty for an unbound port.
 	Hypervisor string `protobuf:"bytes,5,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
 	// A port without groups may send and receive only ARP.
-	SecurityGroups []string          `protobuf:"bytes,6,rep,name=security_groups,json=securityGroups,proto3" json:"security_groups,omitempty"`
-	Labels         map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	SecurityGroups []string `protobuf:"bytes,6,rep,name=security_groups,json=securityGroups,proto3" json:"security_groups,omitempty"`
+	// Further addresses that the port may use. From feature version 3.
+	AllowedAddressPairs []*AddressPair `protobuf:"bytes,7,rep,name=allowed_address_pairs,json=allowedAddressPairs,proto3" json:"allowed_address_pairs,omitempty"`
+	// Admits any source address and any connection. It excludes the two lists above. From feature version 3.
+	PortSecurityDisabled bool              `protobuf:"varint,8,opt,name=port_security_disabled,json=portSecurityDisabled,proto3" json:"port_security_disabled,omitempty"`
+	Labels               map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +347,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +360,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{3}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Port) GetId() string {
@@ -337,7 +405,165 @@ func (x *Port) GetSecurityGroups() []string {
 	return nil
 }
 
+func (x *Port) GetAllowedAddressPairs() []*AddressPair {
+	if x != nil {
+		return x.AllowedAddressPairs
+	}
+	return nil
+}
+
+func (x *Port) GetPortSecurityDisabled() bool {
+	if x != nil {
+		return x.PortSecurityDisabled
+	}
+	return false
+}
+
 func (x *Port) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+// Addresses that a port may send from, and receives for once it has announced them with ARP.
+type AddressPair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An IPv4 prefix, such as 10.0.0.100/32.
+	Cidr string `protobuf:"bytes,1,opt,name=cidr,proto3" json:"cidr,omitempty"`
+	// Empty means the port's MAC.
+	Mac           string `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressPair) Reset() {
+	*x = AddressPair{}
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressPair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressPair) ProtoMessage() {}
+
+func (x *AddressPair) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressPair.ProtoReflect.Descriptor instead.
+func (*AddressPair) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AddressPair) GetCidr() string {
+	if x != nil {
+		return x.Cidr
+	}
+	return ""
+}
+
+func (x *AddressPair) GetMac() string {
+	if x != nil {
+		return x.Mac
+	}
+	return ""
+}
+
+// An address of a provider network that stands for an IP of a port. It belongs
+// to that network's tenant. From feature version 3.
+type FloatingIP struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A provider network, and an address in its cidrs.
+	Network string `protobuf:"bytes,2,opt,name=network,proto3" json:"network,omitempty"`
+	Ip      string `protobuf:"bytes,3,opt,name=ip,proto3" json:"ip,omitempty"`
+	// A port of any tenant. Empty only reserves the address.
+	Port string `protobuf:"bytes,4,opt,name=port,proto3" json:"port,omitempty"`
+	// One of the port's ips. Empty means the first.
+	PortIp        string            `protobuf:"bytes,5,opt,name=port_ip,json=portIp,proto3" json:"port_ip,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FloatingIP) Reset() {
+	*x = FloatingIP{}
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FloatingIP) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FloatingIP) ProtoMessage() {}
+
+func (x *FloatingIP) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FloatingIP.ProtoReflect.Descriptor instead.
+func (*FloatingIP) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FloatingIP) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *FloatingIP) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *FloatingIP) GetIp() string {
+	if x != nil {
+		return x.Ip
+	}
+	return ""
+}
+
+func (x *FloatingIP) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *FloatingIP) GetPortIp() string {
+	if x != nil {
+		return x.PortIp
+	}
+	return ""
+}
+
+func (x *FloatingIP) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
 	}
@@ -356,7 +582,7 @@ type SecurityGroup struct {
 
 func (x *SecurityGroup) Reset() {
 	*x = SecurityGroup{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +594,7 @@ func (x *SecurityGroup) String() string {
 func (*SecurityGroup) ProtoMessage() {}
 
 func (x *SecurityGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +607,7 @@ func (x *SecurityGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecurityGroup.ProtoReflect.Descriptor instead.
 func (*SecurityGroup) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{4}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SecurityGroup) GetId() string {
@@ -430,7 +656,7 @@ type SecurityRule struct {
 
 func (x *SecurityRule) Reset() {
 	*x = SecurityRule{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +668,7 @@ func (x *SecurityRule) String() string {
 func (*SecurityRule) ProtoMessage() {}
 
 func (x *SecurityRule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +681,7 @@ func (x *SecurityRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecurityRule.ProtoReflect.Descriptor instead.
 func (*SecurityRule) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{5}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SecurityRule) GetId() string {
@@ -549,7 +775,7 @@ type Router struct {
 
 func (x *Router) Reset() {
 	*x = Router{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +787,7 @@ func (x *Router) String() string {
 func (*Router) ProtoMessage() {}
 
 func (x *Router) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +800,7 @@ func (x *Router) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Router.ProtoReflect.Descriptor instead.
 func (*Router) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{6}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Router) GetId() string {
@@ -624,7 +850,7 @@ type RouterInterface struct {
 
 func (x *RouterInterface) Reset() {
 	*x = RouterInterface{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +862,7 @@ func (x *RouterInterface) String() string {
 func (*RouterInterface) ProtoMessage() {}
 
 func (x *RouterInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +875,7 @@ func (x *RouterInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterInterface.ProtoReflect.Descriptor instead.
 func (*RouterInterface) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{7}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RouterInterface) GetNetwork() string {
@@ -686,7 +912,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +924,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +937,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{8}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Route) GetDestination() string {
@@ -739,6 +965,7 @@ type Resource struct {
 	//	*Resource_SecurityGroup
 	//	*Resource_SecurityRule
 	//	*Resource_Router
+	//	*Resource_FloatingIp
 	Kind isResource_Kind `protobuf_oneof:"kind"`
 	// The intent version of the resource's last change. Set in responses and ignored in a put.
 	Version       uint64 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
@@ -748,7 +975,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +987,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +1000,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{9}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resource) GetKind() isResource_Kind {
@@ -837,6 +1064,15 @@ func (x *Resource) GetRouter() *Router {
 	return nil
 }
 
+func (x *Resource) GetFloatingIp() *FloatingIP {
+	if x != nil {
+		if x, ok := x.Kind.(*Resource_FloatingIp); ok {
+			return x.FloatingIp
+		}
+	}
+	return nil
+}
+
 func (x *Resource) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
@@ -872,6 +1108,10 @@ type Resource_Router struct {
 	Router *Router `protobuf:"bytes,6,opt,name=router,proto3,oneof"`
 }
 
+type Resource_FloatingIp struct {
+	FloatingIp *FloatingIP `protobuf:"bytes,7,opt,name=floating_ip,json=floatingIp,proto3,oneof"`
+}
+
 func (*Resource_Hypervisor) isResource_Kind() {}
 
 func (*Resource_Network) isResource_Kind() {}
@@ -884,10 +1124,12 @@ func (*Resource_SecurityRule) isResource_Kind() {}
 
 func (*Resource_Router) isResource_Kind() {}
 
+func (*Resource_FloatingIp) isResource_Kind() {}
+
 // The name of a resource.
 type ResourceReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "hypervisor", "network", "port", "security_group", "security_rule" or "router".
+	// "hypervisor", "network", "port", "security_group", "security_rule", "router" or "floating_ip".
 	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -896,7 +1138,7 @@ type ResourceReference struct {
 
 func (x *ResourceReference) Reset() {
 	*x = ResourceReference{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1150,7 @@ func (x *ResourceReference) String() string {
 func (*ResourceReference) ProtoMessage() {}
 
 func (x *ResourceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1163,7 @@ func (x *ResourceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceReference.ProtoReflect.Descriptor instead.
 func (*ResourceReference) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{10}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResourceReference) GetKind() string {
@@ -955,7 +1197,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1209,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1222,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Operation) GetAction() isOperation_Action {
@@ -1050,7 +1292,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1304,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1317,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ApplyRequest) GetRequestId() string {
@@ -1118,23 +1360,27 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2#.holdfast.v1.Hypervisor.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x02\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05cidrs\x18\x03 \x03(\tR\x05cidrs\x12%\n" +
-	"\x04dhcp\x18\x04 \x01(\v2\x11.holdfast.v1.DHCPR\x04dhcp\x128\n" +
+	"\x04dhcp\x18\x04 \x01(\v2\x11.holdfast.v1.DHCPR\x04dhcp\x121\n" +
+	"\bprovider\x18\x05 \x01(\v2\x15.holdfast.v1.ProviderR\bprovider\x128\n" +
 	"\x06labels\x18\x0e \x03(\v2 .holdfast.v1.Network.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa4\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"I\n" +
+	"\bProvider\x12)\n" +
+	"\x10physical_network\x18\x01 \x01(\tR\x0fphysicalNetwork\x12\x12\n" +
+	"\x04vlan\x18\x02 \x01(\rR\x04vlan\"\xa4\x01\n" +
 	"\x04DHCP\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1f\n" +
 	"\vdns_servers\x18\x02 \x03(\tR\n" +
 	"dnsServers\x12\x10\n" +
 	"\x03mtu\x18\x03 \x01(\rR\x03mtu\x12#\n" +
 	"\rlease_seconds\x18\x04 \x01(\rR\fleaseSeconds\x12*\n" +
-	"\x06routes\x18\x05 \x03(\v2\x12.holdfast.v1.RouteR\x06routes\"\x8f\x02\n" +
+	"\x06routes\x18\x05 \x03(\v2\x12.holdfast.v1.RouteR\x06routes\"\x93\x03\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x10\n" +
@@ -1143,8 +1389,24 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\n" +
 	"hypervisor\x18\x05 \x01(\tR\n" +
 	"hypervisor\x12'\n" +
-	"\x0fsecurity_groups\x18\x06 \x03(\tR\x0esecurityGroups\x125\n" +
+	"\x0fsecurity_groups\x18\x06 \x03(\tR\x0esecurityGroups\x12L\n" +
+	"\x15allowed_address_pairs\x18\a \x03(\v2\x18.holdfast.v1.AddressPairR\x13allowedAddressPairs\x124\n" +
+	"\x16port_security_disabled\x18\b \x01(\bR\x14portSecurityDisabled\x125\n" +
 	"\x06labels\x18\x0e \x03(\v2\x1d.holdfast.v1.Port.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +
+	"\vAddressPair\x12\x12\n" +
+	"\x04cidr\x18\x01 \x01(\tR\x04cidr\x12\x10\n" +
+	"\x03mac\x18\x02 \x01(\tR\x03mac\"\xeb\x01\n" +
+	"\n" +
+	"FloatingIP\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x0e\n" +
+	"\x02ip\x18\x03 \x01(\tR\x02ip\x12\x12\n" +
+	"\x04port\x18\x04 \x01(\tR\x04port\x12\x17\n" +
+	"\aport_ip\x18\x05 \x01(\tR\x06portIp\x12;\n" +
+	"\x06labels\x18\x0e \x03(\v2#.holdfast.v1.FloatingIP.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x01\n" +
@@ -1193,7 +1455,7 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x03mac\x18\x03 \x01(\tR\x03mac\"D\n" +
 	"\x05Route\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x19\n" +
-	"\bnext_hop\x18\x02 \x01(\tR\anextHop\"\xf8\x02\n" +
+	"\bnext_hop\x18\x02 \x01(\tR\anextHop\"\xb4\x03\n" +
 	"\bResource\x129\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\v2\x17.holdfast.v1.HypervisorH\x00R\n" +
@@ -1202,7 +1464,9 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x04port\x18\x03 \x01(\v2\x11.holdfast.v1.PortH\x00R\x04port\x12C\n" +
 	"\x0esecurity_group\x18\x04 \x01(\v2\x1a.holdfast.v1.SecurityGroupH\x00R\rsecurityGroup\x12@\n" +
 	"\rsecurity_rule\x18\x05 \x01(\v2\x19.holdfast.v1.SecurityRuleH\x00R\fsecurityRule\x12-\n" +
-	"\x06router\x18\x06 \x01(\v2\x13.holdfast.v1.RouterH\x00R\x06router\x12\x18\n" +
+	"\x06router\x18\x06 \x01(\v2\x13.holdfast.v1.RouterH\x00R\x06router\x12:\n" +
+	"\vfloating_ip\x18\a \x01(\v2\x17.holdfast.v1.FloatingIPH\x00R\n" +
+	"floatingIp\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\x04R\aversionB\x06\n" +
 	"\x04kind\"7\n" +
 	"\x11ResourceReference\x12\x12\n" +
@@ -1235,55 +1499,63 @@ func file_api_holdfast_v1_resources_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_resources_proto_rawDescData
 }
 
-var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_holdfast_v1_resources_proto_goTypes = []any{
 	(*Hypervisor)(nil),            // 0: holdfast.v1.Hypervisor
 	(*Network)(nil),               // 1: holdfast.v1.Network
-	(*DHCP)(nil),                  // 2: holdfast.v1.DHCP
-	(*Port)(nil),                  // 3: holdfast.v1.Port
-	(*SecurityGroup)(nil),         // 4: holdfast.v1.SecurityGroup
-	(*SecurityRule)(nil),          // 5: holdfast.v1.SecurityRule
-	(*Router)(nil),                // 6: holdfast.v1.Router
-	(*RouterInterface)(nil),       // 7: holdfast.v1.RouterInterface
-	(*Route)(nil),                 // 8: holdfast.v1.Route
-	(*Resource)(nil),              // 9: holdfast.v1.Resource
-	(*ResourceReference)(nil),     // 10: holdfast.v1.ResourceReference
-	(*Operation)(nil),             // 11: holdfast.v1.Operation
-	(*ApplyRequest)(nil),          // 12: holdfast.v1.ApplyRequest
-	nil,                           // 13: holdfast.v1.Hypervisor.LabelsEntry
-	nil,                           // 14: holdfast.v1.Network.LabelsEntry
-	nil,                           // 15: holdfast.v1.Port.LabelsEntry
-	nil,                           // 16: holdfast.v1.SecurityGroup.LabelsEntry
-	nil,                           // 17: holdfast.v1.SecurityRule.LabelsEntry
-	nil,                           // 18: holdfast.v1.Router.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*Provider)(nil),              // 2: holdfast.v1.Provider
+	(*DHCP)(nil),                  // 3: holdfast.v1.DHCP
+	(*Port)(nil),                  // 4: holdfast.v1.Port
+	(*AddressPair)(nil),           // 5: holdfast.v1.AddressPair
+	(*FloatingIP)(nil),            // 6: holdfast.v1.FloatingIP
+	(*SecurityGroup)(nil),         // 7: holdfast.v1.SecurityGroup
+	(*SecurityRule)(nil),          // 8: holdfast.v1.SecurityRule
+	(*Router)(nil),                // 9: holdfast.v1.Router
+	(*RouterInterface)(nil),       // 10: holdfast.v1.RouterInterface
+	(*Route)(nil),                 // 11: holdfast.v1.Route
+	(*Resource)(nil),              // 12: holdfast.v1.Resource
+	(*ResourceReference)(nil),     // 13: holdfast.v1.ResourceReference
+	(*Operation)(nil),             // 14: holdfast.v1.Operation
+	(*ApplyRequest)(nil),          // 15: holdfast.v1.ApplyRequest
+	nil,                           // 16: holdfast.v1.Hypervisor.LabelsEntry
+	nil,                           // 17: holdfast.v1.Network.LabelsEntry
+	nil,                           // 18: holdfast.v1.Port.LabelsEntry
+	nil,                           // 19: holdfast.v1.FloatingIP.LabelsEntry
+	nil,                           // 20: holdfast.v1.SecurityGroup.LabelsEntry
+	nil,                           // 21: holdfast.v1.SecurityRule.LabelsEntry
+	nil,                           // 22: holdfast.v1.Router.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_resources_proto_depIdxs = []int32{
-	13, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
-	2,  // 1: holdfast.v1.Network.dhcp:type_name -> holdfast.v1.DHCP
-	14, // 2: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
-	8,  // 3: holdfast.v1.DHCP.routes:type_name -> holdfast.v1.Route
-	15, // 4: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
-	16, // 5: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
-	17, // 6: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
-	7,  // 7: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
-	8,  // 8: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
-	18, // 9: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
-	0,  // 10: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
-	1,  // 11: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
-	3,  // 12: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
-	4,  // 13: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
-	5,  // 14: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
-	6,  // 15: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
-	9,  // 16: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
-	10, // 17: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
-	11, // 18: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
-	19, // 19: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
+	3,  // 1: holdfast.v1.Network.dhcp:type_name -> holdfast.v1.DHCP
+	2,  // 2: holdfast.v1.Network.provider:type_name -> holdfast.v1.Provider
+	17, // 3: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
+	11, // 4: holdfast.v1.DHCP.routes:type_name -> holdfast.v1.Route
+	5,  // 5: holdfast.v1.Port.allowed_address_pairs:type_name -> holdfast.v1.AddressPair
+	18, // 6: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
+	19, // 7: holdfast.v1.FloatingIP.labels:type_name -> holdfast.v1.FloatingIP.LabelsEntry
+	20, // 8: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
+	21, // 9: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
+	10, // 10: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
+	11, // 11: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
+	22, // 12: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
+	0,  // 13: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
+	1,  // 14: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
+	4,  // 15: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
+	7,  // 16: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
+	8,  // 17: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
+	9,  // 18: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
+	6,  // 19: holdfast.v1.Resource.floating_ip:type_name -> holdfast.v1.FloatingIP
+	12, // 20: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
+	13, // 21: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
+	14, // 22: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
+	23, // 23: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_resources_proto_init() }
@@ -1291,16 +1563,17 @@ func file_api_holdfast_v1_resources_proto_init() {
 	if File_api_holdfast_v1_resources_proto != nil {
 		return
 	}
-	file_api_holdfast_v1_resources_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_holdfast_v1_resources_proto_msgTypes[9].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_holdfast_v1_resources_proto_msgTypes[12].OneofWrappers = []any{
 		(*Resource_Hypervisor)(nil),
 		(*Resource_Network)(nil),
 		(*Resource_Port)(nil),
 		(*Resource_SecurityGroup)(nil),
 		(*Resource_SecurityRule)(nil),
 		(*Resource_Router)(nil),
+		(*Resource_FloatingIp)(nil),
 	}
-	file_api_holdfast_v1_resources_proto_msgTypes[11].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[14].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
 	}
@@ -1310,7 +1583,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_resources_proto_rawDesc), len(file_api_holdfast_v1_resources_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

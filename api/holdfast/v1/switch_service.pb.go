@@ -485,7 +485,8 @@ func (x *TraceRequest) GetSourceMac() string {
 
 type TraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of delivered, answered (by a router or the agent), dropped and unknown (a switch on the path does not hold the traced flows).
+	// One of delivered, answered (by a router or the agent), external (it leaves for a physical network), dropped
+	// and unknown (a switch on the path does not hold the traced flows, or the destination is a virtual IP).
 	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// One sentence that explains the verdict.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`

@@ -38,6 +38,9 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	}
 	response := &holdfastv1.TraceResponse{Verdict: "dropped", Version: snapshot.GetVersion()}
 	if packet.DestinationMAC, response.Reason = resolveFirstHop(snapshot, source, packet.DestinationIP); response.Reason != "" {
+		if response.Reason == virtualIPReason {
+			response.Verdict = "unknown"
+		}
 		return response, nil
 	}
 	var hops []*hop
@@ -65,6 +68,15 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	} else if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
+	if sent := path.GetLast(); sent.Verdict == trace.External {
+		if hypervisor := findPhysicalReceiver(snapshot, source, sent.Packet); hypervisor != "" {
+			receiver, err := addHop(hypervisor)
+			if err != nil {
+				return nil, err
+			}
+			path = append(path, receiver.Receive(sent.Port, sent.Packet))
+		}
+	}
 	for position, result := range path {
 		response.Hops = append(response.Hops, hops[position].explainResult(result))
 	}
@@ -72,8 +84,15 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	switch last.Verdict {
 	case trace.Answered:
 		response.Verdict, response.Reason = "answered", fmt.Sprintf("The router answers on %s.", lastHop.hypervisor.ID)
+	case trace.External:
+		response.Verdict, response.Reason = "external", fmt.Sprintf("The packet leaves %s for the physical network.", lastHop.hypervisor.ID)
 	case trace.Requested:
 		response.Verdict, response.Reason = "answered", fmt.Sprintf("The agent of %s %s.", lastHop.hypervisor.ID, last.Request)
+		if slices.ContainsFunc(last.Steps, func(step trace.Step) bool { return step.Table == flow.TableOutbound }) {
+			response.Verdict, response.Reason = "external", fmt.Sprintf("The packet leaves %s for the physical network, from floating IP %s.", lastHop.hypervisor.ID, last.Packet.SourceIP)
+		} else if last.Request == flow.RequestResolve {
+			response.Verdict, response.Reason = "unknown", virtualIPReason
+		}
 	case trace.Delivered:
 		response.Verdict, response.DeliveredPort = "delivered", snapshot.GetPortIDBySlot(lastHop.hypervisor.Number, uint16(last.Port))
 		response.Reason = fmt.Sprintf("Port %s on %s receives the packet.", response.DeliveredPort, lastHop.hypervisor.ID)
@@ -90,10 +109,18 @@ func resolveFirstHop(snapshot *intent.Snapshot, source *intent.Port, destination
 	}
 	network := snapshot.FindResource(intent.KindNetwork, snapshot.GetID(intent.KindNetwork, source.Network)).(*intent.Network)
 	nextHop, found := chooseNextHop(snapshot, network, destination)
+	if !found && network.Provider != nil {
+		return externalMAC, ""
+	}
 	if !found {
 		return 0, fmt.Sprintf("%s is outside network %s, which has no router.", destination, network.ID)
 	}
-	if mac, found = findNeighborMAC(snapshot, network.Number, nextHop); !found {
+	if isVirtualIP(snapshot, network, nextHop) {
+		return 0, virtualIPReason
+	}
+	if mac, found = findNeighborMAC(snapshot, network.Number, nextHop); !found && network.Provider != nil {
+		return externalMAC, ""
+	} else if !found {
 		return 0, fmt.Sprintf("ARP for %s gets no answer: no port or router interface of network %s has that IP.", nextHop, network.ID)
 	}
 	return mac, ""

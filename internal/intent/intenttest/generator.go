@@ -27,6 +27,7 @@ var idSpaces = map[intent.Kind]struct {
 	intent.KindRouter:        {"router", 3},
 	intent.KindSecurityRule:  {"rule", 14},
 	intent.KindPort:          {"port", 20},
+	intent.KindFloatingIP:    {"floating", 6},
 }
 
 // ListHypervisors returns every hypervisor ID that a Generator uses.
@@ -98,6 +99,9 @@ func (g *Generator) generateAndApply() (request *holdfastv1.ApplyRequest, valid 
 }
 
 func (g *Generator) generateOperations() []*holdfastv1.Operation {
+	if g.hasServices() && g.drawChance(12) {
+		return g.generateFloatingIP()
+	}
 	switch draw := g.random.IntN(100); {
 	case draw < 3:
 		return g.generateSwap()
@@ -106,7 +110,7 @@ func (g *Generator) generateOperations() []*holdfastv1.Operation {
 	case draw < 7:
 		return g.generateCascadingDelete()
 	case draw < 17:
-		kind := drawElement(g, intent.ListKinds()...)
+		kind := drawElement(g, slices.DeleteFunc(intent.ListKinds(), func(kind intent.Kind) bool { return kind == intent.KindFloatingIP })...)
 		return []*holdfastv1.Operation{Delete(kind, g.drawID(kind))}
 	case draw < 24:
 		tunnelIP := fmt.Sprintf("192.0.2.%d", 1+g.random.IntN(2*HypervisorCount))
@@ -183,6 +187,9 @@ func (g *Generator) generateRouter() *holdfastv1.Router {
 	router := &holdfastv1.Router{Id: g.drawID(intent.KindRouter), Tenant: g.drawTenant()}
 	for _, resource := range g.listResources(intent.Filter{Kind: intent.KindNetwork, Tenant: router.Tenant}) {
 		network, mac := resource.GetNetwork(), g.drawMAC()
+		if network.Provider != nil && g.drawChance(90) {
+			continue
+		}
 		for chance := 60; g.drawChance(chance); chance = 10 {
 			router.Interfaces = append(router.Interfaces, &holdfastv1.RouterInterface{Network: network.Id, Ip: g.drawIP(network), Mac: mac})
 			if g.drawChance(40) {
@@ -244,6 +251,9 @@ func (g *Generator) generatePort() *holdfastv1.Port {
 				port.SecurityGroups = append(port.SecurityGroups, group.GetSecurityGroup().Id)
 			}
 		}
+	}
+	if g.hasServices() {
+		g.addPortServices(port, network)
 	}
 	return port
 }

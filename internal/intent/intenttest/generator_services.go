@@ -2,6 +2,7 @@ package intenttest
 
 import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
 // This file generates the fields of feature version 3.
@@ -18,6 +19,11 @@ func (g *Generator) refineProtocol(rule *holdfastv1.SecurityRule) {
 }
 
 func (g *Generator) addNetworkServices(network *holdfastv1.Network) {
+	if network.Id == "net-0" && g.drawChance(90) || g.drawChance(4) {
+		network.Provider = &holdfastv1.Provider{PhysicalNetwork: drawElement(g, "public", "storage"), Vlan: drawElement[uint32](g, 0, 100)}
+	} else if g.drawChance(20) {
+		network.Provider = nil
+	}
 	if network.Dhcp = nil; len(network.Cidrs) > 0 && g.drawChance(35) {
 		network.Dhcp = &holdfastv1.DHCP{
 			Gateway: drawElement(g, "", g.drawIP(network)), DnsServers: []string{"192.0.2.53", "192.0.2.54"}[:g.random.IntN(3)],
@@ -27,4 +33,39 @@ func (g *Generator) addNetworkServices(network *holdfastv1.Network) {
 			network.Dhcp.Routes = []*holdfastv1.Route{{Destination: "198.51.100.0/24", NextHop: g.drawIP(network)}}
 		}
 	}
+}
+
+func (g *Generator) addPortServices(port *holdfastv1.Port, network *holdfastv1.Network) {
+	if g.drawChance(50) {
+		port.AllowedAddressPairs = nil
+	}
+	if port.PortSecurityDisabled = g.drawChance(6); port.PortSecurityDisabled {
+		port.SecurityGroups, port.AllowedAddressPairs = nil, nil
+		return
+	}
+	for chance := 15; g.drawChance(chance); chance = 30 {
+		port.AllowedAddressPairs = append(port.AllowedAddressPairs, &holdfastv1.AddressPair{
+			Cidr: drawElement(g, g.drawIP(network)+"/32", g.drawIP(network)+"/32", "10.0.1.0/29", "0.0.0.0/0"), Mac: drawElement(g, "", "", g.drawMAC()),
+		})
+	}
+}
+
+// generateFloatingIP returns a put, a delete or nothing.
+func (g *Generator) generateFloatingIP() []*holdfastv1.Operation {
+	floating := &holdfastv1.FloatingIP{Id: g.drawID(intent.KindFloatingIP)}
+	if g.drawChance(30) {
+		return []*holdfastv1.Operation{Delete(intent.KindFloatingIP, floating.Id)}
+	}
+	for _, resource := range g.listResources(intent.Filter{Kind: intent.KindNetwork}) {
+		if network := resource.GetNetwork(); network.Provider != nil || g.drawChance(1) {
+			floating.Network, floating.Ip = network.Id, g.drawIP(network)
+		}
+	}
+	if floating.Network == "" {
+		return nil
+	}
+	if port := g.drawResource(intent.KindPort, "").GetPort(); port != nil && g.drawChance(90) {
+		floating.Port, floating.PortIp = port.Id, drawElement(g, append(port.Ips, "")...)
+	}
+	return []*holdfastv1.Operation{Put(floating)}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-// Put returns the operation that puts resource, which is a message of one of the six kinds.
+// Put returns the operation that puts resource, which is a message of one of the kinds.
 func Put(resource any) *holdfastv1.Operation {
 	put := &holdfastv1.Resource{}
 	switch resource := resource.(type) {
@@ -25,6 +25,8 @@ func Put(resource any) *holdfastv1.Operation {
 		put.Kind = &holdfastv1.Resource_SecurityRule{SecurityRule: resource}
 	case *holdfastv1.Port:
 		put.Kind = &holdfastv1.Resource_Port{Port: resource}
+	case *holdfastv1.FloatingIP:
+		put.Kind = &holdfastv1.Resource_FloatingIp{FloatingIp: resource}
 	default:
 		panic(fmt.Sprintf("intenttest.Put: resource has type %T", resource))
 	}

@@ -1,6 +1,9 @@
 package checker
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -34,6 +37,20 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 func emitServiceEntries(network *intent.Network, emit func(entry.Entry)) {
 	if network.DHCP != nil {
 		emit(entry.DHCPServer{}.Encode())
+	}
+	if network.Provider == nil {
+		return
+	}
+	emit(entry.Provider{PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN}.Encode())
+	for _, cidr := range network.CIDRs {
+		emit(entry.GuestRoute{Destination: cidr, IsProvider: true}.Encode())
+	}
+	dhcp := cmp.Or(network.DHCP, &intent.DHCP{})
+	if dhcp.Gateway != 0 {
+		emit(entry.GuestRoute{NextHop: dhcp.Gateway, IsProvider: true}.Encode())
+	}
+	for _, route := range dhcp.Routes {
+		emit(entry.GuestRoute{Destination: route.Destination, NextHop: route.NextHop, IsProvider: true}.Encode())
 	}
 }
 
@@ -92,7 +109,16 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		for _, ip := range port.IPs {
 			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner}.Encode())
 		}
+		if port.IsSecurityDisabled {
+			emit(entry.VirtualPrefix{}.Encode())
+		}
+		for _, pair := range port.Pairs {
+			if pair.Prefix.Length != 32 || !slices.Contains(port.IPs, pair.Prefix.IP) {
+				emit(entry.VirtualPrefix{Prefix: pair.Prefix}.Encode())
+			}
+		}
 	case entry.PartitionLocalPorts:
+		emitLocalServiceEntries(port, emit)
 		if featureVersion >= intent.FeatureVersion2 {
 			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3}.Encode())
 		}
@@ -119,6 +145,25 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 			for _, ip := range port.IPs {
 				emit(entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index}.Encode())
 			}
+			for _, pair := range port.Pairs {
+				if pair.Prefix.Length == 32 {
+					emit(entry.Member{IP: pair.Prefix.IP, Tenant: port.Tenant, GroupIndex: group.Index}.Encode())
+				}
+			}
 		}
+	}
+}
+
+func emitLocalServiceEntries(port *intent.Port, emit func(entry.Entry)) {
+	if port.IsSecurityDisabled {
+		emit(entry.PortSecurity{Slot: port.Slot, IsDisabled: true}.Encode())
+		emit(entry.PortAddressPair{Slot: port.Slot}.Encode())
+	}
+	for _, pair := range port.Pairs {
+		emit(entry.PortSecurity{Slot: port.Slot}.Encode())
+		emit(entry.PortAddressPair{Slot: port.Slot, Prefix: pair.Prefix, MAC: cmp.Or(pair.MAC, port.MAC)}.Encode())
+	}
+	for _, translation := range port.Translations {
+		emit(entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP}.Encode())
 	}
 }

@@ -130,12 +130,20 @@ func (t *tracer) tracePair(sender, target *holdfastv1.Port) {
 		if gatewayMAC != 0 {
 			t.traceConnection(sender, trace.NewIPPacket(senderMAC, gatewayMAC, tuple))
 		}
+		if gatewayMAC != 0 && len(t.expected.floatingByPort[sender.Id]) > 0 {
+			outbound := tuple
+			outbound.DestinationIP = parseIP("203.0.113.1")
+			t.traceConnection(sender, trace.NewIPPacket(senderMAC, gatewayMAC, outbound))
+		}
 		if len(routes) > 0 && sender == target {
 			tuple.DestinationIP = entry.NewIP(parsePrefix(selectElement(t.random, routes).Destination).Addr())
 			t.traceConnection(sender, trace.NewIPPacket(senderMAC, gatewayMAC, tuple))
 		}
 	}
 
+	if t.expected.isVirtualIP(sender.Network, targetIP) || t.expected.hasFloatingIP(sender.Network, targetIP) {
+		return
+	}
 	request := trace.NewARPRequest(senderMAC, senderIP, targetIP)
 	var answer entry.MAC
 	if result, _ := t.sendPacket(sender, request); result.Verdict == trace.Answered {
@@ -151,24 +159,33 @@ func (t *tracer) traceConnection(sender *holdfastv1.Port, packet trace.Packet) {
 	for _, table := range t.switches {
 		table.ClearConnections()
 	}
+	if floatingIP := t.expected.findFloatingIP(sender, packet); floatingIP != 0 {
+		if result, _ := t.sendPacket(sender, packet); result.Packet.SourceIP != floatingIP {
+			t.violations.addf(KindWrongForwarding, "%v from port %q became %v (%v), expected the source %v", packet, sender.Id, result.Packet, result, floatingIP)
+		}
+		return
+	}
 	receiver := t.expected.findReceiver(sender, packet)
 	delivered, matches := t.compareReceiver(sender, packet, receiver)
 	if !matches || receiver == nil || receiver == sender {
 		return
 	}
 	// The reply needs no rule of its own.
-	if reply := delivered.NewReply(); t.expected.forwardPacket(receiver, reply) == sender {
+	if reply := delivered.NewReply(); t.expected.forwardPacket(receiver, reply) == sender && t.expected.findFloatingIP(receiver, reply) == 0 {
 		t.compareReceiver(receiver, reply, sender)
 	}
 }
 
 func (t *tracer) compareReceiver(sender *holdfastv1.Port, packet trace.Packet, expected *holdfastv1.Port) (delivered trace.Packet, matches bool) {
+	if t.expected.hasVirtualNextHop(sender, packet) {
+		expected = nil // The tables have no learned flows.
+	}
 	result, receiver := t.sendPacket(sender, packet)
 	if receiver != expected.GetId() {
 		t.violations.addf(KindWrongForwarding, "%v from port %q reached %s (%v), expected %s",
 			packet, sender.Id, cmp.Or(receiver, "no port"), result, cmp.Or(expected.GetId(), "no port"))
 	}
-	return result.Packet, receiver == expected.GetId()
+	return result.Packet, receiver == expected.GetId() && expected != nil
 }
 
 // sendPacket returns the packet's last result, and the ID of the port that received it or "".
@@ -188,7 +205,14 @@ func (t *tracer) sendPacket(sender *holdfastv1.Port, packet trace.Packet) (resul
 	if err != nil {
 		t.violations.addf(KindWrongForwarding, "%v from port %q: %v", packet, sender.Id, err)
 	}
-	if result = path.GetLast(); result.Verdict != trace.Delivered {
+	if result = path.GetLast(); result.Verdict == trace.External {
+		// The physical network switches the frame to the other hypervisor that has its destination MAC.
+		target := findPort(t.expected.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool { return parseMAC(port.Mac) == result.Packet.DestinationMAC })
+		if hypervisor = target.GetHypervisor(); hypervisor != "" && hypervisor != sender.Hypervisor {
+			result = t.getSwitch(hypervisor).Receive(result.Port, result.Packet)
+		}
+	}
+	if result.Verdict != trace.Delivered {
 		return result, ""
 	}
 	t.deliveredCount++

@@ -13,7 +13,7 @@ import (
 func TestEveryKindHasAGeneratorAndAModel(t *testing.T) {
 	generator, state := intenttest.NewGenerator(1), intent.NewState()
 	samples := map[intent.Kind]intent.Resource{}
-	for range 200 {
+	for range 400 {
 		for _, change := range intenttest.Apply(state, generator.GenerateValidRequest()).Changes {
 			// A network without services has no entry of its own.
 			if network, isNetwork := change.New.(*intent.Network); change.New != nil && (!isNetwork || network.HasServices()) {
@@ -26,8 +26,8 @@ func TestEveryKindHasAGeneratorAndAModel(t *testing.T) {
 			t.Errorf("intenttest.Generator creates no %s", kind)
 			continue
 		}
-		// addHostSubscriptions models hypervisors.
-		expectsPartition := kind != intent.KindHypervisor
+		// addHostSubscriptions models hypervisors, and the flows of a floating IP belong to its port.
+		expectsPartition := kind != intent.KindHypervisor && kind != intent.KindFloatingIP
 		model := &tenantModel{
 			partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{}, references: map[[2]*partition]int{},
 		}

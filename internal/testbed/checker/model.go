@@ -16,7 +16,7 @@ import (
 // Compiling a whole table for each batch would cost fan-out × table size per
 // change. A table is a union of fragments that many switches share, so the model
 // instead recompiles each fragment that a transaction touches, once.
-// No reference crosses tenants, so they are modeled in parallel.
+// Tenants that share no network are modeled in parallel.
 func (c *checker) buildModel(replayed *replay) map[string][]subscription {
 	tenants := slices.SortedFunc(maps.Values(replayed.tenants), func(a, b []resourceEvent) int { return cmp.Compare(len(b), len(a)) })
 	var mutex sync.Mutex
@@ -156,6 +156,9 @@ func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*par
 	local, _ := require(entry.PartitionLocalPorts, hypervisor)
 	for _, resource := range local.resources {
 		port := resource.(*intent.Port)
+		for _, translation := range port.Translations {
+			require(entry.PartitionServices, translation.Network)
+		}
 		if services := m.partitions[entry.NewPartitionID(entry.PartitionServices, port.Network)]; services != nil {
 			needed[services] = true
 		}

@@ -25,6 +25,7 @@ type reachability struct {
 	portsByTenant  map[string][]*holdfastv1.Port
 	// portsByHypervisor is in ID order. Unbound ports are under "".
 	portsByHypervisor map[string][]*holdfastv1.Port
+	floatingByPort    map[string][]*holdfastv1.FloatingIP
 }
 
 // buildReachability folds the acknowledged operations into the final intent.
@@ -42,6 +43,7 @@ func (c *checker) buildReachability() *reachability {
 	r := &reachability{
 		map[string]*holdfastv1.Network{}, map[string]*holdfastv1.Router{}, map[string][]*holdfastv1.SecurityRule{},
 		map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{},
+		map[string][]*holdfastv1.FloatingIP{},
 	}
 	var ports []*holdfastv1.Port
 	for _, resource := range resources {
@@ -55,6 +57,8 @@ func (c *checker) buildReachability() *reachability {
 		case *holdfastv1.Resource_SecurityRule:
 			group := kind.SecurityRule.SecurityGroup
 			r.rulesByGroup[group] = append(r.rulesByGroup[group], kind.SecurityRule)
+		case *holdfastv1.Resource_FloatingIp:
+			r.floatingByPort[kind.FloatingIp.Port] = append(r.floatingByPort[kind.FloatingIp.Port], kind.FloatingIp)
 		case *holdfastv1.Resource_Port:
 			ports = append(ports, kind.Port)
 		}
@@ -122,12 +126,12 @@ func (r *reachability) findReceiver(sender *holdfastv1.Port, packet trace.Packet
 
 // forwardPacket applies port security, routing and switching, but no security group.
 func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packet) *holdfastv1.Port {
-	if packet.SourceMAC != parseMAC(sender.Mac) || !hasIP(sender, packet.SourceIP) {
+	if !maySend(sender, packet) {
 		return nil
 	}
 	var receiver *holdfastv1.Port
 	if gateway := r.findGatewayMAC(sender.Network); gateway != 0 && packet.DestinationMAC == gateway {
-		network, nextHop := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
+		network, nextHop, _ := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
 		receiver = findPort(r.portsByNetwork[network], func(port *holdfastv1.Port) bool { return hasIP(port, nextHop) })
 	} else {
 		receiver = findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
@@ -140,10 +144,10 @@ func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packe
 	return receiver
 }
 
-// routePacket returns the network and the next hop for destination. The network is "" if there is no route.
-func (r *reachability) routePacket(router *holdfastv1.Router, destination entry.IP) (network string, nextHop entry.IP) {
+// routePacket returns the network, the next hop and the prefix length for destination. The network is "" if there is no route.
+func (r *reachability) routePacket(router *holdfastv1.Router, destination entry.IP) (network string, nextHop entry.IP, longest int) {
 	if destination.Addr().IsMulticast() || destination == 1<<32-1 {
-		return "", 0
+		return "", 0, 32
 	}
 	findConnected := func(ip entry.IP) (network string, prefixLength int) {
 		for _, attachment := range router.Interfaces {
@@ -156,14 +160,14 @@ func (r *reachability) routePacket(router *holdfastv1.Router, destination entry.
 		return "", -1
 	}
 	nextHop = destination
-	network, longest := findConnected(destination)
+	network, longest = findConnected(destination)
 	for _, route := range router.Routes {
 		if prefix := parsePrefix(route.Destination); prefix.Contains(destination.Addr()) && prefix.Bits() > longest {
 			nextHop, longest = parseIP(route.NextHop), prefix.Bits()
 			network, _ = findConnected(nextHop)
 		}
 	}
-	return network, nextHop
+	return network, nextHop, longest
 }
 
 // getProtocolNumber returns 0 for any protocol.
@@ -183,7 +187,7 @@ func (r *reachability) listRules(port *holdfastv1.Port) []*holdfastv1.SecurityRu
 }
 
 func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, remote entry.IP, tuple trace.Tuple) bool {
-	return slices.ContainsFunc(r.listRules(port), func(rule *holdfastv1.SecurityRule) bool {
+	return port.PortSecurityDisabled || slices.ContainsFunc(r.listRules(port), func(rule *holdfastv1.SecurityRule) bool {
 		protocol := getProtocolNumber(rule)
 		switch destinationPort := uint32(tuple.DestinationPort); {
 		case rule.Direction != direction, protocol != 0 && protocol != tuple.Protocol,
@@ -192,7 +196,7 @@ func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, rem
 			return false
 		case rule.RemoteGroup != "":
 			return slices.ContainsFunc(r.portsByTenant[r.getTenant(port)], func(member *holdfastv1.Port) bool {
-				return slices.Contains(member.SecurityGroups, rule.RemoteGroup) && hasIP(member, remote)
+				return slices.Contains(member.SecurityGroups, rule.RemoteGroup) && (hasIP(member, remote) || hasPair(member, remote, 32))
 			})
 		}
 		return rule.RemoteCidr == "" || parsePrefix(rule.RemoteCidr).Contains(remote.Addr())

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -66,13 +67,14 @@ func (c *checker) replayTransactions() *replay {
 		}
 		phase.doneCount.Add(1)
 	}
+	result.mergeSharingTenants()
 	result.final = state.Snapshot()
 	return result
 }
 
 func (r *replay) addEvent(event resourceEvent) {
 	switch resource := event.resource.(type) {
-	case nil:
+	case nil, *intent.FloatingIP: // Its port has a copy, which checkForwarding compares with the client's resources.
 	case *intent.Hypervisor:
 		r.hypervisorIDs[resource.Number] = resource.ID
 		r.hypervisorEvents = append(r.hypervisorEvents, event)
@@ -80,6 +82,29 @@ func (r *replay) addEvent(event resourceEvent) {
 		tenant := resource.GetMetadata().Tenant
 		r.tenants[tenant] = append(r.tenants[tenant], event)
 	}
+}
+
+func crossesTenants(event resourceEvent) bool {
+	switch resource := event.resource.(type) {
+	case *intent.Network:
+		return resource.Provider != nil
+	case *intent.Port:
+		return len(resource.Translations) > 0
+	}
+	return false
+}
+
+// mergeSharingTenants moves the events of all tenants that may share a partition to tenant 0.
+func (r *replay) mergeSharingTenants() {
+	var merged []resourceEvent
+	for tenant, events := range r.tenants {
+		if slices.ContainsFunc(events, crossesTenants) {
+			merged = append(merged, events...)
+			delete(r.tenants, tenant)
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b resourceEvent) int { return cmp.Or(cmp.Compare(a.step, b.step), a.getSign()-b.getSign()) })
+	r.tenants[0] = merged
 }
 
 type resourceKey struct {
@@ -99,6 +124,8 @@ func getResourceKey(resource *holdfastv1.Resource) resourceKey {
 		return resourceKey{intent.KindRouter, kind.Router.GetId()}
 	case *holdfastv1.Resource_SecurityRule:
 		return resourceKey{intent.KindSecurityRule, kind.SecurityRule.GetId()}
+	case *holdfastv1.Resource_FloatingIp:
+		return resourceKey{intent.KindFloatingIP, kind.FloatingIp.GetId()}
 	}
 	return resourceKey{intent.KindPort, resource.GetPort().GetId()}
 }

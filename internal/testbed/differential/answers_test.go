@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
 
 // This file predicts the frames that a switch or its agent creates.
@@ -66,10 +68,17 @@ func summarizeOffer(frame string) string {
 	return formatOffer(net.HardwareAddr(data[:6]).String(), net.IP(data[messageOffset+16:][:4]).String(), gateway)
 }
 
-// permitAnnouncements lets each port learn the MACs of its own network during a change.
+// permitAnnouncements lets each port learn the MACs of its own network during a change, and be asked for the addresses that it may hold.
 func (o *oracle) permitAnnouncements() {
 	for _, receiving := range o.worlds {
 		for _, v := range listAllInterfaces() {
+			if port := receiving.findBoundPort(v); mayHoldOtherAddresses(port) {
+				for _, address := range slices.Concat(addresses, parseAddresses("10.0.1.1", "10.0.2.1")) {
+					const agentMAC = "02:48:46:00:00:43"
+					probe := encodeARP(1, "ff:ff:ff:ff:ff:ff", agentMAC, netip.MustParseAddrPort("0.0.0.0:0"), "00:00:00:00:00:00", netip.AddrPortFrom(address, 0))
+					o.announcements[delivery{v, string(padFrame(probe))}] = true
+				}
+			}
 			for _, w := range o.worlds {
 				for _, address := range slices.Concat(addresses, parseAddresses("10.0.1.1", "10.0.2.1")) {
 					if port := receiving.findBoundPort(v); port != nil && w.findNeighbor(port.Network, address) != "" {
@@ -81,4 +90,18 @@ func (o *oracle) permitAnnouncements() {
 			}
 		}
 	}
+}
+
+func mayHoldOtherAddresses(port *holdfastv1.Port) bool {
+	return port.GetPortSecurityDisabled() || len(port.GetAllowedAddressPairs()) > 0
+}
+
+// mayExceedMeter reports whether the packets for an unassigned address of tenant go to the agent, and so use up their senders' rate.
+func (o *oracle) mayExceedMeter(tenant string) bool {
+	w := o.worlds[0]
+	return slices.ContainsFunc(addresses, func(address netip.Addr) bool {
+		return w.findOwner(tenant, address) == nil && slices.ContainsFunc(listByID(w.ports), func(port *holdfastv1.Port) bool {
+			return port.Network == getNetworkID(tenant, address) && mayHoldOtherAddresses(port)
+		})
+	})
 }

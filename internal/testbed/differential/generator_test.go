@@ -20,6 +20,8 @@ var (
 	remoteCIDRs = []string{"10.0.1.0/24", "10.0.1.10/31", "10.0.2.11/32", "10.0.0.0/16", "0.0.0.0/0"}
 	// externalAddress is reachable only through a static route.
 	externalAddress = netip.MustParseAddr("192.168.7.7")
+	// virtualAddress is assigned to no port. No VM announces it, so it serves only as a source.
+	virtualAddress = netip.MustParseAddr("10.0.1.100")
 )
 
 func parseAddresses(texts ...string) (parsed []netip.Addr) {
@@ -140,6 +142,11 @@ func (g *generator) assignGroups(port *holdfastv1.Port) {
 	port.SecurityGroups = nil
 	for _, index := range g.random.Perm(len(groupNames))[:pickOne(g.random, []int{0, 1, 1, 1, 2, 2, 2, 2, 2, 2, 3, 3})] {
 		port.SecurityGroups = append(port.SecurityGroups, g.getTenant(port)+groupNames[index])
+	}
+	port.AllowedAddressPairs = pickOne(g.random, [][]*holdfastv1.AddressPair{nil, nil, nil, nil, {{Cidr: virtualAddress.String() + "/32"}},
+		{{Cidr: "10.0.1.8/29"}, {Cidr: "0.0.0.0/0", Mac: getMAC(pickOne(g.random, addresses))}}})
+	if port.PortSecurityDisabled = len(port.SecurityGroups) == 0 && g.random.IntN(3) > 0; port.PortSecurityDisabled {
+		port.AllowedAddressPairs = nil
 	}
 }
 

@@ -91,7 +91,8 @@ func (o *oracle) beginChange(next world) {
 		switch {
 		case before.GetHypervisor() != after.GetHypervisor() || tenant != previous.getTenant(before):
 			delete(o.connections, key)
-		case o.isReassigned(tenant, key.tuple) || before.GetNetwork() != after.GetNetwork() || (previous.routers[tenant] == nil) != (next.routers[tenant] == nil) ||
+		case o.isReassigned(tenant, key.tuple) || before.GetNetwork() != after.GetNetwork() || before.GetPortSecurityDisabled() != after.GetPortSecurityDisabled() ||
+			(previous.routers[tenant] == nil) != (next.routers[tenant] == nil) ||
 			!slices.Equal(previous.listInterfaces(key.portID), next.listInterfaces(key.portID)):
 			// The state may be gone by the time that such a change is undone.
 			state.origins |= untracked
@@ -136,7 +137,9 @@ func (o *oracle) predict(v vif, p packet) (result prediction) {
 		return prediction{}
 	}
 	if p.kind == kindDiscover {
-		return o.worlds[0].predictOffer(v, p)
+		result = o.worlds[0].predictOffer(v, p)
+		result.isRequired = result.isRequired && !o.mayExceedMeter(o.worlds[0].getTenant(o.worlds[0].findBoundPort(v)))
+		return result
 	}
 	paths := listPaths(o.worlds, v, p)
 	if o.isDisrupted(p, paths) {
@@ -172,7 +175,7 @@ func (o *oracle) predict(v vif, p packet) (result prediction) {
 		}()
 	}
 	if answer := o.worlds[0].findRouterAnswer(o.worlds[0].ports[only.sender.portID].GetNetwork(), p); answer != nil && outcome.mayPass {
-		return prediction{deliveries: []delivery{{v, string(answer)}}, isRequired: outcome.mustPass()}
+		return prediction{deliveries: []delivery{{v, string(answer)}}, isRequired: outcome.mustPass() && !o.mayExceedMeter(only.sender.tenant)}
 	}
 	// A switch does not return a frame to its sender unless it has routed it.
 	if only.receiver == (endpoint{}) || only.receiver == only.sender && only.delivered == p {
@@ -210,13 +213,17 @@ func (w world) newConnectionKey(port endpoint, connection tuple) (connectionKey,
 
 // passPort applies one port's security groups to p, which reaches them according to arrival, and updates the port's state.
 func (o *oracle) passPort(port endpoint, isSending bool, p packet, arrival verdict) verdict {
-	if !arrival.mayPass {
+	if !arrival.mayPass || port.isUnfiltered {
 		return arrival
 	}
 	key, openedBySource := o.worlds[0].newConnectionKey(port, p.tuple)
 	state := o.connections[key]
 	if time.Since(state.lastSeen) > maxCertainIdleTime {
 		state.origins |= untracked
+	}
+	if o.isUserspace && p.protocol == "sctp" {
+		// Open vSwitch 3.1 takes all SCTP packets between two addresses for one connection.
+		state.origins = untracked | openedForward | openedBackward
 	}
 	result, next := verdict{mayDrop: arrival.mayDrop}, origins(0)
 	if arrival.mayDrop {

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 type endpoint struct {
 	vif
 	portID, tenant string
+	isUnfiltered   bool
 }
 
 // path is the way of a packet if every security rule admits it.
@@ -25,8 +27,14 @@ type path struct {
 
 // findSender returns the port of v if it may use the source addresses of p, or nil.
 func (w world) findSender(v vif, p packet) *holdfastv1.Port {
-	if port := w.findBoundPort(v); port.GetMac() == p.sourceMAC && slices.Contains(port.Ips, p.client.Addr().String()) {
+	port := w.findBoundPort(v)
+	if port.GetPortSecurityDisabled() || port.GetMac() == p.sourceMAC && slices.Contains(port.Ips, p.client.Addr().String()) {
 		return port
+	}
+	for _, pair := range port.GetAllowedAddressPairs() {
+		if cmp.Or(pair.Mac, port.Mac) == p.sourceMAC && netip.MustParsePrefix(pair.Cidr).Contains(p.client.Addr()) {
+			return port
+		}
 	}
 	return nil
 }
@@ -74,7 +82,7 @@ func (w world) routePacket(network string, p packet) (string, packet) {
 func (w world) findReceiver(network, mac string) endpoint {
 	for v, portID := range w.bindings {
 		if port := w.ports[portID]; port != nil && port.Mac == mac && port.Network == network && w.findBoundPort(v) == port {
-			return endpoint{v, port.Id, w.getTenant(port)}
+			return endpoint{v, port.Id, w.getTenant(port), port.PortSecurityDisabled}
 		}
 	}
 	return endpoint{}
@@ -99,7 +107,7 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 			addPath(path{})
 			continue
 		}
-		sender := endpoint{v, port.Id, sending.getTenant(port)}
+		sender := endpoint{v, port.Id, sending.getTenant(port), port.PortSecurityDisabled}
 		for _, routing := range worlds {
 			network, routed := routing.routePacket(port.Network, p)
 			// The receiving stage is the costly one, and most combinations repeat its input.
@@ -144,9 +152,21 @@ func (w world) findAdmittingRules(portID, direction string, connection tuple) (r
 			(rule.IcmpType == nil || *rule.IcmpType == 8) && rule.GetIcmpCode() == 0 &&
 			(rule.PortMax == 0 || rule.PortMin <= portNumber && portNumber <= rule.PortMax) &&
 			(rule.RemoteCidr == "" || netip.MustParsePrefix(rule.RemoteCidr).Contains(remote)) &&
-			(rule.RemoteGroup == "" || slices.Contains(w.findOwner(w.getTenant(port), remote).GetSecurityGroups(), rule.RemoteGroup)) {
+			(rule.RemoteGroup == "" || w.isMember(rule.RemoteGroup, remote)) {
 			rules = append(rules, rule)
 		}
 	}
 	return rules
+}
+
+// isMember reports whether address is an IP of a port of group, or a single address among its pairs.
+func (w world) isMember(group string, address netip.Addr) bool {
+	text := address.String()
+	for _, port := range w.ports {
+		if slices.Contains(port.SecurityGroups, group) && (slices.Contains(port.Ips, text) ||
+			slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool { return pair.Cidr == text+"/32" })) {
+			return true
+		}
+	}
+	return false
 }

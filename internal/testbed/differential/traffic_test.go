@@ -137,6 +137,7 @@ func (t *traffic) generateSinglePackets(w world) (probes []probe) {
 		},
 		func(p *packet) { p.sourceMAC = getMAC(otherAddress) },
 		func(p *packet) { p.client = netip.AddrPortFrom(otherAddress, p.client.Port()) },
+		func(p *packet) { p.client = netip.AddrPortFrom(virtualAddress, p.client.Port()) },
 		func(p *packet) { p.destinationMAC = getMAC(otherAddress) },
 		func(p *packet) { p.destinationMAC = getMAC(getGatewayAddress(p.client.Addr())) },
 		func(p *packet) { p.destinationMAC = "ff:ff:ff:ff:ff:ff" },

@@ -47,7 +47,7 @@ func New(running *cluster.Cluster) (*Deployment, error) {
 }
 
 // AddAgent starts an agent for host, named hv-0, hv-1 and so on. It ends with the cluster.
-func (d *Deployment) AddAgent(host *ovstest.Host) (*Agent, error) {
+func (d *Deployment) AddAgent(host *ovstest.Host, flags ...string) (*Agent, error) {
 	name := fmt.Sprintf("hv-%d", len(d.Agents))
 	files, err := d.Topology.IssueCertificate(pki.Identity{Role: pki.RoleAgent, Name: name})
 	if err != nil {
@@ -63,6 +63,7 @@ func (d *Deployment) AddAgent(host *ovstest.Host) (*Agent, error) {
 		"--ca-file", files.CAFile, "--certificate-file", files.CertificateFile, "--key-file", files.KeyFile,
 		"--runtime-directory", agent.RuntimeDirectory, "--listen", address,
 		"--switch", "ovs", "--bridge", ovstest.Bridge, "--ovs-run-directory", host.Directory, "--datapath-type", host.GetDatapathType()}
+	agent.arguments = append(agent.arguments, flags...)
 	d.Agents = append(d.Agents, agent)
 	return agent, agent.Start()
 }

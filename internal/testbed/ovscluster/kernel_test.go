@@ -11,6 +11,8 @@ import (
 func TestKernelDatapath(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T){
+		"ProviderNetworks":                    testProviderNetworks,
+		"VirtualIPs":                          testVirtualIPs,
 		"GuestsBoot":                          testGuestsBoot,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,

@@ -31,8 +31,8 @@ type Host struct {
 	database, vswitchd *exec.Cmd
 }
 
-// requirePrograms skips the test unless all programs are installed. With CI=true it fails instead.
-func requirePrograms(t testing.TB, programs ...string) {
+// RequirePrograms skips the test unless programs are on PATH. With CI=true it fails instead.
+func RequirePrograms(t testing.TB, programs ...string) {
 	t.Helper()
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
@@ -52,7 +52,7 @@ func skipOutsideCI(t testing.TB, reason string) {
 // NewHost starts a Host that stops with the test. See StartHost for namespace.
 func NewHost(t testing.TB, namespace *Namespace) *Host {
 	t.Helper()
-	requirePrograms(t, "ovsdb-tool", "ovsdb-server", "ovs-vswitchd", "ovs-vsctl", "ovs-ofctl", "ovs-appctl")
+	RequirePrograms(t, "ovsdb-tool", "ovsdb-server", "ovs-vswitchd", "ovs-vsctl", "ovs-ofctl", "ovs-appctl")
 	host, err := StartHost(namespace)
 	if err != nil {
 		t.Fatal(err)

@@ -16,7 +16,7 @@ type Namespace struct{ *netns.Namespace }
 // test without the privilege to do so, or fails it with CI=true.
 func NewNamespace(t testing.TB) *Namespace {
 	t.Helper()
-	requirePrograms(t, "ip", "ethtool", "ping")
+	RequirePrograms(t, "ip", "ethtool", "ping")
 	created, err := netns.New()
 	if err != nil {
 		skipOutsideCI(t, fmt.Sprintf("creating a network namespace needs root: %v", err))

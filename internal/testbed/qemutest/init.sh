@@ -14,7 +14,7 @@ mount -t tmpfs -o mode=0755 tmpfs /host/run
 mkdir -m 1777 /host/run/tmp /host/dev/shm
 mount -t tmpfs tmpfs /host/dev/shm
 ip link set lo up
-/sbin/modprobe --all overlay tun veth openvswitch vport-geneve nf_conntrack_netlink
+/sbin/modprobe --all overlay tun veth macvlan openvswitch vport-geneve nf_conntrack_netlink
 # The test binary is in the host's /tmp, and ovsdb-server writes to /tmp whatever $TMPDIR is.
 mkdir /host/run/upper /host/run/work
 mount -t overlay -o lowerdir=/host/tmp,upperdir=/host/run/upper,workdir=/host/run/work overlay /host/tmp

@@ -30,10 +30,9 @@ func findKernel() (kernel, error) {
 	return kernel{directory, images[0], strings.TrimPrefix(filepath.Base(images[0]), "vmlinuz-")}, nil
 }
 
-// listBootModules returns the files of the modules that mounting the host's file system needs, in load order.
-func (k kernel) listBootModules() (paths []string, err error) {
-	output, err := exec.Command("modprobe", "--dirname", k.directory, "--set-version", k.version,
-		"--show-depends", "--all", "virtio_pci", "9pnet_virtio", "9p").CombinedOutput()
+// listModules returns the files of the modules called names and of their dependencies, in load order.
+func (k kernel) listModules(names []string) (paths []string, err error) {
+	output, err := exec.Command("modprobe", append([]string{"--dirname", k.directory, "--set-version", k.version, "--show-depends", "--all"}, names...)...).CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("modprobe: %w: %s", err, output)
 	}
@@ -46,9 +45,9 @@ func (k kernel) listBootModules() (paths []string, err error) {
 	return paths, nil
 }
 
-// writeInitrd writes to path an initial RAM disk that runs the shell command job.
-func (k kernel) writeInitrd(path, job string) error {
-	modules, err := k.listBootModules()
+// writeInitrd writes to path an initial RAM disk with the scripts /init and /job, and the modules called moduleNames.
+func (k kernel) writeInitrd(path, init, job string, moduleNames ...string) error {
+	modules, err := k.listModules(moduleNames)
 	if err != nil {
 		return err
 	}
@@ -58,7 +57,7 @@ func (k kernel) writeInitrd(path, job string) error {
 	}
 	// The kernel runs /sbin/modprobe to load a module on demand.
 	modprobeScript := fmt.Sprintf("#!/bin/sh\nexec /bin/chroot /host /sbin/modprobe --dirname %s \"$@\"\n", quoteWord(k.directory))
-	for name, text := range map[string]string{"init": initScript, "job": job, "sbin/modprobe": modprobeScript} {
+	for name, text := range map[string]string{"init": init, "job": job, "sbin/modprobe": modprobeScript} {
 		err = errors.Join(err, os.WriteFile(filepath.Join(root, name), []byte(text), 0o755))
 	}
 	for index, module := range modules {

@@ -44,7 +44,7 @@ func Run(t *testing.T, test func(t *testing.T), environment ...string) {
 	}
 	kernel := requireKernel(t)
 	outputDirectory, initrd := t.TempDir(), filepath.Join(t.TempDir(), "initrd")
-	require.NoError(t, kernel.writeInitrd(initrd, buildJob(t, environment)))
+	require.NoError(t, kernel.writeInitrd(initrd, initScript, buildJob(t, environment), "virtio_pci", "9pnet_virtio", "9p"))
 	// QEMU's option parser reads a doubled comma as a comma.
 	outputOption := strings.ReplaceAll(outputDirectory, ",", ",,")
 	command := exec.CommandContext(t.Context(), "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-smp", "2", "-m", "2048",

@@ -67,9 +67,13 @@ func Generate(options Options) *Workload {
 	for index := range g.hypervisorCount {
 		result.Initial = append(result.Initial, newHypervisorPut(index))
 	}
+	if options.Services {
+		result.Initial = append(result.Initial, newProviderPut())
+	}
 	for index := range g.tenants {
 		g.tenants[index].hasServices = options.Services && index%serviceTenantInterval == serviceTenantInterval-1
 		result.Initial = g.tenants[index].appendInitial(result.Initial)
+		result.Initial = g.tenants[index].appendServices(result.Initial, index, g.hypervisorCount)
 	}
 	rate := cmp.Or(options.Rate, options.Profile.Rate)
 	for index := range int(math.Round(options.Duration.Seconds() * float64(rate))) {

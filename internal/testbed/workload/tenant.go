@@ -98,7 +98,7 @@ func (t *tenant) appendInitial(operations []*holdfastv1.Operation) []*holdfastv1
 			operations = append(operations, t.newPortPut(index))
 		}
 	}
-	return t.appendServices(operations)
+	return operations
 }
 
 func (t *tenant) formatPortIP(index int) string {
@@ -119,6 +119,8 @@ func (t *tenant) newPortPut(index int) *holdfastv1.Operation {
 		Ips:            []string{t.formatPortIP(index)},
 		Hypervisor:     FormatHypervisor(int(t.ports[index].hypervisor)),
 		SecurityGroups: groups,
+
+		AllowedAddressPairs: t.listPairs(index),
 	}}})
 }
 

@@ -22,8 +22,9 @@ type observation struct {
 	blockedPorts []uint32
 	// addressDefects has a key for each address of the host. The value says why it
 	// cannot be a tunnel_ip, or is empty. A nil map means that they are unknown.
-	addressDefects map[entry.IP]string
-	setupChanges   []string
+	addressDefects   map[entry.IP]string
+	setupChanges     []string
+	physicalNetworks []entry.NameHash
 	// canTrace means that the switch answers and has its Geneve port. Otherwise routes is empty.
 	canTrace     bool
 	datapathType string
@@ -80,7 +81,7 @@ func (o *observation) listTunnelProblems(requirements vswitch.Requirements) (pro
 // computeHealth returns the health of the observed host for requirements.
 func (o *observation) computeHealth(requirements vswitch.Requirements, limits limiterFindings) vswitch.Health {
 	tunnelProblems, unreachablePeers := o.listTunnelProblems(requirements)
-	health := vswitch.Health{Problems: slices.Concat(o.problems, tunnelProblems, limits.problems), LimitedSlots: limits.limitedSlots, UnreachablePeers: unreachablePeers}
+	health := vswitch.Health{Problems: slices.Concat(o.problems, tunnelProblems, limits.problems, o.listProviderProblems(requirements)), LimitedSlots: limits.limitedSlots, UnreachablePeers: unreachablePeers}
 	groups := groupByPort(o.interfaces)
 	for _, port := range requirements.Ports {
 		group := groups[port.Name]

@@ -69,7 +69,7 @@ func groupByPort(interfaces []attachedInterface) map[entry.NameHash][]attachedIn
 	return groups
 }
 
-// getBindings maps each external_ids:iface-id to its OpenFlow port. The result
+// getBindings maps each external_ids:iface-id and physical network to its OpenFlow port. The result
 // is incomplete while ovs-vswitchd has not yet examined an interface.
 func getBindings(interfaces []attachedInterface) (bindings vswitch.Bindings, isComplete bool) {
 	bindings = vswitch.Bindings{}
@@ -78,7 +78,14 @@ func getBindings(interfaces []attachedInterface) (bindings vswitch.Bindings, isC
 			bindings[name] = group[0].getNumber()
 		}
 	}
-	return bindings, !slices.ContainsFunc(interfaces, func(row attachedInterface) bool { return row.Number == nil && row.getPortID() != "" })
+	for _, row := range interfaces {
+		if row.getPhysicalNetwork() != "" && row.isBindable() {
+			bindings[entry.HashPhysicalNetwork(row.getPhysicalNetwork())] = row.getNumber()
+		}
+	}
+	return bindings, !slices.ContainsFunc(interfaces, func(row attachedInterface) bool {
+		return row.Number == nil && row.getPortID()+row.getPhysicalNetwork() != ""
+	})
 }
 
 // explainDefect returns why the interface carries no traffic, or "".

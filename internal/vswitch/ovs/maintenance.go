@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -51,6 +52,7 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 	}
 	isOwned := s.isOwned.Load()
 	observed.datapathType = bridge.getDatapathType()
+	s.examineMappings(database, bridge, observed)
 	if link == nil && (isOwned || planProtocol(bridge) == nil) {
 		observed.addProblem(vswitch.ScopeSwitch, "not connected to ovs-vswitchd")
 		observed.interfaces = database.listInterfaces(bridge)
@@ -59,7 +61,7 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 	if database.isClosed.Load() {
 		observed.addProblem(vswitch.ScopeSetup, "not connected to ovsdb-server, so new interfaces are not bound")
 	} else if isOwned {
-		if err := s.repairSettings(database, bridge); err != nil {
+		if err := errors.Join(s.repairSettings(database, bridge), s.applyChanges(database, planMappings(database, bridge, s.config.BridgeMappings))); err != nil {
 			observed.addProblem(vswitch.ScopeSetup, "%v", err)
 		}
 	}

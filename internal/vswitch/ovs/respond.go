@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -58,7 +59,11 @@ func (s *Switch) respondToPackets(ctx context.Context) {
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
-	handler := responder.New(connection, s.readView)
+	learned, err := connection.ListLearned()
+	if err != nil {
+		return
+	}
+	handler, ticks := responder.New(connection, s.readView, learned), time.Tick(responder.TickInterval)
 	var lastWarning time.Time
 	for {
 		select {
@@ -68,6 +73,10 @@ func (s *Switch) respondToPackets(ctx context.Context) {
 			err = handler.HandlePacket(responder.Packet{Fields: packet.Fields, Frame: packet.Frame})
 		case neighbors := <-s.changedNeighbors:
 			err = handler.AnnounceNeighbors(neighbors)
+		case <-s.localSignal:
+			err = handler.AnnounceNewAddresses()
+		case <-ticks:
+			err = handler.Tick()
 		}
 		if err != nil && ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
 			lastWarning = time.Now()
@@ -96,6 +105,9 @@ func (d *deletedNeighbors) add(id openflow.FlowID, content uint64) {
 // announceNeighbors follows the commit of change, before the table's digest includes it.
 // It selects the IPs that were resolved in another way before.
 func (s *Switch) announceNeighbors(change *tableChange) {
+	if slices.ContainsFunc(change.puts, func(put openflow.Flow) bool { return flow.Table(put.Table) == flow.TableLocalSwitch }) {
+		wait.Signal(s.localSignal)
+	}
 	var changed []responder.Neighbor
 	for _, put := range change.neighbors {
 		previous := cmp.Or(s.link.installed[put.id], s.deletedNeighbors.recent[put.id], s.deletedNeighbors.older[put.id])

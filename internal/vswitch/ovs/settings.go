@@ -41,6 +41,16 @@ func newMutation(table, id, column string, mutator ovsdb.Mutator, value any) ovs
 	return ovsdb.Operation{Op: ovsdb.OperationMutate, Table: table, Where: selectRow(id), Mutations: []ovsdb.Mutation{*ovsdb.NewMutation(column, mutator, value)}}
 }
 
+// newPortInsertion adds a port with one interface, which has columns. index must be unique within the transaction.
+func newPortInsertion(bridge *bridgeRow, index int, columns ovsdb.Row) []ovsdb.Operation {
+	interfaceID, portID := fmt.Sprint("interface", index), fmt.Sprint("port", index)
+	return []ovsdb.Operation{
+		{Op: ovsdb.OperationInsert, Table: "Interface", UUIDName: interfaceID, Row: columns},
+		{Op: ovsdb.OperationInsert, Table: "Port", UUIDName: portID, Row: ovsdb.Row{"name": columns["name"], "interfaces": ovsdb.UUID{GoUUID: interfaceID}}},
+		newMutation("Bridge", bridge.UUID, "ports", ovsdb.MutateOperationInsert, ovsdb.UUID{GoUUID: portID}),
+	}
+}
+
 func newChange(description string, operations ...ovsdb.Operation) settingChange {
 	return settingChange{description, operations}
 }
@@ -128,10 +138,7 @@ func planTunnel(bridge *bridgeRow, interfaces []attachedInterface) []settingChan
 	if !found {
 		columns := newTunnelColumns(getTunnelOptions(nil))
 		columns["name"] = tunnelName
-		return []settingChange{newChange("add Geneve port "+tunnelName,
-			ovsdb.Operation{Op: ovsdb.OperationInsert, Table: "Interface", UUIDName: "interface", Row: columns},
-			ovsdb.Operation{Op: ovsdb.OperationInsert, Table: "Port", UUIDName: "port", Row: ovsdb.Row{"name": tunnelName, "interfaces": ovsdb.UUID{GoUUID: "interface"}}},
-			newMutation("Bridge", bridge.UUID, "ports", ovsdb.MutateOperationInsert, ovsdb.UUID{GoUUID: "port"}))}
+		return []settingChange{newChange("add Geneve port "+tunnelName, newPortInsertion(bridge, 0, columns)...)}
 	}
 	if tunnel.Type != tunnelType {
 		// ovs-vswitchd 3.1 can abort if one transaction gives a tunnel's name another type.

@@ -34,6 +34,8 @@ type Config struct {
 	Bridge string
 	// DatapathType applies to a bridge that Open creates. Empty means the kernel datapath.
 	DatapathType string
+	// BridgeMappings has the bridge of each physical network.
+	BridgeMappings map[string]string
 	// RunDirectory holds db.sock and the bridge's management socket.
 	RunDirectory string
 	// RuntimeDirectory holds the fence and the counters across agent restarts.
@@ -65,6 +67,8 @@ type Switch struct {
 	viewReader atomic.Pointer[vswitch.ViewReader]
 	// changedNeighbors passes the neighbors of a write to respondToPackets.
 	changedNeighbors chan []responder.Neighbor
+	// localSignal tells it of a write that may add a local address.
+	localSignal chan struct{}
 
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
@@ -109,7 +113,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
 	s.maintenanceSignal, s.maintenance.filter.tableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
-	s.changedNeighbors = make(chan []responder.Neighbor, packetQueueLength)
+	s.changedNeighbors, s.localSignal = make(chan []responder.Neighbor, packetQueueLength), make(chan struct{}, 1)
 	state, err := file.loadState()
 	if err != nil {
 		logger.Warn("discarding the switch state; the bridge's pin and role generation still fence writes", "error", err)

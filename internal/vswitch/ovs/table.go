@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,7 +34,7 @@ func encodeFlow(f flow.Flow) openflow.Flow {
 	return encoded
 }
 
-// readTable dumps all flows, and remembers them as installed.
+// readTable dumps all flows but the learned ones, and remembers them as installed.
 func (l *link) readTable() ([]openflow.Flow, error) {
 	var flows []openflow.Flow
 	for shard := range uint64(shardCount) {
@@ -41,7 +42,7 @@ func (l *link) readTable() ([]openflow.Flow, error) {
 		if err != nil {
 			return nil, err
 		}
-		flows = append(flows, part...)
+		flows = append(flows, slices.DeleteFunc(part, openflow.Flow.IsLearned)...)
 	}
 	l.installed = make(tableDigest, len(flows))
 	for _, current := range flows {

@@ -19,8 +19,6 @@ const (
 	dhcpBroadcastFlag              = 0x8000
 	// minDHCPLength is the size of a BOOTP message, below which some clients ignore one.
 	minDHCPLength = 300
-	// dhcpServerMAC is never a destination: flows recognize a request by its UDP port.
-	dhcpServerMAC entry.MAC = 0x0248_4600_0043
 	// fallbackServerIP, 169.254.0.67, identifies the server of a network without a gateway.
 	fallbackServerIP entry.IP = 0xa9fe0043
 )
@@ -101,7 +99,9 @@ func (l *lease) appendOptions(options layers.DHCPOptions, hasLeaseTime bool) lay
 		add(layers.DHCPOptRouter, encodeIP(l.gateway))
 	}
 	add(layers.DHCPOptDNS, l.dnsServers)
-	add(layers.DHCPOptInterfaceMTU, binary.BigEndian.AppendUint16(nil, l.MTU))
+	if l.MTU != 0 {
+		add(layers.DHCPOptInterfaceMTU, binary.BigEndian.AppendUint16(nil, l.MTU))
+	}
 	add(layers.DHCPOptClasslessStaticRoute, l.encodeRoutes())
 	return options
 }
@@ -162,5 +162,5 @@ func (r *Responder) answerDHCP(packet *Packet) error {
 	header, datagram := newIPHeader(serverIP, destinationIP, layers.IPProtocolUDP), &layers.UDP{SrcPort: dhcpServerPort, DstPort: dhcpClientPort}
 	_ = datagram.SetNetworkLayerForChecksum(header) // It accepts IPv4.
 	padding := make(gopacket.Payload, max(0, minDHCPLength-int(reply.Len())))
-	return r.sendToPort(port.slot, encodeFrame(dhcpServerMAC, destinationMAC, layers.EthernetTypeIPv4, header, datagram, reply, padding))
+	return r.sendToPort(port.slot, encodeFrame(agentMAC, destinationMAC, layers.EthernetTypeIPv4, header, datagram, reply, padding))
 }

@@ -12,9 +12,13 @@ import (
 
 const (
 	broadcastMAC entry.MAC = 1<<48 - 1
-	broadcastIP  entry.IP  = 1<<32 - 1
-	defaultTTL             = 64
+	// agentMAC is the source of DHCP replies and ARP probes. Flows recognize the answers by other fields.
+	agentMAC    entry.MAC = 0x0248_4600_0043
+	broadcastIP entry.IP  = 1<<32 - 1
+	defaultTTL            = 64
 )
+
+func isUnicast(ip entry.IP) bool { return ip != 0 && ip != broadcastIP && !ip.Addr().IsMulticast() }
 
 func encodeIP(ip entry.IP) net.IP { return ip.Addr().AsSlice() }
 
@@ -56,4 +60,13 @@ func encodeARPRequest(sender Neighbor, target entry.IP) []byte {
 		SourceHwAddress: sender.MAC.AsSlice(), SourceProtAddress: encodeIP(sender.IP),
 		DstHwAddress: entry.MAC(0).AsSlice(), DstProtAddress: encodeIP(target),
 	})
+}
+
+// decodeARP returns the sender of an ARP packet of network, and its target IP. Both are zero if it is malformed.
+func decodeARP(network uint32, frame []byte) (sender Neighbor, target entry.IP) {
+	packet := decodeLayer[*layers.ARP](frame)
+	if packet == nil || len(packet.SourceHwAddress) != 6 || packet.SourceHwAddress[0]&1 == 1 {
+		return Neighbor{}, 0
+	}
+	return Neighbor{network, decodeIP(packet.SourceProtAddress), entry.NewMAC(packet.SourceHwAddress)}, decodeIP(packet.DstProtAddress)
 }

@@ -1,6 +1,7 @@
 package responder
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/gopacket/gopacket"
@@ -17,11 +18,7 @@ const maxQuotedLength = 576 - 20 - 8
 func mayCauseError(header *layers.IPv4) bool {
 	errorTypes := []byte{flow.ICMPUnreachable, layers.ICMPv4TypeSourceQuench, layers.ICMPv4TypeRedirect, flow.ICMPTimeExceeded, flow.ICMPParameterProblem}
 	isError := header.Protocol == layers.IPProtocolICMPv4 && (len(header.Payload) == 0 || slices.Contains(errorTypes, header.Payload[0]))
-	isUnicast := func(address []byte) bool {
-		ip := decodeIP(address)
-		return ip != 0 && ip != broadcastIP && !ip.Addr().IsMulticast()
-	}
-	return !isError && header.FragOffset == 0 && isUnicast(header.SrcIP) && isUnicast(header.DstIP)
+	return !isError && header.FragOffset == 0 && isUnicast(decodeIP(header.SrcIP)) && isUnicast(decodeIP(header.DstIP))
 }
 
 // reportTimeExceeded answers from the router's address that has the longest common prefix with the sender's.
@@ -45,4 +42,43 @@ func (r *Responder) reportTimeExceeded(packet *Packet) error {
 	return r.sendToPort(packet.getSlot(), encodeFrame(routerMAC, entry.NewMAC(ethernet.SrcMAC), layers.EthernetTypeIPv4,
 		newIPHeader(routerIP, senderIP, layers.IPProtocolICMPv4),
 		&layers.ICMPv4{TypeCode: layers.CreateICMPv4TypeCode(flow.ICMPTimeExceeded, layers.ICMPv4CodeTTLExceeded)}, gopacket.Payload(quoted)))
+}
+
+// translateError completes the translation of an ICMP error (RFC 5508, section 4.2): the quoted
+// packet had the opposite direction, so it gets the address that the outer header already has.
+func (r *Responder) translateError(packet *Packet, isOutbound bool) error {
+	const quoteOffset, minHeaderLength, sourceOffset, destinationOffset = 8, 20, 12, 16
+	header := decodeLayer[*layers.IPv4](packet.Frame)
+	if header == nil || len(header.Payload) < quoteOffset+minHeaderLength || computeChecksum(header.Payload) != 0 {
+		return nil
+	}
+	// The layers refer to the frame's own bytes.
+	message := header.Payload
+	quoted := message[quoteOffset:]
+	quotedLength := 4 * int(quoted[0]&15)
+	if quotedLength < minHeaderLength || quotedLength > len(quoted) {
+		return nil
+	}
+	next := flow.TableOutbound
+	if isOutbound {
+		copy(quoted[destinationOffset:], header.SrcIP)
+	} else {
+		copy(quoted[sourceOffset:], header.DstIP)
+		packet.Fields[flow.RegisterNeighborIP], next = uint64(decodeIP(header.DstIP)), flow.TableNeighbors
+		// A patch port is unknown to the datapath, which would drop the packet when conntrack returns it.
+		packet.Fields[flow.FieldInPort] = flow.PortAgent
+	}
+	setChecksum(quoted[:quotedLength], 10)
+	setChecksum(message, 2)
+	return r.resumePacket(packet, next)
+}
+
+// computeChecksum returns 0 for data that contains its correct checksum.
+func computeChecksum(data []byte) uint16 {
+	return gopacket.FoldChecksum(gopacket.ComputeChecksum(data, 0))
+}
+
+func setChecksum(data []byte, offset int) {
+	clear(data[offset:][:2])
+	binary.BigEndian.PutUint16(data[offset:], computeChecksum(data))
 }

@@ -3,12 +3,17 @@
 package responder
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
+
+// TickInterval is the unit of all ages.
+const TickInterval = time.Second
 
 // maxAnnouncementCount bounds the packets for one write, and so the time for which they delay requests.
 const maxAnnouncementCount = 4096
@@ -17,6 +22,9 @@ const maxAnnouncementCount = 4096
 type Switch interface {
 	// SendPacket executes actions on frame, as if it had arrived at inPort.
 	SendPacket(inPort uint32, actions []flow.Action, frame []byte) error
+	// PutLearned and DeleteLearned write the flow of a flow.LearnedKey.
+	PutLearned(rule flow.Rule) error
+	DeleteLearned(rule flow.Rule) error
 }
 
 // Packet is a frame that a flow has sent to flow.PortAgent, with its input port and pipeline fields.
@@ -39,11 +47,32 @@ type Neighbor struct {
 type Responder struct {
 	target   Switch
 	readView vswitch.ViewReader
+	// learned mirrors the switch's learned flows, by network.
+	learned map[uint32]map[flow.LearnedKey]*learnedFlow
+	// queries has the addresses whose holder is being asked for.
+	queries map[flow.LearnedKey]*query
+	// externalAges has the ticks since each local address of a provider network was first announced.
+	externalAges map[Neighbor]int
 }
 
-// New returns a Responder for the switch whose flows derive from the view of readView.
-func New(target Switch, readView vswitch.ViewReader) *Responder {
-	return &Responder{target: target, readView: readView}
+// New returns a Responder for the switch whose flows derive from the view of readView, and which has the flows learned.
+func New(target Switch, readView vswitch.ViewReader, learned []flow.Rule) *Responder {
+	r := &Responder{target: target, readView: readView, learned: map[uint32]map[flow.LearnedKey]*learnedFlow{}, queries: map[flow.LearnedKey]*query{}}
+	for _, rule := range learned {
+		// Announcements may have been missed, so the next tick asks again.
+		if key, macs := flow.ParseLearned(rule); len(macs) > 0 || key.IP == flow.VRRPGroup {
+			r.getLearned(key.Network)[key] = &learnedFlow{macs, refreshAge - 1}
+		}
+	}
+	return r
+}
+
+// Tick must be called every TickInterval. It keeps the learned flows consistent with the view, and repeats announcements.
+func (r *Responder) Tick() error {
+	for address := range r.externalAges {
+		r.externalAges[address]++
+	}
+	return errors.Join(r.refreshLearned(), r.announceExternally(isAnnouncementDue))
 }
 
 // HandlePacket returns only errors of the switch. It ignores a malformed packet.
@@ -53,6 +82,18 @@ func (r *Responder) HandlePacket(packet Packet) error {
 		return r.answerDHCP(&packet)
 	case flow.RequestTimeExceeded:
 		return r.reportTimeExceeded(&packet)
+	case flow.RequestResolve:
+		return r.resolveNextHop(&packet)
+	case flow.RequestPortARP:
+		return r.learnFromPort(&packet)
+	case flow.RequestTunnelARP:
+		return r.learnFromTunnel(&packet)
+	case flow.RequestProviderARP:
+		return r.learnFromProvider(&packet)
+	case flow.RequestOutboundError:
+		return r.translateError(&packet, true)
+	case flow.RequestInboundError:
+		return r.translateError(&packet, false)
 	}
 	return nil
 }
@@ -88,4 +129,40 @@ func (r *Responder) sendToPort(slot uint16, frame []byte) error {
 	return r.target.SendPacket(flow.PortAgent, []flow.Action{
 		flow.SetField{Field: flow.RegisterSlot, Value: uint64(slot)}, flow.Resubmit{Table: flow.TableOutput},
 	}, frame)
+}
+
+// sendToProvider must be called only for a provider network.
+func (r *Responder) sendToProvider(network uint32, frame []byte) error {
+	return r.target.SendPacket(flow.PortAgent, []flow.Action{
+		flow.SetField{Field: flow.RegisterNetwork, Value: uint64(network)}, flow.Resubmit{Table: flow.TableRemoteSwitch},
+	}, frame)
+}
+
+// sendToAgents sends an ARP packet of network to the agents of other hypervisors.
+func (r *Responder) sendToAgents(local *localView, network uint32, tunnelIPs []entry.IP, frame []byte) error {
+	const maxOutputCount = 256 // An OpenFlow message has at most 64 KiB.
+	tunnelIPs = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(tunnelIPs))), func(ip entry.IP) bool { return ip == local.host.TunnelIP })
+	for part := range slices.Chunk(tunnelIPs, maxOutputCount) {
+		actions := []flow.Action{
+			flow.SetField{Field: flow.FieldTunnelID, Value: uint64(network)}, flow.SetField{Field: flow.FieldTunnelSource, Value: uint64(local.host.TunnelIP)},
+		}
+		for _, tunnelIP := range part {
+			actions = append(actions, flow.SetField{Field: flow.FieldTunnelDestination, Value: uint64(tunnelIP)}, flow.Output{Port: flow.PortTunnel})
+		}
+		if err := r.target.SendPacket(flow.PortAgent, actions, frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resumePacket returns packet to the switch, which continues in table with the packet's registers.
+func (r *Responder) resumePacket(packet *Packet, table flow.Table) error {
+	var actions []flow.Action
+	for field := flow.FieldRegister0; field <= flow.FieldMetadata; field++ {
+		if value := packet.Fields[field]; value != 0 {
+			actions = append(actions, flow.SetField{Field: field, Value: value})
+		}
+	}
+	return r.target.SendPacket(uint32(packet.Fields[flow.FieldInPort]), append(actions, flow.Resubmit{Table: table}), packet.Frame)
 }

@@ -6,10 +6,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// localView is the content of the view's entry.PartitionLocalPorts.
+// localView is the content of the view's entry.PartitionLocalPorts, and what that needs of entry.PartitionServices.
 type localView struct {
-	host  entry.Host
-	ports map[uint16]*localPort
+	host        entry.Host
+	ports       map[uint16]*localPort
+	floatingIPs []entry.FloatingIP
+	// isProvider has the provider networks of the ports and the floating IPs.
+	isProvider map[uint32]bool
 }
 
 type localPort struct {
@@ -21,17 +24,23 @@ type localPort struct {
 }
 
 func (r *Responder) readLocalView() *localView {
-	local := &localView{ports: map[uint16]*localPort{}}
+	local := &localView{ports: map[uint16]*localPort{}, isProvider: map[uint32]bool{}}
 	getPort := func(slot uint16) *localPort {
 		if local.ports[slot] == nil {
 			local.ports[slot] = &localPort{slot: slot}
 		}
 		return local.ports[slot]
 	}
-	r.readView(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionLocalPorts }, func(record entry.Record) {
+	r.readView(func(id entry.PartitionID) bool {
+		return id.Kind() == entry.PartitionLocalPorts || id.Kind() == entry.PartitionServices
+	}, func(record entry.Record) {
 		switch record.Kind() {
 		case entry.KindHost:
 			local.host = record.Host()
+		case entry.KindProvider:
+			local.isProvider[record.Partition.Number()] = true
+		case entry.KindFloatingIP:
+			local.floatingIPs = append(local.floatingIPs, record.FloatingIP())
 		case entry.KindPortMAC:
 			address := record.PortMAC()
 			port := getPort(address.Slot)
@@ -51,4 +60,84 @@ func (r *Responder) readLocalView() *localView {
 func (r *Responder) readPartition(kind entry.PartitionKind, number uint32, visit func(entry.Record)) {
 	selected := entry.NewPartitionID(kind, number)
 	r.readView(func(id entry.PartitionID) bool { return id == selected }, visit)
+}
+
+// findPort returns nil if no local port has mac in network.
+func (l *localView) findPort(network uint32, mac entry.MAC) *localPort {
+	for _, port := range l.ports {
+		if port.network == network && port.mac == mac {
+			return port
+		}
+	}
+	return nil
+}
+
+// networkView is the part of a network's partition that concerns some addresses.
+type networkView struct {
+	candidates []entry.AddressCandidate
+	// assigned has those of the addresses that a port or a router has.
+	assigned map[entry.IP]entry.Neighbor
+	// locations has the tunnel IPs of the bound ports among candidates and assigned.
+	locations map[entry.MAC]entry.IP
+}
+
+func (r *Responder) readNetworkView(network uint32, ips ...entry.IP) *networkView {
+	found, isSelected := &networkView{assigned: map[entry.IP]entry.Neighbor{}, locations: map[entry.MAC]entry.IP{}}, map[entry.IP]bool{}
+	for _, ip := range ips {
+		isSelected[ip] = true
+	}
+	isNeeded := map[entry.MAC]bool{}
+	r.readPartition(entry.PartitionNetwork, network, func(record entry.Record) {
+		if neighbor := record.Neighbor(); record.Kind() == entry.KindNeighbor && isSelected[neighbor.IP] {
+			found.assigned[neighbor.IP], isNeeded[neighbor.MAC] = neighbor, true
+		} else if record.Kind() == entry.KindAddressCandidate {
+			found.candidates, isNeeded[record.AddressCandidate().MAC] = append(found.candidates, record.AddressCandidate()), true
+		}
+	})
+	r.readPartition(entry.PartitionNetwork, network, func(record entry.Record) {
+		if location := record.MACLocation(); record.Kind() == entry.KindMACLocation && isNeeded[location.MAC] {
+			found.locations[location.MAC] = location.TunnelIP
+		}
+	})
+	return found
+}
+
+// getFixedHolder returns the MAC of the router or the bound port that has ip, or 0. No announcement takes ip from those.
+func (n *networkView) getFixedHolder(ip entry.IP) entry.MAC {
+	if neighbor := n.assigned[ip]; neighbor.Owner == 0 || n.locations[neighbor.MAC] != 0 {
+		return neighbor.MAC
+	}
+	return 0
+}
+
+// listCandidates returns the MACs of the bound ports that may announce ip.
+func (n *networkView) listCandidates(ip entry.IP) (macs []entry.MAC) {
+	if n.getFixedHolder(ip) != 0 || !isUnicast(ip) {
+		return nil
+	}
+	_, isReserved := n.assigned[ip]
+	for _, candidate := range n.candidates {
+		if candidate.Prefix.Contains(ip) && (!isReserved || candidate.Prefix.Length == 32) && n.locations[candidate.MAC] != 0 {
+			macs = append(macs, candidate.MAC)
+		}
+	}
+	return macs
+}
+
+// listDomainHosts returns the tunnel IPs of the hypervisors that have network in their view, with repetitions.
+func (r *Responder) listDomainHosts(network uint32) (tunnelIPs []entry.IP) {
+	routers := map[uint32]entry.PartitionID{}
+	r.readView(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionRouter }, func(record entry.Record) {
+		if record.Kind() == entry.KindRouterInterface {
+			routers[record.RouterInterface().Network] = record.Partition
+		}
+	})
+	r.readView(func(id entry.PartitionID) bool {
+		return id.Kind() == entry.PartitionNetwork && (id.Number() == network || routers[network] != 0 && routers[id.Number()] == routers[network])
+	}, func(record entry.Record) {
+		if record.Kind() == entry.KindMACLocation {
+			tunnelIPs = append(tunnelIPs, record.MACLocation().TunnelIP)
+		}
+	})
+	return tunnelIPs
 }

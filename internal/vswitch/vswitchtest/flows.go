@@ -53,10 +53,14 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 	}
 	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true})
 	for _, declared := range []interface{ Encode() entry.Entry }{
-		entry.DHCPServer{},
+		entry.DHCPServer{}, entry.GuestRoute{Destination: subnet, IsProvider: true}, entry.GuestRoute{NextHop: ip, IsProvider: true},
+		entry.PortSecurity{Slot: slot, IsDisabled: true}, entry.PortAddressPair{Slot: slot}, entry.PortAddressPair{Slot: slot, Prefix: host, MAC: mac},
+		entry.PortAddressPair{Slot: slot, Prefix: subnet, MAC: mac}, entry.VirtualPrefix{}, entry.VirtualPrefix{Prefix: subnet}, entry.VirtualPrefix{Prefix: host},
+		entry.FloatingIP{Network: network, IP: ip - 2, PortNetwork: network, PortIP: ip},
 	} {
 		flows = flow.AppendDeclared(flows, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, network), Entry: declared.Encode()})
 	}
+	flows = flow.AppendProvider(flows, network, entry.Provider{VLAN: (slot - 1) % 4095}, uint32(slot)+2)
 	tag := entry.NetworkTag(number)
 	flows = append(flow.AppendLocalMAC(flows, entry.PortMAC{Slot: slot, Network: network, MAC: mac - 1, Tag: tag}),
 		flow.NewRemoteMAC(network, entry.MACLocation{MAC: mac - 1, TunnelIP: ip, Tag: tag}))

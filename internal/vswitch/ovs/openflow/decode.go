@@ -73,6 +73,10 @@ func decodeAction(encoded []byte) flow.Action {
 		return flow.Output{Port: wire.Uint32(action[4:])}
 	case actionDecrementTTL:
 		return flow.DecrementTTL{}
+	case actionPushVLAN:
+		return flow.PushVLAN{}
+	case actionPopVLAN:
+		return flow.PopVLAN{}
 	case actionSetField:
 		match := decodeField(action[4:])
 		return flow.SetField{Field: match.Field, Value: match.Value}
@@ -84,6 +88,8 @@ func decodeAction(encoded []byte) flow.Action {
 			return flow.MoveBits{Source: source, Destination: destination, Offset: action[15], BitCount: action[11]}
 		}
 		return flow.Move{Source: source, Destination: destination}
+	case niciraUntrack:
+		return flow.Untrack{}
 	case niciraPush:
 		return flow.Push{Field: decodeHeader(action[12:])}
 	case niciraPop:

@@ -77,6 +77,8 @@ const (
 	instructionMeter        = 6
 
 	actionOutput       = 0
+	actionPushVLAN     = 17
+	actionPopVLAN      = 18
 	actionDecrementTTL = 24
 	actionSetField     = 25
 	actionExperimenter = 0xffff
@@ -88,6 +90,7 @@ const (
 	niciraPop           = 28
 	niciraConjunction   = 34
 	niciraConntrack     = 35
+	niciraUntrack       = 43
 
 	conntrackCommit = 1
 	conntrackForce  = 2
@@ -197,6 +200,11 @@ func appendAction(buffer []byte, action flow.Action) []byte {
 		return wire.AppendUint16(wire.AppendUint32(wire.AppendUint32(buffer, actionOutput<<16), action.Port), maxLength)
 	case flow.DecrementTTL:
 		return wire.AppendUint32(buffer, actionDecrementTTL<<16)
+	case flow.PushVLAN:
+		const ethTypeVLAN = 0x8100
+		return wire.AppendUint16(wire.AppendUint32(buffer, actionPushVLAN<<16), ethTypeVLAN)
+	case flow.PopVLAN:
+		return wire.AppendUint32(buffer, actionPopVLAN<<16)
 	case flow.SetField:
 		return appendField(wire.AppendUint32(buffer, actionSetField<<16), flow.Match{Field: action.Field, Value: action.Value, Mask: action.Field.FullMask()})
 	case flow.Move:
@@ -214,6 +222,8 @@ func appendAction(buffer []byte, action flow.Action) []byte {
 		return append(wire.AppendUint16(appendNiciraHeader(buffer, niciraResubmitTable), legacyInPort), uint8(action.Table))
 	case flow.Conjunction:
 		return wire.AppendUint32(append(appendNiciraHeader(buffer, niciraConjunction), action.Clause-1, action.ClauseCount), action.ID)
+	case flow.Untrack:
+		return appendNiciraHeader(buffer, niciraUntrack)
 	case flow.Track:
 		return appendConntrack(buffer, 0, action.Zone, uint8(action.Table))
 	case flow.Commit:

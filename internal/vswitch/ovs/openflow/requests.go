@@ -167,8 +167,12 @@ func newFlowQuery(multipartType uint16, cookie, cookieMask uint64) []byte {
 	return appendMatch(wire.AppendUint64(wire.AppendUint64(body, cookie), cookieMask), nil)
 }
 
-// CountFlows returns the number of flows in all tables.
+// CountFlows returns the number of flows in all tables, without the learned ones.
 func (c *Connection) CountFlows() (uint64, error) {
+	learned, err := c.ListLearned()
+	if err != nil {
+		return 0, err
+	}
 	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartAggregate, 0, 0))
 	if err != nil {
 		return 0, err
@@ -176,7 +180,7 @@ func (c *Connection) CountFlows() (uint64, error) {
 	if len(replies[0]) < 20 {
 		return 0, errTruncated
 	}
-	return uint64(wire.Uint32(replies[0][16:])), nil
+	return uint64(max(0, int(wire.Uint32(replies[0][16:]))-len(learned))), nil
 }
 
 // DumpFlows returns the flows whose cookie equals cookie in the bits of cookieMask.
@@ -225,11 +229,14 @@ func newMonitorRequest() []byte {
 // hasOtherWriter inspects flow monitor updates. The switch abbreviates those
 // that this connection caused; a pause, too, means that updates may be missing.
 func hasOtherWriter(updates []byte) bool {
-	const eventAbbreviated, abbreviatedLength = 4, 8
-	for ; len(updates) >= abbreviatedLength; updates = updates[abbreviatedLength:] {
-		if wire.Uint16(updates[2:]) != eventAbbreviated {
+	const eventAbbreviated, abbreviatedLength, cookieOffset = 4, 8, 16
+	for len(updates) >= abbreviatedLength {
+		length, event := min(len(updates), max(abbreviatedLength, int(wire.Uint16(updates)))), wire.Uint16(updates[2:])
+		isLearned := event < eventAbbreviated && length >= cookieOffset+8 && Flow{Table: updates[4], Cookie: wire.Uint64(updates[cookieOffset:])}.IsLearned()
+		if event != eventAbbreviated && !isLearned {
 			return true
 		}
+		updates = updates[length:]
 	}
 	return false
 }

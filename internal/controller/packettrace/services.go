@@ -1,0 +1,40 @@
+package packettrace
+
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/trace"
+)
+
+const (
+	// externalMAC stands for a machine on a physical network.
+	externalMAC     entry.MAC = 0x0e45 << 32
+	virtualIPReason           = "The next hop is a virtual IP. It belongs to the port that has announced it last, which the intent does not say; trace to that port."
+)
+
+// isVirtualIP reports whether the agents learn who has ip in network.
+func isVirtualIP(snapshot *intent.Snapshot, network *intent.Network, ip entry.IP) bool {
+	kind, id := snapshot.GetIPOwner(network.Number, ip)
+	if owner, isPort := snapshot.FindResource(kind, id).(*intent.Port); id != "" && (!isPort || owner.Hypervisor != 0) {
+		return false
+	}
+	return slices.ContainsFunc(snapshot.ListCandidatePorts(network.Number), func(port *intent.Port) bool {
+		return slices.ContainsFunc(port.ListVirtualPrefixes(), func(prefix entry.Prefix) bool {
+			return prefix.Contains(ip) && (prefix.Length == 32 || id == "" && network.Provider == nil)
+		})
+	})
+}
+
+// findPhysicalReceiver returns the other hypervisor, if any, to which the physical network switches a packet of source.
+func findPhysicalReceiver(snapshot *intent.Snapshot, source *intent.Port, packet trace.Packet) string {
+	receiver := snapshot.FindResource(snapshot.GetMACOwner(source.Network, packet.DestinationMAC))
+	if floating, isFloating := receiver.(*intent.FloatingIP); isFloating {
+		receiver = snapshot.FindResource(intent.KindPort, floating.Port)
+	}
+	if port, isPort := receiver.(*intent.Port); isPort {
+		return snapshot.GetID(intent.KindHypervisor, port.Hypervisor)
+	}
+	return ""
+}

@@ -1,0 +1,54 @@
+package flow
+
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
+// LearnedKey identifies a flow of TableLearned that the agent derives from packets. Such flows are no
+// part of the table of a view. They only select among MACs, which the view's flows then switch and filter.
+//
+//   - With Slot 0, IP is at the flow's MAC: that of a port, or of a machine on a physical network.
+//   - With IP VRRPGroup, the port in Slot sends its advertisements to each of the flow's MACs.
+//   - Otherwise the port in Slot receives the packets for IP with the flow's MAC instead of its own.
+type LearnedKey struct {
+	Network uint32
+	IP      entry.IP
+	Slot    uint16
+}
+
+// IsDelivery reports whether k is of the third type.
+func (k LearnedKey) IsDelivery() bool { return k.Slot != 0 && k.IP != VRRPGroup }
+
+// NewRule returns the flow with k.
+func (k LearnedKey) NewRule(macs []entry.MAC) Rule {
+	slot, network := matchExact(RegisterSlot, uint64(k.Slot)), matchExact(RegisterNetwork, uint64(k.Network))
+	matches, next := []Match{matchExact(RegisterNeighborIP, uint64(k.IP)), matchExact(RegisterDelivering, 0), network}, []Action{Resubmit{TableResolved}}
+	if k.IsDelivery() {
+		matches, next = []Match{matchIPv4, slot, matchExact(RegisterDelivering, 1), network, matchExact(FieldDestinationIP, uint64(k.IP))}, nil
+	} else if k.Slot != 0 {
+		matches, next = append([]Match{slot}, matches...), []Action{Resubmit{TableLocalSwitch}}
+	}
+	rule := Rule{Table: TableLearned, Priority: priorityNormal, Matches: matches}
+	for _, mac := range macs {
+		rule.Actions = append(append(rule.Actions, SetField{FieldEthDestination, uint64(mac)}), next...)
+	}
+	return rule
+}
+
+// ParseLearned is the inverse of LearnedKey.NewRule.
+func ParseLearned(rule Rule) (key LearnedKey, macs []entry.MAC) {
+	for _, match := range rule.Matches {
+		switch match.Field {
+		case RegisterNetwork:
+			key.Network = uint32(match.Value)
+		case RegisterSlot:
+			key.Slot = uint16(match.Value)
+		case RegisterNeighborIP, FieldDestinationIP:
+			key.IP = entry.IP(match.Value)
+		}
+	}
+	for _, action := range rule.Actions {
+		if set, isSet := action.(SetField); isSet {
+			macs = append(macs, entry.MAC(set.Value))
+		}
+	}
+	return key, macs
+}

@@ -1,0 +1,200 @@
+package intent
+
+import (
+	"cmp"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// The port of a floating IP is no target: a port changes too often to be resolved ahead of
+// execution. The port instead has a copy of its floating IPs, and derives their entries.
+var floatingIPKind = descriptor{
+	kind: KindFloatingIP, name: "floating_ip", featureVersion: FeatureVersion3,
+	table: tableFloatingIPs, tenancy: tenancyInherited,
+	references:  []referenceIndex{{KindNetwork, tableNetworkFloatingIPs, getIDFromKey}},
+	newResource: func() Resource { return &FloatingIP{} },
+	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
+		source := put.GetFloatingIp()
+		return putHeader{source.GetId(), source.GetNetwork()}, source != nil
+	},
+	parse: func(p *parser, put *holdfastv1.Resource) Resource { return p.parseFloatingIP(put.GetFloatingIp()) },
+	appendReferences: func(buffer []reference, put *holdfastv1.Resource) []reference {
+		return append(buffer, newReference(KindNetwork, put.GetFloatingIp().Network))
+	},
+	scanFilterTargets: func(resource Resource, yield func(Kind, uint32) bool) {
+		yield(KindNetwork, resource.(*FloatingIP).Network)
+	},
+	hooks: hooks{phaseEndState: (*transaction).updateFloatingPorts},
+}
+
+// FloatingIP is the resolved form of a floating IP. Its PortIP is 0 for the port's first IP.
+type FloatingIP struct {
+	Metadata
+	Translation
+	// Port is an ID, or empty.
+	Port string
+}
+
+// Translation maps IP in the provider network Network to PortIP.
+type Translation struct {
+	Network    uint32
+	IP, PortIP entry.IP
+}
+
+func (n *Translation) visitFields(v fieldVisitor) {
+	visitVarint(v, &n.Network)
+	v.visitIP(&n.IP)
+	v.visitIP(&n.PortIP)
+}
+
+// GetKind returns KindFloatingIP.
+func (*FloatingIP) GetKind() Kind { return KindFloatingIP }
+
+func (f *FloatingIP) copyTargetValues(references []reference) { f.Network = references[0].getNumber() }
+func (*FloatingIP) countEntries() int                         { return 1 }
+func (*FloatingIP) changesDependencies(Resource) bool         { return false }
+
+func (f *FloatingIP) visitFields(v fieldVisitor) {
+	f.Translation.visitFields(v)
+	v.visitString(&f.Port)
+}
+
+func (p *parser) parseFloatingIP(source *holdfastv1.FloatingIP) *FloatingIP {
+	p.checkName(field{name: "network"}, source.Network)
+	p.checkOptionalName(field{name: "port"}, source.Port)
+	floating := &FloatingIP{Port: source.Port}
+	floating.IP = p.parseIP(field{name: "ip"}, source.Ip)
+	if p.canonical.writeBool(source.PortIp != ""); source.PortIp != "" {
+		if floating.PortIP = p.parseIP(field{name: "port_ip"}, source.PortIp); source.Port == "" {
+			p.rejectValue(field{name: "port_ip"}, source.PortIp, "needs port")
+		}
+	}
+	return floating
+}
+
+func (f *FloatingIP) export(s *Snapshot) *holdfastv1.Resource {
+	floating := &holdfastv1.FloatingIP{Id: f.ID, Network: s.GetID(KindNetwork, f.Network), Ip: f.IP.String(), Port: f.Port, Labels: f.Labels.toMap()}
+	if f.PortIP != 0 {
+		floating.PortIp = f.PortIP.String()
+	}
+	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_FloatingIp{FloatingIp: floating}}
+}
+
+func newPortFloatingKey(portID, floatingID string) []byte {
+	return []byte(portID + "\x00" + floatingID)
+}
+
+func (f *FloatingIP) listIndexKeys(keys *keyList, _ Resource, _ retainedKeys) {
+	keys.add(tableNetworkFloatingIPs, newNameKey(f.Network, f.ID))
+	keys.add(tableMACs, newMACKey(f.Network, entry.GetFloatingMAC(f.IP)))
+	keys.add(tableIPs, newPairKey(f.Network, uint32(f.IP)))
+	if f.Port != "" {
+		keys.add(tablePortFloatingIPs, newPortFloatingKey(f.Port, f.ID))
+	}
+}
+
+func (f *FloatingIP) addToIndexes(t *transaction, current *operation) *Error {
+	network, err := checkReference[*Network](t, field{name: "network"}, &current.references[0], 0)
+	if err != nil {
+		return err
+	}
+	if f.Tenant = network.Tenant; network.Provider == nil {
+		return newConflict("network", network.ID, "is not a provider network")
+	}
+	path, mac := field{name: "ip"}, entry.GetFloatingMAC(f.IP)
+	if err := t.claimIP(path, network, entry.Neighbor{IP: f.IP, MAC: mac}); err != nil {
+		return err
+	}
+	if err := t.claimMAC(path, f.IP.String, network, entry.MACLocation{MAC: mac}, f); err != nil {
+		return err
+	}
+	t.putKey(tableNetworkFloatingIPs, newNameKey(f.Network, f.ID), nil)
+	if f.Port != "" {
+		f.Translation.visitFields(fieldVisitor{encoder: t.value.reset()})
+		t.putKey(tablePortFloatingIPs, newPortFloatingKey(f.Port, f.ID), t.value.buffer)
+	}
+	cidr, _ := network.findCIDR(f.IP)
+	return checkHostIP(path, f.IP, cidr)
+}
+
+func (t *transaction) updateFloatingPorts(current *operation) *Error {
+	for _, form := range [...]Resource{current.Old, current.New} {
+		if floating, exists := form.(*FloatingIP); exists && floating.Port != "" {
+			if err := t.copyTranslations(floating.Port, current); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// keepTranslations is the phaseEndState hook of a port.
+func (t *transaction) keepTranslations(current *operation) *Error {
+	if old, exists := current.Old.(*Port); exists && len(old.Translations) > 0 {
+		return t.copyTranslations(old.ID, current)
+	}
+	return nil
+}
+
+// copyTranslations checks a port against its floating IPs of the end state, and stores those in it.
+// An error names a field of cause, which is an operation on the port or on one of them.
+func (t *transaction) copyTranslations(portID string, cause *operation) *Error {
+	name := resourceName{KindPort, portID}
+	form, isChanged := t.findNewForm(name)
+	if !isChanged {
+		form = t.FindResource(KindPort, portID)
+	}
+	port, exists := form.(*Port)
+	if exists && !isChanged {
+		// The port keeps its version, and no index key depends on its translations.
+		t.lastIndexes[name], t.changes = ^len(t.changes), append(t.changes, Change{Old: new(*port), New: port})
+		if err := t.chargeWork(2 * countWork(port)); err != nil {
+			return err
+		}
+	}
+	var translations []Translation
+	for key, value := range t.tables[tablePortFloatingIPs].AscendPrefix(newPortFloatingKey(portID, "")) {
+		var added Translation
+		added.visitFields(fieldVisitor{decoder: &decoder{remaining: value}})
+		id := string(key[len(portID)+1:])
+		if !exists && cause.kind == KindPort {
+			return newReferenceConflict(portID, resourceName{KindFloatingIP, id})
+		}
+		err := t.checkTranslation(portID, port, &added, translations)
+		if err != nil && cause.resourceName != (resourceName{KindFloatingIP, id}) {
+			return newConflict("id", cause.id, "conflicts with floating_ip %q: %v", id, err)
+		}
+		if err = cmp.Or(err, t.chargeWork(referrerWork)); err != nil {
+			return err
+		}
+		translations = append(translations, added)
+	}
+	if exists {
+		port.Translations = translations
+		t.storeResource(port)
+	}
+	return nil
+}
+
+// checkTranslation also replaces a PortIP of 0. port is nil if it does not exist.
+func (t *transaction) checkTranslation(portID string, port *Port, added *Translation, others []Translation) *Error {
+	switch {
+	case port == nil:
+		return newConflict("port", portID, "the port does not exist")
+	case len(port.IPs) == 0:
+		return newConflict("port", portID, "the port has no IP")
+	case len(others) == 0 && t.FindNetwork(port.Network).Provider != nil:
+		return newConflict("port", portID, "the port is in a provider network")
+	}
+	if added.PortIP = cmp.Or(added.PortIP, port.IPs[0]); !slices.Contains(port.IPs, added.PortIP) {
+		return newConflict("port_ip", added.PortIP, "is not an IP of port %q", portID)
+	}
+	for _, other := range others {
+		if other.PortIP == added.PortIP {
+			return newConflict("port_ip", added.PortIP, "cannot have both floating IPs %s and %s", other.IP, added.IP)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package intent
+
+import (
+	"cmp"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// AddressPair is an allowed address pair. Its MAC is 0 for that of the port.
+type AddressPair struct {
+	Prefix entry.Prefix
+	MAC    entry.MAC
+}
+
+func (p *parser) parsePortSecurity(source *holdfastv1.Port, port *Port) {
+	const list = "allowed_address_pairs"
+	if port.IsSecurityDisabled = source.PortSecurityDisabled; port.IsSecurityDisabled {
+		p.beginExtension("port_security_disabled", true)
+		if len(source.SecurityGroups)+len(source.AllowedAddressPairs) > 0 {
+			p.rejectValue(field{name: "port_security_disabled"}, true, "must not be set together with security_groups or %s", list)
+		}
+	}
+	if len(source.AllowedAddressPairs) == 0 {
+		return
+	}
+	p.beginExtension(list, source.AllowedAddressPairs[0].GetCidr())
+	for i := range p.checkCount(list, len(source.AllowedAddressPairs), MaxAddressPairs) {
+		path, written := newElementField(list, i, "cidr"), source.AllowedAddressPairs[i]
+		pair := AddressPair{Prefix: p.parsePrefix(path, written.GetCidr())}
+		if p.canonical.writeBool(written.GetMac() != ""); written.GetMac() != "" {
+			pair.MAC = p.parseMAC(newElementField(list, i, "mac"), written.Mac)
+		}
+		if slices.ContainsFunc(port.Pairs, func(other AddressPair) bool {
+			return other.Prefix == pair.Prefix && cmp.Or(other.MAC, port.MAC) == cmp.Or(pair.MAC, port.MAC)
+		}) {
+			p.rejectValue(path, written.GetCidr(), "is listed twice with one MAC")
+		}
+		p.err = cmp.Or(p.err, checkUsable(path, pair.Prefix, false))
+		port.Pairs = append(port.Pairs, pair)
+	}
+}
+
+func (p *Port) exportPairs() (pairs []*holdfastv1.AddressPair) {
+	for _, pair := range p.Pairs {
+		exported := &holdfastv1.AddressPair{Cidr: pair.Prefix.String()}
+		if pair.MAC != 0 {
+			exported.Mac = pair.MAC.String()
+		}
+		pairs = append(pairs, exported)
+	}
+	return pairs
+}
+
+// ListVirtualPrefixes returns the addresses besides its IPs for which the port may receive packets.
+func (p *Port) ListVirtualPrefixes() (prefixes []entry.Prefix) {
+	if p.IsSecurityDisabled {
+		return []entry.Prefix{{}}
+	}
+	for _, pair := range p.Pairs {
+		if pair.Prefix.Length < 32 || !slices.Contains(p.IPs, pair.Prefix.IP) {
+			prefixes = append(prefixes, pair.Prefix)
+		}
+	}
+	return prefixes
+}
+
+// ListMemberIPs returns the addresses that the port's groups stand for as remote groups: its IPs, and
+// those of its pairs that are single addresses. A wider pair would open the other members to strangers.
+func (p *Port) ListMemberIPs() []entry.IP {
+	ips := slices.Clip(p.IPs)
+	for _, pair := range p.Pairs {
+		if pair.Prefix.Length == 32 {
+			ips = append(ips, pair.Prefix.IP)
+		}
+	}
+	return ips
+}
+
+// countPairEntries bounds the entries of the port's virtual prefixes in its network's partition.
+func (p *Port) countPairEntries() int {
+	if p.IsSecurityDisabled {
+		return 2
+	}
+	return 2 * len(p.Pairs)
+}
+
+func (p *Port) hasEqualAddresses(other *Port) bool {
+	return slices.Equal(p.IPs, other.IPs) && slices.Equal(p.Pairs, other.Pairs) && p.IsSecurityDisabled == other.IsSecurityDisabled
+}
+
+// ListCandidatePorts returns the ports of network that may have virtual prefixes.
+func (s *Snapshot) ListCandidatePorts(network uint32) (ports []*Port) {
+	for key := range s.tables[tableCandidates].AscendPrefix(newScopeKey(network)) {
+		ports = append(ports, s.FindResource(KindPort, getIDFromKey(key, nil)).(*Port))
+	}
+	return ports
+}

@@ -1,0 +1,73 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/trace"
+)
+
+// This file has the part of reachability that concerns address pairs and floating IPs.
+
+func hasPair(port *holdfastv1.Port, ip entry.IP, minPrefixLength int) bool {
+	return slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool {
+		return parsePrefix(pair.Cidr).Bits() >= minPrefixLength && parsePrefix(pair.Cidr).Contains(ip.Addr())
+	})
+}
+
+// maySend applies port security.
+func maySend(port *holdfastv1.Port, packet trace.Packet) bool {
+	return port.PortSecurityDisabled || packet.SourceMAC == parseMAC(port.Mac) && hasIP(port, packet.SourceIP) ||
+		slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool {
+			return packet.SourceMAC == parseMAC(cmp.Or(pair.Mac, port.Mac)) && parsePrefix(pair.Cidr).Contains(packet.SourceIP.Addr())
+		})
+}
+
+// isVirtualIP reports whether ip is a single address in a pair of a port of network. The agent then resolves it, even if it is assigned.
+func (r *reachability) isVirtualIP(network string, ip entry.IP) bool {
+	return findPort(r.portsByNetwork[network], func(port *holdfastv1.Port) bool { return hasPair(port, ip, 32) && !hasIP(port, ip) }) != nil
+}
+
+// hasVirtualNextHop reports whether a router would send packet to a virtual IP.
+func (r *reachability) hasVirtualNextHop(sender *holdfastv1.Port, packet trace.Packet) bool {
+	if gateway := r.findGatewayMAC(sender.Network); gateway == 0 || packet.DestinationMAC != gateway {
+		return false
+	}
+	network, nextHop, _ := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
+	return r.isVirtualIP(network, nextHop)
+}
+
+// findFloatingIP returns the address to which the source of packet is translated, or 0.
+func (r *reachability) findFloatingIP(sender *holdfastv1.Port, packet trace.Packet) entry.IP {
+	owner := findPort(r.portsByHypervisor[sender.Hypervisor], func(port *holdfastv1.Port) bool {
+		return port.Network == sender.Network && hasIP(port, packet.SourceIP)
+	})
+	for _, floating := range r.floatingByPort[owner.GetId()] {
+		gateway := r.findGatewayMAC(sender.Network)
+		if owner == nil || parseIP(cmp.Or(floating.PortIp, owner.Ips[0])) != packet.SourceIP || gateway == 0 || packet.DestinationMAC != gateway {
+			continue
+		}
+		_, _, prefixLength := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
+		if prefixLength <= 0 && maySend(sender, packet) && r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple) {
+			return parseIP(floating.Ip)
+		}
+	}
+	return 0
+}
+
+// hasFloatingIP reports whether ip is a floating IP of network.
+func (r *reachability) hasFloatingIP(network string, ip entry.IP) bool {
+	if r.networks[network].GetProvider() == nil {
+		return false
+	}
+	for _, floatingIPs := range r.floatingByPort {
+		if slices.ContainsFunc(floatingIPs, func(floating *holdfastv1.FloatingIP) bool {
+			return floating.Network == network && parseIP(floating.Ip) == ip
+		}) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,195 @@
+package responder
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+// This file keeps the learned flows. They have no timeout, so they keep working while the agent is down.
+
+// Ages are in ticks since a holder was last confirmed.
+const (
+	// refreshAge is the time between two questions, and so bounds the effect of a lost announcement.
+	refreshAge = 30
+	// maxAge outlasts a restart of the holder's agent.
+	maxAge = 20 * refreshAge
+	// maxQueryAge is how long packets wait for an answer.
+	maxQueryAge = 2
+
+	maxLearnedPerNetwork = 1024
+	maxWaitingPackets    = 8
+	maxVRRPPeers         = 32
+)
+
+type learnedFlow struct {
+	macs []entry.MAC
+	age  int
+}
+
+// query is an open question for the holder of an address.
+type query struct {
+	packets []*Packet
+	// askers has the tunnel IPs of the agents that wait for the answer.
+	askers []entry.IP
+	age    int
+}
+
+func getKey(neighbor Neighbor) flow.LearnedKey {
+	return flow.LearnedKey{Network: neighbor.Network, IP: neighbor.IP}
+}
+
+func (r *Responder) getLearned(network uint32) map[flow.LearnedKey]*learnedFlow {
+	if r.learned[network] == nil {
+		r.learned[network] = map[flow.LearnedKey]*learnedFlow{}
+	}
+	return r.learned[network]
+}
+
+// putLearned confirms or replaces a flow. A full network loses the flow that was confirmed longest ago.
+func (r *Responder) putLearned(key flow.LearnedKey, macs ...entry.MAC) (isChanged bool, err error) {
+	flows := r.getLearned(key.Network)
+	if existing := flows[key]; existing != nil && slices.Equal(existing.macs, macs) {
+		existing.age = 0
+		return false, nil
+	}
+	if flows[key] == nil && len(flows) >= maxLearnedPerNetwork {
+		err = r.deleteLearned(slices.MaxFunc(slices.Collect(maps.Keys(flows)), func(a, b flow.LearnedKey) int { return flows[a].age - flows[b].age }))
+	}
+	if err = errors.Join(err, r.target.PutLearned(key.NewRule(macs))); err == nil {
+		flows[key] = &learnedFlow{macs: macs}
+	}
+	return true, err
+}
+
+func (r *Responder) deleteLearned(key flow.LearnedKey) error {
+	if r.learned[key.Network][key] == nil {
+		return nil
+	}
+	delete(r.learned[key.Network], key)
+	return r.target.DeleteLearned(key.NewRule(nil))
+}
+
+// learnHolder writes the flow of holder, and resumes the packets that have waited for it.
+func (r *Responder) learnHolder(holder Neighbor) (isChanged bool, err error) {
+	key := getKey(holder)
+	if isChanged, err = r.putLearned(key, holder.MAC); err != nil || r.queries[key] == nil {
+		return isChanged, err
+	}
+	for _, packet := range r.queries[key].packets {
+		err = errors.Join(err, r.resumePacket(packet, flow.TableLearned))
+	}
+	delete(r.queries, key)
+	return isChanged, err
+}
+
+// resolveNextHop handles a packet for which the switch has no learned flow.
+func (r *Responder) resolveNextHop(packet *Packet) error {
+	key := flow.LearnedKey{Network: packet.getNetwork(), IP: entry.IP(packet.Fields[flow.RegisterNeighborIP])}
+	local, network := r.readLocalView(), r.readNetworkView(key.Network, key.IP)
+	var macs []entry.MAC
+	switch port := local.ports[packet.getSlot()]; {
+	case key.IP == flow.VRRPGroup && port != nil:
+		key.Slot, macs = port.slot, network.listVRRPPeers(port.mac)
+	case r.learned[key.Network][key] != nil:
+		// The packet was already on its way, or another program has deleted the flow.
+		macs = r.learned[key.Network][key].macs
+	case network.getFixedHolder(key.IP) != 0:
+		macs = []entry.MAC{network.getFixedHolder(key.IP)}
+	default:
+		isNew := r.queries[key] == nil
+		if pending := r.getQuery(key); len(pending.packets) < maxWaitingPackets {
+			pending.packets = append(pending.packets, packet)
+		}
+		if !isNew {
+			return nil
+		}
+		return r.askForHolder(local, network, key)
+	}
+	delete(r.learned[key.Network], key)
+	if _, err := r.putLearned(key, macs...); err != nil {
+		return err
+	}
+	return r.resumePacket(packet, flow.TableLearned)
+}
+
+func (r *Responder) getQuery(key flow.LearnedKey) *query {
+	if r.queries[key] == nil {
+		r.queries[key] = &query{}
+	}
+	return r.queries[key]
+}
+
+// askForHolder sends ARP requests to the candidates, and to the physical network if a floating IP needs the answer.
+func (r *Responder) askForHolder(local *localView, network *networkView, key flow.LearnedKey) error {
+	var tunnelIPs []entry.IP
+	for _, mac := range network.listCandidates(key.IP) {
+		tunnelIPs = append(tunnelIPs, network.locations[mac])
+	}
+	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToAgents(local, key.Network, tunnelIPs, encodeProbe(key.IP)))
+	for _, floating := range local.floatingIPs {
+		if floating.Network == key.Network && isUnicast(key.IP) {
+			return errors.Join(err, r.sendToProvider(key.Network, encodeARPRequest(getFloatingNeighbor(floating), key.IP)))
+		}
+	}
+	return err
+}
+
+// refreshLearned advances all ages.
+func (r *Responder) refreshLearned() (err error) {
+	if len(r.learned)+len(r.queries) == 0 {
+		return nil
+	}
+	local := r.readLocalView()
+	if !local.host.HasServices {
+		return nil // The agent has no view yet, which says nothing against the flows.
+	}
+	for key, pending := range r.queries {
+		if pending.age++; pending.age > maxQueryAge {
+			delete(r.queries, key)
+		} else if len(pending.packets) > 0 {
+			err = errors.Join(err, r.askForHolder(local, r.readNetworkView(key.Network, key.IP), key))
+		}
+	}
+	for number, flows := range r.learned {
+		var ips []entry.IP
+		for key := range flows {
+			ips = append(ips, key.IP)
+		}
+		network := r.readNetworkView(number, ips...)
+		for key, learned := range flows {
+			learned.age++
+			err = errors.Join(err, r.refreshFlow(local, network, key, learned))
+		}
+		if len(flows) == 0 {
+			delete(r.learned, number)
+		}
+	}
+	return err
+}
+
+func (r *Responder) refreshFlow(local *localView, network *networkView, key flow.LearnedKey, learned *learnedFlow) (err error) {
+	port := local.ports[key.Slot]
+	switch {
+	case key.Slot != 0 && (port == nil || port.network != key.Network), learned.age > maxAge:
+		return r.deleteLearned(key)
+	case key.IsDelivery():
+		if slices.Contains(network.listCandidates(key.IP), port.mac) {
+			return nil
+		}
+	case key.Slot != 0:
+		_, err = r.putLearned(key, network.listVRRPPeers(port.mac)...)
+		return err
+	case network.getFixedHolder(key.IP) == learned.macs[0]:
+		return nil
+	case slices.Contains(network.listCandidates(key.IP), learned.macs[0]), local.isProvider[key.Network] && network.getFixedHolder(key.IP) == 0:
+		if learned.age%refreshAge == 0 {
+			return r.askForHolder(local, network, key)
+		}
+		return nil
+	}
+	return r.deleteLearned(key)
+}
