@@ -26,8 +26,9 @@ const (
 	KindPortMAC         Kind = 10
 	KindPortIP          Kind = 11
 	KindPortGroup       Kind = 12
+	KindPortMigration   Kind = 13
 
-	kindLimit Kind = 13
+	kindLimit Kind = 14
 )
 
 // The extended kinds take eight bits of a key, whose first four are all ones.
@@ -46,8 +47,9 @@ const (
 	KindAddressCandidate Kind = 0xfb
 	KindProvider         Kind = 0xfc
 	KindFloatingIP       Kind = 0xfd
+	KindMigrationCopy    Kind = 0xfe
 
-	extendedKindLimit Kind = 0xfe
+	extendedKindLimit Kind = 0xff
 	firstExtendedKind Kind = 0xf0
 )
 

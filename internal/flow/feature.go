@@ -31,7 +31,7 @@ type Names struct {
 }
 
 // features is append-only, because an index is part of the keys of static flows.
-var features = []*feature{&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature}
+var features = []*feature{&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature, &migrationFeature}
 
 // templates and entryDeclarations are indexed by shape and by entry.Kind.
 var templates, entryDeclarations = func() (templates [256]template, declarations [256]entryDeclaration) {

@@ -104,7 +104,8 @@ func AppendHost(flows []Flow, host entry.Host) []Flow {
 		flows = append(flows, newFlow(shapeIsolation, 0, uint64(index), 0))
 	}
 	if host.HasServices {
-		flows = append(appendFeatureStatic(flows), newFlow(shapeTunnelARP, 0, uint64(host.TunnelIP), 0))
+		tunnelIP := uint64(host.TunnelIP)
+		flows = append(appendFeatureStatic(flows), newFlow(shapeTunnelARP, 0, tunnelIP, 0), newFlow(shapeOwnCopy, 0, tunnelIP, 0), newFlow(shapeTunnelCopy, 0, 0, tunnelIP))
 	}
 	return append(flows, newFlow(shapeTunnelDestination, 0, uint64(host.TunnelIP), 0), newFlow(shapeTunnelOutput, 0, 0, uint64(host.TunnelIP)))
 }

@@ -24,7 +24,7 @@ func (k LearnedKey) NewRule(macs []entry.MAC) Rule {
 	if k.IsDelivery() {
 		matches, next = []Match{matchIPv4, slot, matchExact(RegisterDelivering, 1), network, matchExact(FieldDestinationIP, uint64(k.IP))}, nil
 	} else if k.Slot != 0 {
-		matches, next = append([]Match{slot}, matches...), []Action{Resubmit{TableLocalSwitch}}
+		matches, next = append([]Match{slot}, matches...), []Action{SetField{RegisterDestination, 0}, Resubmit{TableLocalSwitch}}
 	}
 	rule := Rule{Table: TableLearned, Priority: priorityNormal, Matches: matches}
 	for _, mac := range macs {
@@ -46,7 +46,7 @@ func ParseLearned(rule Rule) (key LearnedKey, macs []entry.MAC) {
 		}
 	}
 	for _, action := range rule.Actions {
-		if set, isSet := action.(SetField); isSet {
+		if set, isSet := action.(SetField); isSet && set.Field == FieldEthDestination {
 			macs = append(macs, entry.MAC(set.Value))
 		}
 	}

@@ -60,6 +60,10 @@ const (
 	shapeFloatingInbound
 	shapeFloatingARP
 	shapeFloatingOutbound
+	shapeOwnCopy
+	shapeTunnelCopy
+	shapeMigrationCopy
+	shapeTransfer
 )
 
 const shapeShift = 56

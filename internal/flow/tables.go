@@ -32,6 +32,7 @@ const (
 	TableResolved      Table = 55
 	TableLocalSwitch   Table = 60
 	TableRemoteSwitch  Table = 65
+	TableCopy          Table = 66
 	TableOutput        Table = 70
 	TableAgent         Table = 80
 )
@@ -65,6 +66,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableOutbound:      {"floating IP: outbound", "the destination is outside the provider network, which has no dhcp.gateway"},
 	TableInbound:       {"floating IP: inbound", "the source is the IP of a port in the floating IP's routing domain"},
 	TableLearned:       {"learned addresses", "the address has not been learned"},
+	TableCopy:          {"migration copy", "the copy is for this hypervisor"},
 	TableAgent:         {"agent", "the packet is for the agent, but from no local port"},
 }
 
@@ -105,6 +107,7 @@ const (
 	// RegisterRequest is the Request of a packet for the agent.
 	RegisterRequest = FieldRegister12
 	// RegisterDestination says whether a packet in a router is for that router, once that has been looked up.
+	// After routing it says which hypervisors of a migrating port have got their copies.
 	RegisterDestination = FieldRegister13
 	// RegisterOrigin is 0 unless the packet has entered without passing port security or a tunnel.
 	RegisterOrigin = FieldRegister14
@@ -124,6 +127,7 @@ const (
 	originVerified = iota
 	originDHCPClient
 	originProvider
+	originTransfer
 )
 
 const (

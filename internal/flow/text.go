@@ -137,6 +137,8 @@ func (m Match) appendText(text []byte) []byte {
 		return syntax.notation.appendValue(text, m.Value)
 	case syntax.notation == dottedIP:
 		return decimal.appendValue(append(dottedIP.appendValue(text, m.Value), '/'), uint64(bits.OnesCount64(m.Mask)))
+	case syntax.notation == colonMAC:
+		return colonMAC.appendValue(append(colonMAC.appendValue(text, m.Value), '/'), m.Mask)
 	case syntax.width == 32:
 		return hexadecimal.appendValue(append(hexadecimal.appendValue(text, m.Value), '/'), m.Mask)
 	}
@@ -170,8 +172,11 @@ func (a Move) appendText(text []byte) []byte {
 }
 
 func (a MoveBits) appendText(text []byte) []byte {
-	return fmt.Appendf(text, "move:%s[0..%d]->%s[%d..%d]",
-		fieldSyntaxes[a.Source].moveName, a.BitCount-1, fieldSyntaxes[a.Destination].moveName, a.Offset, a.Offset+a.BitCount-1)
+	text = fmt.Appendf(text, "move:%s[0..%d]->%s[", fieldSyntaxes[a.Source].moveName, a.BitCount-1, fieldSyntaxes[a.Destination].moveName)
+	if int(a.BitCount) == a.Destination.Width() {
+		return append(text, ']')
+	}
+	return fmt.Appendf(text, "%d..%d]", a.Offset, a.Offset+a.BitCount-1)
 }
 
 func (a Push) appendText(text []byte) []byte {

@@ -120,7 +120,10 @@ func (t *transaction) accountChanges() *Error {
 }
 
 func (c *tenantChange) getMaxUsage() Usage {
-	return Usage{Resources: max(c.before.Resources, c.after.Resources), Entries: max(c.before.Entries, c.after.Entries), Ports: max(c.before.Ports, c.after.Ports)}
+	return Usage{
+		Resources: max(c.before.Resources, c.after.Resources), Entries: max(c.before.Entries, c.after.Entries),
+		Ports: max(c.before.Ports, c.after.Ports), Migrations: max(c.before.Migrations, c.after.Migrations),
+	}
 }
 
 func (c *tenantChange) getMaxLimitedEntries(featureVersion uint32) int {
@@ -148,16 +151,25 @@ func (t *transaction) checkHypervisorEntries() *Error {
 		return nil
 	}
 	entriesByHypervisor, counted, largest := map[uint32]int{}, map[[2]uint32]bool{}, 0
+	addTenant := func(hypervisor, number uint32) {
+		if number == 0 || counted[[2]uint32{hypervisor, number}] {
+			return
+		}
+		counted[[2]uint32{hypervisor, number}] = true
+		if tenant := &t.tenantChanges[t.tenantIndexes[number]]; !tenant.changesDependencies {
+			entriesByHypervisor[hypervisor] += tenant.getMaxLimitedEntries(t.GetFeatureVersion())
+			largest = max(largest, entriesByHypervisor[hypervisor])
+		}
+	}
 	for _, change := range t.changes {
 		for _, form := range [...]Resource{change.Old, change.New} {
 			port, isPort := form.(*Port)
-			if !isPort || port.Hypervisor == 0 || counted[[2]uint32{port.Hypervisor, port.Tenant}] || !change.changesDependencies() {
+			if !isPort || !change.changesDependencies() {
 				continue
 			}
-			counted[[2]uint32{port.Hypervisor, port.Tenant}] = true
-			if tenant := &t.tenantChanges[t.tenantIndexes[port.Tenant]]; !tenant.changesDependencies {
-				entriesByHypervisor[port.Hypervisor] += tenant.getMaxLimitedEntries(t.GetFeatureVersion())
-				largest = max(largest, entriesByHypervisor[port.Hypervisor])
+			for binding := range port.ScanBindings {
+				addTenant(binding.Hypervisor, port.Tenant)
+				addTenant(binding.Hypervisor, getHostTenant(port))
 			}
 		}
 	}
@@ -217,13 +229,13 @@ func (t *transaction) boundViewChanges() (bound int) {
 	for i := range t.tenantChanges {
 		change := &t.tenantChanges[i]
 		usage := change.getMaxUsage()
-		viewCount := min(usage.Ports, hypervisorCount)
+		viewCount := min(usage.Ports+usage.Migrations, hypervisorCount)
 		enteredViewCount := min(change.movedPorts, viewCount)
 		if change.changesDependencies {
 			enteredViewCount = viewCount
 		}
 		const maxPartitionsPerResource = 3
-		size := usage.Entries + partitionCost*maxPartitionsPerResource*(usage.Resources-usage.Ports)
+		size := usage.Entries + migrationEntryCount*usage.Migrations + partitionCost*maxPartitionsPerResource*(usage.Resources-usage.Ports)
 		bound += viewCount*change.changedEntries + enteredViewCount*size
 	}
 	return bound

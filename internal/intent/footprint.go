@@ -29,7 +29,8 @@ func (f *Footprint) hasResource(form Resource) bool {
 	}
 	_, hasName := f.names[resourceName{form.GetKind(), form.GetMetadata().ID}]
 	_, hasTenant := f.tenants[form.GetMetadata().Tenant]
-	return hasName || hasTenant
+	_, hasHostTenant := f.tenants[getHostTenant(form)]
+	return hasName || hasTenant || hasHostTenant
 }
 
 // maxPredictedOperations bounds the lookups of PredictConflict.

@@ -87,7 +87,9 @@ const (
 // putHeader has the fields of a put that are needed without parsing it.
 type putHeader struct {
 	id string
-	// owner is the tenant's name with tenancyStated, and the ID of the first target with tenancyInherited.
+	// tenant is required with tenancyStated. A port may have one too.
+	tenant string
+	// owner is the ID of the first target with tenancyInherited.
 	owner string
 }
 
@@ -199,10 +201,16 @@ func readPutHeader(put *holdfastv1.Resource) (*descriptor, putHeader) {
 	return kinds.byKind[0], putHeader{}
 }
 
-// getStatedTenant returns "" for a kind without a tenant field.
+// getStatedTenant returns "" for a put without a tenant.
 func getStatedTenant(put *holdfastv1.Resource) string {
-	if declared, header := readPutHeader(put); declared.tenancy == tenancyStated {
-		return header.owner
+	_, header := readPutHeader(put)
+	return header.tenant
+}
+
+// statesTenant reports whether form, which may be nil, holds a reference to its tenant's number.
+func statesTenant(form Resource) bool {
+	if port, isPort := form.(*Port); isPort {
+		return port.NetworkTenant != 0
 	}
-	return ""
+	return form != nil && form.GetKind().getDescriptor().tenancy == tenancyStated
 }

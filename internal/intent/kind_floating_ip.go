@@ -17,7 +17,7 @@ var floatingIPKind = descriptor{
 	newResource: func() Resource { return &FloatingIP{} },
 	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
 		source := put.GetFloatingIp()
-		return putHeader{source.GetId(), source.GetNetwork()}, source != nil
+		return putHeader{id: source.GetId(), owner: source.GetNetwork()}, source != nil
 	},
 	parse: func(p *parser, put *holdfastv1.Resource) Resource { return p.parseFloatingIP(put.GetFloatingIp()) },
 	appendReferences: func(buffer []reference, put *holdfastv1.Resource) []reference {

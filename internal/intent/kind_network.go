@@ -15,7 +15,7 @@ var networkKind = descriptor{
 	newResource: func() Resource { return newNetwork() },
 	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
 		source := put.GetNetwork()
-		return putHeader{source.GetId(), source.GetTenant()}, source != nil
+		return putHeader{id: source.GetId(), tenant: source.GetTenant()}, source != nil
 	},
 	parse: func(p *parser, put *holdfastv1.Resource) Resource { return p.parseNetwork(put.GetNetwork()) },
 	hooks: hooks{phaseAfterTargets: (*transaction).refreshNetworkReferrers, phaseEndState: (*transaction).checkNetworkAddresses},
@@ -27,10 +27,16 @@ type Network struct {
 	CIDRs []entry.Prefix
 	// Tag is constant while the network exists.
 	Tag entry.NetworkTag
-	NetworkServices
+	NetworkExtension
 }
 
-// NetworkServices has the fields of FeatureVersion3. Each may be nil.
+// NetworkExtension has the fields of FeatureVersion3.
+type NetworkExtension struct {
+	NetworkServices
+	IsShared bool
+}
+
+// NetworkServices has the fields that give a network an entry.PartitionServices. Each may be nil.
 type NetworkServices struct {
 	DHCP     *DHCP
 	Provider *Provider
@@ -78,9 +84,11 @@ func (n *Network) visitFields(v fieldVisitor) {
 	for i := range visitLength(v, &n.CIDRs) {
 		v.visitPrefix(&n.CIDRs[i])
 	}
-	if v.visitTag(&n.Tag, n.HasServices()); !hasExtension(v, &n.NetworkServices, n.HasServices()) {
+	isUsed := n.NetworkExtension != NetworkExtension{}
+	if v.visitTag(&n.Tag, isUsed); !hasExtension(v, &n.NetworkExtension, isUsed) {
 		return
 	}
+	v.visitBool(&n.IsShared)
 	if visitPresence(v, &n.DHCP) {
 		n.DHCP.visitFields(v)
 	}
@@ -103,11 +111,14 @@ func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
 		network.CIDRs[i] = cidr
 	}
 	network.DHCP, network.Provider = p.parseDHCP(source.Dhcp, network), p.parseProvider(source.Provider)
+	if network.IsShared = source.Shared; network.IsShared {
+		p.beginExtension("shared", true)
+	}
 	return network
 }
 
 func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
-	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Dhcp: n.DHCP.export(), Provider: n.Provider.export(), Labels: n.Labels.toMap()}
+	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Dhcp: n.DHCP.export(), Provider: n.Provider.export(), Shared: n.IsShared, Labels: n.Labels.toMap()}
 	for _, cidr := range n.CIDRs {
 		network.Cidrs = append(network.Cidrs, cidr.String())
 	}
@@ -145,6 +156,11 @@ func (t *transaction) refreshNetworkReferrers(current *operation) *Error {
 			return newConflict("cidrs", cidrs, "must contain %s, which %s %q uses", ip, kind, id)
 		}
 		if err := t.refreshReferrers(network, KindRouter, "cidrs", cidrs); err != nil {
+			return err
+		}
+	}
+	if old != nil && network != nil && old.IsShared && !network.IsShared {
+		if err := t.refreshReferrers(network, KindPort, "shared", "false"); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// The positions in the references of a port.
+// The positions in the references of a port. A migration target follows the groups.
 const (
 	portNetworkPosition    = 0
 	portHypervisorPosition = 1
@@ -26,7 +26,7 @@ var portKind = descriptor{
 	newResource: func() Resource { return newPort() },
 	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
 		source := put.GetPort()
-		return putHeader{source.GetId(), source.GetNetwork()}, source != nil
+		return putHeader{source.GetId(), source.GetTenant(), source.GetNetwork()}, source != nil
 	},
 	parse:             func(p *parser, put *holdfastv1.Resource) Resource { return p.parsePort(put.GetPort()) },
 	appendReferences:  appendPortReferences,
@@ -43,7 +43,7 @@ var portKind = descriptor{
 			created.GetMetadata().Number = uint32(s.version)
 		}
 	},
-	hooks: hooks{phaseBeforePuts: (*transaction).retainSlot, phaseEndState: (*transaction).keepTranslations},
+	hooks: hooks{phaseBeforePuts: (*transaction).retainSlots, phaseEndState: (*transaction).keepTranslations},
 }
 
 // Port is the resolved form of a port.
@@ -54,10 +54,8 @@ type Port struct {
 	MAC        entry.MAC
 	IPs        []entry.IP
 	Groups     []GroupReference
-	// Hypervisor, TunnelIP and Slot are 0 for an unbound port.
-	Hypervisor uint32
-	TunnelIP   entry.IP
-	Slot       uint16
+	// Binding is zero for an unbound port.
+	Binding
 	PortExtension
 }
 
@@ -67,10 +65,14 @@ type PortExtension struct {
 	Pairs              []AddressPair
 	// Translations is a copy of the port's floating IPs, each with its PortIP.
 	Translations []Translation
+	// NetworkTenant is a copy of its network's Tenant if the port states its own, and otherwise 0.
+	NetworkTenant uint32
+	// Target is zero unless the port has a migration target.
+	Target Binding
 }
 
 func (e *PortExtension) isUsed() bool {
-	return e.IsSecurityDisabled || len(e.Pairs)+len(e.Translations) > 0
+	return e.IsSecurityDisabled || len(e.Pairs)+len(e.Translations) > 0 || e.NetworkTenant|e.Target.Hypervisor != 0
 }
 
 // newPort puts the elements of typical lists into the port's own allocation.
@@ -90,9 +92,7 @@ func (*Port) GetKind() Kind { return KindPort }
 func (p *Port) visitFields(v fieldVisitor) {
 	visitVarint(v, &p.Network)
 	v.visitMAC(&p.MAC)
-	visitVarint(v, &p.Hypervisor)
-	v.visitIP(&p.TunnelIP)
-	visitVarint(v, &p.Slot)
+	p.Binding.visitFields(v)
 	for i := range visitLength(v, &p.IPs) {
 		v.visitIP(&p.IPs[i])
 	}
@@ -102,6 +102,8 @@ func (p *Port) visitFields(v fieldVisitor) {
 	if v.visitTag(&p.NetworkTag, p.isUsed()); !hasExtension(v, &p.PortExtension, p.isUsed()) {
 		return
 	}
+	visitVarint(v, &p.NetworkTenant)
+	p.Target.visitFields(v)
 	v.visitBool(&p.IsSecurityDisabled)
 	for i := range visitLength(v, &p.Pairs) {
 		v.visitPrefix(&p.Pairs[i].Prefix)
@@ -130,6 +132,11 @@ func (p *parser) parsePort(source *holdfastv1.Port) *Port {
 		p.checkName(newElementField("security_groups", i, ""), source.SecurityGroups[i])
 	}
 	p.parsePortSecurity(source, port)
+	p.checkMigrationTarget(source)
+	if source.Tenant != "" {
+		p.beginExtension("tenant", source.Tenant)
+		p.checkName(field{name: "tenant"}, source.Tenant)
+	}
 	return port
 }
 
@@ -142,6 +149,10 @@ func (p *Port) export(s *Snapshot) *holdfastv1.Resource {
 		Labels:     p.Labels.toMap(),
 
 		AllowedAddressPairs: p.exportPairs(), PortSecurityDisabled: p.IsSecurityDisabled,
+		MigrationTarget: s.GetID(KindHypervisor, p.Target.Hypervisor),
+	}
+	if statesTenant(p) {
+		port.Tenant = s.GetTenantName(p.Tenant)
 	}
 	for _, ip := range p.IPs {
 		port.Ips = append(port.Ips, ip.String())
@@ -158,7 +169,19 @@ func appendPortReferences(buffer []reference, put *holdfastv1.Resource) []refere
 	for _, group := range source.SecurityGroups {
 		buffer = append(buffer, newReference(KindSecurityGroup, group))
 	}
+	if source.MigrationTarget != "" {
+		buffer = append(buffer, newReference(KindHypervisor, source.MigrationTarget))
+	}
 	return buffer
+}
+
+// splitPortReferences returns a nil target for a port that does not migrate.
+func splitPortReferences(references []reference) (groups []reference, target *reference) {
+	groups = references[portFirstGroupPosition:]
+	if last := len(groups) - 1; last >= 0 && groups[last].kind == KindHypervisor {
+		return groups[:last], &groups[last]
+	}
+	return groups, nil
 }
 
 func (p *Port) copyTargetValues(references []reference) {
@@ -166,11 +189,11 @@ func (p *Port) copyTargetValues(references []reference) {
 	if network, found := references[portNetworkPosition].target.(*Network); found {
 		p.Network, p.NetworkTag = network.Number, network.Tag
 	}
-	p.Hypervisor, p.TunnelIP = 0, 0
-	if hypervisor, found := references[portHypervisorPosition].target.(*Hypervisor); found {
-		p.Hypervisor, p.TunnelIP = hypervisor.Number, hypervisor.TunnelIP
+	p.copyHypervisor(&references[portHypervisorPosition])
+	groups, target := splitPortReferences(references)
+	if target != nil {
+		p.Target.copyHypervisor(target)
 	}
-	groups := references[portFirstGroupPosition:]
 	p.Groups = p.Groups[:0]
 	for i := range groups {
 		if group := groups[i].getGroup(); !slices.Contains(p.Groups, group) {
@@ -181,7 +204,8 @@ func (p *Port) copyTargetValues(references []reference) {
 
 func scanPortTargets(resource Resource, yield func(Kind, uint32) bool) {
 	port := resource.(*Port)
-	proceeds := yield(KindHypervisor, port.Hypervisor) && yield(KindNetwork, port.Network)
+	proceeds := yield(KindHypervisor, port.Hypervisor) && yield(KindNetwork, port.Network) &&
+		(port.Target.Hypervisor == 0 || yield(KindHypervisor, port.Target.Hypervisor))
 	for i := 0; proceeds && i < len(port.Groups); i++ {
 		proceeds = yield(KindSecurityGroup, port.Groups[i].Number)
 	}
@@ -194,7 +218,7 @@ func (p *Port) countEntries() int {
 
 func (p *Port) changesDependencies(other Resource) bool {
 	port, isPut := other.(*Port)
-	return !isPut || port.Hypervisor != p.Hypervisor || port.Network != p.Network || !slices.Equal(port.Groups, p.Groups)
+	return !isPut || !p.hasEqualHypervisors(port) || port.Network != p.Network || !slices.Equal(port.Groups, p.Groups)
 }
 
 func getPortIDFromMAC(_, value []byte) string {
@@ -215,7 +239,7 @@ func findRetainedPortKeys(oldForm, replacement Resource) retainedKeys {
 	old, port := oldForm.(*Port), replacement.(*Port)
 	return retainedKeys{
 		addresses: port.Network == old.Network && port.MAC == old.MAC && port.hasEqualAddresses(old),
-		slot:      port.Hypervisor == old.Hypervisor,
+		slot:      port.hasEqualHypervisors(old),
 	}
 }
 
@@ -230,8 +254,8 @@ func (p *Port) listIndexKeys(keys *keyList, other Resource, retained retainedKey
 		for _, ip := range p.IPs {
 			keys.add(tableIPs, newPairKey(p.Network, uint32(ip)))
 		}
-		if p.countPairEntries() > 0 {
-			keys.add(tableCandidates, newNameKey(p.Network, p.ID))
+		if p.hasFurtherEntries() {
+			keys.add(tableExtendedPorts, newNameKey(p.Network, p.ID))
 		}
 	}
 	for _, group := range p.Groups {
@@ -239,8 +263,10 @@ func (p *Port) listIndexKeys(keys *keyList, other Resource, retained retainedKey
 			keys.add(tableMembers, newNameKey(group.Number, p.ID))
 		}
 	}
-	if p.Slot != 0 && !retained.slot {
-		keys.add(tableSlots, newPairKey(p.Hypervisor, uint32(p.Slot)))
+	for binding := range p.ScanBindings {
+		if binding.Slot != 0 && !retained.slot {
+			keys.add(tableSlots, newPairKey(binding.Hypervisor, uint32(binding.Slot)))
+		}
 	}
 }
 
@@ -264,14 +290,16 @@ func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
 	if err != nil {
 		return err
 	}
-	p.Tenant = network.Tenant
-	if err := t.bindPort(p, &current.references[portHypervisorPosition]); err != nil {
+	if err := t.assignPortTenant(p, network, current.source.GetPort().Tenant != ""); err != nil {
+		return err
+	}
+	groups, target := splitPortReferences(current.references)
+	if err := t.bindPort(p, network, &current.references[portHypervisorPosition], target); err != nil {
 		return err
 	}
 	if err := t.claimPortAddresses(p, network, current); err != nil {
 		return err
 	}
-	groups := current.references[portFirstGroupPosition:]
 	for i := range groups {
 		if _, err := checkReference[*SecurityGroup](t, newElementField("security_groups", i, ""), &groups[i], p.Tenant); err != nil {
 			return err
@@ -292,33 +320,6 @@ func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
 	return t.markViolation(checkPortAddresses(p, current))
 }
 
-// bindPort checks the hypervisor of port, and allocates a slot unless port.Slot is set.
-func (t *transaction) bindPort(port *Port, hypervisor *reference) *Error {
-	if hypervisor.id == "" {
-		return nil
-	}
-	if _, err := checkReference[*Hypervisor](t, field{name: "hypervisor"}, hypervisor, 0); err != nil || port.Slot != 0 {
-		return err
-	}
-	if port.Slot = uint16(t.allocateNumber(tableSlots, port.Hypervisor, MaxPortsPerHypervisor, port.ID)); port.Slot == 0 {
-		return newLimitError("hypervisor", hypervisor.id, MaxPortsPerHypervisor, "ports per hypervisor")
-	}
-	return nil
-}
-
-// retainSlot reserves the slot of a port that stays on its hypervisor, before any slot is allocated.
-func (t *transaction) retainSlot(current *operation) *Error {
-	old, _ := current.Old.(*Port)
-	port, _ := current.New.(*Port)
-	if old == nil || port == nil || old.Slot == 0 || port.Hypervisor != old.Hypervisor {
-		return nil
-	}
-	if port.Slot = old.Slot; !current.retained.slot {
-		t.putName(tableSlots, newPairKey(old.Hypervisor, uint32(old.Slot)), old.ID)
-	}
-	return nil
-}
-
 func (t *transaction) claimPortAddresses(port *Port, network *Network, current *operation) *Error {
 	location := entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}
 	if current.retained.addresses {
@@ -330,8 +331,8 @@ func (t *transaction) claimPortAddresses(port *Port, network *Network, current *
 	if err := t.claimMAC(field{name: "mac"}, func() string { return current.source.GetPort().Mac }, network, location, port); err != nil {
 		return err
 	}
-	if port.countPairEntries() > 0 {
-		t.putKey(tableCandidates, newNameKey(port.Network, port.ID), nil)
+	if port.hasFurtherEntries() {
+		t.putKey(tableExtendedPorts, newNameKey(port.Network, port.ID), nil)
 	}
 	for i, ip := range port.IPs {
 		if err := t.claimIP(newElementField("ips", i, ""), network, entry.Neighbor{IP: ip, MAC: port.MAC}); err != nil {

@@ -14,7 +14,7 @@ var routerKind = descriptor{
 	newResource: func() Resource { return &Router{} },
 	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
 		source := put.GetRouter()
-		return putHeader{source.GetId(), source.GetTenant()}, source != nil
+		return putHeader{id: source.GetId(), tenant: source.GetTenant()}, source != nil
 	},
 	parse: func(p *parser, put *holdfastv1.Resource) Resource { return p.parseRouter(put.GetRouter()) },
 	appendReferences: func(buffer []reference, put *holdfastv1.Resource) []reference {

@@ -10,7 +10,7 @@ var securityGroupKind = descriptor{
 	newResource: func() Resource { return &SecurityGroup{} },
 	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
 		source := put.GetSecurityGroup()
-		return putHeader{source.GetId(), source.GetTenant()}, source != nil
+		return putHeader{id: source.GetId(), tenant: source.GetTenant()}, source != nil
 	},
 	parse: func(*parser, *holdfastv1.Resource) Resource { return &SecurityGroup{} },
 	hooks: hooks{phaseBeforePuts: (*transaction).releaseGroupIndex, phaseAfterTargets: (*transaction).refreshAfterTenantChange},

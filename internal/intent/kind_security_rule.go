@@ -23,7 +23,7 @@ var securityRuleKind = descriptor{
 	newResource: func() Resource { return &SecurityRule{} },
 	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
 		source := put.GetSecurityRule()
-		return putHeader{source.GetId(), source.GetSecurityGroup()}, source != nil
+		return putHeader{id: source.GetId(), owner: source.GetSecurityGroup()}, source != nil
 	},
 	parse: func(p *parser, put *holdfastv1.Resource) Resource { return p.parseRule(put.GetSecurityRule()) },
 	appendReferences: func(buffer []reference, put *holdfastv1.Resource) []reference {

@@ -38,7 +38,7 @@ func (m model) applyRequest(request *holdfastv1.ApplyRequest, version uint64) mo
 func (m model) getTenant(name string) string {
 	resource := m[name]
 	if port := resource.GetPort(); port != nil {
-		return m.getTenant("network/" + port.Network)
+		return cmp.Or(port.Tenant, m.getTenant("network/"+port.Network))
 	}
 	if floating := resource.GetFloatingIp(); floating != nil {
 		return m.getTenant("network/" + floating.Network)
@@ -108,6 +108,9 @@ func (m model) isValid() bool {
 		case *holdfastv1.Resource_Port:
 			port := kind.Port
 			check(tenant != "" && (port.Hypervisor == "" || m["hypervisor/"+port.Hypervisor] != nil))
+			network := m["network/"+port.Network].GetNetwork()
+			check(tenant == network.GetTenant() || network.GetShared() && !port.PortSecurityDisabled && len(port.AllowedAddressPairs) == 0)
+			check(port.MigrationTarget == "" || m["hypervisor/"+port.MigrationTarget] != nil && !m.isProvider(port.Network))
 			claim(port.Network, port.Mac)
 			for _, ip := range port.Ips {
 				claim(port.Network, ip)

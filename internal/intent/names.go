@@ -53,7 +53,7 @@ func (n *Names) Advance(changes []Change) {
 		if declared.numberTable != 0 {
 			tables[declared.numberTable].Delete(newPairKey(0, metadata.Number))
 		}
-		if declared.tenancy == tenancyStated {
+		if statesTenant(change.Old) {
 			n.tenantReferences[metadata.Tenant]--
 		}
 	}
@@ -65,7 +65,7 @@ func (n *Names) Advance(changes []Change) {
 		if declared.numberTable != 0 {
 			tables[declared.numberTable].Put(newPairKey(0, metadata.Number), []byte(metadata.ID))
 		}
-		if declared.tenancy == tenancyStated {
+		if statesTenant(change.New) {
 			n.tenantReferences[metadata.Tenant]++
 		}
 		if change.tenantName != "" {
@@ -73,7 +73,7 @@ func (n *Names) Advance(changes []Change) {
 		}
 	}
 	for _, change := range changes {
-		if change.Old == nil || change.Old.GetKind().getDescriptor().tenancy != tenancyStated {
+		if !statesTenant(change.Old) {
 			continue
 		}
 		if tenant := change.Old.GetMetadata().Tenant; n.tenantReferences[tenant] == 0 {

@@ -55,12 +55,12 @@ func (t *transaction) releaseNumbers(resource Resource) {
 	if declared.scopedNumberTable != 0 {
 		t.deleteKey(declared.scopedNumberTable, newPairKey(metadata.Number, 0))
 	}
-	if declared.tenancy == tenancyStated {
+	if statesTenant(resource) {
 		t.releasedTenants = append(t.releasedTenants, metadata.Tenant)
 	}
 }
 
-// getTenant returns zeros if no network, security group or router has the tenant called name.
+// getTenant returns zeros if no resource states the tenant called name.
 func (s *Snapshot) getTenant(name string) (number, referenceCount uint32) {
 	stored, _ := s.tables[tableTenants].Get([]byte(name))
 	d := decoder{remaining: stored}
@@ -73,7 +73,7 @@ func (t *transaction) putTenant(name string, number, referenceCount uint32) {
 	t.putKey(tableTenants, []byte(name), t.value.buffer)
 }
 
-// assignTenant moves a network, security group or router from metadata.Tenant, if any, to the tenant called name.
+// assignTenant moves a resource that states its tenant from metadata.Tenant, if any, to the tenant called name.
 func (t *transaction) assignTenant(metadata *Metadata, name string) *Error {
 	number, referenceCount := t.getTenant(name)
 	if number == 0 {

@@ -29,10 +29,10 @@ func GetOwnerReference(source *holdfastv1.Operation) OwnerReference {
 		return OwnerReference{Kind: kind, ID: source.GetDelete().GetId()}
 	}
 	declared, header := readPutHeader(source.GetPut())
-	switch declared.tenancy {
-	case tenancyStated:
-		return OwnerReference{IsTenant: true, ID: header.owner}
-	case tenancyInherited:
+	switch {
+	case declared.tenancy == tenancyStated || header.tenant != "":
+		return OwnerReference{IsTenant: true, ID: header.tenant}
+	case declared.tenancy == tenancyInherited:
 		return OwnerReference{Kind: declared.references[0].target, ID: header.owner}
 	}
 	return OwnerReference{Kind: declared.kind, ID: header.id}

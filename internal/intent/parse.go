@@ -99,7 +99,7 @@ func (p *parser) parseResource(source *holdfastv1.Resource) (resource Resource, 
 	}
 	p.checkKind(declared.kind)
 	if declared.tenancy == tenancyStated {
-		p.checkName(field{name: "tenant"}, header.owner)
+		p.checkName(field{name: "tenant"}, header.tenant)
 	}
 	return declared.parse(p, source), header.id
 }

@@ -86,13 +86,17 @@ func (p *Port) countPairEntries() int {
 	return 2 * len(p.Pairs)
 }
 
+// hasFurtherEntries reports whether the port has entries in its network's partition that no index has.
+func (p *Port) hasFurtherEntries() bool { return p.countPairEntries()+p.countMigrations() > 0 }
+
 func (p *Port) hasEqualAddresses(other *Port) bool {
-	return slices.Equal(p.IPs, other.IPs) && slices.Equal(p.Pairs, other.Pairs) && p.IsSecurityDisabled == other.IsSecurityDisabled
+	return slices.Equal(p.IPs, other.IPs) && slices.Equal(p.Pairs, other.Pairs) && p.IsSecurityDisabled == other.IsSecurityDisabled &&
+		p.countMigrations() == other.countMigrations()
 }
 
-// ListCandidatePorts returns the ports of network that may have virtual prefixes.
-func (s *Snapshot) ListCandidatePorts(network uint32) (ports []*Port) {
-	for key := range s.tables[tableCandidates].AscendPrefix(newScopeKey(network)) {
+// ListExtendedPorts returns the ports of network that may have virtual prefixes or a migration target.
+func (s *Snapshot) ListExtendedPorts(network uint32) (ports []*Port) {
+	for key := range s.tables[tableExtendedPorts].AscendPrefix(newScopeKey(network)) {
 		ports = append(ports, s.FindResource(KindPort, getIDFromKey(key, nil)).(*Port))
 	}
 	return ports

@@ -162,7 +162,7 @@ func matchesFilter(resources model, name string, filter intent.Filter) bool {
 	}
 	return strings.HasPrefix(id, filter.IDPrefix) && matches(filter.Kind.String(), kind) &&
 		matches(filter.Tenant, resources.getTenant(name)) && matches(filter.Network, networks...) && matches(filter.SecurityGroup, groups...) &&
-		matches(filter.Hypervisor, resource.GetHypervisor().GetId(), resource.GetPort().GetHypervisor())
+		matches(filter.Hypervisor, resource.GetHypervisor().GetId(), resource.GetPort().GetHypervisor(), resource.GetPort().GetMigrationTarget())
 }
 
 func TestPagedListEqualsModel(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 )
 
-// newServiceState has the hypervisor "hv", and the network "net" (10.0.0.0/24) and the group "group" of tenant "t".
+// newServiceState has the hypervisors "hv" and "target", and the network "net" (10.0.0.0/24) and the group "group" of tenant "t".
 func newServiceState(t *testing.T, featureVersion uint32) *intent.State {
 	state := intent.NewStateAt(featureVersion)
-	require.NoError(t, putResources(state, &holdfastv1.Hypervisor{Id: "hv", TunnelIp: "192.0.2.1"},
+	require.NoError(t, putResources(state, &holdfastv1.Hypervisor{Id: "hv", TunnelIp: "192.0.2.1"}, &holdfastv1.Hypervisor{Id: "target", TunnelIp: "192.0.2.2"},
 		newDHCPNetwork(nil), &holdfastv1.SecurityGroup{Id: "group", Tenant: "t"}))
 	return state
 }
@@ -68,6 +68,9 @@ func TestInvalidServiceFieldsAreNamed(t *testing.T) {
 	numberedWithPorts := newProtocolRule("47", nil, nil)
 	numberedWithPorts.PortMax = 1
 	for expected, resource := range map[string]any{
+		`tenant "guest": network "net" belongs to tenant "t" and is not shared`:                 &holdfastv1.Port{Id: "p", Network: "net", Mac: "02:00:00:00:00:02", Tenant: "guest"},
+		`migration_target "hv": needs a port that is bound to another`:                          &holdfastv1.Port{Id: "p", Network: "net", Mac: "02:00:00:00:00:02", MigrationTarget: "hv"},
+		`migration_target "target": is not supported in a provider network`:                     &holdfastv1.Port{Id: "p", Network: "public", Mac: "02:00:00:00:00:02", Hypervisor: "hv", MigrationTarget: "target"},
 		`port_security_disabled "true": must not be set together`:                               newPairPort(true, "10.0.0.9/32"),
 		`allowed_address_pairs[0].cidr "::/0": IPv6 is not supported`:                           newPairPort(false, "::/0"),
 		`allowed_address_pairs[1].cidr "10.0.0.9/32": is listed twice`:                          newPairPort(false, "10.0.0.9/32", "10.0.0.9/32"),
@@ -105,6 +108,8 @@ func TestServiceFieldsNeedFeatureVersion3(t *testing.T) {
 	for _, resource := range []any{
 		newProtocolRule("sctp", nil, nil), newProtocolRule("6", nil, nil), newProtocolRule("icmp", new(uint32(0)), nil), newDHCPNetwork(&holdfastv1.DHCP{}),
 		newProviderNetwork("public", 0), newPairPort(false, "10.0.0.9/32"), newPairPort(true), intenttest.Delete(intent.KindFloatingIP, "absent"),
+		&holdfastv1.Network{Id: "shared", Tenant: "t", Shared: true}, &holdfastv1.Port{Id: "p", Network: "net", Mac: "02:00:00:00:00:02", Tenant: "t"},
+		&holdfastv1.Port{Id: "p", Network: "net", Mac: "02:00:00:00:00:02", Hypervisor: "hv", MigrationTarget: "target"},
 	} {
 		state := newServiceState(t, intent.FeatureVersion2)
 		require.ErrorContains(t, putResources(state, resource), "needs feature version 3")

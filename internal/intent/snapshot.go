@@ -173,7 +173,7 @@ func (s *Snapshot) ScanMemberIPs(group uint32) iter.Seq[entry.IP] {
 	}
 }
 
-// ListLocalPorts returns the ports that are bound to the hypervisor with that number.
+// ListLocalPorts returns the ports that are bound to the hypervisor with that number, or migrate to it.
 func (s *Snapshot) ListLocalPorts(hypervisor uint32) []*Port {
 	return listReferrers[*Port](s, KindPort, s.scanReferrers(KindHypervisor, hypervisor, KindPort))
 }

@@ -30,7 +30,7 @@ type Speculation struct {
 	isExecutable bool
 	rejection    *Error
 	cost         Cost
-	// plan is nil if the transaction failed or writes a hypervisor.
+	// plan is nil if the transaction failed, or writes a hypervisor or a migrating port.
 	plan *writePlan
 
 	// The following fields belong to the State's goroutine.
@@ -105,7 +105,8 @@ func (p *Speculation) Run(derive func([]Change) any) {
 	p.rejection = t.execute()
 	p.cost = t.getCost(p.rejection == nil)
 	// The ports of a hypervisor belong to any tenants, so such a transaction has no Footprint.
-	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 {
+	// A plan cannot allocate the two slots of a migrating port again.
+	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 && !slices.ContainsFunc(t.changes, Change.hasMigration) {
 		p.plan = newWritePlan(t, p.base)
 		if derive != nil && len(p.plan.createdPorts) < len(p.plan.changes)/4 {
 			p.plan.derived = derive(p.plan.changes)
@@ -194,6 +195,9 @@ func (p *Speculation) checkConcurrentChanges() {
 		}
 		if old, bound := change.findSlotChange(); old != nil || bound != nil {
 			p.changedHypervisors[getHypervisor(old)], p.changedHypervisors[getHypervisor(bound)] = true, true
+		}
+		for hypervisor := range change.scanMigrationHypervisors {
+			p.changedHypervisors[hypervisor] = true
 		}
 	}
 }

@@ -48,7 +48,7 @@ const (
 	tableNetworkFloatingIPs tableID = 26 // (network, floating IP ID) -> nothing
 	tablePortFloatingIPs    tableID = 27 // (port ID, 0, floating IP ID) -> network, IP, port IP or 0
 	tableProviders          tableID = 28 // (VLAN, physical network) -> network ID
-	tableCandidates         tableID = 29 // (network, ID of a port with virtual prefixes) -> nothing
+	tableExtendedPorts      tableID = 29 // (network, ID of a port with virtual prefixes or a migration target) -> nothing
 
 	storedTableLimit tableID = 30
 

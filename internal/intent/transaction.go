@@ -280,16 +280,21 @@ func (t *transaction) storeChange(current *operation) *Error {
 	if err := t.assignNumber(change.New); err != nil {
 		return err
 	}
-	if current.kind.getDescriptor().tenancy == tenancyStated {
-		if err := t.assignTenant(change.New.GetMetadata(), getStatedTenant(source)); err != nil {
+	change.tenantName = getStatedTenant(source)
+	if metadata := change.New.GetMetadata(); change.tenantName != "" {
+		if !statesTenant(change.Old) {
+			metadata.Tenant = 0
+		}
+		if err := t.assignTenant(metadata, change.tenantName); err != nil {
 			return err
 		}
+	} else if statesTenant(change.Old) {
+		t.releasedTenants = append(t.releasedTenants, metadata.Tenant)
 	}
 	if err := change.New.addToIndexes(t, current); err != nil {
 		return err
 	}
 	t.storeResource(change.New)
-	change.tenantName = getStatedTenant(source)
 	t.changes = append(t.changes, change)
 	return nil
 }

@@ -17,6 +17,8 @@ type Usage struct {
 	Ports   int
 	// Memberships is the sum of the ports' groups. Each is an entry that only its port's hypervisor has.
 	Memberships int
+	// Migrations counts the ports that are on two hypervisors.
+	Migrations int
 }
 
 // getLimitedEntries returns the entries that QuotaEntries and BudgetHypervisorEntries
@@ -31,14 +33,17 @@ func (u Usage) getLimitedEntries(featureVersion uint32) int {
 func getUsage(resource Resource) Usage {
 	usage := Usage{Resources: 1, Entries: resource.countEntries()}
 	if port, isPort := resource.(*Port); isPort {
-		usage.Ports, usage.Memberships = 1, len(port.Groups)
+		usage.Ports, usage.Memberships, usage.Migrations = 1, len(port.Groups), port.countMigrations()
 	}
 	return usage
 }
 
 // add returns u + factor * other.
 func (u Usage) add(other Usage, factor int) Usage {
-	return Usage{u.Resources + factor*other.Resources, u.Entries + factor*other.Entries, u.Ports + factor*other.Ports, u.Memberships + factor*other.Memberships}
+	return Usage{
+		u.Resources + factor*other.Resources, u.Entries + factor*other.Entries, u.Ports + factor*other.Ports,
+		u.Memberships + factor*other.Memberships, u.Migrations + factor*other.Migrations,
+	}
 }
 
 // writeUsage has a fixed width, so that an update overwrites the value in its page.
@@ -47,11 +52,12 @@ func (e *encoder) writeUsage(usage Usage) {
 	e.writeFixed(uint32(usage.Ports))
 	e.writeFixed64(uint64(usage.Entries))
 	e.writeFixed(uint32(usage.Memberships))
+	e.writeFixed(uint32(usage.Migrations))
 }
 
 func decodeUsage(stored []byte) Usage {
 	d := decoder{remaining: stored}
-	return Usage{Resources: int(d.readFixed()), Ports: int(d.readFixed()), Entries: int(d.readFixedWidth(8)), Memberships: int(d.readFixed())}
+	return Usage{Resources: int(d.readFixed()), Ports: int(d.readFixed()), Entries: int(d.readFixedWidth(8)), Memberships: int(d.readFixed()), Migrations: int(d.readFixed())}
 }
 
 func (s *Snapshot) getTenantUsage(tenant uint32) Usage {
@@ -93,6 +99,9 @@ func (s *Snapshot) rebuildUsage() {
 					decodeInto(resource, "", stored)
 					tenant := resource.GetMetadata().Tenant
 					usages[tenant] = usages[tenant].add(getUsage(resource), 1)
+					if host := getHostTenant(resource); host != 0 {
+						usages[host] = usages[host].add(resource.(*Port).getHostUsage(), 1)
+					}
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -137,6 +146,9 @@ func (t *transaction) collectTenantChanges() {
 		t.addTenantChange(change.New, 1, changesDependencies)
 		if form := cmp.Or(change.New, change.Old); form.GetKind().hasTenant() {
 			t.tenantChanges[t.tenantIndexes[form.GetMetadata().Tenant]].resourceCount++
+			if host := getHostTenant(form); host != 0 {
+				t.tenantChanges[t.tenantIndexes[host]].resourceCount++
+			}
 		}
 	}
 }
@@ -145,20 +157,26 @@ func (t *transaction) addTenantChange(form Resource, factor int, changesDependen
 	if form == nil || !form.GetKind().hasTenant() {
 		return
 	}
-	tenant := form.GetMetadata().Tenant
+	t.addUsageChange(form.GetMetadata().Tenant, form, getUsage(form), factor, changesDependencies)
+	if host := getHostTenant(form); host != 0 {
+		t.addUsageChange(host, form, form.(*Port).getHostUsage(), factor, changesDependencies)
+	}
+}
+
+func (t *transaction) addUsageChange(tenant uint32, form Resource, usage Usage, factor int, changesDependencies bool) {
 	index, found := t.tenantIndexes[tenant]
 	if !found {
 		index, t.tenantIndexes[tenant] = len(t.tenantChanges), len(t.tenantChanges)
-		usage := t.getTenantUsage(tenant)
-		t.tenantChanges = append(t.tenantChanges, tenantChange{tenant: tenant, before: usage, after: usage})
+		before := t.getTenantUsage(tenant)
+		t.tenantChanges = append(t.tenantChanges, tenantChange{tenant: tenant, before: before, after: before})
 	}
-	total, usage := &t.tenantChanges[index], getUsage(form)
+	total := &t.tenantChanges[index]
 	total.after = total.after.add(usage, factor)
-	total.changedEntries += usage.Entries
+	total.changedEntries += usage.Entries + migrationEntryCount*usage.Migrations
 	if port, isPort := form.(*Port); !isPort {
 		total.changesDependencies = total.changesDependencies || changesDependencies
 	} else if changesDependencies && port.Hypervisor != 0 {
-		total.movedPorts++
+		total.movedPorts += 1 + usage.Migrations
 	}
 }
 

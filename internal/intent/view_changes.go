@@ -160,12 +160,11 @@ func (m *viewMeter) indexChange(change Change) {
 			m.oldRoutersByNumber[router.Number] = nil
 		}
 	case *Port:
-		if old.Hypervisor == 0 {
-			return
-		}
-		m.addHypervisor(&m.getPortScan(KindNetwork, old.Network).hypervisors[before], old.Hypervisor)
-		for _, group := range old.Groups {
-			m.addHypervisor(&m.getPortScan(KindSecurityGroup, group.Number).hypervisors[before], old.Hypervisor)
+		for binding := range old.ScanBindings {
+			m.addHypervisor(&m.getPortScan(KindNetwork, old.Network).hypervisors[before], binding.Hypervisor)
+			for _, group := range old.Groups {
+				m.addHypervisor(&m.getPortScan(KindSecurityGroup, group.Number).hypervisors[before], binding.Hypervisor)
+			}
 		}
 	case *Router:
 		m.oldRoutersByNumber[old.Number] = old
@@ -238,6 +237,9 @@ func (r *SecurityRule) hasEqualEntries(other *SecurityRule) bool {
 }
 
 func (m *viewMeter) addPort(port, other *Port, side side, isMoved bool) {
+	if port.Target.Hypervisor != 0 {
+		m.addEntries(entry.PartitionNetwork, port.Network, side, migrationEntryCount)
+	}
 	hasEqualIPs := other != nil && port.hasEqualAddresses(other)
 	if !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC || port.Tenant != other.Tenant {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, 1+len(port.IPs)+port.countPairEntries())
@@ -378,10 +380,12 @@ func (m *viewMeter) scanPorts(kind Kind, number uint32) *portScan {
 		if port.Hypervisor == 0 {
 			return
 		}
-		scan.boundCount++
-		m.addHypervisor(&scan.hypervisors[after], port.Hypervisor)
-		if !isChanged {
-			m.addHypervisor(&scan.hypervisors[before], port.Hypervisor)
+		scan.boundCount += 1 + migrationEntryCount*port.countMigrations()
+		for binding := range port.ScanBindings {
+			m.addHypervisor(&scan.hypervisors[after], binding.Hypervisor)
+			if !isChanged {
+				m.addHypervisor(&scan.hypervisors[before], binding.Hypervisor)
+			}
 		}
 	})
 	return scan

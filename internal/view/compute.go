@@ -134,7 +134,7 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 	case entry.PartitionLocalPorts:
 		c.addHypervisor(c.hypervisor)
 		for _, port := range c.ports {
-			c.addLocalPortEntries(port)
+			c.addLocalPortEntries(partition, port, port.GetSlot(number))
 		}
 	case entry.PartitionServices:
 		if network := c.snapshot.FindNetwork(number); network.HasServices() {
@@ -155,8 +155,8 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 				c.addEntry(partition, neighbor.Encode())
 			}
 		}
-		for _, port := range c.snapshot.ListCandidatePorts(number) {
-			c.addCandidateEntries(port)
+		for _, port := range c.snapshot.ListExtendedPorts(number) {
+			c.addExtendedEntries(port)
 		}
 	case entry.PartitionRouter:
 		c.addRouterEntries(c.routers[number])

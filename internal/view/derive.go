@@ -238,47 +238,47 @@ func (c *derivation) addPort(port *intent.Port) {
 	for _, ip := range port.IPs {
 		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner}.Encode())
 	}
-	c.addCandidateEntries(port)
+	c.addExtendedEntries(port)
 	memberIPs := port.ListMemberIPs()
 	for _, group := range port.Groups {
 		for _, ip := range memberIPs {
 			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index}.Encode())
 		}
 	}
-	if port.Hypervisor == 0 {
-		return
+	for binding := range port.ScanBindings {
+		local := entry.NewPartitionID(entry.PartitionLocalPorts, binding.Hypervisor)
+		c.addLocalPortEntries(local, port, binding.Slot)
+		c.addDependency(local, entry.NewPartitionID(entry.PartitionAttachment, port.Network))
+		for _, group := range port.Groups {
+			c.addDependency(local, entry.NewPartitionID(entry.PartitionRules, group.Number))
+		}
+		for _, translation := range port.Translations {
+			c.addDependency(local, entry.NewPartitionID(entry.PartitionServices, translation.Network))
+		}
 	}
-	c.addLocalPortEntries(port)
-	c.addEntry(network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}.Encode())
-	local := entry.NewPartitionID(entry.PartitionLocalPorts, port.Hypervisor)
-	c.addDependency(local, entry.NewPartitionID(entry.PartitionAttachment, port.Network))
-	for _, group := range port.Groups {
-		c.addDependency(local, entry.NewPartitionID(entry.PartitionRules, group.Number))
-	}
-	for _, translation := range port.Translations {
-		c.addDependency(local, entry.NewPartitionID(entry.PartitionServices, translation.Network))
+	if port.Hypervisor != 0 {
+		c.addEntry(network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}.Encode())
 	}
 }
 
-// addLocalPortEntries adds the entries that only the hypervisor of a bound port needs.
-func (c *derivation) addLocalPortEntries(port *intent.Port) {
-	local := entry.NewPartitionID(entry.PartitionLocalPorts, port.Hypervisor)
+// addLocalPortEntries adds the entries that only the hypervisor on which port has slot needs.
+func (c *derivation) addLocalPortEntries(local entry.PartitionID, port *intent.Port, slot uint16) {
 	groups := make([]uint32, 0, entry.MaxGroupsPerPort)
 	for _, group := range port.Groups {
 		groups = append(groups, group.Number)
 	}
 	slices.Sort(groups)
 	for index, group := range groups {
-		c.addEntry(local, entry.PortGroup{Slot: port.Slot, Index: uint8(index), Group: group}.Encode())
+		c.addEntry(local, entry.PortGroup{Slot: slot, Index: uint8(index), Group: group}.Encode())
 	}
 	for index, ip := range port.IPs {
-		c.addEntry(local, entry.PortIP{Slot: port.Slot, IP: ip, MAC: port.MAC, IsSecondary: index > 0 && c.hasServices()}.Encode())
+		c.addEntry(local, entry.PortIP{Slot: slot, IP: ip, MAC: port.MAC, IsSecondary: index > 0 && c.hasServices()}.Encode())
 	}
-	c.addLocalServiceEntries(local, port)
-	c.addEntry(local, entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
-	c.addEntry(local, entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
-	c.addEntry(local, entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
+	c.addLocalServiceEntries(local, port, slot)
+	c.addEntry(local, entry.PortMAC{Slot: slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
+	c.addEntry(local, entry.PortNetwork{Slot: slot, Network: port.Network, Tenant: port.Tenant}.Encode())
+	c.addEntry(local, entry.PortName{Slot: slot, Name: entry.HashPortName(port.ID)}.Encode())
 	if c.hasIsolation() {
-		c.addEntry(local, entry.PortZone{Slot: port.Slot, HasMeter: c.hasServices()}.Encode())
+		c.addEntry(local, entry.PortZone{Slot: slot, HasMeter: c.hasServices()}.Encode())
 	}
 }

@@ -48,24 +48,34 @@ func (c *derivation) addServiceEntries(network *intent.Network) {
 	}
 }
 
-// addCandidateEntries adds the entries of the port's virtual prefixes.
-func (c *derivation) addCandidateEntries(port *intent.Port) {
+// addExtendedEntries adds the network's entries for the port's virtual prefixes and its migration.
+func (c *derivation) addExtendedEntries(port *intent.Port) {
 	network := entry.NewPartitionID(entry.PartitionNetwork, port.Network)
 	for index, prefix := range port.ListVirtualPrefixes() {
 		c.addEntry(network, entry.VirtualPrefix{Prefix: prefix}.Encode())
 		c.addEntry(network, entry.AddressCandidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix}.Encode())
 	}
+	if port.Target.Hypervisor == 0 {
+		return
+	}
+	for binding := range port.ScanBindings {
+		location := entry.MACLocation{MAC: port.MAC, TunnelIP: binding.TunnelIP, Tag: port.NetworkTag}
+		c.addEntry(network, entry.MigrationCopy{MACLocation: location, IsTarget: binding == &port.Target}.Encode())
+	}
 }
 
-func (c *derivation) addLocalServiceEntries(local entry.PartitionID, port *intent.Port) {
+func (c *derivation) addLocalServiceEntries(local entry.PartitionID, port *intent.Port, slot uint16) {
+	if port.Target.Hypervisor != 0 {
+		c.addEntry(local, entry.PortMigration{Slot: slot, Network: port.Network, MAC: port.MAC, IsArriving: local.Number() == port.Target.Hypervisor}.Encode())
+	}
 	if port.IsSecurityDisabled || len(port.Pairs) > 0 {
-		c.addEntry(local, entry.PortSecurity{Slot: port.Slot, IsDisabled: port.IsSecurityDisabled}.Encode())
+		c.addEntry(local, entry.PortSecurity{Slot: slot, IsDisabled: port.IsSecurityDisabled}.Encode())
 	}
 	if port.IsSecurityDisabled {
-		c.addEntry(local, entry.PortAddressPair{Slot: port.Slot}.Encode())
+		c.addEntry(local, entry.PortAddressPair{Slot: slot}.Encode())
 	}
 	for index, pair := range port.Pairs {
-		c.addEntry(local, entry.PortAddressPair{Slot: port.Slot, Index: uint8(index), Prefix: pair.Prefix, MAC: cmp.Or(pair.MAC, port.MAC)}.Encode())
+		c.addEntry(local, entry.PortAddressPair{Slot: slot, Index: uint8(index), Prefix: pair.Prefix, MAC: cmp.Or(pair.MAC, port.MAC)}.Encode())
 	}
 	for _, translation := range port.Translations {
 		c.addEntry(local, entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP}.Encode())

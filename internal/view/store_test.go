@@ -12,7 +12,7 @@ import (
 // newTenantResources returns a hypervisor and resources that give it a partition of every kind, all with number.
 func newTenantResources(number uint32) []intent.Resource {
 	metadata, group := intent.Metadata{ID: "id", Number: number}, intent.GroupReference{Number: number, Index: 1}
-	port := &intent.Port{Network: number, Hypervisor: number, Slot: 1, IPs: []entry.IP{1}, Groups: []intent.GroupReference{group}}
+	port := &intent.Port{Network: number, Binding: intent.Binding{Hypervisor: number, Slot: 1}, IPs: []entry.IP{1}, Groups: []intent.GroupReference{group}}
 	return []intent.Resource{
 		&intent.Hypervisor{Metadata: metadata}, &intent.Network{Metadata: metadata}, &intent.SecurityGroup{Metadata: metadata},
 		&intent.Router{Metadata: metadata, Interfaces: []intent.Interface{{Network: number, IP: 2}}},

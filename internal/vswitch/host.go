@@ -1,6 +1,10 @@
 package vswitch
 
-import "github.com/nalora-cloud/holdfast/internal/entry"
+import (
+	"net/netip"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
 
 // Host is what a real Switch has besides its flow table: interfaces, a tunnel
 // port, a datapath and the host's network stack. A Host changes none of them
@@ -41,6 +45,13 @@ type LocalPort struct {
 	Slot   uint16
 	Name   entry.NameHash
 	Tenant uint32
+}
+
+// Connection is a TCP or UDP entry of a port's conntrack zone. Source has opened it.
+type Connection struct {
+	Protocol            uint8
+	Source, Destination netip.AddrPort
+	Mark                uint32
 }
 
 // Scope is the traffic that a Problem affects. The values are part of the wire format.

@@ -99,7 +99,9 @@ type Network struct {
 	// If set, each port's hypervisor answers its DHCP requests. From feature version 3.
 	Dhcp *DHCP `protobuf:"bytes,4,opt,name=dhcp,proto3" json:"dhcp,omitempty"`
 	// If set, the network is a segment of a physical network. From feature version 3.
-	Provider      *Provider         `protobuf:"bytes,5,opt,name=provider,proto3" json:"provider,omitempty"`
+	Provider *Provider `protobuf:"bytes,5,opt,name=provider,proto3" json:"provider,omitempty"`
+	// Admits ports of other tenants. From feature version 3.
+	Shared        bool              `protobuf:"varint,6,opt,name=shared,proto3" json:"shared,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -168,6 +170,13 @@ func (x *Network) GetProvider() *Provider {
 		return x.Provider
 	}
 	return nil
+}
+
+func (x *Network) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
 }
 
 func (x *Network) GetLabels() map[string]string {
@@ -313,7 +322,7 @@ func (x *DHCP) GetRoutes() []*Route {
 	return nil
 }
 
-// A virtual machine's attachment to a network. It belongs to the network's tenant.
+// A virtual machine's attachment to a network.
 type Port struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -327,10 +336,14 @@ type Port struct {
 	// Further addresses that the port may use. From feature version 3.
 	AllowedAddressPairs []*AddressPair `protobuf:"bytes,7,rep,name=allowed_address_pairs,json=allowedAddressPairs,proto3" json:"allowed_address_pairs,omitempty"`
 	// Admits any source address and any connection. It excludes the two lists above. From feature version 3.
-	PortSecurityDisabled bool              `protobuf:"varint,8,opt,name=port_security_disabled,json=portSecurityDisabled,proto3" json:"port_security_disabled,omitempty"`
-	Labels               map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	PortSecurityDisabled bool `protobuf:"varint,8,opt,name=port_security_disabled,json=portSecurityDisabled,proto3" json:"port_security_disabled,omitempty"`
+	// Empty means the network's tenant. Another one needs a shared network. From feature version 3.
+	Tenant string `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// A second hypervisor on which the port works as well, for a live migration. From feature version 3.
+	MigrationTarget string            `protobuf:"bytes,10,opt,name=migration_target,json=migrationTarget,proto3" json:"migration_target,omitempty"`
+	Labels          map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -417,6 +430,20 @@ func (x *Port) GetPortSecurityDisabled() bool {
 		return x.PortSecurityDisabled
 	}
 	return false
+}
+
+func (x *Port) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Port) GetMigrationTarget() string {
+	if x != nil {
+		return x.MigrationTarget
+	}
+	return ""
 }
 
 func (x *Port) GetLabels() map[string]string {
@@ -1360,13 +1387,14 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2#.holdfast.v1.Hypervisor.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x02\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05cidrs\x18\x03 \x03(\tR\x05cidrs\x12%\n" +
 	"\x04dhcp\x18\x04 \x01(\v2\x11.holdfast.v1.DHCPR\x04dhcp\x121\n" +
-	"\bprovider\x18\x05 \x01(\v2\x15.holdfast.v1.ProviderR\bprovider\x128\n" +
+	"\bprovider\x18\x05 \x01(\v2\x15.holdfast.v1.ProviderR\bprovider\x12\x16\n" +
+	"\x06shared\x18\x06 \x01(\bR\x06shared\x128\n" +
 	"\x06labels\x18\x0e \x03(\v2 .holdfast.v1.Network.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1380,7 +1408,7 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"dnsServers\x12\x10\n" +
 	"\x03mtu\x18\x03 \x01(\rR\x03mtu\x12#\n" +
 	"\rlease_seconds\x18\x04 \x01(\rR\fleaseSeconds\x12*\n" +
-	"\x06routes\x18\x05 \x03(\v2\x12.holdfast.v1.RouteR\x06routes\"\x93\x03\n" +
+	"\x06routes\x18\x05 \x03(\v2\x12.holdfast.v1.RouteR\x06routes\"\xd6\x03\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x10\n" +
@@ -1391,7 +1419,10 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"hypervisor\x12'\n" +
 	"\x0fsecurity_groups\x18\x06 \x03(\tR\x0esecurityGroups\x12L\n" +
 	"\x15allowed_address_pairs\x18\a \x03(\v2\x18.holdfast.v1.AddressPairR\x13allowedAddressPairs\x124\n" +
-	"\x16port_security_disabled\x18\b \x01(\bR\x14portSecurityDisabled\x125\n" +
+	"\x16port_security_disabled\x18\b \x01(\bR\x14portSecurityDisabled\x12\x16\n" +
+	"\x06tenant\x18\t \x01(\tR\x06tenant\x12)\n" +
+	"\x10migration_target\x18\n" +
+	" \x01(\tR\x0fmigrationTarget\x125\n" +
 	"\x06labels\x18\x0e \x03(\v2\x1d.holdfast.v1.Port.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

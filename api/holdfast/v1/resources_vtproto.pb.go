@@ -55,6 +55,7 @@ func (m *Network) CloneVT() *Network {
 	r.Tenant = m.Tenant
 	r.Dhcp = m.Dhcp.CloneVT()
 	r.Provider = m.Provider.CloneVT()
+	r.Shared = m.Shared
 	if rhs := m.Cidrs; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -137,6 +138,8 @@ func (m *Port) CloneVT() *Port {
 	r.Mac = m.Mac
 	r.Hypervisor = m.Hypervisor
 	r.PortSecurityDisabled = m.PortSecurityDisabled
+	r.Tenant = m.Tenant
+	r.MigrationTarget = m.MigrationTarget
 	if rhs := m.Ips; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -587,6 +590,9 @@ func (this *Network) EqualVT(that *Network) bool {
 	if !this.Provider.EqualVT(that.Provider) {
 		return false
 	}
+	if this.Shared != that.Shared {
+		return false
+	}
 	if len(this.Labels) != len(that.Labels) {
 		return false
 	}
@@ -736,6 +742,12 @@ func (this *Port) EqualVT(that *Port) bool {
 		}
 	}
 	if this.PortSecurityDisabled != that.PortSecurityDisabled {
+		return false
+	}
+	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.MigrationTarget != that.MigrationTarget {
 		return false
 	}
 	if len(this.Labels) != len(that.Labels) {
@@ -1494,6 +1506,16 @@ func (m *Network) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x72
 		}
 	}
+	if m.Shared {
+		i--
+		if m.Shared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Provider != nil {
 		size, err := m.Provider.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1704,6 +1726,20 @@ func (m *Port) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x72
 		}
+	}
+	if len(m.MigrationTarget) > 0 {
+		i -= len(m.MigrationTarget)
+		copy(dAtA[i:], m.MigrationTarget)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MigrationTarget)))
+		i--
+		dAtA[i] = 0x52
+	}
+	if len(m.Tenant) > 0 {
+		i -= len(m.Tenant)
+		copy(dAtA[i:], m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.PortSecurityDisabled {
 		i--
@@ -2719,6 +2755,9 @@ func (m *Network) SizeVT() (n int) {
 		l = m.Provider.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Shared {
+		n += 2
+	}
 	if len(m.Labels) > 0 {
 		for k, v := range m.Labels {
 			_ = k
@@ -2822,6 +2861,14 @@ func (m *Port) SizeVT() (n int) {
 	}
 	if m.PortSecurityDisabled {
 		n += 2
+	}
+	l = len(m.Tenant)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.MigrationTarget)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Labels) > 0 {
 		for k, v := range m.Labels {
@@ -3673,6 +3720,26 @@ func (m *Network) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shared = bool(v != 0)
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
@@ -4386,6 +4453,70 @@ func (m *Port) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PortSecurityDisabled = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MigrationTarget", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MigrationTarget = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)

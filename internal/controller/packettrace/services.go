@@ -20,7 +20,7 @@ func isVirtualIP(snapshot *intent.Snapshot, network *intent.Network, ip entry.IP
 	if owner, isPort := snapshot.FindResource(kind, id).(*intent.Port); id != "" && (!isPort || owner.Hypervisor != 0) {
 		return false
 	}
-	return slices.ContainsFunc(snapshot.ListCandidatePorts(network.Number), func(port *intent.Port) bool {
+	return slices.ContainsFunc(snapshot.ListExtendedPorts(network.Number), func(port *intent.Port) bool {
 		return slices.ContainsFunc(port.ListVirtualPrefixes(), func(prefix entry.Prefix) bool {
 			return prefix.Contains(ip) && (prefix.Length == 32 || id == "" && network.Provider == nil)
 		})

@@ -50,8 +50,9 @@ func FindUnusableBindings(snapshot *intent.Snapshot, hypervisor string, health *
 		if !HasSlot(health.UnusableSlots, uint16(slot)) {
 			continue
 		}
-		if id := snapshot.GetPortIDBySlot(host.GetMetadata().Number, uint16(slot)); id != "" {
-			bindings = append(bindings, FindBinding(snapshot, id))
+		// The status of a migrating port is that on its own hypervisor, not on its target.
+		if binding := FindBinding(snapshot, snapshot.GetPortIDBySlot(host.GetMetadata().Number, uint16(slot))); binding.Hypervisor == hypervisor {
+			bindings = append(bindings, binding)
 		}
 	}
 	return bindings

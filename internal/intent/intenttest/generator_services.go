@@ -24,6 +24,7 @@ func (g *Generator) addNetworkServices(network *holdfastv1.Network) {
 	} else if g.drawChance(20) {
 		network.Provider = nil
 	}
+	network.Shared = g.drawChance(25) || network.Shared && g.drawChance(80)
 	if network.Dhcp = nil; len(network.Cidrs) > 0 && g.drawChance(35) {
 		network.Dhcp = &holdfastv1.DHCP{
 			Gateway: drawElement(g, "", g.drawIP(network)), DnsServers: []string{"192.0.2.53", "192.0.2.54"}[:g.random.IntN(3)],
@@ -36,6 +37,18 @@ func (g *Generator) addNetworkServices(network *holdfastv1.Network) {
 }
 
 func (g *Generator) addPortServices(port *holdfastv1.Port, network *holdfastv1.Network) {
+	if port.MigrationTarget != "" && g.drawChance(50) {
+		port.Hypervisor = port.MigrationTarget
+	}
+	if port.MigrationTarget = ""; g.drawChance(15) {
+		port.MigrationTarget = g.drawID(intent.KindHypervisor)
+	}
+	if port.Tenant = ""; network.GetShared() && g.drawChance(60) || g.drawChance(3) {
+		port.Tenant, port.SecurityGroups, port.AllowedAddressPairs = g.drawTenant(), nil, nil
+		if group := g.drawResource(intent.KindSecurityGroup, port.Tenant); group != nil {
+			port.SecurityGroups = []string{group.GetSecurityGroup().Id}
+		}
+	}
 	if g.drawChance(50) {
 		port.AllowedAddressPairs = nil
 	}

@@ -109,6 +109,10 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		for _, ip := range port.IPs {
 			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner}.Encode())
 		}
+		if port.Target.Hypervisor != 0 {
+			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}}.Encode())
+			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.Target.TunnelIP}, IsTarget: true}.Encode())
+		}
 		if port.IsSecurityDisabled {
 			emit(entry.VirtualPrefix{}.Encode())
 		}
@@ -118,6 +122,11 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 			}
 		}
 	case entry.PartitionLocalPorts:
+		if id.Number() == port.Target.Hypervisor {
+			port = new(*port)
+			port.Slot = port.Target.Slot
+			emit(entry.PortMigration{Slot: port.Slot, Network: port.Network, MAC: port.MAC, IsArriving: true}.Encode())
+		}
 		emitLocalServiceEntries(port, emit)
 		if featureVersion >= intent.FeatureVersion2 {
 			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3}.Encode())

@@ -116,9 +116,11 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 			touch(entry.PartitionSources, group.Number)
 			touch(entry.PartitionDestinations, group.Number)
 		}
-		if resource.Hypervisor != 0 {
-			touch(entry.PartitionLocalPorts, resource.Hypervisor)
-			m.changedViews = append(m.changedViews, resource.Hypervisor)
+		for _, hypervisor := range [...]uint32{resource.Hypervisor, resource.Target.Hypervisor} {
+			if hypervisor != 0 {
+				touch(entry.PartitionLocalPorts, hypervisor)
+				m.changedViews = append(m.changedViews, hypervisor)
+			}
 		}
 	}
 }

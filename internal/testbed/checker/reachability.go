@@ -101,7 +101,7 @@ func findPort(ports []*holdfastv1.Port, matches func(*holdfastv1.Port) bool) *ho
 }
 
 func (r *reachability) getTenant(port *holdfastv1.Port) string {
-	return r.networks[port.Network].GetTenant()
+	return cmp.Or(port.Tenant, r.networks[port.Network].GetTenant())
 }
 
 // findGatewayMAC returns the MAC of the router interface of network, or 0.
@@ -135,7 +135,8 @@ func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packe
 		receiver = findPort(r.portsByNetwork[network], func(port *holdfastv1.Port) bool { return hasIP(port, nextHop) })
 	} else {
 		receiver = findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
-			return port != sender && parseMAC(port.Mac) == packet.DestinationMAC
+			// The other hypervisor of a migrating port gets a copy even of its own frames.
+			return (port != sender || port.MigrationTarget != "") && parseMAC(port.Mac) == packet.DestinationMAC
 		})
 	}
 	if receiver.GetHypervisor() == "" {

@@ -41,8 +41,8 @@ func (r *reachability) hasVirtualNextHop(sender *holdfastv1.Port, packet trace.P
 
 // findFloatingIP returns the address to which the source of packet is translated, or 0.
 func (r *reachability) findFloatingIP(sender *holdfastv1.Port, packet trace.Packet) entry.IP {
-	owner := findPort(r.portsByHypervisor[sender.Hypervisor], func(port *holdfastv1.Port) bool {
-		return port.Network == sender.Network && hasIP(port, packet.SourceIP)
+	owner := findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
+		return (port.Hypervisor == sender.Hypervisor || port.MigrationTarget == sender.Hypervisor) && hasIP(port, packet.SourceIP)
 	})
 	for _, floating := range r.floatingByPort[owner.GetId()] {
 		gateway := r.findGatewayMAC(sender.Network)

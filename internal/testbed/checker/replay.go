@@ -87,9 +87,9 @@ func (r *replay) addEvent(event resourceEvent) {
 func crossesTenants(event resourceEvent) bool {
 	switch resource := event.resource.(type) {
 	case *intent.Network:
-		return resource.Provider != nil
+		return resource.Provider != nil || resource.IsShared
 	case *intent.Port:
-		return len(resource.Translations) > 0
+		return len(resource.Translations) > 0 || resource.NetworkTenant != 0
 	}
 	return false
 }

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -68,7 +69,7 @@ func (g *generator) newID(prefix string) string {
 func (g *generator) addTenant(tenant string) {
 	for _, address := range addresses {
 		id := getNetworkID(tenant, address)
-		g.networks[id] = &holdfastv1.Network{Id: id, Tenant: tenant, Cidrs: []string{netip.PrefixFrom(address, 24).Masked().String()}}
+		g.networks[id] = &holdfastv1.Network{Id: id, Tenant: tenant, Shared: true, Cidrs: []string{netip.PrefixFrom(address, 24).Masked().String()}}
 		g.assignDHCP(g.networks[id])
 	}
 	for _, name := range groupNames {
@@ -139,9 +140,16 @@ func (g *generator) assignAddress(port *holdfastv1.Port, tenant string, address 
 }
 
 func (g *generator) assignGroups(port *holdfastv1.Port) {
-	port.SecurityGroups = nil
+	port.SecurityGroups, port.Tenant = nil, ""
+	// The first tenant's groups always exist.
+	if g.random.IntN(8) == 0 {
+		port.Tenant = tenants[0]
+	}
 	for _, index := range g.random.Perm(len(groupNames))[:pickOne(g.random, []int{0, 1, 1, 1, 2, 2, 2, 2, 2, 2, 3, 3})] {
-		port.SecurityGroups = append(port.SecurityGroups, g.getTenant(port)+groupNames[index])
+		port.SecurityGroups = append(port.SecurityGroups, cmp.Or(port.Tenant, g.getTenant(port))+groupNames[index])
+	}
+	if port.AllowedAddressPairs, port.PortSecurityDisabled = nil, false; port.Tenant != "" {
+		return
 	}
 	port.AllowedAddressPairs = pickOne(g.random, [][]*holdfastv1.AddressPair{nil, nil, nil, nil, {{Cidr: virtualAddress.String() + "/32"}},
 		{{Cidr: "10.0.1.8/29"}, {Cidr: "0.0.0.0/0", Mac: getMAC(pickOne(g.random, addresses))}}})
@@ -166,7 +174,7 @@ func (g *generator) migratePort(port *holdfastv1.Port) {
 	oldInterfaces := g.listInterfaces(port.Id)
 	g.unplugPort(port)
 	target := pickOne(g.random, g.listInterfaces(""))
-	port.Hypervisor, g.bindings[target] = target.getHypervisor(), port.Id
+	port.Hypervisor, port.MigrationTarget, g.bindings[target] = target.getHypervisor(), "", port.Id
 	if len(oldInterfaces) == 1 && oldInterfaces[0].hostIndex != target.hostIndex && len(g.bindings) < hostCount*interfaceCount-len(addresses) && g.random.IntN(2) == 0 {
 		g.bindings[oldInterfaces[0]] = port.Id
 	}
@@ -235,6 +243,12 @@ func (g *generator) listChanges() []func() {
 	return []func(){
 		g.fillAddresses, g.fillAddresses, g.exchangeTenants, g.takeAddress, replacePort, replaceRule, replaceRule,
 		func() { g.assignDHCP(pickOne(g.random, listByID(g.networks))) },
+		func() { // The target has no interface for the port yet, so its copies must not show.
+			port, target := g.pickPort(), vif{hostIndex: g.random.IntN(hostCount)}
+			if port.Hypervisor != "" && port.Hypervisor != target.getHypervisor() && len(g.listInterfaces(port.Id)) < 2 {
+				port.MigrationTarget = target.getHypervisor()
+			}
+		},
 		func() { g.deletePort(g.pickPort()) },
 		func() { g.migratePort(g.pickPort()) },
 		func() { g.migratePort(g.pickPort()) },
@@ -242,7 +256,7 @@ func (g *generator) listChanges() []func() {
 		func() { g.assignGroups(g.pickPort()) },
 		func() {
 			if port := g.pickPort(); g.random.IntN(2) == 0 {
-				port.Hypervisor = ""
+				port.Hypervisor, port.MigrationTarget = "", ""
 			} else {
 				g.unplugPort(port)
 			}

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -89,9 +90,13 @@ func (o *oracle) beginChange(next world) {
 			o.abandonedHandshakes[connectionKey{portID: key.portID, tuple: key.tuple}] = true
 		}
 		switch {
+		case before.GetMigrationTarget() != "" && before.MigrationTarget == after.GetHypervisor():
+			// The target has some of the state: transferred, or from copies of packets.
+			state.origins = untracked | openedForward | openedBackward
+			o.connections[key] = state
 		case before.GetHypervisor() != after.GetHypervisor() || tenant != previous.getTenant(before):
 			delete(o.connections, key)
-		case o.isReassigned(tenant, key.tuple) || before.GetNetwork() != after.GetNetwork() || before.GetPortSecurityDisabled() != after.GetPortSecurityDisabled() ||
+		case o.isReassigned(tenant, key.tuple) || before.GetNetwork() != after.GetNetwork() || before.GetPortSecurityDisabled() != after.GetPortSecurityDisabled() || before.GetTenant() != after.GetTenant() ||
 			(previous.routers[tenant] == nil) != (next.routers[tenant] == nil) ||
 			!slices.Equal(previous.listInterfaces(key.portID), next.listInterfaces(key.portID)):
 			// The state may be gone by the time that such a change is undone.
@@ -108,9 +113,10 @@ func (o *oracle) isReassigned(tenant string, connection tuple) bool {
 	return o.worlds[0].findOwners(tenant, connection) != o.worlds[len(o.worlds)-1].findOwners(tenant, connection)
 }
 
-// findOwners returns the IDs of the ports that have the client's and the server's address.
+// findOwners returns the IDs and tenants of the ports that have the client's and the server's address.
 func (w world) findOwners(tenant string, connection tuple) [2]string {
-	return [2]string{w.findOwner(tenant, connection.client.Addr()).GetId(), w.findOwner(tenant, connection.server.Addr()).GetId()}
+	client, server := w.findOwner(tenant, connection.client.Addr()), w.findOwner(tenant, connection.server.Addr())
+	return [2]string{client.GetId() + cmp.Or(client.GetTenant(), tenant), server.GetId() + cmp.Or(server.GetTenant(), tenant)}
 }
 
 // permitStateLoss records that the ports of one hypervisor may have lost their connections.

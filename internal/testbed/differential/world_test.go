@@ -86,7 +86,7 @@ func listByID[Resource any](resources map[string]Resource) (sorted []Resource) {
 	return sorted
 }
 
-// getTenant returns "" for a nil port.
+// getTenant returns the tenant of the network of port, which has its addresses. It returns "" for a nil port.
 func (w world) getTenant(port *holdfastv1.Port) string {
 	return w.networks[port.GetNetwork()].GetTenant()
 }

@@ -13,6 +13,7 @@ func TestKernelDatapath(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"ProviderNetworks":                    testProviderNetworks,
 		"VirtualIPs":                          testVirtualIPs,
+		"LiveMigration":                       testLiveMigration,
 		"GuestsBoot":                          testGuestsBoot,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,

@@ -27,12 +27,12 @@ func (t *tenant) listPairs(index int) []*holdfastv1.AddressPair {
 
 func newProviderPut() *holdfastv1.Operation {
 	return newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: &holdfastv1.Network{
-		Id: "public", Tenant: "operator", Cidrs: []string{"198.18.0.0/15"}, Dhcp: &holdfastv1.DHCP{Gateway: "198.18.0.1"},
+		Id: "public", Tenant: "operator", Shared: true, Cidrs: []string{"198.18.0.0/15"}, Dhcp: &holdfastv1.DHCP{Gateway: "198.18.0.1"},
 		Provider: &holdfastv1.Provider{PhysicalNetwork: "public", Vlan: 100},
 	}}})
 }
 
-// appendServices adds rules. A tenant with a router also gets a port that no change touches, with a floating IP.
+// appendServices adds rules. A tenant with a router also gets a migrating port that no change touches, with a floating IP.
 func (t *tenant) appendServices(operations []*holdfastv1.Operation, index, hypervisorCount int) []*holdfastv1.Operation {
 	if !t.hasServices {
 		return operations
@@ -45,6 +45,7 @@ func (t *tenant) appendServices(operations []*holdfastv1.Operation, index, hyper
 			newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_Port{Port: &holdfastv1.Port{
 				Id: id, Network: t.formatID("net", 0), Mac: "02:02:00:00:00:01", Ips: []string{formatAddress(0, 3)},
 				Hypervisor: FormatHypervisor(index / serviceTenantInterval % hypervisorCount), SecurityGroups: []string{group},
+				Tenant: t.id, MigrationTarget: FormatHypervisor((index/serviceTenantInterval + 1) % hypervisorCount),
 			}}}),
 			newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_FloatingIp{FloatingIp: &holdfastv1.FloatingIP{
 				Id: id, Network: "public", Ip: entry.IP(firstFloatingIP + index/serviceTenantInterval).String(), Port: id,

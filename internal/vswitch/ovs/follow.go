@@ -85,9 +85,8 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 	if s.isProtocolDisabled() && !s.isOwned.Load() {
 		return s.followWithoutProtocol(ctx, ready)
 	}
-	path := filepath.Join(s.config.RunDirectory, s.config.Bridge+".mgmt")
 	otherWriter := make(chan struct{}, 1)
-	connection, err := openflow.Dial(ctx, path, requestTimeout, func() { wait.Signal(otherWriter) })
+	connection, err := openflow.Dial(ctx, s.getManagementSocket(), requestTimeout, func() { wait.Signal(otherWriter) })
 	if err != nil {
 		return err
 	}
@@ -114,6 +113,10 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 			wait.Signal(s.invalidated)
 		}
 	}
+}
+
+func (s *Switch) getManagementSocket() string {
+	return filepath.Join(s.config.RunDirectory, s.config.Bridge+".mgmt")
 }
 
 // recountUnpinnedFlows keeps FlowCount current until the first write, because

@@ -3,7 +3,6 @@ package ovs
 import (
 	"cmp"
 	"context"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -45,7 +44,7 @@ func (s *Switch) respondContinuously(ctx context.Context) {
 // respondToPackets returns when its connection has ended.
 func (s *Switch) respondToPackets(ctx context.Context) {
 	packets := make(chan *openflow.PacketIn, packetQueueLength)
-	connection, err := openflow.DialForPackets(ctx, filepath.Join(s.config.RunDirectory, s.config.Bridge+".mgmt"), requestTimeout, func(packet *openflow.PacketIn) {
+	connection, err := openflow.DialForPackets(ctx, s.getManagementSocket(), requestTimeout, func(packet *openflow.PacketIn) {
 		// Before an adoption, the packets are for another controller.
 		if packet.Cookie&^(shardCount-1) == cookiePrefix {
 			select {
@@ -107,6 +106,7 @@ func (d *deletedNeighbors) add(id openflow.FlowID, content uint64) {
 func (s *Switch) announceNeighbors(change *tableChange) {
 	if slices.ContainsFunc(change.puts, func(put openflow.Flow) bool { return flow.Table(put.Table) == flow.TableLocalSwitch }) {
 		wait.Signal(s.localSignal)
+		wait.Signal(s.migrationSignal)
 	}
 	var changed []responder.Neighbor
 	for _, put := range change.neighbors {

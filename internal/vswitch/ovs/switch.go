@@ -67,8 +67,8 @@ type Switch struct {
 	viewReader atomic.Pointer[vswitch.ViewReader]
 	// changedNeighbors passes the neighbors of a write to respondToPackets.
 	changedNeighbors chan []responder.Neighbor
-	// localSignal tells it of a write that may add a local address.
-	localSignal chan struct{}
+	// localSignal tells it, and migrationSignal tells transferContinuously, of a write that may add a local address or a migration.
+	localSignal, migrationSignal chan struct{}
 
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
@@ -113,6 +113,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
 	s.maintenanceSignal, s.maintenance.filter.tableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
+	s.migrationSignal = make(chan struct{}, 1)
 	s.changedNeighbors, s.localSignal = make(chan []responder.Neighbor, packetQueueLength), make(chan struct{}, 1)
 	state, err := file.loadState()
 	if err != nil {
@@ -140,6 +141,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.workers.Go(func() { s.limitConnections(lifetime) })
 	s.workers.Go(func() { s.guardMegaflows(lifetime) })
 	s.workers.Go(func() { s.respondContinuously(lifetime) })
+	s.workers.Go(func() { s.transferContinuously(lifetime) })
 	select {
 	case <-s.invalidated: // The caller's first Synchronize covers it.
 	default:

@@ -129,7 +129,7 @@ func (r *Responder) askForHolder(local *localView, network *networkView, key flo
 	for _, mac := range network.listCandidates(key.IP) {
 		tunnelIPs = append(tunnelIPs, network.locations[mac])
 	}
-	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToAgents(local, key.Network, tunnelIPs, encodeProbe(key.IP)))
+	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToHosts(local, key.Network, tunnelIPs, encodeProbe(key.IP)))
 	for _, floating := range local.floatingIPs {
 		if floating.Network == key.Network && isUnicast(key.IP) {
 			return errors.Join(err, r.sendToProvider(key.Network, encodeARPRequest(getFloatingNeighbor(floating), key.IP)))

@@ -138,8 +138,8 @@ func (r *Responder) sendToProvider(network uint32, frame []byte) error {
 	}, frame)
 }
 
-// sendToAgents sends an ARP packet of network to the agents of other hypervisors.
-func (r *Responder) sendToAgents(local *localView, network uint32, tunnelIPs []entry.IP, frame []byte) error {
+// sendToHosts sends a frame of network to other hypervisors. Their switches pass ARP to their agents.
+func (r *Responder) sendToHosts(local *localView, network uint32, tunnelIPs []entry.IP, frame []byte) error {
 	const maxOutputCount = 256 // An OpenFlow message has at most 64 KiB.
 	tunnelIPs = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(tunnelIPs))), func(ip entry.IP) bool { return ip == local.host.TunnelIP })
 	for part := range slices.Chunk(tunnelIPs, maxOutputCount) {

@@ -11,6 +11,7 @@ type localView struct {
 	host        entry.Host
 	ports       map[uint16]*localPort
 	floatingIPs []entry.FloatingIP
+	migrations  []entry.PortMigration
 	// isProvider has the provider networks of the ports and the floating IPs.
 	isProvider map[uint32]bool
 }
@@ -39,6 +40,8 @@ func (r *Responder) readLocalView() *localView {
 			local.host = record.Host()
 		case entry.KindProvider:
 			local.isProvider[record.Partition.Number()] = true
+		case entry.KindPortMigration:
+			local.migrations = append(local.migrations, record.PortMigration())
 		case entry.KindFloatingIP:
 			local.floatingIPs = append(local.floatingIPs, record.FloatingIP())
 		case entry.KindPortMAC:
@@ -135,7 +138,7 @@ func (r *Responder) listDomainHosts(network uint32) (tunnelIPs []entry.IP) {
 	r.readView(func(id entry.PartitionID) bool {
 		return id.Kind() == entry.PartitionNetwork && (id.Number() == network || routers[network] != 0 && routers[id.Number()] == routers[network])
 	}, func(record entry.Record) {
-		if record.Kind() == entry.KindMACLocation {
+		if record.Kind() == entry.KindMACLocation || record.Kind() == entry.KindMigrationCopy {
 			tunnelIPs = append(tunnelIPs, record.MACLocation().TunnelIP)
 		}
 	})

@@ -71,7 +71,7 @@ func (r *Responder) learnFromPort(packet *Packet) error {
 			err = errors.Join(err, r.sendToProvider(port.network, announcement))
 		}
 	}
-	return errors.Join(err, learnErr, r.sendToAgents(local, port.network, receivers, announcement))
+	return errors.Join(err, learnErr, r.sendToHosts(local, port.network, receivers, announcement))
 }
 
 func (r *Responder) learnFromTunnel(packet *Packet) error {
@@ -94,7 +94,7 @@ func (r *Responder) learnFromTunnel(packet *Packet) error {
 func (r *Responder) answerProbe(network *networkView, key flow.LearnedKey, asker entry.IP) error {
 	local := r.readLocalView()
 	if learned := r.learned[key.Network][key]; learned != nil && learned.age <= refreshAge && local.findPort(key.Network, learned.macs[0]) != nil {
-		return r.sendToAgents(local, key.Network, []entry.IP{asker}, encodeARPRequest(Neighbor{key.Network, key.IP, learned.macs[0]}, key.IP))
+		return r.sendToHosts(local, key.Network, []entry.IP{asker}, encodeARPRequest(Neighbor{key.Network, key.IP, learned.macs[0]}, key.IP))
 	}
 	if len(network.listCandidates(key.IP)) == 0 {
 		return nil

@@ -51,24 +51,35 @@ func ListEntries(zones []uint16) (map[uint16][]Entry, error) {
 	for _, zone := range zones {
 		entries[zone] = nil
 	}
-	request := nl.NewNetlinkRequest(messageTypeBase|nl.IPCTNL_MSG_CT_GET, unix.NLM_F_DUMP)
-	request.AddRawData(ipv4Header)
-	err := request.ExecuteIter(unix.NETLINK_NETFILTER, 0, func(message []byte) bool {
-		zone, parsed := parseEntry(message[len(ipv4Header):])
+	err := scanTable(func(attributes []byte) {
+		zone, parsed := parseEntry(attributes)
 		// A deletion without a tuple would flush the whole table.
 		if list, found := entries[zone]; found && findValue(parsed.key[len(ipv4Header):], nl.CTA_TUPLE_ORIG) != nil {
 			entries[zone] = append(list, parsed)
 		}
-		return true
 	})
-	// A table that changes during the dump still gives a usable count.
-	if err != nil && !errors.Is(err, nl.ErrDumpInterrupted) {
-		return nil, fmt.Errorf("list the conntrack entries: %w", err)
+	if err != nil {
+		return nil, err
 	}
 	for _, list := range entries {
 		slices.SortFunc(list, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.timeout, b.timeout)) })
 	}
 	return entries, nil
+}
+
+// scanTable visits the attributes of each IPv4 entry.
+func scanTable(visit func(attributes []byte)) error {
+	request := nl.NewNetlinkRequest(messageTypeBase|nl.IPCTNL_MSG_CT_GET, unix.NLM_F_DUMP)
+	request.AddRawData(ipv4Header)
+	err := request.ExecuteIter(unix.NETLINK_NETFILTER, 0, func(message []byte) bool {
+		visit(message[len(ipv4Header):])
+		return true
+	})
+	// A table that changes during the dump still gives a usable result.
+	if err != nil && !errors.Is(err, nl.ErrDumpInterrupted) {
+		return fmt.Errorf("list the conntrack entries: %w", err)
+	}
+	return nil
 }
 
 // iterateAttributes yields each attribute's type and its bytes, with header and

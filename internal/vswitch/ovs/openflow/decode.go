@@ -84,7 +84,7 @@ func decodeAction(encoded []byte) flow.Action {
 	switch wire.Uint16(action[8:]) {
 	case niciraMove:
 		source, destination := decodeHeader(action[16:]), decodeHeader(action[20:])
-		if int(action[11]) < min(source.Width(), destination.Width()) {
+		if int(action[11]) < max(source.Width(), destination.Width()) {
 			return flow.MoveBits{Source: source, Destination: destination, Offset: action[15], BitCount: action[11]}
 		}
 		return flow.Move{Source: source, Destination: destination}

@@ -1,0 +1,35 @@
+package intent
+
+// A port in another tenant's shared network counts in the usage of both tenants. The network's
+// tenant, its host, thus still bounds the network's size and the hypervisors that have it.
+
+// getHostTenant returns 0 unless form is a port in another tenant's network.
+func getHostTenant(form Resource) uint32 {
+	if port, isPort := form.(*Port); isPort && port.NetworkTenant != port.Tenant {
+		return port.NetworkTenant
+	}
+	return 0
+}
+
+// getHostUsage returns what p adds to the usage of its host tenant.
+func (p *Port) getHostUsage() Usage {
+	return Usage{Resources: 1, Ports: 1, Migrations: p.countMigrations(), Entries: 1 + len(p.IPs)}
+}
+
+// assignPortTenant follows assignTenant if isStated.
+func (t *transaction) assignPortTenant(port *Port, network *Network, isStated bool) *Error {
+	if port.NetworkTenant = 0; !isStated {
+		port.Tenant = network.Tenant
+		return nil
+	}
+	switch port.NetworkTenant = network.Tenant; {
+	case port.Tenant == network.Tenant:
+	case !network.IsShared:
+		return newConflict("tenant", t.GetTenantName(port.Tenant), "network %q belongs to tenant %q and is not shared", network.ID, t.GetTenantName(network.Tenant))
+	case port.IsSecurityDisabled:
+		return newConflict("port_security_disabled", true, "would let the port use the addresses of other tenants in network %q", network.ID)
+	case len(port.Pairs) > 0:
+		return newConflict("allowed_address_pairs", port.Pairs[0].Prefix, "would let the port use the addresses of other tenants in network %q", network.ID)
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package conntrack
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+const statusSeenReply = 1 << 1 // IPS_SEEN_REPLY.
+
+// readNumber returns the big-endian attribute of attributeType, which has size bytes, or 0.
+func readNumber(data []byte, attributeType uint16, size int) uint32 {
+	var number [4]byte
+	copy(number[4-size:], findValue(data, attributeType))
+	return binary.BigEndian.Uint32(number[:])
+}
+
+// ListConnections returns the kernel's established TCP connections of zones, and the UDP ones that have seen a reply.
+func ListConnections(zones []uint16) (map[uint16][]vswitch.Connection, error) {
+	connections := map[uint16][]vswitch.Connection{}
+	err := scanTable(func(attributes []byte) {
+		zone := uint16(readNumber(attributes, nl.CTA_ZONE, 2))
+		if !slices.Contains(zones, zone) || readNumber(attributes, nl.CTA_STATUS, 4)&statusSeenReply == 0 {
+			return
+		}
+		tuple := findValue(attributes, nl.CTA_TUPLE_ORIG)
+		ips, transport := findValue(tuple, nl.CTA_TUPLE_IP), findValue(tuple, nl.CTA_TUPLE_PROTO)
+		readEndpoint := func(ipType, portType uint16) netip.AddrPort {
+			address, _ := netip.AddrFromSlice(findValue(ips, ipType)) // The dump has only IPv4.
+			return netip.AddrPortFrom(address, uint16(readNumber(transport, portType, 2)))
+		}
+		protocol := uint8(readNumber(transport, nl.CTA_PROTO_NUM, 1))
+		state := readNumber(findValue(findValue(attributes, nl.CTA_PROTOINFO), nl.CTA_PROTOINFO_TCP), nl.CTA_PROTOINFO_TCP_STATE, 1)
+		if protocol == unix.IPPROTO_UDP || protocol == unix.IPPROTO_TCP && state >= nl.TCP_CONNTRACK_ESTABLISHED && state <= nl.TCP_CONNTRACK_CLOSE_WAIT {
+			connections[zone] = append(connections[zone], vswitch.Connection{
+				Protocol: protocol, Mark: readNumber(attributes, nl.CTA_MARK, 4),
+				Source: readEndpoint(nl.CTA_IP_V4_SRC, nl.CTA_PROTO_SRC_PORT), Destination: readEndpoint(nl.CTA_IP_V4_DST, nl.CTA_PROTO_DST_PORT),
+			})
+		}
+	})
+	return connections, err
+}
+
+var dumpPattern = regexp.MustCompile(`(?m)^(tcp|udp),orig=\(src=([\d.]+),dst=([\d.]+),sport=(\d+),dport=(\d+)\),reply=\([^)]*\),zone=\d+(?:,mark=(\d+))?(?:,protoinfo=\(state=(\w+))?`)
+
+// ParseDump is ListConnections for the output of `ovs-appctl dpctl/dump-conntrack`, which does not say whether UDP has seen a reply.
+func ParseDump(output string) (connections []vswitch.Connection) {
+	for _, match := range dumpPattern.FindAllStringSubmatch(output, -1) {
+		// The pattern admits only digits.
+		source, _ := netip.ParseAddrPort(match[2] + ":" + match[4])
+		destination, _ := netip.ParseAddrPort(match[3] + ":" + match[5])
+		mark, _ := strconv.ParseUint(match[6], 10, 32)
+		connection := vswitch.Connection{Protocol: unix.IPPROTO_UDP, Source: source, Destination: destination, Mark: uint32(mark)}
+		if match[1] == "tcp" {
+			connection.Protocol = unix.IPPROTO_TCP
+		}
+		if slices.Contains([]string{"", "ESTABLISHED", "CLOSING", "FIN_WAIT_2"}, match[7]) {
+			connections = append(connections, connection)
+		}
+	}
+	return connections
+}
