@@ -232,7 +232,32 @@ Nine of ten came 0.2 to 2.1 s after that member had finished a checkpoint of 550
 does not see such a stall, and their number grows with the members. A fault of less than a sixteenth of a group must therefore
 last 100 ms longer. With 40 non-voters one silent member is suspected after 200 ms instead of 100, and a site as soon as before.
 
+### After these changes
+
+On 16 machines at `nalora` (`846b4ea`, one run each), six degraded faults, four crashes with 0.5% loss, `transaction`, `flood`
+and `cold-start` had no false failover or election. `both` had 19 and `large-flood` 2, against 1,065 and 2,219 at `d6d0af3`.
+Of those 21, 18 were `late`, in bursts within single fleets that were seconds behind, and from all masters alike.
+
+The same commit on one quiet 8-core machine, `--scale 0.25 --fault-count 2 --controller-flag=--hold-down=1s`, in ms.
+No run had a violation, a false failover or a false election.
+
+| Scenario | Steady p99 | Fault p99 | From the second second | Worst change |
+|---|---|---|---|---|
+| `pause-leader` | 24 | 58, 73 | 21, 24 | 120, 140 |
+| `slow-link-leader` | 33 | 134, 80 | 48, 38 | 194, 139 |
+| `slow-link-follower` | 33 | 42, 38 | 32, 27 | 107, 99 |
+| `lossy-leader` | 37 | 58, 57 | 28, 35 | 87, 102 |
+| `lossy-master` | 26 | 31, 44 | 22, 33 | 128, 108 |
+| `starved-leader` | 25 | 99, 151 | 24, 26 | 158, 205 |
+| `starved-master` | 32 | 64, 34 | 27, 24 | 129, 100 |
+| `mtu-leader` | 30 | 49, 66 | 31, 44 | 103, 128 |
+| `mtu-follower` | 46 | 58, 76 | 36, 50 | 102, 149 |
+| `flapping-leader` | 25 | 96, 77 | 31, 37 | 155, 129 |
+| `slow-disk-leader`, whose steady state was slow too, for an unknown reason | 71 | 164, 141 | 140, 76 | 259, 233 |
+| `partial-master` | 36 | **1,099, 1,102** | 83, 61 | **1,252, 1,285** |
+
 ## Open
 
 - A verdict that only a minority of voters observes lasts a few milliseconds and has no hold-down.
+- An agent whose own host is seconds behind may leave its master as `late`: the wait for an echo includes its own delays.
 - A stall of a host beyond the timeout moves its agents. The benchmark counts that as false unless it injected the stall.
