@@ -95,14 +95,18 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	return new(r.report), nil
 }
 
+func (r *run) generateWorkload(hasServices bool) {
+	r.Logger.Info("generating the workload", "profile", r.Profile.Name, "scenario", r.Scenario.Name, "seed", r.Seed)
+	options := workload.Options{Profile: r.Profile, Seed: r.Seed, Rate: r.Rate, Fairness: r.Fairness, BulkLoad: r.BulkLoad, Services: hasServices}
+	if !r.Scenario.Idle {
+		options.Duration = r.Scenario.EstimateMaxDuration(r.Duration, r.FaultCount)
+	}
+	r.workload = workload.Generate(options)
+}
+
 func (r *run) prepareWorkload() error {
 	if r.workload = r.Replay; r.workload == nil {
-		r.Logger.Info("generating the workload", "profile", r.Profile.Name, "scenario", r.Scenario.Name, "seed", r.Seed)
-		options := workload.Options{Profile: r.Profile, Seed: r.Seed, Rate: r.Rate, Fairness: r.Fairness, BulkLoad: r.BulkLoad, Services: true}
-		if !r.Scenario.Idle {
-			options.Duration = r.Scenario.EstimateMaxDuration(r.Duration, r.FaultCount)
-		}
-		r.workload = workload.Generate(options)
+		r.generateWorkload(true)
 	}
 	all := r.workload.ListHypervisors()
 	if len(all) == 0 {

@@ -117,6 +117,9 @@ func (r *run) importIntent(ctx context.Context) error {
 		return err
 	}
 	r.evidence.InitialFeatureVersion = status.Msg.FeatureVersion
+	if r.Replay == nil && status.Msg.FeatureVersion < intent.FeatureVersion3 {
+		r.generateWorkload(false) // It has the same hypervisors.
+	}
 	bulkClient, err := r.newClient(true)
 	if err != nil {
 		return err
