@@ -13,30 +13,29 @@ Real controllers and 100 agents run in virtual time, with 100 changes/s and 30,0
 | The leader's link filled with copies of one append. | Raft repeats a probe with its entries on every heartbeat response. | A probe's entries are sent once. |
 | Successive leaders were suspected as silent. | Their probes waited behind a full queue. | A series of verdicts backs off. |
 | Most agents moved twice after a partition. | Their hold-downs ended at different times. | A return waits until all have ended. |
-| A fifth of the switches stayed seconds behind for 15 s, on links with room. | Probably heartbeats, which never wait, used the whole minimum rate of the deltas. | A delta waits for the budget for a bounded time. |
-| After a site's return, writes fell behind for good. | The voters' links were full of traffic that yields to nothing. Padded probes took 2.3 of 6.3 Mbit/s, and votes tripled the other probes, from 0.2 to 0.6. Bulk stayed at its minimum of 0.27. | While bulk transfers wait, a stream pads one probe in 250 ms instead of one in 30 ms. An MTU black hole that starts then is detected up to 250 ms later. |
+| A fifth of the switches stayed seconds behind for 15 s, on links with room. | Heartbeats, which never wait, used the whole minimum rate of the deltas. | They are not charged, and take the changes along. |
+| Datagrams took three times their bytes on a full link. | Loss from the queue turned redundancy on. | No redundancy beside a queue. |
+| Every new leader was suspected within seconds, with no end. | It took the agents of the last two suspects, and its deltas did not yield: a small fleet gave few samples, and the least packet rate filled the link. | See [egress-budget.md](egress-budget.md). |
 
-The gains of the first three fixes were not measured separately. The last two were measured together, along with a change of the limiter's constants. Times are seconds until convergence, after a fault of 20 s:
+Padded probes take a third of these links. Padding only one probe in 250 ms while transfers wait helped the first egress design. The present one converges without it, so it was not merged.
 
-| Fault | Before | After | Limit |
-|---|---|---|---|
-| `site_loss` | over the limit | 9 | 59 |
-| `wide_transactions` | over the limit | 40 | 43 |
-| `link_rate_drop` | 38.5 | 35 | 43 |
-| `hypervisor_reboot` | 35.75 | 12.5 | 43 |
-| `wiped_disk` | 32.75, 18.25 | 0.75 | 43 |
-| `controller_partition` | 30.25 | 24.25 | 43 |
-| `packet_loss` | 13.5 | 9.5 | 43 |
-| `agent_partition` | 2.75 | 16.25 | 43 |
+With the window, all 19 faults and the seeds 1 to 8 converged, in one run each. Times are seconds until convergence after a fault of 20 s, with a limit of 44:
 
-Random mixes of two to four faults then converged for all 23 seeds that were tried, 1 to 12 and 101 to 111. The two default cases converged in six runs each, within 20 s.
+| Faults | Time | Elections |
+|---|---|---|
+| `rolling_restart`, `site_loss`, `packet_loss`, `leader_crash_loop`, `large_packets_to_agents_dropped` | 0 | 0 |
+| `wiped_disk`, `agent_restart` and the four other partitions of agents | 0.5 to 2.5 | 0 to 2 |
+| `controller_restart_during_partition`, `wide_transactions` | 5, 6 | 3, 0 |
+| `leader_sends_nothing`, `controller_partition`, `hypervisor_reboot`, `link_stalls` | 11 to 12.5 | 1 to 5 |
+| `link_rate_drop` | 18; 36 in an earlier run | 2; 7 |
+| `client_partition` | 27.5 | 7 |
 
 ## The test can fail
 
-Three planted defects approximate the rules of `abd0186`: the budget never waits, a controller is never full, and a snapshot ignores what the agent has. `wiped_disk`, `agent_partition` and `site_loss` then do not converge within their limits, and `hypervisor_reboot` takes 34 s. The harness was not run on `abd0186` itself.
+Four planted defects approximate the rules of `abd0186`: the window always has room, a controller is never full, a snapshot ignores what the agent has, and the least packet rate is 2,000. They were applied with `go test -overlay`. `wiped_disk`, `agent_partition`, `site_loss` and `hypervisor_reboot` then all miss their limits. With only the first defect, all four converge. The harness was not run on `abd0186` itself.
 
 ## What remains
 
-A recovery on these links still causes up to 8 elections. `wide_transactions` and `link_rate_drop` are close to the limit, because the client's backlog of 2,000 changes must also pass through the spare 20%.
+A recovery on these links still causes up to 7 elections. `client_partition` and `link_rate_drop` are closest to the limit, because the client's backlog of 2,000 changes must also pass through the spare 20%.
 
 Some early runs hung, for a cause that was not found. A child that exceeds its timeout now prints its stacks.

@@ -27,7 +27,8 @@ The cheap test had the whole 10x intent and 8 to 15% of the agents.
   table is still that copy, so the outcome never depends on timing.
 - **Packets.** One API call was four packets. `internal/batchconn` merges the writes of a
   connection that has more than 2,000 per second, for up to 1 ms. Measured together
-  with huge pages, the driver went from 5.3 to 3.9 cores.
+  with huge pages, the driver went from 5.3 to 3.9 cores. Once the client batched its calls, it gained
+  nothing and was deleted: see [tcp-loss-repair.md](tcp-loss-repair.md#deletions).
 - **The history** was one slice, and growing it copied 20 MB under the hub's lock: a third
   of the publishing time.
 - **The checker** was killed at 32 GB, because it held 512 intent snapshots. It now

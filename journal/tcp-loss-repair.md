@@ -64,6 +64,23 @@ Relayed proposals are delivered at most once, so they are not mirrored.
 
 Single runs on this machine differ by more than rows 4 to 6 do, so these do not show the separate gains of steps 3 and 4. After row 6 the control lane got the 20 ms timeout back, which it had in row 2; I did not measure that.
 
+## Deletions
+
+Each mechanism without a gain of its own above was measured by removing it. The follow-up is now called a tail loss probe.
+
+`bench --scenario steady --packet-loss 0.5 --rate 2000`, 15 s, as on 6.1, on 8 cores of a shared machine. The first two rows alternated.
+
+| Build | Steady p99 of each run, ms | Decision |
+|---|---|---|
+| Mirror and held frames | 27, 29, 19; later 14, 21, 20 | |
+| No mirror | 222, 188, 214, with 16, 0 and 24 false failovers | The mirror stays |
+| Mirror, no held frames | 127, 117, 98, 145 | Held frames stay |
+
+I had expected to delete both. Debian 12 and 13 have kernels before 6.15, so these rows are the usual case.
+
+- **Pairs of segments are deleted.** `BenchmarkRandomLoss` with CUBIC had 5 timeouts in 10,000 exchanges with them and 7 without, and the same p99 of 2.7 ms. A lost retransmission on the API now waits for the timeout or the hedge.
+- **`batchconn` is deleted.** API packets per second with and without it, two runs each: 4,320 and 4,354 against 4,381 and 4,185 at 2,000 changes/s; 8,107 and 6,536 against 7,867 and 7,245 at 10,000. CPU time was the same.
+
 ## Left open
 
 - The control lane stalls for 200 ms about once in three seconds, summed over five controllers, and only its acknowledgements are mirrored. Two such stalls in a row would make a follower stale enough for its agents to leave. That is my guess at the false failovers of row 6; I did not record their reason. Mirroring heartbeats and read requests is the next step, after a check that their duplicates are safe.

@@ -26,6 +26,8 @@ const (
 	overtakingFactor = 8
 	// pollInterval is the time between two readings of the acknowledgements, which the kernel does not signal.
 	pollInterval = time.Millisecond
+	// After maxStallDuration a stalled transfer gets turns again, so that its write blocks or fails as the connection dictates.
+	maxStallDuration = 3 * time.Second
 )
 
 // Scheduler gives turns to bulk transfers while the window has room, smallest first. A transfer keeps its
@@ -181,7 +183,12 @@ func (s *Scheduler) grantTurns(now time.Time) {
 			return
 		}
 		// A transfer gets more than two slices in flight only if no other can use them.
-		index := slices.IndexFunc(s.waiting, func(t *Transfer) bool { return t.getInFlightSize() < sliceSize && !t.isStalled(now) })
+		index := slices.IndexFunc(s.waiting, func(t *Transfer) bool {
+			if t.isStalled(now) {
+				return now.Sub(t.lastProgress) > maxStallDuration
+			}
+			return t.getInFlightSize() < sliceSize
+		})
 		if index < 0 {
 			index = slices.IndexFunc(s.waiting, func(t *Transfer) bool { return !t.isStalled(now) })
 		}

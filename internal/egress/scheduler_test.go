@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,6 +66,20 @@ func TestCheckpointFillsTheLinkAndIsNotStarvedBySnapshots(t *testing.T) {
 			require.Greater(t, float64(len(data))/time.Since(start).Seconds(), minShare*l.getSpareRate())
 		})
 	}
+}
+
+func TestWriterToADeadPeerGetsTheErrorOfItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(t.Context(), newLinkConfig(), 400, 100<<10)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*maxStallDuration)
+		defer cancel()
+		reader, connection := io.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, reader) }()
+		time.AfterFunc(time.Second, func() { reader.CloseWithError(syscall.ETIMEDOUT) })
+		socket := &modelSocket{link: l, isDead: true}
+		_, err := l.scheduler.NewWriter(ctx, io.MultiWriter(connection, socketWriter{socket}), socket).Write(make([]byte, 1<<20))
+		require.ErrorIs(t, err, syscall.ETIMEDOUT)
+	})
 }
 
 func TestCanceledWriterLeavesTheQueue(t *testing.T) {

@@ -201,7 +201,9 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 			return err
 		}
 		c.hasSentHello = true
-		c.endStandby()
+		c.standby.mutex.Lock() // After this, SetSuspects writes to c no more.
+		c.standby.master = ""
+		c.standby.mutex.Unlock()
 		return c.hub.handleHello(c, hello)
 	case protocol.TypeSketches:
 		return c.handleSketches(frame.Payload)

@@ -47,7 +47,7 @@ type Config struct {
 	Credentials *pki.Credentials
 	// GetClusterID returns the cluster incarnation. It is first called by Publish or Reset.
 	GetClusterID func() string
-	// GetHistory returns the history of at least the published versions. It must not block. Nil means no history.
+	// GetHistory returns the history of at least the published versions. It must not block.
 	GetHistory func() *loghistory.Table
 	// GetReplicaLag returns the time since the replica was last proved current,
 	// and for how long it has been current without a gap. It must not block.
@@ -137,9 +137,6 @@ func NewHub(config Config) *Hub {
 	config.Tuning.HoldDown = cmp.Or(config.Tuning.HoldDown, DefaultHoldDown)
 	config.Tuning.MessageRate = cmp.Or(config.Tuning.MessageRate, DefaultMessageRate)
 	config.Egress = cmp.Or(config.Egress, egress.NewScheduler())
-	if config.GetHistory == nil {
-		config.GetHistory = func() *loghistory.Table { return nil }
-	}
 	hub := &Hub{
 		versionReports:   versionReportTable{byHypervisor: map[string]AgentVersionReport{}},
 		config:           config,

@@ -60,13 +60,6 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	return err
 }
 
-// endStandby returns once SetSuspects writes to c no more.
-func (c *connection) endStandby() {
-	c.standby.mutex.Lock()
-	defer c.standby.mutex.Unlock()
-	c.standby.master = ""
-}
-
 func (h *Hub) encodeStandbyStatus(status *protocol.Status) []byte {
 	frame := protocol.AppendMessage(nil, status)
 	h.traffic.addMessage(causeStandby, len(frame))

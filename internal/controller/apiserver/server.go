@@ -22,7 +22,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"github.com/nalora-cloud/holdfast/internal/batchconn"
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
@@ -145,7 +144,7 @@ func New(config Config) *Server {
 
 // Serve accepts connections until Shutdown, after which it returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.server.ServeTLS(batchconn.WrapListener(lossrepair.WrapListener(listener)), "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.server.ServeTLS(lossrepair.WrapListener(listener), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
