@@ -29,9 +29,9 @@ The packets carry the entry's `ct_mark` in their destination MAC, so a connectio
 
 The target's slot is kept when it becomes the port's hypervisor, since the slot is the conntrack zone. A large transaction with a migrating port is not speculated: a plan can allocate only one slot for each port again.
 
-## Not built
+## Provider networks
 
-A provider network's ports have no `migration_target`. Copies through Geneve would not fit their MTU, and two hypervisors would answer ARP for one MAC. The design is to send no copies: the target holds the port's flows but neither answers nor announces, and passes the guest's RARP to the physical network, whose switches then follow it. The transfer of connections would work unchanged.
+Copies through Geneve would not fit a provider network's MTU, so there the physical switches follow the guest. That works only if nothing else sends from the guest's MAC: while it migrates, the agents do not announce it, and the switches answer ARP from other source MACs. Passing the requests to the guest instead would have needed a flow for each of its IPs, to check the replies.
 
 ## Shared networks
 

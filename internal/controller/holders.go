@@ -39,8 +39,13 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 			continue
 		}
 		var resource intent.Resource
-		c.machine.Inspect(func(replica *intent.Snapshot) { resource = replica.FindResource(kind, reference.GetId()) })
-		isLocated[key] = resource != nil
+		c.machine.Inspect(func(replica *intent.Snapshot) {
+			resource = replica.FindResource(kind, reference.GetId())
+			isLocated[key] = resource != nil
+			if floating, isFloating := resource.(*intent.FloatingIP); isFloating { // Its port derives its entries.
+				resource = replica.FindResource(intent.KindPort, floating.Port)
+			}
+		})
 		partitions = append(partitions, view.ListPartitions(resource)...)
 		if kind == intent.KindHypervisor {
 			endpoints = append(endpoints, reference.GetId())

@@ -176,7 +176,8 @@ func (e *Encoder) Flush(buffer []Chunk) []Chunk {
 	if len(e.open) > 0 {
 		buffer = append(buffer, e.open)
 	}
-	if e.open, e.flushed = e.flushed[:0], e.open; cap(e.flushed) > maxReusedSize {
+	e.open, e.flushed = e.flushed[:0], e.open
+	if cap(e.flushed) > maxReusedSize {
 		e.flushed = nil
 	}
 	return buffer

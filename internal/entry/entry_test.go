@@ -48,8 +48,8 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindPortAddressPair, Entry.PortAddressPair, PortAddressPair{}, PortAddressPair{MaxSlot, 255, Prefix{ip, 32}, mac})
 	checkRoundTrip(t, KindVirtualPrefix, Entry.VirtualPrefix, VirtualPrefix{}, VirtualPrefix{Prefix{ip, 32}})
 	checkRoundTrip(t, KindAddressCandidate, Entry.AddressCandidate, AddressCandidate{mac, 255, Prefix{ip, 32}})
-	checkRoundTrip(t, KindMigrationCopy, Entry.MigrationCopy, MigrationCopy{}, MigrationCopy{MACLocation{mac, ip, number}, true})
-	checkRoundTrip(t, KindPortMigration, Entry.PortMigration, PortMigration{MaxSlot, MaxNetwork, mac, true})
+	checkRoundTrip(t, KindMigrationCopy, Entry.MigrationCopy, MigrationCopy{}, MigrationCopy{MACLocation{mac, ip, number}, true, true})
+	checkRoundTrip(t, KindPortMigration, Entry.PortMigration, PortMigration{MaxSlot, MaxNetwork, mac, true, false}, PortMigration{IsProvider: true})
 	checkRoundTrip(t, KindProvider, Entry.Provider, Provider{HashPhysicalNetwork("public"), 4094})
 	checkRoundTrip(t, KindFloatingIP, Entry.FloatingIP, FloatingIP{MaxNetwork, ip, MaxNetwork, ip})
 }

@@ -22,7 +22,7 @@ type entryDeclaration struct {
 }
 
 // flowList ends at its first zero key. A slice would make the caller's buffer escape to the heap.
-type flowList [4]Flow
+type flowList [5]Flow
 
 // Names formats the resources behind numbers, such as "network web".
 type Names struct {

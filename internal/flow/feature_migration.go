@@ -2,6 +2,7 @@ package flow
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
@@ -21,6 +22,7 @@ const (
 )
 
 // migrationFeature sends each packet for a migrating port to both of its hypervisors, so that no switch needs to know when the guest moves.
+// In a provider network the physical switches follow the guest instead, so only the guest may send from its MAC.
 var migrationFeature = feature{
 	staticRules: []Rule{
 		{TableLocalSwitch, priorityDefault + 3, []Match{matchExact(RegisterDestination, copiedToBoth)}, nil},
@@ -50,6 +52,20 @@ var migrationFeature = feature{
 					Resubmit{TableCopy}, SetField{FieldEthDestination, mac}, SetField{RegisterDestination, after}, Resubmit{TableLocalSwitch},
 				}}
 		},
+		shapeMigrationRARP: func(slot, mac, network uint64) Rule {
+			return Rule{TablePortSecurity, priorityNormal, []Match{matchExact(FieldEthType, EthTypeRARP), matchExact(RegisterSlot, slot), matchExact(FieldEthSource, mac)},
+				[]Action{SetField{RegisterNetwork, network}, Resubmit{TableRemoteSwitch}}}
+		},
+		shapeMigrationARP: func(slot, _, sourceMAC uint64) Rule {
+			return Rule{TableConntrack, priorityService + 1, []Match{matchARP, matchExact(RegisterSlot, slot), matchReceiving, matchFromProvider, matchARPRequest},
+				slices.Concat(makeARPReply, []Action{SetField{FieldEthSource, sourceMAC}, Output{PortIngress}})}
+		},
+		// A local sender does not know whether the guest is here.
+		shapePhysicalCopy: func(network, mac, _ uint64) Rule {
+			return Rule{TableLocalSwitch, priorityNormal + 49,
+				[]Match{{RegisterDestination, 0, copiedMask}, matchExact(RegisterOrigin, originVerified), matchExact(RegisterNetwork, network), matchExact(FieldEthDestination, mac)},
+				[]Action{Resubmit{TableRemoteSwitch}, SetField{RegisterDestination, copiedToBoth}, Resubmit{TableLocalSwitch}}}
+		},
 		// The forced commit corrects the direction of an entry that the copy of a reply has created.
 		shapeTransfer: func(scope, mac, slot uint64) Rule {
 			prefix, network := unpackWords(scope)
@@ -64,6 +80,9 @@ var migrationFeature = feature{
 	entries: map[entry.Kind]entryDeclaration{
 		entry.KindMigrationCopy: {
 			func(record entry.Record) flowList {
+				if record.MigrationCopy().IsProvider {
+					return flowList{}
+				}
 				return flowList{newFlow(shapeMigrationCopy, uint64(record.Partition.Number()), record.Key, record.Value)}
 			},
 			func(record entry.Record, names Names) string {
@@ -72,17 +91,26 @@ var migrationFeature = feature{
 			},
 		},
 		entry.KindPortMigration: {
-			func(record entry.Record) (flows flowList) {
-				if migration := record.PortMigration(); migration.IsArriving {
-					for index, prefix := range [...]entry.MAC{TransferOriginal, TransferReply} {
-						flows[index] = newFlow(shapeTransfer, uint64(prefix)|uint64(migration.Network), uint64(migration.MAC), uint64(migration.Slot))
-					}
-				}
-				return flows
-			},
+			compilePortMigration,
 			func(record entry.Record, names Names) string {
-				return names.Port(record.PortMigration().Slot) + ": migrates to this hypervisor"
+				return names.Port(record.PortMigration().Slot) + ": migrates"
 			},
 		},
 	},
+}
+
+func compilePortMigration(record entry.Record) (list flowList) {
+	migration, flows := record.PortMigration(), make([]Flow, 0, len(list))
+	slot, network, mac := uint64(migration.Slot), uint64(migration.Network), uint64(migration.MAC)
+	// Each hypervisor answers ARP from a MAC of its own, so that no MAC moves between them.
+	answerMAC := 0x0e47<<32 | mac&(1<<32-1)
+	if migration.IsArriving {
+		flows = append(flows, newFlow(shapeTransfer, uint64(TransferOriginal)|network, mac, slot), newFlow(shapeTransfer, uint64(TransferReply)|network, mac, slot))
+		answerMAC += 1 << 32
+	}
+	if migration.IsProvider {
+		flows = append(flows, newFlow(shapeMigrationRARP, slot, mac, network), newFlow(shapeMigrationARP, slot, 0, answerMAC), newFlow(shapePhysicalCopy, network, mac, 0))
+	}
+	copy(list[:], flows)
+	return list
 }

@@ -73,6 +73,7 @@ const (
 const (
 	EthTypeIPv4 = 0x0800
 	EthTypeARP  = 0x0806
+	EthTypeRARP = 0x8035
 
 	VLANPresent = 0x1000
 

@@ -64,6 +64,9 @@ const (
 	shapeTunnelCopy
 	shapeMigrationCopy
 	shapeTransfer
+	shapeMigrationRARP
+	shapeMigrationARP
+	shapePhysicalCopy
 )
 
 const shapeShift = 56

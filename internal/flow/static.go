@@ -15,6 +15,17 @@ var (
 	matchNew      = matchState(StateTracked|StateNew, 0)
 )
 
+// makeARPReply needs the answer in the destination MAC, where TableNeighbors leaves it.
+var makeARPReply = []Action{
+	Move{FieldEthDestination, FieldEthSource},
+	Move{FieldARPSenderMAC, FieldEthDestination},
+	Move{FieldARPSenderMAC, FieldARPTargetMAC},
+	Move{FieldEthSource, FieldARPSenderMAC},
+	Move{FieldARPSenderIP, FieldARPTargetIP},
+	Move{RegisterNeighborIP, FieldARPSenderIP},
+	SetField{FieldARPOperation, ARPReply},
+}
+
 // staticRules are the flows that depend on no entry. Every table has a default
 // flow, so that the bridge's table-miss configuration is irrelevant.
 var staticRules = []Rule{
@@ -67,17 +78,7 @@ var staticRules = []Rule{
 
 	{Table: TableNeighbors},
 
-	// TableNeighbors left the answer in the destination MAC.
-	{TableResolved, priorityNormal, []Match{matchARP}, []Action{
-		Move{FieldEthDestination, FieldEthSource},
-		Move{FieldARPSenderMAC, FieldEthDestination},
-		Move{FieldARPSenderMAC, FieldARPTargetMAC},
-		Move{FieldEthSource, FieldARPSenderMAC},
-		Move{FieldARPSenderIP, FieldARPTargetIP},
-		Move{RegisterNeighborIP, FieldARPSenderIP},
-		SetField{FieldARPOperation, ARPReply},
-		Output{PortIngress},
-	}},
+	{TableResolved, priorityNormal, []Match{matchARP}, slices.Concat(makeARPReply, []Action{Output{PortIngress}})},
 	{Table: TableResolved},
 
 	{TableLocalSwitch, priorityDefault + 1, []Match{matchExact(FieldInPort, PortTunnel)}, nil},

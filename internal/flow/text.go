@@ -115,6 +115,8 @@ func (m Match) appendText(text []byte) []byte {
 		return append(text, "ip"...)
 	case m.Field == FieldEthType && m.Value == EthTypeARP:
 		return append(text, "arp"...)
+	case m.Field == FieldEthType && m.Value == EthTypeRARP:
+		return append(text, "rarp"...)
 	case m.Field == FieldProtocol && m.Value == ProtocolICMP:
 		return append(text, "icmp"...)
 	case m.Field == FieldProtocol && m.Value == ProtocolUDP:

@@ -96,7 +96,8 @@ func (s *largeState) measureCommands(b *testing.B, batchSize int, takeSnapshots 
 			b.StartTimer()
 		}
 		s.applyCommand(b, commands[0])
-		if commands = commands[1:]; takeSnapshots {
+		commands = commands[1:]
+		if takeSnapshots {
 			s.Snapshot()
 		}
 	}
@@ -112,7 +113,8 @@ func BenchmarkLargeState(b *testing.B) {
 		var deletes []*holdfastv1.Operation
 		return func() *intent.Command {
 			operations := deletes
-			if deletes = nil; operations == nil {
+			deletes = nil
+			if operations == nil {
 				first := s.portCount + s.random.IntN(s.portCount)
 				for i := range portCount {
 					port := s.newPort(first + i)

@@ -77,7 +77,8 @@ func TestDamagedCheckpointIsRejected(t *testing.T) {
 		require.ErrorIs(t, err, intent.ErrCorruptCheckpoint, "truncated at offset %d", offset)
 
 		damaged, expected := slices.Clone(checkpoint), intent.ErrCorruptCheckpoint
-		if damaged[offset] ^= 4; preambleLength-4 <= offset && offset < preambleLength {
+		damaged[offset] ^= 4
+		if preambleLength-4 <= offset && offset < preambleLength {
 			expected = intent.ErrUnsupported
 		}
 		_, err = intent.ReadCheckpoint(bytes.NewReader(damaged))

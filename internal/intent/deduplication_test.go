@@ -212,7 +212,8 @@ func TestNoRequestExecutesTwiceUnderRandomClocks(t *testing.T) {
 			f.now = f.now.Add(time.Duration(random.IntN(3000)) * time.Millisecond)
 			if random.IntN(150) == 0 {
 				f.leaderOffset = offsets[random.IntN(len(offsets))] * time.Duration(1+random.IntN(5))
-				if f.clientOffset = f.leaderOffset; random.IntN(4) == 0 {
+				f.clientOffset = f.leaderOffset
+				if random.IntN(4) == 0 {
 					f.clientOffset = offsets[random.IntN(len(offsets))]
 				}
 			}

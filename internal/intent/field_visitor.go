@@ -96,7 +96,8 @@ func hasExtension[T any](v fieldVisitor, extension *T, isUsed bool) bool {
 func (v fieldVisitor) visitTag(tag *entry.NetworkTag, hasMore bool) {
 	switch {
 	case v.isDecoding():
-		if *tag = 0; len(v.decoder.remaining) > 0 {
+		*tag = 0
+		if len(v.decoder.remaining) > 0 {
 			*tag = entry.NetworkTag(v.decoder.readFixed())
 		}
 	case *tag != 0 || hasMore:
@@ -107,7 +108,8 @@ func (v fieldVisitor) visitTag(tag *entry.NetworkTag, hasMore bool) {
 // visitPresence reports whether value is not nil, in which case the caller visits its fields next.
 func visitPresence[T any](v fieldVisitor, value **T) bool {
 	isPresent := *value != nil
-	if v.visitBool(&isPresent); v.isDecoding() && isPresent {
+	v.visitBool(&isPresent)
+	if v.isDecoding() && isPresent {
 		*value = new(T)
 	}
 	return isPresent

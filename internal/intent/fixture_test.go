@@ -38,7 +38,8 @@ func parseRequest(t testing.TB, text string) *holdfastv1.ApplyRequest {
 	t.Helper()
 	request := &holdfastv1.ApplyRequest{}
 	for line := range strings.Lines(strings.TrimSpace(text)) {
-		if line = strings.TrimSpace(line); !strings.HasPrefix(line, "put:") && !strings.HasPrefix(line, "delete:") && line != "{}" {
+		line = strings.TrimSpace(line)
+		if !strings.HasPrefix(line, "put:") && !strings.HasPrefix(line, "delete:") && line != "{}" {
 			line = "put: {" + line + "}"
 		}
 		if line != "{}" {
@@ -96,7 +97,8 @@ func listAll(t testing.TB, snapshot *intent.Snapshot, filter intent.Filter, page
 	for token := ""; ; {
 		page, nextToken, err := snapshot.List(filter, token, pageSize)
 		require.NoError(t, err)
-		if resources, token = append(resources, page...), nextToken; token == "" {
+		resources, token = append(resources, page...), nextToken
+		if token == "" {
 			return resources
 		}
 		require.Len(t, page, pageSize)

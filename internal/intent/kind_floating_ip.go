@@ -66,8 +66,10 @@ func (p *parser) parseFloatingIP(source *holdfastv1.FloatingIP) *FloatingIP {
 	p.checkOptionalName(field{name: "port"}, source.Port)
 	floating := &FloatingIP{Port: source.Port}
 	floating.IP = p.parseIP(field{name: "ip"}, source.Ip)
-	if p.canonical.writeBool(source.PortIp != ""); source.PortIp != "" {
-		if floating.PortIP = p.parseIP(field{name: "port_ip"}, source.PortIp); source.Port == "" {
+	p.canonical.writeBool(source.PortIp != "")
+	if source.PortIp != "" {
+		floating.PortIP = p.parseIP(field{name: "port_ip"}, source.PortIp)
+		if source.Port == "" {
 			p.rejectValue(field{name: "port_ip"}, source.PortIp, "needs port")
 		}
 	}
@@ -100,7 +102,8 @@ func (f *FloatingIP) addToIndexes(t *transaction, current *operation) *Error {
 	if err != nil {
 		return err
 	}
-	if f.Tenant = network.Tenant; network.Provider == nil {
+	f.Tenant = network.Tenant
+	if network.Provider == nil {
 		return newConflict("network", network.ID, "is not a provider network")
 	}
 	path, mac := field{name: "ip"}, entry.GetFloatingMAC(f.IP)
@@ -166,7 +169,8 @@ func (t *transaction) copyTranslations(portID string, cause *operation) *Error {
 		if err != nil && cause.resourceName != (resourceName{KindFloatingIP, id}) {
 			return newConflict("id", cause.id, "conflicts with floating_ip %q: %v", id, err)
 		}
-		if err = cmp.Or(err, t.chargeWork(referrerWork)); err != nil {
+		err = cmp.Or(err, t.chargeWork(referrerWork))
+		if err != nil {
 			return err
 		}
 		translations = append(translations, added)
@@ -188,7 +192,8 @@ func (t *transaction) checkTranslation(portID string, port *Port, added *Transla
 	case len(others) == 0 && t.FindNetwork(port.Network).Provider != nil:
 		return newConflict("port", portID, "the port is in a provider network")
 	}
-	if added.PortIP = cmp.Or(added.PortIP, port.IPs[0]); !slices.Contains(port.IPs, added.PortIP) {
+	added.PortIP = cmp.Or(added.PortIP, port.IPs[0])
+	if !slices.Contains(port.IPs, added.PortIP) {
 		return newConflict("port_ip", added.PortIP, "is not an IP of port %q", portID)
 	}
 	for _, other := range others {

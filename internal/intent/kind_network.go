@@ -85,7 +85,8 @@ func (n *Network) visitFields(v fieldVisitor) {
 		v.visitPrefix(&n.CIDRs[i])
 	}
 	isUsed := n.NetworkExtension != NetworkExtension{}
-	if v.visitTag(&n.Tag, isUsed); !hasExtension(v, &n.NetworkExtension, isUsed) {
+	v.visitTag(&n.Tag, isUsed)
+	if !hasExtension(v, &n.NetworkExtension, isUsed) {
 		return
 	}
 	v.visitBool(&n.IsShared)
@@ -111,7 +112,8 @@ func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
 		network.CIDRs[i] = cidr
 	}
 	network.DHCP, network.Provider = p.parseDHCP(source.Dhcp, network), p.parseProvider(source.Provider)
-	if network.IsShared = source.Shared; network.IsShared {
+	network.IsShared = source.Shared
+	if network.IsShared {
 		p.beginExtension("shared", true)
 	}
 	return network
@@ -172,7 +174,8 @@ func (t *transaction) findUncoveredIP(network *Network) (ip entry.IP, found bool
 	for {
 		found = false
 		for key := range t.tables[tableIPs].Ascend(newPairKey(network.Number, uint32(ip))) {
-			if found = bytes.HasPrefix(key, newScopeKey(network.Number)); found {
+			found = bytes.HasPrefix(key, newScopeKey(network.Number))
+			if found {
 				ip = entry.IP(decodeSecondNumber(key))
 			}
 			break
@@ -181,7 +184,8 @@ func (t *transaction) findUncoveredIP(network *Network) (ip entry.IP, found bool
 		if !found || !covered {
 			return ip, found
 		}
-		if ip = getLastIP(cidr) + 1; ip == 0 {
+		ip = getLastIP(cidr) + 1
+		if ip == 0 {
 			return 0, false
 		}
 	}

@@ -69,6 +69,8 @@ type PortExtension struct {
 	NetworkTenant uint32
 	// Target is zero unless the port has a migration target.
 	Target Binding
+	// MigratesInProvider says that it has a Target and is in a provider network.
+	MigratesInProvider bool
 }
 
 func (e *PortExtension) isUsed() bool {
@@ -99,11 +101,13 @@ func (p *Port) visitFields(v fieldVisitor) {
 	for i := range visitLength(v, &p.Groups) {
 		v.visitGroup(&p.Groups[i])
 	}
-	if v.visitTag(&p.NetworkTag, p.isUsed()); !hasExtension(v, &p.PortExtension, p.isUsed()) {
+	v.visitTag(&p.NetworkTag, p.isUsed())
+	if !hasExtension(v, &p.PortExtension, p.isUsed()) {
 		return
 	}
 	visitVarint(v, &p.NetworkTenant)
 	p.Target.visitFields(v)
+	v.visitBool(&p.MigratesInProvider)
 	v.visitBool(&p.IsSecurityDisabled)
 	for i := range visitLength(v, &p.Pairs) {
 		v.visitPrefix(&p.Pairs[i].Prefix)
@@ -122,7 +126,8 @@ func (p *parser) parsePort(source *holdfastv1.Port) *Port {
 	port.IPs = resize(port.IPs, p.checkCount("ips", len(source.Ips), MaxIPsPerPort))
 	for i := range port.IPs {
 		path := newElementField("ips", i, "")
-		if port.IPs[i] = p.parseIP(path, source.Ips[i]); slices.Contains(port.IPs[:i], port.IPs[i]) {
+		port.IPs[i] = p.parseIP(path, source.Ips[i])
+		if slices.Contains(port.IPs[:i], port.IPs[i]) {
 			p.rejectValue(path, source.Ips[i], "is listed twice")
 		}
 	}

@@ -93,7 +93,8 @@ func (p *parser) parseRule(source *holdfastv1.SecurityRule) *SecurityRule {
 	if rule.PortMax != 0 && !rule.Protocol.HasPorts() {
 		p.rejectValue(field{name: "port_max"}, rule.PortMax, "port_min and port_max must be 0 for protocol %q", protocol)
 	}
-	if p.canonical.writeBool(rule.HasRemoteCIDR); rule.HasRemoteCIDR {
+	p.canonical.writeBool(rule.HasRemoteCIDR)
+	if rule.HasRemoteCIDR {
 		rule.RemoteCIDR = p.parsePrefix(field{name: "remote_cidr"}, source.RemoteCidr)
 		if source.RemoteGroup != "" {
 			p.rejectValue(field{name: "remote_group"}, source.RemoteGroup,

@@ -30,7 +30,8 @@ func (p *parser) parseLabels(source map[string]string) Labels {
 		}
 		p.checkOptionalName(field{name: "labels"}, key)
 		isKeyValid := p.err == nil
-		if p.checkOptionalName(field{name: "labels"}, source[key]); isKeyValid && p.err != nil {
+		p.checkOptionalName(field{name: "labels"}, source[key])
+		if isKeyValid && p.err != nil {
 			p.err.Field = fmt.Sprintf("labels[%s]", key)
 		}
 		byteCount += len(key) + len(source[key])

@@ -60,7 +60,8 @@ func (s *Snapshot) List(filter Filter, pageToken string, pageSize int) (page []*
 				continue
 			}
 			exported := s.Export(resource)
-			if pageBytes += exported.SizeVT(); len(page) == pageSize || len(page) > 0 && pageBytes > MaxPageBytes {
+			pageBytes += exported.SizeVT()
+			if len(page) == pageSize || len(page) > 0 && pageBytes > MaxPageBytes {
 				return page, Position{kind, id}.GetPageToken(), nil
 			}
 			page = append(page, exported)
@@ -113,7 +114,8 @@ type selection struct {
 
 func (s *Snapshot) resolveFilter(filter Filter) (resolved selection, satisfiable bool) {
 	if filter.Tenant != "" {
-		if resolved.tenant, _ = s.getTenant(filter.Tenant); resolved.tenant == 0 {
+		resolved.tenant, _ = s.getTenant(filter.Tenant)
+		if resolved.tenant == 0 {
 			return resolved, false
 		}
 	}
@@ -143,7 +145,8 @@ func (s *Snapshot) scanCandidates(selected selection, kind Kind, firstID string,
 	maxIndexedCount := int(math.Sqrt(float64(pageSize * s.CountResources(kind))))
 	var ids []string
 	for id := range s.scanReferrers(target.GetKind(), target.GetMetadata().Number, kind) {
-		if ids = append(ids, id); len(ids) > maxIndexedCount {
+		ids = append(ids, id)
+		if len(ids) > maxIndexedCount {
 			return s.scanResourcesFrom(kind, firstID)
 		}
 	}

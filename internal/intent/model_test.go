@@ -97,7 +97,8 @@ func (m model) isValid() bool {
 			floating, port := kind.FloatingIp, m["port/"+kind.FloatingIp.Port].GetPort()
 			claim(floating.Network, floating.Ip)
 			check(m.isProvider(floating.Network) && containsAddress(getCIDRs(floating.Network), floating.Ip))
-			if check(floating.Port == "" || len(port.GetIps()) > 0); len(port.GetIps()) > 0 {
+			check(floating.Port == "" || len(port.GetIps()) > 0)
+			if len(port.GetIps()) > 0 {
 				portIP := cmp.Or(floating.PortIp, port.Ips[0])
 				claim(port.Id, portIP)
 				check(slices.Contains(port.Ips, portIP) && !m.isProvider(port.Network))
@@ -110,7 +111,7 @@ func (m model) isValid() bool {
 			check(tenant != "" && (port.Hypervisor == "" || m["hypervisor/"+port.Hypervisor] != nil))
 			network := m["network/"+port.Network].GetNetwork()
 			check(tenant == network.GetTenant() || network.GetShared() && !port.PortSecurityDisabled && len(port.AllowedAddressPairs) == 0)
-			check(port.MigrationTarget == "" || m["hypervisor/"+port.MigrationTarget] != nil && !m.isProvider(port.Network))
+			check(port.MigrationTarget == "" || m["hypervisor/"+port.MigrationTarget] != nil)
 			claim(port.Network, port.Mac)
 			for _, ip := range port.Ips {
 				claim(port.Network, ip)

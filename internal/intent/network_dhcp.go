@@ -48,7 +48,8 @@ func (p *parser) parseDHCP(source *holdfastv1.DHCP, network *Network) *DHCP {
 	}
 	p.beginExtension("dhcp", "")
 	dhcp := &DHCP{MTU: uint16(source.Mtu), LeaseSeconds: source.LeaseSeconds}
-	if p.canonical.writeBool(source.Gateway != ""); source.Gateway != "" {
+	p.canonical.writeBool(source.Gateway != "")
+	if source.Gateway != "" {
 		dhcp.Gateway = p.parseNextHop(field{name: "dhcp.gateway"}, source.Gateway, network)
 	}
 	if source.Mtu != 0 && (source.Mtu < minMTU || source.Mtu > math.MaxUint16) {

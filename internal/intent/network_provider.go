@@ -21,7 +21,8 @@ func (p *parser) parseProvider(source *holdfastv1.Provider) *Provider {
 	}
 	p.beginExtension("provider", source.PhysicalNetwork)
 	p.checkName(field{name: "provider.physical_network"}, source.PhysicalNetwork)
-	if p.canonical.writeNumber(source.Vlan); source.Vlan > maxVLAN {
+	p.canonical.writeNumber(source.Vlan)
+	if source.Vlan > maxVLAN {
 		p.rejectValue(field{name: "provider.vlan"}, source.Vlan, "must be at most %d", maxVLAN)
 	}
 	return &Provider{source.PhysicalNetwork, uint16(source.Vlan)}

@@ -7,7 +7,8 @@ func (t *transaction) allocateNumber(table tableID, scope, limit uint32, name st
 	d := decoder{remaining: stored}
 	number := t.findFreeNumber(table, scope, d.readFixed()+1)
 	if number > limit {
-		if number = t.findFreeNumber(table, scope, 1); number > limit {
+		number = t.findFreeNumber(table, scope, 1)
+		if number > limit {
 			return 0
 		}
 	}
@@ -40,7 +41,8 @@ func (t *transaction) assignNumber(resource Resource) *Error {
 	if getNumberTable(kind) == 0 || metadata.Number != 0 {
 		return nil
 	}
-	if metadata.Number = t.allocateNumber(getNumberTable(kind), 0, MaxNumber, metadata.ID); metadata.Number == 0 {
+	metadata.Number = t.allocateNumber(getNumberTable(kind), 0, MaxNumber, metadata.ID)
+	if metadata.Number == 0 {
 		return newLimitError("id", metadata.ID, MaxNumber, "resources of this kind")
 	}
 	return nil
@@ -77,7 +79,8 @@ func (t *transaction) putTenant(name string, number, referenceCount uint32) {
 func (t *transaction) assignTenant(metadata *Metadata, name string) *Error {
 	number, referenceCount := t.getTenant(name)
 	if number == 0 {
-		if number = t.allocateNumber(tableTenantNumbers, 0, MaxNumber, name); number == 0 {
+		number = t.allocateNumber(tableTenantNumbers, 0, MaxNumber, name)
+		if number == 0 {
 			return newLimitError("tenant", name, MaxNumber, "tenants")
 		}
 	}

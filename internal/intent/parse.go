@@ -25,7 +25,8 @@ type operation struct {
 // request need not be proposed. Its error is an *Error.
 func CheckRequest(request *holdfastv1.ApplyRequest) error {
 	var p parser
-	if p.parseRequest(request, nil); p.err != nil {
+	p.parseRequest(request, nil)
+	if p.err != nil {
 		return p.err
 	}
 	return nil
@@ -65,14 +66,16 @@ func (p *parser) parseOperation(source *holdfastv1.Operation) (parsed operation)
 	case source.GetPut() != nil:
 		parsed.source = source.GetPut()
 		labels := p.parseLabels(parsed.source.GetLabels())
-		if parsed.New, parsed.id = p.parseResource(parsed.source); parsed.New != nil {
+		parsed.New, parsed.id = p.parseResource(parsed.source)
+		if parsed.New != nil {
 			parsed.kind = parsed.New.GetKind()
 			parsed.New.GetMetadata().Labels = labels
 		}
 	case source.GetDelete() != nil:
 		var err error
 		parsed.id = source.GetDelete().Id
-		if parsed.kind, err = ParseKind(source.GetDelete().Kind); errors.As(err, &p.err) {
+		parsed.kind, err = ParseKind(source.GetDelete().Kind)
+		if errors.As(err, &p.err) {
 			return parsed
 		}
 		p.canonical.writeCount(0)

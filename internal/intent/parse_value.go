@@ -106,7 +106,8 @@ func (p *parser) parseIP(path field, text string) (ip entry.IP) {
 	case !address.Is4():
 		p.rejectValue(path, text, ipv6Unsupported)
 	default:
-		if ip = entry.NewIP(address); ip == 0 || ip == ^entry.IP(0) || address.IsMulticast() {
+		ip = entry.NewIP(address)
+		if ip == 0 || ip == ^entry.IP(0) || address.IsMulticast() {
 			p.rejectValue(path, text, "must be a nonzero unicast IPv4 address")
 		}
 	}

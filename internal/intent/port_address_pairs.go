@@ -16,7 +16,8 @@ type AddressPair struct {
 
 func (p *parser) parsePortSecurity(source *holdfastv1.Port, port *Port) {
 	const list = "allowed_address_pairs"
-	if port.IsSecurityDisabled = source.PortSecurityDisabled; port.IsSecurityDisabled {
+	port.IsSecurityDisabled = source.PortSecurityDisabled
+	if port.IsSecurityDisabled {
 		p.beginExtension("port_security_disabled", true)
 		if len(source.SecurityGroups)+len(source.AllowedAddressPairs) > 0 {
 			p.rejectValue(field{name: "port_security_disabled"}, true, "must not be set together with security_groups or %s", list)
@@ -29,7 +30,8 @@ func (p *parser) parsePortSecurity(source *holdfastv1.Port, port *Port) {
 	for i := range p.checkCount(list, len(source.AllowedAddressPairs), MaxAddressPairs) {
 		path, written := newElementField(list, i, "cidr"), source.AllowedAddressPairs[i]
 		pair := AddressPair{Prefix: p.parsePrefix(path, written.GetCidr())}
-		if p.canonical.writeBool(written.GetMac() != ""); written.GetMac() != "" {
+		p.canonical.writeBool(written.GetMac() != "")
+		if written.GetMac() != "" {
 			pair.MAC = p.parseMAC(newElementField(list, i, "mac"), written.Mac)
 		}
 		if slices.ContainsFunc(port.Pairs, func(other AddressPair) bool {

@@ -77,9 +77,7 @@ func (t *transaction) bindPort(port *Port, network *Network, hypervisor, target 
 	if err := t.allocateSlot(port.ID, &port.Binding, "hypervisor", hypervisor); err != nil || target == nil {
 		return err
 	}
-	if network.Provider != nil {
-		return newConflict("migration_target", target.id, "is not supported in a provider network; change hypervisor when the guest has moved")
-	}
+	port.MigratesInProvider = network.Provider != nil
 	return t.allocateSlot(port.ID, &port.Target, "migration_target", target)
 }
 
@@ -90,7 +88,8 @@ func (t *transaction) allocateSlot(portID string, binding *Binding, fieldName st
 	if _, err := checkReference[*Hypervisor](t, field{name: fieldName}, hypervisor, 0); err != nil || binding.Slot != 0 {
 		return err
 	}
-	if binding.Slot = uint16(t.allocateNumber(tableSlots, binding.Hypervisor, MaxPortsPerHypervisor, portID)); binding.Slot == 0 {
+	binding.Slot = uint16(t.allocateNumber(tableSlots, binding.Hypervisor, MaxPortsPerHypervisor, portID))
+	if binding.Slot == 0 {
 		return newLimitError(fieldName, hypervisor.id, MaxPortsPerHypervisor, "ports per hypervisor")
 	}
 	return nil
@@ -105,7 +104,8 @@ func (t *transaction) retainSlots(current *operation) *Error {
 		return nil
 	}
 	for binding := range port.ScanBindings {
-		if binding.Slot = old.GetSlot(binding.Hypervisor); binding.Slot != 0 && !current.retained.slot {
+		binding.Slot = old.GetSlot(binding.Hypervisor)
+		if binding.Slot != 0 && !current.retained.slot {
 			t.putName(tableSlots, newPairKey(binding.Hypervisor, uint32(binding.Slot)), old.ID)
 		}
 	}

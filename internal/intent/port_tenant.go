@@ -18,11 +18,13 @@ func (p *Port) getHostUsage() Usage {
 
 // assignPortTenant follows assignTenant if isStated.
 func (t *transaction) assignPortTenant(port *Port, network *Network, isStated bool) *Error {
-	if port.NetworkTenant = 0; !isStated {
+	port.NetworkTenant = 0
+	if !isStated {
 		port.Tenant = network.Tenant
 		return nil
 	}
-	switch port.NetworkTenant = network.Tenant; {
+	port.NetworkTenant = network.Tenant
+	switch {
 	case port.Tenant == network.Tenant:
 	case !network.IsShared:
 		return newConflict("tenant", t.GetTenantName(port.Tenant), "network %q belongs to tenant %q and is not shared", network.ID, t.GetTenantName(network.Tenant))

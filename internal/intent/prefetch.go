@@ -98,14 +98,16 @@ func (l *keyList) addNewIndexKeys(current *operation) {
 
 // addRemovalKeys adds the keys that removeOldForm writes.
 func (l *keyList) addRemovalKeys(current *operation) {
-	if l.addOldIndexKeys(current); current.New == nil {
+	l.addOldIndexKeys(current)
+	if current.New == nil {
 		l.add(current.kind.getTable(), []byte(current.id))
 	}
 }
 
 // addPutKeys adds the keys that putNewForm writes.
 func (l *keyList) addPutKeys(current *operation) {
-	if l.addNewIndexKeys(current); current.New != nil {
+	l.addNewIndexKeys(current)
+	if current.New != nil {
 		l.add(current.kind.getTable(), []byte(current.id))
 	}
 }

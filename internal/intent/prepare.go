@@ -44,7 +44,8 @@ func (p *Prepared) Prepare(command *Command) {
 	}
 	request := transaction.Transaction
 	p.isTransaction, p.isDryRun = true, request.GetDryRun()
-	if p.operations = p.parser.parseRequest(request, p.operations); p.parser.err != nil {
+	p.operations = p.parser.parseRequest(request, p.operations)
+	if p.parser.err != nil {
 		return
 	}
 	p.identity = newRequestIdentity(request.RequestId, request.IssuedAt, p.parser.canonical.buffer)

@@ -124,7 +124,8 @@ func (r *Resolver) addOperation(current *operation, useCache bool) {
 		r.batch.Add(r.tables[added.kind], []byte(added.id), pagetree.Read)
 		r.lookups = append(r.lookups, added)
 	}
-	if r.operations = append(r.operations, current); len(r.operations) == prefetchWindow {
+	r.operations = append(r.operations, current)
+	if len(r.operations) == prefetchWindow {
 		r.flush()
 	}
 }

@@ -65,7 +65,8 @@ func (s *State) getRequestIndex() *requestIndex {
 	}
 	for key, stored := range table.Ascend(nil) {
 		d := decoder{remaining: stored}
-		if keys, digests = append(keys, decodeRequestKey(key)), append(digests, d.readDigest()); len(keys) == batchSize {
+		keys, digests = append(keys, decodeRequestKey(key)), append(digests, d.readDigest())
+		if len(keys) == batchSize {
 			insertBatch()
 		}
 	}
@@ -79,7 +80,8 @@ func (d *decoder) readDigest() requestDigest {
 
 // findRequest returns the record of digest. Its failure is valid until the next write of a record.
 func (s *State) findRequest(digest requestDigest) (key requestKey, record requestRecord, found bool) {
-	if key, found = s.getRequestIndex().getShard(digest).Get(digest); found {
+	key, found = s.getRequestIndex().getShard(digest).Get(digest)
+	if found {
 		stored, _ := s.current.tables[tableRequests].Get(key.encode())
 		record = decodeRequestRecord(stored)
 	}

@@ -70,7 +70,7 @@ func TestInvalidServiceFieldsAreNamed(t *testing.T) {
 	for expected, resource := range map[string]any{
 		`tenant "guest": network "net" belongs to tenant "t" and is not shared`:                 &holdfastv1.Port{Id: "p", Network: "net", Mac: "02:00:00:00:00:02", Tenant: "guest"},
 		`migration_target "hv": needs a port that is bound to another`:                          &holdfastv1.Port{Id: "p", Network: "net", Mac: "02:00:00:00:00:02", MigrationTarget: "hv"},
-		`migration_target "target": is not supported in a provider network`:                     &holdfastv1.Port{Id: "p", Network: "public", Mac: "02:00:00:00:00:02", Hypervisor: "hv", MigrationTarget: "target"},
+		`migration_target "absent": the hypervisor does not exist`:                              &holdfastv1.Port{Id: "p", Network: "net", Mac: "02:00:00:00:00:02", Hypervisor: "hv", MigrationTarget: "absent"},
 		`port_security_disabled "true": must not be set together`:                               newPairPort(true, "10.0.0.9/32"),
 		`allowed_address_pairs[0].cidr "::/0": IPv6 is not supported`:                           newPairPort(false, "::/0"),
 		`allowed_address_pairs[1].cidr "10.0.0.9/32": is listed twice`:                          newPairPort(false, "10.0.0.9/32", "10.0.0.9/32"),

@@ -45,7 +45,8 @@ func (s *Settings) IsInMaintenance(hypervisor string) bool {
 
 func (s *State) applySettingsChange(change *SettingsChange) (outcome Outcome) {
 	var p parser
-	if p.checkSettingsChange(change); p.err != nil {
+	p.checkSettingsChange(change)
+	if p.err != nil {
 		return Outcome{Result: &Result{Error: p.err}}
 	}
 	outcome.Result = s.executeOnce(newRequestIdentity(change.GetRequestId(), change.GetIssuedAt(), p.canonical.buffer), func() *Error {

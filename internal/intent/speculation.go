@@ -95,7 +95,8 @@ type Speculated struct {
 // revised. Their versions are not final, and it must not retain them.
 func (p *Speculation) Run(derive func([]Change) any) {
 	defer close(p.done)
-	if p.prepareCommand(); !p.isExecutable {
+	p.prepareCommand()
+	if !p.isExecutable {
 		return
 	}
 	fork := p.base.Fork()
@@ -134,7 +135,8 @@ func (p *Speculation) prepareCommand() {
 // takePrepared returns the command in a form that no execution has modified.
 func (p *Speculation) takePrepared() *Prepared {
 	prepared := p.prepared
-	if p.prepared = nil; prepared == nil {
+	p.prepared = nil
+	if prepared == nil {
 		prepared = new(Prepared)
 		prepared.Prepare(p.command)
 	}
@@ -181,7 +183,8 @@ func (s *State) recordConcurrentChanges(changes []Change, writtenTables tableSet
 // checkConcurrentChanges follows Run.
 func (p *Speculation) checkConcurrentChanges() {
 	changes, footprint := p.uncheckedChanges, p.GetFootprint()
-	if p.uncheckedChanges = nil; footprint == nil {
+	p.uncheckedChanges = nil
+	if footprint == nil {
 		return
 	}
 	if p.writtenTables&footprint.tables != 0 {

@@ -201,7 +201,8 @@ func (t *transaction) loadOldForms() *Error {
 		if err := t.chargeWork(countWork(current.Old)); err != nil {
 			return err.attributeTo(current)
 		}
-		if current.retained = (retainedKeys{}); !t.prepared.writesTargets {
+		current.retained = (retainedKeys{})
+		if !t.prepared.writesTargets {
 			current.retained = current.findRetainedKeys()
 		}
 		t.lastIndexes[current.resourceName] = i
@@ -326,7 +327,8 @@ func (t *transaction) logUndo(table tableID, key, previous []byte, found bool) {
 	t.undoOffsets = append(t.undoOffsets, len(t.undoLog.buffer))
 	t.undoLog.writeCount(int(table))
 	t.undoLog.writeBytes(key)
-	if t.undoLog.writeBool(found); found {
+	t.undoLog.writeBool(found)
+	if found {
 		t.undoLog.writeBytes(previous)
 	}
 }

@@ -98,7 +98,8 @@ func (s *State) applyUploadSlice(slice *UploadSlice) Outcome {
 		return outcome
 	}
 	uploads.Put(key, slice.Data)
-	if header.missingCount--; header.missingCount == 0 {
+	header.missingCount--
+	if header.missingCount == 0 {
 		outcome.CompletedUpload = uploadIndex
 	}
 	var e encoder

@@ -121,7 +121,8 @@ func TestCommitOfAnUploadEqualsItsTransactionInAnySchedule(t *testing.T) {
 					hasRun, isFinished := make(chan struct{}), false
 					go func() { speculation.Run(nil); close(hasRun) }()
 					finishSpeculation := func() {
-						if <-hasRun; !isFinished {
+						<-hasRun
+						if !isFinished {
 							state.FinishSpeculation(speculation)
 						}
 						isFinished = true

@@ -207,7 +207,8 @@ func (t *transaction) reallocateSlots(hypervisor uint32, changes *slotChanges) b
 	}
 	for _, change := range changes.bound {
 		port := change.New.(*Port)
-		if port.Slot = uint16(t.allocateNumber(tableSlots, hypervisor, MaxPortsPerHypervisor, port.ID)); port.Slot == 0 {
+		port.Slot = uint16(t.allocateNumber(tableSlots, hypervisor, MaxPortsPerHypervisor, port.ID))
+		if port.Slot == 0 {
 			return false
 		}
 	}

@@ -17,7 +17,8 @@ func encodeFields(values ...any) []byte {
 			value = binary.BigEndian.AppendUint64(nil, uint64(mac))[2:]
 		}
 		var err error
-		if data, err = binary.Append(data, binary.BigEndian, value); err != nil {
+		data, err = binary.Append(data, binary.BigEndian, value)
+		if err != nil {
 			panic(err)
 		}
 	}

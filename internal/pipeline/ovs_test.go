@@ -106,7 +106,8 @@ func TestTextEqualsDumpFlows(t *testing.T) {
 	hypervisor.replaceFlows(t, flows)
 	var dumped []string
 	for line := range strings.Lines(hypervisor.MustRun(t, "ovs-ofctl -O OpenFlow14 --no-stats --no-names dump-flows br-int")) {
-		if line = strings.TrimSpace(line); !strings.HasPrefix(line, "table=") {
+		line = strings.TrimSpace(line)
+		if !strings.HasPrefix(line, "table=") {
 			line = "table=0, " + line
 		}
 		dumped = append(dumped, line)

@@ -36,7 +36,8 @@ func (c conntrack) trackPacket(zone uint16, packet Packet) (state uint64, origin
 	tuple := packet.Tuple
 	if isError {
 		// An error travels against the packet that it quotes, to that packet's source.
-		if tuple = packet.Quoted.reverse(); tuple.DestinationIP != packet.DestinationIP {
+		tuple = packet.Quoted.reverse()
+		if tuple.DestinationIP != packet.DestinationIP {
 			return flow.StateTracked | flow.StateInvalid, Tuple{}
 		}
 	}

@@ -60,13 +60,15 @@ func (c *derivation) addExtendedEntries(port *intent.Port) {
 	}
 	for binding := range port.ScanBindings {
 		location := entry.MACLocation{MAC: port.MAC, TunnelIP: binding.TunnelIP, Tag: port.NetworkTag}
-		c.addEntry(network, entry.MigrationCopy{MACLocation: location, IsTarget: binding == &port.Target}.Encode())
+		c.addEntry(network, entry.MigrationCopy{MACLocation: location, IsTarget: binding == &port.Target, IsProvider: port.MigratesInProvider}.Encode())
 	}
 }
 
 func (c *derivation) addLocalServiceEntries(local entry.PartitionID, port *intent.Port, slot uint16) {
 	if port.Target.Hypervisor != 0 {
-		c.addEntry(local, entry.PortMigration{Slot: slot, Network: port.Network, MAC: port.MAC, IsArriving: local.Number() == port.Target.Hypervisor}.Encode())
+		c.addEntry(local, entry.PortMigration{
+			Slot: slot, Network: port.Network, MAC: port.MAC, IsArriving: local.Number() == port.Target.Hypervisor, IsProvider: port.MigratesInProvider,
+		}.Encode())
 	}
 	if port.IsSecurityDisabled || len(port.Pairs) > 0 {
 		c.addEntry(local, entry.PortSecurity{Slot: slot, IsDisabled: port.IsSecurityDisabled}.Encode())

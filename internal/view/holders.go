@@ -30,6 +30,10 @@ func appendWithdrawals(withdrawals []Withdrawal, change intent.Change, records [
 	if change.Old == nil || change.New != nil && len(records)+len(dependencies) == 0 {
 		return withdrawals
 	}
+	// Its port withdraws its entries. Without a record, a search includes every switch.
+	if change.Old.GetKind() == intent.KindFloatingIP {
+		return withdrawals
+	}
 	key, start := NewResourceKey(change.Old.GetKind(), change.Old.GetMetadata().ID), len(withdrawals)
 	if change.New == nil {
 		withdrawals = append(withdrawals, Withdrawal{Resource: key})

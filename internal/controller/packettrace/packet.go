@@ -40,10 +40,12 @@ func buildPacket(snapshot *intent.Snapshot, source *intent.Port, request *holdfa
 	default:
 		tuple.SourcePort, tuple.DestinationPort = uint16(cmp.Or(request.SourcePortNumber, defaultSourcePortNumber)), uint16(request.DestinationPortNumber)
 	}
-	if tuple.SourceIP, err = resolveAddress(snapshot, "source_ip", cmp.Or(request.SourceIp, source.ID)); err != nil {
+	tuple.SourceIP, err = resolveAddress(snapshot, "source_ip", cmp.Or(request.SourceIp, source.ID))
+	if err != nil {
 		return packet, err
 	}
-	if tuple.DestinationIP, err = resolveAddress(snapshot, "destination", request.Destination); err != nil {
+	tuple.DestinationIP, err = resolveAddress(snapshot, "destination", request.Destination)
+	if err != nil {
 		return packet, err
 	}
 	sourceMAC := source.MAC

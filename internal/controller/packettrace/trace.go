@@ -37,7 +37,8 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		return nil, err
 	}
 	response := &holdfastv1.TraceResponse{Verdict: "dropped", Version: snapshot.GetVersion()}
-	if packet.DestinationMAC, response.Reason = resolveFirstHop(snapshot, source, packet.DestinationIP); response.Reason != "" {
+	packet.DestinationMAC, response.Reason = resolveFirstHop(snapshot, source, packet.DestinationIP)
+	if response.Reason != "" {
 		if response.Reason == virtualIPReason {
 			response.Verdict = "unknown"
 		}
@@ -118,7 +119,8 @@ func resolveFirstHop(snapshot *intent.Snapshot, source *intent.Port, destination
 	if isVirtualIP(snapshot, network, nextHop) {
 		return 0, virtualIPReason
 	}
-	if mac, found = findNeighborMAC(snapshot, network.Number, nextHop); !found && network.Provider != nil {
+	mac, found = findNeighborMAC(snapshot, network.Number, nextHop)
+	if !found && network.Provider != nil {
 		return externalMAC, ""
 	} else if !found {
 		return 0, fmt.Sprintf("ARP for %s gets no answer: no port or router interface of network %s has that IP.", nextHop, network.ID)
@@ -174,7 +176,8 @@ func (h *hop) addOwners(record entry.Record) {
 		var update view.Update
 		for _, rule := range h.snapshot.ListRules(number) {
 			update.Reset()
-			if view.DeriveUpdate([]intent.Change{{New: rule}}, &update); slices.Contains(update.Added, record) {
+			view.DeriveUpdate([]intent.Change{{New: rule}}, &update)
+			if slices.Contains(update.Added, record) {
 				h.addResource(intent.KindSecurityRule, rule.ID)
 			}
 		}

@@ -112,7 +112,8 @@ func TestRefusedViewFailsTheTraceWithItsOwnError(t *testing.T) {
 	refusal := connect.NewError(connect.CodeResourceExhausted, nil)
 	for admittedCount := range 2 {
 		_, err := TracePacket(newSnapshot(t), newRequest("web-1", "db-1", 5432), func(snapshot *intent.Snapshot, hypervisor string) ([]entry.Record, error) {
-			if admittedCount--; admittedCount < 0 {
+			admittedCount--
+			if admittedCount < 0 {
 				return nil, refusal
 			}
 			return computeView(snapshot, hypervisor)

@@ -273,7 +273,8 @@ func (g *Generator) generateSwap() []*holdfastv1.Operation {
 		return nil
 	}
 	b := drawElement(g, g.listResources(intent.Filter{Kind: intent.KindPort, Network: a.Network})...).GetPort()
-	if a.Ips, b.Ips = b.Ips, a.Ips; g.drawChance(50) {
+	a.Ips, b.Ips = b.Ips, a.Ips
+	if g.drawChance(50) {
 		a.Mac, b.Mac = b.Mac, a.Mac
 	}
 	return []*holdfastv1.Operation{Put(a), Put(b)}

@@ -10,7 +10,8 @@ import (
 func (g *Generator) refineProtocol(rule *holdfastv1.SecurityRule) {
 	switch {
 	case rule.Protocol == "icmp" && g.drawChance(60):
-		if rule.IcmpType = new(drawElement[uint32](g, 0, 8, 8, 13)); g.drawChance(50) {
+		rule.IcmpType = new(drawElement[uint32](g, 0, 8, 8, 13))
+		if g.drawChance(50) {
 			rule.IcmpCode = new(drawElement[uint32](g, 0, 0, 1))
 		}
 	case g.drawChance(15):
@@ -25,7 +26,8 @@ func (g *Generator) addNetworkServices(network *holdfastv1.Network) {
 		network.Provider = nil
 	}
 	network.Shared = g.drawChance(25) || network.Shared && g.drawChance(80)
-	if network.Dhcp = nil; len(network.Cidrs) > 0 && g.drawChance(35) {
+	network.Dhcp = nil
+	if len(network.Cidrs) > 0 && g.drawChance(35) {
 		network.Dhcp = &holdfastv1.DHCP{
 			Gateway: drawElement(g, "", g.drawIP(network)), DnsServers: []string{"192.0.2.53", "192.0.2.54"}[:g.random.IntN(3)],
 			Mtu: drawElement[uint32](g, 0, 1400), LeaseSeconds: drawElement[uint32](g, 0, 600),
@@ -40,10 +42,12 @@ func (g *Generator) addPortServices(port *holdfastv1.Port, network *holdfastv1.N
 	if port.MigrationTarget != "" && g.drawChance(50) {
 		port.Hypervisor = port.MigrationTarget
 	}
-	if port.MigrationTarget = ""; g.drawChance(15) {
+	port.MigrationTarget = ""
+	if g.drawChance(15) {
 		port.MigrationTarget = g.drawID(intent.KindHypervisor)
 	}
-	if port.Tenant = ""; network.GetShared() && g.drawChance(60) || g.drawChance(3) {
+	port.Tenant = ""
+	if network.GetShared() && g.drawChance(60) || g.drawChance(3) {
 		port.Tenant, port.SecurityGroups, port.AllowedAddressPairs = g.drawTenant(), nil, nil
 		if group := g.drawResource(intent.KindSecurityGroup, port.Tenant); group != nil {
 			port.SecurityGroups = []string{group.GetSecurityGroup().Id}
@@ -52,7 +56,8 @@ func (g *Generator) addPortServices(port *holdfastv1.Port, network *holdfastv1.N
 	if g.drawChance(50) {
 		port.AllowedAddressPairs = nil
 	}
-	if port.PortSecurityDisabled = g.drawChance(6); port.PortSecurityDisabled {
+	port.PortSecurityDisabled = g.drawChance(6)
+	if port.PortSecurityDisabled {
 		port.SecurityGroups, port.AllowedAddressPairs = nil, nil
 		return
 	}

@@ -109,7 +109,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		for _, ip := range port.IPs {
 			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner}.Encode())
 		}
-		if port.Target.Hypervisor != 0 {
+		if port.Target.Hypervisor != 0 && !port.MigratesInProvider {
 			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}}.Encode())
 			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.Target.TunnelIP}, IsTarget: true}.Encode())
 		}
@@ -125,7 +125,11 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		if id.Number() == port.Target.Hypervisor {
 			port = new(*port)
 			port.Slot = port.Target.Slot
-			emit(entry.PortMigration{Slot: port.Slot, Network: port.Network, MAC: port.MAC, IsArriving: true}.Encode())
+		}
+		if port.Target.Hypervisor != 0 {
+			emit(entry.PortMigration{
+				Slot: port.Slot, Network: port.Network, MAC: port.MAC, IsArriving: id.Number() == port.Target.Hypervisor, IsProvider: port.MigratesInProvider,
+			}.Encode())
 		}
 		emitLocalServiceEntries(port, emit)
 		if featureVersion >= intent.FeatureVersion2 {

@@ -167,7 +167,8 @@ func (t *tracer) traceConnection(sender *holdfastv1.Port, packet trace.Packet) {
 	}
 	receiver := t.expected.findReceiver(sender, packet)
 	delivered, matches := t.compareReceiver(sender, packet, receiver)
-	if !matches || receiver == nil || receiver == sender {
+	// A trace follows only one of the copies for a migrating port, so its other switch lacks the connection.
+	if !matches || receiver == nil || receiver == sender || receiver.MigrationTarget+sender.MigrationTarget != "" {
 		return
 	}
 	// The reply needs no rule of its own.

@@ -136,7 +136,7 @@ func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packe
 	} else {
 		receiver = findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
 			// The other hypervisor of a migrating port gets a copy even of its own frames.
-			return (port != sender || port.MigrationTarget != "") && parseMAC(port.Mac) == packet.DestinationMAC
+			return (port != sender || port.MigrationTarget != "" && r.networks[port.Network].GetProvider() == nil) && parseMAC(port.Mac) == packet.DestinationMAC
 		})
 	}
 	if receiver.GetHypervisor() == "" {

@@ -20,8 +20,8 @@ const (
 // statistics counts packets by their predicted outcome.
 type statistics struct {
 	deliveredCount, droppedCount, undeterminedCount int
-	// The next three are parts of deliveredCount.
-	statefulCount, fragmentedCount, duringChangeCount int
+	// The others are parts of deliveredCount.
+	statefulCount, fragmentedCount, duringChangeCount, inboundCount, outboundCount int
 }
 
 // checker sends probes and compares what all interfaces receive with the oracle's predictions.
@@ -81,14 +81,16 @@ func (c *checker) checkWindow(probes []probe) {
 		c.waitUntilIdle()
 		for _, received := range c.receiveFrames() {
 			received.frame = summarizeOffer(received.frame)
-			if delete(missing, received); c.announcements[received] {
+			delete(missing, received)
+			if c.announcements[received] {
 				continue
 			}
 			if c.permitted[received] == 0 {
 				violations[decodePacketID([]byte(received.frame))] = fmt.Sprintf("UNEXPECTED at %s: %x", c.describeInterface(received.vif), received.frame[:min(len(received.frame), 60)])
 				continue
 			}
-			if c.permitted[received]--; c.permitted[received] == 0 {
+			c.permitted[received]--
+			if c.permitted[received] == 0 {
 				delete(c.permitted, received)
 			}
 		}
@@ -125,6 +127,12 @@ func (c *checker) countPrediction(p packet, expected prediction) (outcome string
 	}
 	if p.getFrameCount() > 1 {
 		c.fragmentedCount++
+	}
+	if slices.Contains(floatingAddresses, p.server.Addr()) {
+		c.inboundCount++
+	}
+	if expected.deliveries[0].index == uplinkIndex {
+		c.outboundCount++
 	}
 	if len(c.worlds) > 1 {
 		c.duringChangeCount++

@@ -90,7 +90,7 @@ func runSeed(t *testing.T, seed uint64) {
 
 	t.Logf("%+v", r.statistics)
 	require.Less(t, r.undeterminedCount, r.deliveredCount, "the oracle must decide most packets")
-	for _, count := range []int{r.droppedCount, r.statefulCount, r.duringChangeCount} {
+	for _, count := range []int{r.droppedCount, r.statefulCount, r.duringChangeCount, r.inboundCount + r.outboundCount} {
 		require.Positive(t, count, "the run must cover every kind of outcome")
 	}
 }

@@ -17,6 +17,8 @@ const (
 	hostCount = 3
 	// interfaceCount is the number of VM interfaces on a hypervisor. One more, with this index, is the sentinel's.
 	interfaceCount = 8
+	// uplinkIndex is that of the interface to the physical network, on which the test is the gateway.
+	uplinkIndex = interfaceCount + 1
 )
 
 func getTunnelIP(hostIndex int) string { return fmt.Sprint("172.31.0.", hostIndex+1) }
@@ -53,7 +55,9 @@ func newFabric(t *testing.T) *fabric {
 			require.NoError(t, namespace.Enter(func() error { return f.openTAP(v) }))
 			command += " -- add-port br-int " + v.getDevice()
 		}
-		host.MustRun(t, "%s", command)
+		uplink := vif{hostIndex, uplinkIndex}
+		require.NoError(t, namespace.Enter(func() error { return f.openTAP(uplink) }))
+		host.MustRun(t, "%s -- add-br br-ex -- set Bridge br-ex datapath_type=%s -- add-port br-ex %s", command, host.GetDatapathType(), uplink.getDevice())
 	}
 	if f.isUserspace() {
 		f.resolveTunnelNeighbors()
@@ -148,13 +152,15 @@ func (f *fabric) sendPacket(v vif, p packet) error {
 // receiveFrames returns the frames that are queued at the VM interfaces, the sentinels' excepted.
 func (f *fabric) receiveFrames() (deliveries []delivery) {
 	for v, descriptor := range f.taps {
-		for v.index < interfaceCount {
+		for v.index != interfaceCount {
 			size, err := unix.Read(descriptor, f.buffer[:])
 			if err == unix.EAGAIN {
 				break
 			}
 			require.NoError(f.t, err)
-			deliveries = append(deliveries, delivery{v, string(f.buffer[:size])})
+			if v.index != uplinkIndex || !f.handleUplinkARP(v, f.buffer[:size]) {
+				deliveries = append(deliveries, delivery{v, string(f.buffer[:size])})
+			}
 		}
 	}
 	return deliveries

@@ -72,7 +72,8 @@ func encodeFields(values ...any) (data []byte) {
 		case netip.AddrPort:
 			value = typed.Addr().AsSlice()
 		}
-		if data, err = binary.Append(data, binary.BigEndian, value); err != nil {
+		data, err = binary.Append(data, binary.BigEndian, value)
+		if err != nil {
 			panic(err)
 		}
 	}

@@ -82,6 +82,8 @@ func (g *generator) addTenant(tenant string) {
 	for _, address := range addresses {
 		g.addPort(tenant, address)
 	}
+	g.moveFloatingIP()
+	g.moveFloatingIP()
 }
 
 func (g *generator) assignDHCP(network *holdfastv1.Network) {
@@ -148,12 +150,14 @@ func (g *generator) assignGroups(port *holdfastv1.Port) {
 	for _, index := range g.random.Perm(len(groupNames))[:pickOne(g.random, []int{0, 1, 1, 1, 2, 2, 2, 2, 2, 2, 3, 3})] {
 		port.SecurityGroups = append(port.SecurityGroups, cmp.Or(port.Tenant, g.getTenant(port))+groupNames[index])
 	}
-	if port.AllowedAddressPairs, port.PortSecurityDisabled = nil, false; port.Tenant != "" {
+	port.AllowedAddressPairs, port.PortSecurityDisabled = nil, false
+	if port.Tenant != "" {
 		return
 	}
 	port.AllowedAddressPairs = pickOne(g.random, [][]*holdfastv1.AddressPair{nil, nil, nil, nil, {{Cidr: virtualAddress.String() + "/32"}},
 		{{Cidr: "10.0.1.8/29"}, {Cidr: "0.0.0.0/0", Mac: getMAC(pickOne(g.random, addresses))}}})
-	if port.PortSecurityDisabled = len(port.SecurityGroups) == 0 && g.random.IntN(3) > 0; port.PortSecurityDisabled {
+	port.PortSecurityDisabled = len(port.SecurityGroups) == 0 && g.random.IntN(3) > 0
+	if port.PortSecurityDisabled {
 		port.AllowedAddressPairs = nil
 	}
 }
@@ -167,6 +171,7 @@ func (g *generator) unplugPort(port *holdfastv1.Port) {
 func (g *generator) deletePort(port *holdfastv1.Port) {
 	g.unplugPort(port)
 	delete(g.ports, port.Id)
+	g.removeFloatingIP(port)
 }
 
 // migratePort moves port to an unused interface. It may leave the old interface, on another hypervisor, with its iface-id.
@@ -241,7 +246,7 @@ func (g *generator) listChanges() []func() {
 		g.putRule(g.newID("rule"), pickOne(g.random, listByID(g.groups)).Id, rule.Direction)
 	}
 	return []func(){
-		g.fillAddresses, g.fillAddresses, g.exchangeTenants, g.takeAddress, replacePort, replaceRule, replaceRule,
+		g.moveFloatingIP, g.fillAddresses, g.fillAddresses, g.exchangeTenants, g.takeAddress, replacePort, replaceRule, replaceRule,
 		func() { g.assignDHCP(pickOne(g.random, listByID(g.networks))) },
 		func() { // The target has no interface for the port yet, so its copies must not show.
 			port, target := g.pickPort(), vif{hostIndex: g.random.IntN(hostCount)}

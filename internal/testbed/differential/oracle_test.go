@@ -190,7 +190,12 @@ func (o *oracle) predict(v vif, p packet) (result prediction) {
 	if slices.Contains(o.heldHosts, only.sender.hostIndex) != slices.Contains(o.heldHosts, only.receiver.hostIndex) {
 		outcome.mayDrop = true
 	}
-	if outcome = o.passPort(only.receiver, false, p, outcome); !outcome.mayPass {
+	// The first packet to the uplink waits for the agent.
+	if only.receiver.index == uplinkIndex && o.mayExceedMeter(only.sender.tenant) {
+		outcome.mayDrop = true
+	}
+	outcome = o.passPort(only.receiver, false, only.delivered, outcome)
+	if !outcome.mayPass {
 		return prediction{}
 	}
 	needsState := len(o.worlds[0].findAdmittingRules(only.sender.portID, "egress", p.tuple)) == 0 ||

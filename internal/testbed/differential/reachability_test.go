@@ -69,6 +69,10 @@ func (w world) routePacket(network string, p packet) (string, packet) {
 			nextHop, longestLength = netip.MustParseAddr(route.NextHop), prefix.Bits()
 		}
 	}
+	if floatingIP := w.findFloatingIP(network, p.client.Addr()); floatingIP.IsValid() && longestLength <= 0 && p.ttl > 1 {
+		p.client, p.sourceMAC, p.destinationMAC, p.ttl = netip.AddrPortFrom(floatingIP, p.client.Port()), getFloatingMAC(floatingIP), getMAC(uplinkGateway), p.ttl-1
+		return providerNetwork, p
+	}
 	for _, gateway := range router.Interfaces {
 		if p.ttl > 1 && w.containsAddress(gateway.Network, nextHop) {
 			p.sourceMAC, p.destinationMAC, p.ttl = gateway.Mac, w.findNeighbor(gateway.Network, nextHop), p.ttl-1
@@ -90,6 +94,9 @@ func (w world) findReceiver(network, mac string) endpoint {
 
 // listPaths returns the distinct paths of p from v if each stage may be in any of worlds.
 func listPaths(worlds []world, v vif, p packet) (paths []path) {
+	if v.index == uplinkIndex {
+		return []path{worlds[0].findInboundPath(v, p)}
+	}
 	type routedPacket struct {
 		sender  endpoint
 		network string
@@ -118,6 +125,9 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 			inputs = append(inputs, input)
 			for _, receiving := range worlds {
 				found := path{sender: sender, receiver: receiving.findReceiver(network, routed.destinationMAC)}
+				if network == providerNetwork {
+					found.receiver = endpoint{vif: vif{v.hostIndex, uplinkIndex}, isUnfiltered: true}
+				}
 				if found.receiver != (endpoint{}) {
 					found.delivered = routed
 				}

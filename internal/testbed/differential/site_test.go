@@ -59,10 +59,12 @@ func newSite(t *testing.T) *site {
 	require.NoError(t, err)
 	t.Cleanup(func() { s.Client.Close() })
 	operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Network{Id: "sentinel", Tenant: "sentinel", Cidrs: []string{"10.9.0.0/16"}})}
+	operations = append(operations, intenttest.Put(&holdfastv1.Network{Id: providerNetwork, Tenant: "sentinel", Cidrs: []string{"198.51.100.0/24"},
+		Dhcp: &holdfastv1.DHCP{Gateway: uplinkGateway.String()}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"}}))
 	for hostIndex, host := range s.fabric.hosts {
 		operations = append(operations, intenttest.Put(&holdfastv1.Hypervisor{Id: fmt.Sprint("hv-", hostIndex), TunnelIp: getTunnelIP(hostIndex)}),
 			intenttest.Put(newSentinelPort(hostIndex, 0)), intenttest.Put(newSentinelPort(hostIndex, 1)))
-		_, err := s.AddAgent(host)
+		_, err := s.AddAgent(host, "--bridge-mappings", "physical:br-ex")
 		require.NoError(t, err)
 	}
 	s.renewContext()

@@ -108,6 +108,8 @@ func (t *traffic) generateRound(w world) (passes [3][]probe) {
 		passes[2] = append(passes[2], listExchange(w, connection, false)...)
 	}
 	passes[0] = append(passes[0], t.generateSinglePackets(w)...)
+	inbound, replies := t.generateFloatingPackets(w)
+	passes[1], passes[2] = append(passes[1], inbound...), append(passes[2], replies...)
 	for _, pass := range passes {
 		t.random.Shuffle(len(pass), func(a, b int) { pass[a], pass[b] = pass[b], pass[a] })
 	}

@@ -23,18 +23,20 @@ func (v vif) String() string        { return v.getHypervisor() + "/" + v.getDevi
 
 // world is what the operator controls: the intent, by ID, and the interfaces' iface-id.
 type world struct {
-	networks map[string]*holdfastv1.Network
-	groups   map[string]*holdfastv1.SecurityGroup
-	rules    map[string]*holdfastv1.SecurityRule
-	routers  map[string]*holdfastv1.Router
-	ports    map[string]*holdfastv1.Port
-	bindings map[vif]string
+	networks    map[string]*holdfastv1.Network
+	groups      map[string]*holdfastv1.SecurityGroup
+	rules       map[string]*holdfastv1.SecurityRule
+	routers     map[string]*holdfastv1.Router
+	ports       map[string]*holdfastv1.Port
+	floatingIPs map[string]*holdfastv1.FloatingIP
+	bindings    map[vif]string
 }
 
 func (w world) clone() world {
 	bindings := map[vif]string{}
 	maps.Copy(bindings, w.bindings)
-	return world{cloneResources(w.networks), cloneResources(w.groups), cloneResources(w.rules), cloneResources(w.routers), cloneResources(w.ports), bindings}
+	return world{cloneResources(w.networks), cloneResources(w.groups), cloneResources(w.rules), cloneResources(w.routers), cloneResources(w.ports),
+		cloneResources(w.floatingIPs), bindings}
 }
 
 func cloneResources[Resource proto.Message](resources map[string]Resource) map[string]Resource {
@@ -49,7 +51,8 @@ func cloneResources[Resource proto.Message](resources map[string]Resource) map[s
 func (w world) listOperations(previous world) []*holdfastv1.Operation {
 	return slices.Concat(diffResources(intent.KindNetwork, previous.networks, w.networks),
 		diffResources(intent.KindSecurityGroup, previous.groups, w.groups), diffResources(intent.KindSecurityRule, previous.rules, w.rules),
-		diffResources(intent.KindRouter, previous.routers, w.routers), diffResources(intent.KindPort, previous.ports, w.ports))
+		diffResources(intent.KindRouter, previous.routers, w.routers), diffResources(intent.KindPort, previous.ports, w.ports),
+		diffResources(intent.KindFloatingIP, previous.floatingIPs, w.floatingIPs))
 }
 
 func diffResources[Resource proto.Message](kind intent.Kind, previous, next map[string]Resource) (operations []*holdfastv1.Operation) {

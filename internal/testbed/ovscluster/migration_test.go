@@ -1,16 +1,19 @@
 package ovscluster
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -43,20 +46,10 @@ func canSend(sender, receiver net.Conn, timeout time.Duration) bool {
 	return err == nil
 }
 
-func TestLiveMigration(t *testing.T) {
-	clustertest.RunInParallel(t)
-	testLiveMigration(t)
-}
-
-// The guest has an interface to each hypervisor, of which a Linux bridge uses one at a time. It moves without an announcement.
-func testLiveMigration(t *testing.T) {
-	s := newSite(t)
-	s.applyIntent(t, append(newTenant("red"), newGroup("red", "guest",
-		&holdfastv1.SecurityRule{Direction: "egress"}, &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "tcp", PortMin: 22, PortMax: 22},
-		&holdfastv1.SecurityRule{Direction: "ingress", Protocol: "udp", RemoteCidr: "10.0.2.0/24"})...)...)
-	near, far := s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open"), s.addMachine(t, 1, "red-2", "10.0.2.11", "red-open")
-	ip := netip.MustParseAddr("10.0.1.10")
-	guest := &machine{Namespace: ovstest.NewNamespace(t), ip: ip, port: newPort("red-1", ip, "hv-0", "guest")}
+// addMobileMachine returns a machine on hv-0 with an interface to each hypervisor, of which a Linux bridge uses one at a time.
+func (s *site) addMobileMachine(t *testing.T, network, address, group string) *machine {
+	ip := netip.MustParseAddr(address)
+	guest := &machine{Namespace: ovstest.NewNamespace(t), ip: ip, port: newPort(network, ip, "hv-0", group)}
 	guest.MustRun(t, "ip link add eth0 up address %s mtu 1400 type bridge", guest.port.Mac)
 	for index, host := range s.hosts {
 		guest.MustRun(t, "ip link add link%d up mtu 1400 master eth0 type veth peer name guest netns %s", index, host.Namespace.GetPath())
@@ -66,8 +59,31 @@ func testLiveMigration(t *testing.T) {
 	}
 	guest.MustRun(t, "bridge link set dev link1 state 0")
 	guest.MustRun(t, "ip address add %s/24 dev eth0", ip)
-	guest.MustRun(t, "ip route add default via 10.0.1.1")
+	guest.MustRun(t, "ip route add default via %s", netip.PrefixFrom(ip, 24).Masked().Addr().Next())
 	s.applyIntent(t, intenttest.Put(guest.port))
+	return guest
+}
+
+// switchHypervisor moves the machine of addMobileMachine to hv-1, without an announcement.
+func (m *machine) switchHypervisor(t *testing.T) {
+	// The guest has no pause of its own, so every lost packet is the network's.
+	batch := filepath.Join(t.TempDir(), "batch")
+	require.NoError(t, os.WriteFile(batch, []byte("link set dev link1 state 3\nlink set dev link0 state 0\n"), 0o600))
+	m.MustRun(t, "bridge -batch %s", batch)
+}
+
+func TestLiveMigration(t *testing.T) {
+	clustertest.RunInParallel(t)
+	testLiveMigration(t)
+}
+
+func testLiveMigration(t *testing.T) {
+	s := newSite(t)
+	s.applyIntent(t, append(newTenant("red"), newGroup("red", "guest",
+		&holdfastv1.SecurityRule{Direction: "egress"}, &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "tcp", PortMin: 22, PortMax: 22},
+		&holdfastv1.SecurityRule{Direction: "ingress", Protocol: "udp", RemoteCidr: "10.0.2.0/24"})...)...)
+	near, far := s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open"), s.addMachine(t, 1, "red-2", "10.0.2.11", "red-open")
+	guest := s.addMobileMachine(t, "red-1", "10.0.1.10", "guest")
 	guest.waitForPing(t, far)
 	far.waitForPing(t, near)
 
@@ -91,10 +107,7 @@ func testLiveMigration(t *testing.T) {
 		leader.Kill()
 	}
 	time.Sleep(200 * time.Millisecond)
-	// The guest has no pause of its own, so every lost packet is the network's.
-	batch := filepath.Join(t.TempDir(), "batch")
-	require.NoError(t, os.WriteFile(batch, []byte("link set dev link1 state 3\nlink set dev link0 state 0\n"), 0o600))
-	guest.MustRun(t, "bridge -batch %s", batch)
+	guest.switchHypervisor(t)
 	require.True(t, canSend(serverEnd, downloadEnd, deliveryTimeout), "a TCP connection on which the guest receives")
 	require.True(t, publisher.canReach(t, subscriber, deliveryTimeout), "a UDP connection on which the guest receives")
 	require.True(t, canSend(shellEnd, clientEnd, deliveryTimeout), "a connection whose server sends first")
@@ -129,4 +142,51 @@ func TestSharedNetworkKeepsTenantsGroupsApart(t *testing.T) {
 	guests[0].requireConnection(t, guests[1], 80)
 	guests[1].requireConnection(t, owner, 80)
 	owner.requireNoConnection(t, guests[1], 80)
+}
+
+func TestLiveMigrationInAProviderNetwork(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newProviderSite(t)
+	s.applyIntent(t, newGroup("red", "guest", &holdfastv1.SecurityRule{Direction: "egress"}, &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "icmp"})...)
+	guest := s.addMobileMachine(t, "public", "198.51.100.10", "guest")
+	neighbors := []*machine{s.addMachine(t, 0, "public", "198.51.100.20", "red-open"), s.addMachine(t, 1, "public", "198.51.100.21", "red-open"), s.outside}
+	s.outside.waitForPing(t, guest)
+	downloadEnd, serverEnd := guest.openPair(t, s.outside, 8080)
+	guest.port.MigrationTarget = "hv-1"
+	s.applyIntent(t, intenttest.Put(guest.port))
+	ovstest.WaitUntil(t, "the target has the connection", func() bool {
+		return strings.Contains(s.hosts[1].MustRun(t, "ovs-appctl dpctl/dump-conntrack"), "ESTABLISHED")
+	})
+	requireLocation := func(device string) {
+		for _, neighbor := range neighbors {
+			neighbor.MustRun(t, "ip neighbor flush all")
+			neighbor.MustRun(t, "ping -n -c 1 -W 30 %s", guest.ip)
+		}
+		require.Contains(t, s.outside.MustRun(t, "bridge fdb show"), guest.port.Mac+" dev "+device)
+	}
+	requireLocation("host0")
+
+	guest.switchHypervisor(t)
+	guest.announceWithRARP(t)
+	require.True(t, canSend(serverEnd, downloadEnd, deliveryTimeout))
+	requireLocation("host1")
+}
+
+// announceWithRARP sends the frame with which QEMU ends a migration.
+func (m *machine) announceWithRARP(t *testing.T) {
+	mac, err := net.ParseMAC(m.port.Mac)
+	require.NoError(t, err)
+	frame := slices.Concat(bytes.Repeat([]byte{0xff}, 6), mac, []byte{0x80, 0x35, 0, 1, 8, 0, 6, 4, 0, 3}, mac, make([]byte, 4), mac, make([]byte, 22))
+	require.NoError(t, m.Enter(func() error {
+		device, err := net.InterfaceByName("eth0")
+		if err != nil {
+			return err
+		}
+		socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(socket)
+		return unix.Sendto(socket, frame, 0, &unix.SockaddrLinklayer{Ifindex: device.Index})
+	}))
 }

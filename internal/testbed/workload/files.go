@@ -69,7 +69,8 @@ func readLines[T any](path string, parse func([]byte) (T, error)) ([]T, error) {
 	lineNumber := 0
 	for line := range bytes.Lines(bytes.TrimPrefix(content, []byte("\ufeff"))) {
 		lineNumber++
-		if line = bytes.TrimSpace(line); len(line) == 0 {
+		line = bytes.TrimSpace(line)
+		if len(line) == 0 {
 			continue
 		}
 		value, err := parse(line)

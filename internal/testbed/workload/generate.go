@@ -108,7 +108,8 @@ func (g *generator) addTenants(portCount, networkCount int) {
 	for rank, size := range sizes {
 		created := g.newTenant("t"+strconv.Itoa(len(g.tenants)), size, networkCounts[rank])
 		g.totalWeight += (1 - hotShare) * float64(size)
-		if created.hot = size >= minHotSize && slices.Contains(hotRanks, rank); created.hot {
+		created.hot = size >= minHotSize && slices.Contains(hotRanks, rank)
+		if created.hot {
 			g.totalWeight += hotShare * float64(portCount) / float64(len(hotRanks))
 		}
 		g.tenants, g.cumulativeWeights = append(g.tenants, created), append(g.cumulativeWeights, g.totalWeight)

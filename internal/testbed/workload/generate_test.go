@@ -15,7 +15,8 @@ import (
 func generateProfile(t testing.TB, name string, options Options) (*Workload, Profile) {
 	t.Helper()
 	var err error
-	if options.Profile, err = ParseProfile(name); err != nil {
+	options.Profile, err = ParseProfile(name)
+	if err != nil {
 		t.Fatal(err)
 	}
 	return Generate(options), options.Profile
@@ -128,7 +129,8 @@ func TestEachBulkLoadIsValid(t *testing.T) {
 		applyOperations(t, state, generated.Initial)
 		var actual [2]int
 		for _, change := range generated.Changes {
-			if applyOperations(t, state, change.Operations); change.Bulk {
+			applyOperations(t, state, change.Operations)
+			if change.Bulk {
 				actual = [2]int{actual[0] + 1, len(change.Operations)}
 			}
 		}

@@ -87,7 +87,8 @@ func (p *prober) sendCall(ctx context.Context, generation int) history.RegisterC
 		p.writeRegister(ctx, &call)
 	default:
 		call.Register = fmt.Sprintf("probe-%d-marker-%d-%d", generation, p.index, p.markerNumber)
-		if p.writeRegister(ctx, &call); call.Outcome == history.Refused {
+		p.writeRegister(ctx, &call)
+		if call.Outcome == history.Refused {
 			p.markerNumber++
 		}
 	}

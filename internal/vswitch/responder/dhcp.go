@@ -47,7 +47,8 @@ func (r *Responder) findLease(port *localPort) *lease {
 			dnsServers[record.DNSServer().Index] = record.DNSServer().IP
 		case record.Kind() != entry.KindGuestRoute:
 		case route.NextHop != 0:
-			if found.routes = append(found.routes, route); route.Destination.Length == 0 {
+			found.routes = append(found.routes, route)
+			if route.Destination.Length == 0 {
 				found.gateway = route.NextHop
 			}
 		case route.Destination.Contains(found.ip):
@@ -74,7 +75,8 @@ func (l *lease) encodeRoutes() (encoded []byte) {
 			routes = append(routes, onLink)
 		}
 	}
-	if routes = append(routes, l.routes...); len(routes) == 1 && l.gateway != 0 {
+	routes = append(routes, l.routes...)
+	if len(routes) == 1 && l.gateway != 0 {
 		return nil
 	}
 	for _, route := range routes {

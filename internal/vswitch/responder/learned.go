@@ -59,7 +59,8 @@ func (r *Responder) putLearned(key flow.LearnedKey, macs ...entry.MAC) (isChange
 	if flows[key] == nil && len(flows) >= maxLearnedPerNetwork {
 		err = r.deleteLearned(slices.MaxFunc(slices.Collect(maps.Keys(flows)), func(a, b flow.LearnedKey) int { return flows[a].age - flows[b].age }))
 	}
-	if err = errors.Join(err, r.target.PutLearned(key.NewRule(macs))); err == nil {
+	err = errors.Join(err, r.target.PutLearned(key.NewRule(macs)))
+	if err == nil {
 		flows[key] = &learnedFlow{macs: macs}
 	}
 	return true, err
@@ -76,7 +77,8 @@ func (r *Responder) deleteLearned(key flow.LearnedKey) error {
 // learnHolder writes the flow of holder, and resumes the packets that have waited for it.
 func (r *Responder) learnHolder(holder Neighbor) (isChanged bool, err error) {
 	key := getKey(holder)
-	if isChanged, err = r.putLearned(key, holder.MAC); err != nil || r.queries[key] == nil {
+	isChanged, err = r.putLearned(key, holder.MAC)
+	if err != nil || r.queries[key] == nil {
 		return isChanged, err
 	}
 	for _, packet := range r.queries[key].packets {
@@ -89,6 +91,12 @@ func (r *Responder) learnHolder(holder Neighbor) (isChanged bool, err error) {
 // resolveNextHop handles a packet for which the switch has no learned flow.
 func (r *Responder) resolveNextHop(packet *Packet) error {
 	key := flow.LearnedKey{Network: packet.getNetwork(), IP: entry.IP(packet.Fields[flow.RegisterNeighborIP])}
+	if pending := r.queries[key]; pending != nil && len(pending.packets) > 0 {
+		if len(pending.packets) < maxWaitingPackets {
+			pending.packets = append(pending.packets, packet)
+		}
+		return nil
+	}
 	local, network := r.readLocalView(), r.readNetworkView(key.Network, key.IP)
 	var macs []entry.MAC
 	switch port := local.ports[packet.getSlot()]; {
@@ -100,13 +108,7 @@ func (r *Responder) resolveNextHop(packet *Packet) error {
 	case network.getFixedHolder(key.IP) != 0:
 		macs = []entry.MAC{network.getFixedHolder(key.IP)}
 	default:
-		isNew := r.queries[key] == nil
-		if pending := r.getQuery(key); len(pending.packets) < maxWaitingPackets {
-			pending.packets = append(pending.packets, packet)
-		}
-		if !isNew {
-			return nil
-		}
+		r.getQuery(key).packets = []*Packet{packet}
 		return r.askForHolder(local, network, key)
 	}
 	delete(r.learned[key.Network], key)
@@ -148,7 +150,8 @@ func (r *Responder) refreshLearned() (err error) {
 		return nil // The agent has no view yet, which says nothing against the flows.
 	}
 	for key, pending := range r.queries {
-		if pending.age++; pending.age > maxQueryAge {
+		pending.age++
+		if pending.age > maxQueryAge {
 			delete(r.queries, key)
 		} else if len(pending.packets) > 0 {
 			err = errors.Join(err, r.askForHolder(local, r.readNetworkView(key.Network, key.IP), key))

@@ -2,6 +2,7 @@ package responder
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
@@ -28,14 +29,19 @@ func (r *Responder) announceExternally(isDue func(age int) bool) (err error) {
 		addresses = append(addresses, getFloatingNeighbor(floating))
 	}
 	for _, port := range local.ports {
-		for i := 0; i < len(port.ips) && local.isProvider[port.network]; i++ {
-			addresses = append(addresses, Neighbor{port.network, port.ips[i], port.mac})
+		// Only the guest knows where a migrating port is.
+		if !local.isProvider[port.network] || slices.ContainsFunc(local.migrations, func(migration entry.PortMigration) bool { return migration.Slot == port.slot }) {
+			continue
+		}
+		for _, ip := range port.ips {
+			addresses = append(addresses, Neighbor{port.network, ip, port.mac})
 		}
 	}
 	ages := make(map[Neighbor]int, len(addresses))
 	for _, address := range addresses {
 		age, isKnown := r.externalAges[address]
-		if ages[address] = age; !isKnown || isDue(age) {
+		ages[address] = age
+		if !isKnown || isDue(age) {
 			err = errors.Join(err, r.sendToProvider(address.Network, encodeARPRequest(address, address.IP)))
 		}
 	}

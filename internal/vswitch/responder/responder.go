@@ -113,7 +113,8 @@ func (r *Responder) AnnounceNeighbors(neighbors []Neighbor) error {
 			if port.mac == neighbor.MAC || slices.Contains(port.ips, neighbor.IP) {
 				continue
 			}
-			if count++; count > maxAnnouncementCount {
+			count++
+			if count > maxAnnouncementCount {
 				return nil
 			}
 			if err := r.sendToPort(port.slot, encodeARPRequest(neighbor, neighbor.IP)); err != nil {

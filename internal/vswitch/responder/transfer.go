@@ -68,7 +68,8 @@ func (t *Transfer) RunPass() error {
 		target := t.findTarget(migration)
 		for _, connection := range connections[migration.Slot] {
 			key := transferKey{target, migration.Slot, connection}
-			if ages[key] = t.ages[key] + 1; target == 0 || !isAnnouncementDue(t.ages[key]) {
+			ages[key] = t.ages[key] + 1
+			if target == 0 || !isAnnouncementDue(t.ages[key]) {
 				continue
 			}
 			// The reply makes the entry established, so that it has the long timeout.

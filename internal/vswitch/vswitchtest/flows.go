@@ -57,7 +57,7 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		entry.PortSecurity{Slot: slot, IsDisabled: true}, entry.PortAddressPair{Slot: slot}, entry.PortAddressPair{Slot: slot, Prefix: host, MAC: mac},
 		entry.PortAddressPair{Slot: slot, Prefix: subnet, MAC: mac}, entry.VirtualPrefix{}, entry.VirtualPrefix{Prefix: subnet}, entry.VirtualPrefix{Prefix: host},
 		entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip}}, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip, Tag: 1}, IsTarget: true},
-		entry.PortMigration{Slot: slot, Network: network, MAC: mac, IsArriving: true},
+		entry.PortMigration{Slot: slot, Network: network, MAC: mac, IsArriving: true, IsProvider: true},
 		entry.FloatingIP{Network: network, IP: ip - 2, PortNetwork: network, PortIP: ip},
 	} {
 		flows = flow.AppendDeclared(flows, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, network), Entry: declared.Encode()})

@@ -1,0 +1,89 @@
+package differential
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+)
+
+// This file adds floating IPs. Each hypervisor has an uplink of its own to their provider network.
+
+const providerNetwork = "public"
+
+var (
+	uplinkGateway     = netip.MustParseAddr("198.51.100.1")
+	floatingAddresses = parseAddresses("198.51.100.10", "198.51.100.11", "198.51.100.12", "198.51.100.13", "198.51.100.14")
+)
+
+func getFloatingMAC(address netip.Addr) string {
+	return fmt.Sprintf("0e:46:c6:33:64:%02x", address.As4()[3])
+}
+
+func (g *generator) removeFloatingIP(port *holdfastv1.Port) {
+	maps.DeleteFunc(g.floatingIPs, func(_ string, floating *holdfastv1.FloatingIP) bool { return floating.Port == port.Id })
+}
+
+func (g *generator) moveFloatingIP() {
+	port, ip := g.pickPort(), pickOne(g.random, floatingAddresses).String()
+	g.removeFloatingIP(port)
+	g.floatingIPs[ip] = &holdfastv1.FloatingIP{Id: ip, Network: providerNetwork, Ip: ip, Port: port.Id}
+}
+
+// findFloatingIP returns the zero value unless address, in network, has one.
+func (w world) findFloatingIP(network string, address netip.Addr) netip.Addr {
+	for _, floating := range w.floatingIPs {
+		if port := w.ports[floating.Port]; port.Network == network && getFirstAddress(port) == address {
+			return netip.MustParseAddr(floating.Ip)
+		}
+	}
+	return netip.Addr{}
+}
+
+// findInboundPath is listPaths for a packet from uplink, while nothing changes.
+func (w world) findInboundPath(uplink vif, p packet) path {
+	port := w.ports[w.floatingIPs[p.server.Addr().String()].GetPort()]
+	_, gateway := w.findGateway(port.GetNetwork())
+	if gateway == nil || port.Hypervisor != uplink.getHypervisor() && port.MigrationTarget != uplink.getHypervisor() || w.findOwner(w.getTenant(port), p.client.Addr()) != nil {
+		return path{}
+	}
+	p.server, p.sourceMAC, p.destinationMAC = netip.AddrPortFrom(getFirstAddress(port), p.server.Port()), gateway.Mac, port.Mac
+	return path{endpoint{vif: uplink, isUnfiltered: true}, w.findReceiver(port.Network, port.Mac), p}
+}
+
+// generateFloatingPackets returns a new connection from each uplink to each floating IP, and the ports' replies.
+func (t *traffic) generateFloatingPackets(w world) (inbound, replies []probe) {
+	for _, address := range floatingAddresses {
+		for hostIndex := range hostCount {
+			connection := t.newTuple("udp")
+			client := pickOne(t.random, append(parseAddresses("203.0.113.1", "203.0.113.1", "10.0.3.1"), connection.client.Addr()))
+			connection.client, connection.server = netip.AddrPortFrom(client, connection.client.Port()), netip.AddrPortFrom(address, connection.server.Port())
+			sent := probe{vif{hostIndex, uplinkIndex}, packet{tuple: connection, kind: kindData, sourceMAC: getMAC(uplinkGateway), destinationMAC: getFloatingMAC(address), ttl: 64}}
+			inbound = append(inbound, sent)
+			if found := w.findInboundPath(sent.vif, sent.packet); found.receiver != (endpoint{}) && !slices.Contains(addresses, client) {
+				reply := found.delivered
+				reply.tuple, reply.sourceMAC, reply.destinationMAC = reply.reverse(), reply.destinationMAC, reply.sourceMAC
+				replies = append(replies, probe{found.receiver.vif, reply})
+			}
+		}
+	}
+	return inbound, replies
+}
+
+// handleUplinkARP reports whether frame is ARP, and answers a request for the gateway.
+func (f *fabric) handleUplinkARP(uplink vif, frame []byte) bool {
+	if !slices.Equal(frame[12:14], encodeFields(uint16(ethTypeARP))) {
+		return false
+	}
+	if sender := netip.AddrFrom4([4]byte(frame[28:])); netip.AddrFrom4([4]byte(frame[38:])) == uplinkGateway {
+		mac := getFloatingMAC(sender)
+		_, err := unix.Write(f.taps[uplink], encodeARP(2, mac, getMAC(uplinkGateway), netip.AddrPortFrom(uplinkGateway, 0), mac, netip.AddrPortFrom(sender, 0)))
+		require.NoError(f.t, err)
+	}
+	return true
+}

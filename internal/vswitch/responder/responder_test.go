@@ -1,0 +1,173 @@
+package responder
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/gopacket/gopacket/layers"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+// The view has network 1, 10.0.0.0/24, with a local port in slot 1 and a remote one. Both may hold virtualIP.
+const (
+	localMAC, remoteMAC, routerMAC entry.MAC = 0x020000000002, 0x020000000003, 0x020000000001
+	gatewayIP, localIP, virtualIP  entry.IP  = 0x0a000001, 0x0a000002, 0x0a000064
+	localTunnelIP, remoteTunnelIP  entry.IP  = 0xc0000201, 0xc0000202
+)
+
+var virtualKey = flow.LearnedKey{Network: 1, IP: virtualIP}
+
+// fixture is the switch of its Responder.
+type fixture struct {
+	*Responder
+	records []entry.Record
+	frames  [][]byte
+	flows   map[flow.LearnedKey][]entry.MAC
+}
+
+func (f *fixture) SendPacket(_ uint32, _ []flow.Action, frame []byte) error {
+	f.frames = append(f.frames, frame)
+	return nil
+}
+
+func (f *fixture) PutLearned(rule flow.Rule) error {
+	key, macs := flow.ParseLearned(rule)
+	f.flows[key] = macs
+	return nil
+}
+
+func (f *fixture) DeleteLearned(rule flow.Rule) error {
+	key, _ := flow.ParseLearned(rule)
+	delete(f.flows, key)
+	return nil
+}
+
+func (f *fixture) readRecords(isSelected func(entry.PartitionID) bool, visit func(entry.Record)) {
+	for _, record := range f.records {
+		if isSelected(record.Partition) {
+			visit(record)
+		}
+	}
+}
+
+func newFixture() *fixture {
+	f, virtual := &fixture{flows: map[flow.LearnedKey][]entry.MAC{}}, entry.Prefix{IP: virtualIP, Length: 32}
+	for kind, values := range map[entry.PartitionKind][]interface{ Encode() entry.Entry }{
+		entry.PartitionLocalPorts: {
+			entry.Host{TunnelIP: localTunnelIP, HasServices: true}, entry.PortMAC{Slot: 1, Network: 1, MAC: localMAC}, entry.PortIP{Slot: 1, IP: localIP, MAC: localMAC},
+		},
+		entry.PartitionServices: {
+			entry.DHCPServer{LeaseSeconds: 600}, entry.GuestRoute{Destination: entry.Prefix{IP: 0x0a000000, Length: 24}}, entry.GuestRoute{NextHop: gatewayIP},
+		},
+		entry.PartitionNetwork: {
+			entry.Neighbor{IP: gatewayIP, MAC: routerMAC}, entry.MACLocation{MAC: localMAC, TunnelIP: localTunnelIP}, entry.MACLocation{MAC: remoteMAC, TunnelIP: remoteTunnelIP},
+			entry.AddressCandidate{MAC: localMAC, Prefix: virtual}, entry.AddressCandidate{MAC: remoteMAC, Prefix: virtual},
+		},
+	} {
+		for _, value := range values {
+			f.records = append(f.records, entry.Record{Partition: entry.NewPartitionID(kind, 1), Entry: value.Encode()})
+		}
+	}
+	f.Responder = New(f, f.readRecords, nil)
+	return f
+}
+
+// exchange returns the frames that the Responder sends for one of slot 1.
+func (f *fixture) exchange(t *testing.T, request flow.Request, frame []byte) [][]byte {
+	packet := Packet{Frame: frame}
+	packet.Fields[flow.RegisterRequest], packet.Fields[flow.RegisterSlot], packet.Fields[flow.RegisterNetwork] = uint64(request), 1, 1
+	packet.Fields[flow.RegisterNeighborIP], f.frames = uint64(virtualIP), nil
+	require.NoError(t, f.HandlePacket(packet))
+	return f.frames
+}
+
+func encodeDHCPRequest(messageType layers.DHCPMsgType, mac entry.MAC, clientIP entry.IP) []byte {
+	header, datagram := newIPHeader(clientIP, gatewayIP, layers.IPProtocolUDP), &layers.UDP{SrcPort: dhcpClientPort, DstPort: dhcpServerPort}
+	_ = datagram.SetNetworkLayerForChecksum(header)
+	return encodeFrame(mac, routerMAC, layers.EthernetTypeIPv4, header, datagram, &layers.DHCPv4{
+		Operation: layers.DHCPOpRequest, HardwareType: layers.LinkTypeEthernet, ClientHWAddr: mac.AsSlice(), ClientIP: encodeIP(clientIP),
+		Options: layers.DHCPOptions{layers.NewDHCPOption(layers.DHCPOptMessageType, []byte{byte(messageType)})},
+	})
+}
+
+func TestDHCPRenewals(t *testing.T) {
+	f := newFixture()
+	for _, test := range []struct {
+		request, expectedReply        layers.DHCPMsgType
+		clientIP, expectedDestination entry.IP
+		expectsLease                  bool
+	}{
+		{layers.DHCPMsgTypeRequest, layers.DHCPMsgTypeAck, localIP, localIP, true},
+		{layers.DHCPMsgTypeRequest, layers.DHCPMsgTypeNak, localIP + 1, broadcastIP, false},
+		{layers.DHCPMsgTypeInform, layers.DHCPMsgTypeAck, localIP, localIP, false},
+	} {
+		frames := f.exchange(t, flow.RequestDHCP, encodeDHCPRequest(test.request, localMAC, test.clientIP))
+		require.Len(t, frames, 1)
+		reply := decodeLayer[*layers.DHCPv4](frames[0])
+		require.Equal(t, []byte{byte(test.expectedReply)}, findOption(reply, layers.DHCPOptMessageType))
+		require.Equal(t, test.expectedDestination, decodeIP(decodeLayer[*layers.IPv4](frames[0]).DstIP))
+		require.Equal(t, test.expectsLease, slices.Equal(binary.BigEndian.AppendUint32(nil, 600), findOption(reply, layers.DHCPOptLeaseTime)))
+	}
+	require.Empty(t, f.exchange(t, flow.RequestDHCP, encodeDHCPRequest(layers.DHCPMsgTypeRelease, localMAC, localIP)))
+	require.Empty(t, f.exchange(t, flow.RequestDHCP, encodeDHCPRequest(layers.DHCPMsgTypeDiscover, remoteMAC, 0)), "another port's MAC")
+}
+
+func TestGatewayInAnotherCIDRGetsARoute(t *testing.T) {
+	offered := lease{gateway: gatewayIP, subnet: entry.Prefix{IP: 0x0a000100, Length: 24}, routes: []entry.GuestRoute{{NextHop: gatewayIP}}}
+	require.Equal(t, []byte{32, 10, 0, 0, 1, 0, 0, 0, 0, 0, 10, 0, 0, 1}, offered.encodeRoutes())
+}
+
+func TestLearnedHolderFollowsAnnouncementsAndTheView(t *testing.T) {
+	f, waiting := newFixture(), []byte("waiting packet")
+	announce := func(mac entry.MAC) [][]byte {
+		return f.exchange(t, flow.RequestTunnelARP, encodeARPRequest(Neighbor{1, virtualIP, mac}, virtualIP))
+	}
+	require.Equal(t, [][]byte{encodeProbe(virtualIP), encodeProbe(virtualIP)}, f.exchange(t, flow.RequestResolve, waiting), "to the port and to the other agent")
+	require.Empty(t, announce(routerMAC), "it is no candidate")
+	require.Contains(t, announce(remoteMAC), waiting)
+	require.Equal(t, []entry.MAC{remoteMAC}, f.flows[virtualKey])
+
+	f.frames = nil
+	for range refreshAge {
+		require.Empty(t, f.frames)
+		require.NoError(t, f.Tick())
+	}
+	require.Contains(t, f.frames, encodeProbe(virtualIP), "an announcement may have been lost")
+
+	records := f.records
+	f.records, f.Responder = nil, New(f, f.readRecords, []flow.Rule{virtualKey.NewRule(f.flows[virtualKey])})
+	require.NoError(t, f.Tick())
+	require.Contains(t, f.flows, virtualKey, "an agent without a view keeps the flow")
+	f.records = slices.DeleteFunc(records, func(record entry.Record) bool {
+		return record.Kind() == entry.KindAddressCandidate && record.AddressCandidate().MAC == remoteMAC
+	})
+	require.NoError(t, f.Tick())
+	require.Empty(t, f.flows, "the holder has lost its pair")
+}
+
+func TestDamagedFramesCauseNoPanicAndTakeNoAssignedAddress(t *testing.T) {
+	f, random := newFixture(), rand.New(rand.NewPCG(1, 1))
+	discover := encodeDHCPRequest(layers.DHCPMsgTypeDiscover, localMAC, localIP)
+	timeExceeded := f.exchange(t, flow.RequestTimeExceeded, discover)
+	require.Len(t, timeExceeded, 1)
+	require.Empty(t, f.exchange(t, flow.RequestTimeExceeded, timeExceeded[0]), "no error about an error")
+	samples := [][]byte{discover, timeExceeded[0], encodeARPRequest(Neighbor{1, virtualIP, localMAC}, virtualIP), encodeARPRequest(Neighbor{1, gatewayIP, localMAC}, gatewayIP)}
+	for range 30000 {
+		frame := slices.Clone(samples[random.IntN(len(samples))])
+		for range random.IntN(3) {
+			frame[random.IntN(len(frame))] = byte(random.Uint32())
+		}
+		if random.IntN(4) == 0 {
+			frame = frame[:random.IntN(len(frame))]
+		}
+		f.exchange(t, flow.Request(random.IntN(int(flow.RequestInboundError)+2)), frame)
+	}
+	for key := range f.flows {
+		require.Equal(t, virtualIP, key.IP)
+	}
+}
