@@ -30,3 +30,22 @@ func TestPacerSpreadsLongDeltasByTheirPackets(t *testing.T) {
 	p := &Pacer{lastRound: time.Unix(1e9, 0)}
 	require.InEpsilon(t, 800.0*10/minPeakRate, sendChange(p, 800, 10).Seconds(), 0.05)
 }
+
+func TestPacerHoldsChangesLongerOnlyWhileBatchesStaySlow(t *testing.T) {
+	p := &Pacer{MessageRate: 1, lastRound: time.Unix(1e9, 0)}
+	for _, step := range []struct {
+		batchCount              int
+		batchDuration, expected time.Duration
+	}{
+		{500, time.Millisecond, minQueueTime},
+		{1, time.Second, minQueueTime},
+		{500, 3 * time.Millisecond, 30 * time.Millisecond},
+		{500, time.Second, MaxQueueTime / 2},
+		{200, time.Millisecond, minQueueTime},
+	} {
+		for range step.batchCount {
+			p.RecordBatch(step.batchDuration)
+		}
+		require.InDelta(t, step.expected, sendChange(p, 10, 1), float64(RoundInterval), "%+v", step)
+	}
+}

@@ -219,6 +219,9 @@ func (h *Hub) Publish(publications ...Publication) {
 	}
 }
 
+// RecordBatch is egress.Pacer.RecordBatch. It takes no lock.
+func (h *Hub) RecordBatch(duration time.Duration) { h.sender.pacer.RecordBatch(duration) }
+
 // lockInTurn acquires mutex after any other caller that already waits for it. sync.Mutex alone
 // promises no order, so a holder that releases and acquires it again could starve the sender.
 func (h *Hub) lockInTurn() {

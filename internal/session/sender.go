@@ -35,7 +35,7 @@ type sender struct {
 	// scheduled has the connections with changes, and urgent those whose frames are not coalesced.
 	scheduled, urgent timedQueue
 
-	// The remaining fields belong to the goroutine of run.
+	// The remaining fields belong to the goroutine of run, apart from Pacer.RecordBatch.
 	pacer  egress.Pacer
 	policy datagram.RepairPolicy
 	// lossProbes has the connections that may need a tail loss probe, by the time of their last datagram.

@@ -51,8 +51,11 @@ func (m *Machine) Apply(entries []consensus.Entry) [][]byte {
 	results := make([][]byte, 0, len(entries))
 	first := &m.groups[0]
 	m.mutex.Lock()
-	targets := m.state.GetTargets()
+	targets, hub := m.state.GetTargets(), m.observers.Hub
 	m.mutex.Unlock()
+	if hub != nil {
+		defer func(startedAt time.Time) { hub.RecordBatch(time.Since(startedAt)) }(time.Now())
+	}
 	firstEntries, laterEntries := splitGroup(entries)
 	if len(laterEntries) == 0 {
 		results = m.executeGroup(first.prepareEntries(firstEntries, targets), results)
