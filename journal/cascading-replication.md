@@ -98,6 +98,16 @@ With a log of 1.85 MB/s, as after compression, and random pauses of 50 ms on ave
 - With a silence of two heartbeats, a paused upstream cost 72 to 82 ms. With one and a half, a paused non-voter costs 43 to 61. A paused follower costs 72 to 103, probably because two levels then move and receive their backlog at once.
 - One machine cannot show this fault. With 16 non-voters at 24 Mbit/s the old design was overloaded before the fault. With 24 on 8 cores, at a load average of 180, the new one lacked the CPU time to catch up.
 
+### On separate machines
+
+Two rehearsals had the 10x intent and rate, five voters, and 15 and 18 non-voters with 1,000 agents each. The leader's site was cut off for 15 s.
+
+- `1dea3b9`: no violation, and one late upstream in the whole run. A returning non-voter that I traced received 75,000 entries a second, and was current after 15 s; its execution was the limit.
+- `9645aa4` collapsed, because the survivors' execution fell behind and their agents' handshakes then took the CPUs. Four of the eleven also lacked 3 to 9 s of the log.
+  One received 12,000 entries a second for 15 s and kept its upstream. By reading, the upstream's reports that it waited for the subscriber's sync kept resetting the timeout.
+  `TestSubscriberLeavesAnUpstreamThatIsSlowerThanTheLog` reproduces that, and a backlog that grows for a second now ends the subscription.
+  That may not have helped there: the receiver had 5% of its CPU time idle, and was probably the bottleneck itself.
+
 ### Catch-up
 
 Old entries waited for the egress budget, whose rate could fall below the log's. They are now clocked by their own acknowledgements, one slice at a time, which bounds

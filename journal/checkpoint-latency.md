@@ -27,3 +27,5 @@ Chosen:
 - **Direct I/O.** `dd` wrote 550 MiB in 0.8 s with 0.2 s of CPU time. The first read of the file then fills the cache, which took 1.7 s, and a restart pays that.
 - **An obsolete checkpoint is truncated in steps** after it is unlinked, so that the disk gets no discard of 550 MB. Whether the discard or the freed cache stopped the network is not known; both are gone.
 - **The interval assumes at most 100 MB/s,** so the faster write does not make checkpoints more frequent. A restarted controller also no longer writes one during its replay.
+
+In the next rehearsal (`9645aa4`), the checkpoints that I read in two controllers' logs took 1.6 to 2.2 s. Other changes came with it, so the gain in latency is not measured by itself.

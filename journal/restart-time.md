@@ -48,3 +48,7 @@ The same benchmark on 8 cores, at a load average of 55 to 90: decode 1.3 s, view
 | Sort the buckets, and resolve and add the dependencies, in eight shards | Views 6.2 s before and 5.7 s after, side by side, for 12 and 15 core-seconds. The shards wait for the arena's mutex. Not kept. |
 
 The views are now the bottleneck of a planned restart, and the replay that of a crash. The next step is an allocator per shard in `view/arena`.
+
+On separate machines with 6 vCPUs at 20,000 changes/s (`9645aa4`, one run each, near the end of the load), a non-voter was current 11.5 s after its start following a SIGTERM,
+and 32 s following a SIGKILL. The checkpoint before the stop took 2.1 s. In an earlier run there (`1dea3b9`) the restore alone took about 10 s, twice the benchmark's.
+These machines fault every new page in their host, which is my guess at the difference.

@@ -19,6 +19,8 @@ const (
 	// It also avoids a member without a connection for retryInterval.
 	retryInterval   = 250 * time.Millisecond
 	timeoutHoldDown = 5 * time.Second
+	// An upstream is also late if a backlog has grown over trendInterval, whatever it delivers or reports.
+	trendInterval = time.Second
 	// A non-voter that had no leader for reconnectTimeout avoids the leader for as long, while it connects to
 	// the others. A returning site would otherwise catch up from the leader wherever that connects first.
 	reconnectTimeout = 1200 * time.Millisecond
@@ -66,6 +68,10 @@ type Downstream struct {
 	upstreamWaitedAt time.Duration
 	// minBacklog is the least number of missing entries since expectedIndex was sampled.
 	minBacklog uint64
+	// trendBacklog was sampled at trendAt. It is 0 if the replica was not behind then.
+	trendBacklog     uint64
+	trendAt          time.Duration
+	isBacklogGrowing bool
 	// catchUpUntil extends the timeout. Until busyUntil, the upstream is also kept against an assignment.
 	catchUpUntil, busyUntil time.Duration
 
@@ -144,7 +150,8 @@ func (d *Downstream) Advance(s State, isTick bool) (deadline time.Duration, need
 	}
 	d.followAssignment(s)
 	// A late upstream is kept until the leader has assigned another. It may only have lost a message.
-	isLate := s.Now >= d.getDeadline(s)
+	isLate := s.Now >= d.getDeadline(s) || d.isBacklogGrowing
+	d.isBacklogGrowing = false
 	if isLate {
 		d.Logger.Warn("upstream is late", "upstream", d.upstream, "commit_index", s.CommitIndex, "expected_index", d.expectedIndex)
 		// The fault may lie further up. Avoiding a whole subtree for it would leave few upstreams.
@@ -175,6 +182,7 @@ func (d *Downstream) followAssignment(s State) {
 	}
 	d.subscribedTo, d.subscribedTerm = target, s.Term
 	d.progressAt, d.catchUpUntil, d.busyUntil, d.minBacklog = s.Now, 0, 0, math.MaxUint64
+	d.trendBacklog, d.trendAt, d.isBacklogGrowing = 0, s.Now, false
 	d.renewSubscription(s, true)
 }
 
@@ -249,5 +257,12 @@ func (d *Downstream) ReportDelivery(now time.Duration, name string, commitIndex 
 		d.catchUpUntil, d.minBacklog = now+CatchUpTimeout, backlog
 	} else if isRecent {
 		d.progressAt = now
+	}
+	switch {
+	case backlog == 0:
+		d.trendBacklog = 0
+	case !isRecent && now-d.trendAt >= trendInterval:
+		d.isBacklogGrowing = d.trendBacklog > 0 && backlog > d.trendBacklog
+		d.trendBacklog, d.trendAt = backlog, now
 	}
 }

@@ -101,3 +101,19 @@ func TestTenfoldClusterCatchesUpWithoutACurrentNonVoter(t *testing.T) {
 	require.Less(t, s.requireBoundedFanOut(t, time.Second, s.nodes), 15*time.Millisecond)
 	require.Same(t, leader, s.findLeader())
 }
+
+// Each slice waits for a sync, and its upstream then reports that it is busy.
+func TestSubscriberLeavesAnUpstreamThatIsSlowerThanTheLog(t *testing.T) {
+	s := startCascade(t, 4, nil)
+	s.checkpointInterval, s.maxEntriesPerLoad, s.commandPadding = 20_000, 20, strings.Repeat("x", 1000)
+	subscriber := s.nonVoters[0]
+	subscriber.crash(true)
+	s.runFor(time.Second)
+	subscriber.extraSyncDuration = 30 * time.Millisecond
+	subscriber.start()
+	s.runFor(200 * time.Millisecond)
+	slow := s.findUpstream(subscriber)
+	s.getLink(slow, subscriber).extraDelay = 40 * time.Millisecond
+	require.True(t, s.runUntil(3*time.Second, func() bool { return subscriber.replica.GetStatus().Upstream != slow.name }))
+	require.True(t, s.runUntil(20*time.Second, func() bool { return subscriber.appliedIndex+5 >= s.highestIndex }))
+}
