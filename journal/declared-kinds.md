@@ -23,6 +23,14 @@ A package for each kind was considered and not built: it would have to export th
 | Create or delete a port | 10.1, 12.9, 11.5 µs | 12.0, 15.6, 10.7 µs |
 | Derive the whole state | 589, 735, 552 ms | 639, 579, 560 ms |
 
+The same benchmark, before the descriptors against the code with all features of version 3, in three alternating runs on 4 cores at high priority. A port's form has grown by about 90 bytes.
+
+| | Before | After |
+|---|---|---|
+| Migrate a port | 17.3, 18.2, 16.7 µs | 14.9, 16.0, 17.0 µs |
+| Create or delete a port | 11.3, 11.6, 12.1 µs | 12.9, 12.6, 12.1 µs |
+| Migrate 10,000 ports | 84, 83, 83 ms | 89, 93, 85 ms |
+
 ## The proof
 
 `floating_ip` is one new file in `intent`. Outside it the kind has a line each in the registry, `resource.go`, the CLI's list and columns, the checker's keys, and the generator. It has no derive function, because its port derives its entries.

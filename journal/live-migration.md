@@ -14,7 +14,9 @@ The options were compared by reasoning; only the last was built.
 | The source forwards to the target | When the migration ends, the source stops forwarding before the slowest sender has its change. |
 | **Senders send to both hypervisors** | Chosen. No switch needs to know when the guest moves. It doubles the port's inbound traffic for that time. |
 
-In `TestLiveMigration`, with the leader killed just before the move, a stream of one packet per millisecond to the guest lost 1 of 432 packets and one from it 0 of 1,177 (one run, userspace datapath, a guest that is a namespace with a link to each hypervisor). No QEMU guest has been migrated.
+In `TestLiveMigration`, with the leader killed just before the move, a stream of one packet per millisecond to the guest lost 1 of 432 packets and one from it 0 of 1,177 (userspace datapath, a guest that is a namespace with a link to each hypervisor). Two later runs each lost one packet in all. On the kernel datapath, under emulation and with one controller that stayed up, they lost 0 and 8.
+
+A QEMU guest kept a TCP connection through its floating IP during a real migration. The longest exchange took 61, 89 and 103 ms in three runs, which includes the guest's own pause; that was not measured apart.
 
 ## Connections
 

@@ -134,17 +134,19 @@ func testProviderNetworks(t *testing.T) {
 	})
 }
 
-func TestVirtualMachineKeepsItsTransferThroughAControllerCrash(t *testing.T) {
+func TestVirtualMachineKeepsItsTransferThroughAControllerCrashAndAMigration(t *testing.T) {
 	clustertest.RunInParallel(t)
 	s := newProviderSite(t)
 	host, guest := s.hosts[0], &machine{port: newPort("red-1", netip.MustParseAddr("10.0.1.10"), "hv-0", "red-open")}
-	host.Namespace.MustRun(t, "ip tuntap add tap0 mode tap")
-	host.Namespace.MustRun(t, "ip link set tap0 up")
-	host.MustRun(t, "ovs-vsctl add-port br-int tap0 -- set Interface tap0 external_ids:iface-id=%s", guest.port.Id)
+	for _, host := range s.hosts {
+		host.Namespace.MustRun(t, "ip tuntap add tap0 mode tap")
+		host.Namespace.MustRun(t, "ip link set tap0 up")
+		host.MustRun(t, "ovs-vsctl add-port br-int tap0 -- set Interface tap0 external_ids:iface-id=%s", guest.port.Id)
+	}
 	s.applyIntent(t, intenttest.Put(guest.port),
 		intenttest.Put(&holdfastv1.Network{Id: "red-1", Tenant: "red", Cidrs: []string{"10.0.1.0/24"}, Dhcp: &holdfastv1.DHCP{Gateway: "10.0.1.1", Mtu: 1400}}))
 	floating := s.putFloatingIP(t, "198.51.100.10", guest)
-	qemutest.StartMachine(t, host.Namespace, "tap0", guest.port.Mac)
+	source := qemutest.StartMachine(t, host.Namespace, "tap0", guest.port.Mac, false)
 
 	connection, err := s.outside.dialTCP(floating.ip, 80, time.Second)
 	for ; err != nil && s.ctx.Err() == nil; connection, err = s.outside.dialTCP(floating.ip, 80, time.Second) {
@@ -176,4 +178,21 @@ func TestVirtualMachineKeepsItsTransferThroughAControllerCrash(t *testing.T) {
 	after := s.getSwitch(t, 0)
 	require.Equal(t, fmt.Sprint(before.Adds, before.Modifies, before.Deletes, 0), fmt.Sprint(after.Adds, after.Modifies, after.Deletes, after.IdenticalWrites))
 	require.Contains(t, strings.ToLower(s.outside.MustRun(t, "ip neighbor show %s", floating.ip)), "0e:46:c6:33:64:0a")
+
+	guest.port.MigrationTarget = "hv-1"
+	s.applyIntent(t, intenttest.Put(guest.port))
+	target := qemutest.StartMachine(t, s.hosts[1].Namespace, "tap0", guest.port.Mac, true)
+	source.MigrateTo(t, target)
+	var longestExchange time.Duration
+	for hasMoved := false; !hasMoved; {
+		require.NoError(t, s.ctx.Err())
+		hasMoved = target.IsRunning()
+		start := time.Now()
+		require.NoError(t, exchangeData(connection, 1000, deliveryTimeout))
+		longestExchange = max(longestExchange, time.Since(start))
+	}
+	t.Logf("the longest exchange during the migration took %s", longestExchange)
+	guest.port.Hypervisor, guest.port.MigrationTarget = "hv-1", ""
+	s.applyIntent(t, intenttest.Put(guest.port))
+	require.NoError(t, exchangeData(connection, 1<<16, deliveryTimeout))
 }

@@ -1,10 +1,13 @@
 package qemutest
 
 import (
+	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -29,9 +32,40 @@ ip route add default via "$router"
 `
 )
 
+// Machine is a QEMU process.
+type Machine struct{ monitorSocket, migrationSocket string }
+
+// MigrateTo starts the live migration to target, which StartMachine has started as incoming.
+func (m *Machine) MigrateTo(t *testing.T, target *Machine) {
+	t.Helper()
+	ovstest.WaitUntil(t, "the target waits for the guest", func() bool { return strings.Contains(target.runCommand("info status"), "inmigrate") })
+	m.runCommand("migrate -d unix:" + target.migrationSocket)
+}
+
+// IsRunning reports whether the guest executes in m.
+func (m *Machine) IsRunning() bool { return strings.Contains(m.runCommand("info status"), "running") }
+
+// runCommand returns the monitor's output, which is empty if QEMU has not started yet.
+func (m *Machine) runCommand(command string) (output string) {
+	const prompt = "(qemu) "
+	connection, err := net.Dial("unix", m.monitorSocket)
+	if err != nil {
+		return ""
+	}
+	defer connection.Close()
+	_, err = fmt.Fprintln(connection, command)
+	for buffer := make([]byte, 4096); err == nil && strings.Count(output, prompt) < 2; {
+		var size int
+		size, err = connection.Read(buffer)
+		output += string(buffer[:size])
+	}
+	return output
+}
+
 // StartMachine boots a virtual machine whose interface has mac and is the existing TAP device in namespace.
 // It knows no address: it runs BusyBox's DHCP client, and then an echo server on TCP port 80. It ends with the test.
-func StartMachine(t *testing.T, namespace *ovstest.Namespace, device, mac string) {
+// With isIncoming it does not boot, but waits for a migration.
+func StartMachine(t *testing.T, namespace *ovstest.Namespace, device, mac string, isIncoming bool) *Machine {
 	t.Helper()
 	kernel, initrd, console := requireKernel(t), filepath.Join(t.TempDir(), "initrd"), filepath.Join(t.TempDir(), "console")
 	require.NoError(t, kernel.writeInitrd(initrd, machineInit, leaseScript, "virtio_pci", "virtio_net"))
@@ -39,6 +73,15 @@ func StartMachine(t *testing.T, namespace *ovstest.Namespace, device, mac string
 	command := exec.CommandContext(t.Context(), "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-display", "none", "-no-reboot",
 		"-serial", "file:"+console, "-kernel", kernel.image, "-initrd", initrd, "-append", kernelParameters,
 		"-netdev", "tap,id=port,script=no,downscript=no,vnet_hdr=off,ifname="+device, "-device", "virtio-net-pci,romfile=,netdev=port,mac="+mac)
+	// A socket's path is too short for the directory of a test with a long name.
+	directory, err := os.MkdirTemp("", "holdfast-qemu")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	machine := &Machine{filepath.Join(directory, "monitor"), filepath.Join(directory, "migration")}
+	command.Args = append(command.Args, "-monitor", "unix:"+machine.monitorSocket+",server=on,wait=off")
+	if isIncoming {
+		command.Args = append(command.Args, "-incoming", "unix:"+machine.migrationSocket)
+	}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	var output []byte
 	done := make(chan error)
@@ -55,4 +98,5 @@ func StartMachine(t *testing.T, namespace *ovstest.Namespace, device, mac string
 			t.Logf("QEMU ended with %v: %s\nthe guest's console:\n%s", err, output, text)
 		}
 	})
+	return machine
 }
