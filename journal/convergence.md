@@ -36,6 +36,8 @@ Four planted defects approximate the rules of `abd0186`: the window always has r
 
 ## What remains
 
-A recovery on these links still causes up to 7 elections. `client_partition` and `link_rate_drop` are closest to the limit, because the client's backlog of 2,000 changes must also pass through the spare 20%.
+A second series, of all faults and the seeds 9 to 16, converged too, but seed 13 only after 43.25 of its 44 s, with 12 elections. A verdict concentrates the agents on three controllers. A leader with a third of them overfills its link, and is suspected after 60 ms, sooner than its deltas yield. The cycle ends only by chance.
+
+A single fault still causes up to 7 elections. `client_partition` and `link_rate_drop` are closest to the limit, because the client's backlog of 2,000 changes must also pass through the spare 20%.
 
 Some early runs hung, for a cause that was not found. A child that exceeds its timeout now prints its stacks.

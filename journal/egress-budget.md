@@ -38,6 +38,7 @@ Each path's bytes are divided by its own flight time, so one window serves near 
 | The window and the delta limiter below, together: `agent-partition --outage 10s --link-rate 100` | 13.9 and 15.4 s; 228 late changes in the first | 2.7 s, none |
 | The same: `chaos` | 186 late changes | None |
 | The same, 16 machines at `nalora`: p99 of the worst leader crash | 3,993 ms of ten | 267 ms of six |
+| The final design: `cold-start --link-rate 250` | 10.1 s, 504 late changes | 3.9 s, none; the fleet's CPU is the limit, and the machine was less loaded |
 | The window alone: simulation of `hypervisor_reboot` | 16.8 s, slowest acknowledgement 6.0 s | 12 to 22 s, 1.4 to 4.2 s |
 | A target of 10 ms and a half-life of 16 samples, not 8 and 8: use of the link with 20 ms of jitter, model | 62% | 88% |
 | The stall timeout follows a sample's least delay, up to 100 ms: half of the receivers pause for 2 s, model | 33% | 90% |
