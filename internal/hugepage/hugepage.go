@@ -7,6 +7,7 @@ package hugepage
 import (
 	"runtime/debug"
 	"strings"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -59,12 +60,21 @@ func adviseAllocation(size int) {
 // changes none of them. The runtime allocates from the lowest free address, so
 // this takes the page faults of a growing heap off the goroutines that allocate.
 // Before Linux 5.14 it does nothing.
-func PopulateHeap(size int) {
+func PopulateHeap(size int) { PopulateHeapRange(0, size, time.Hour) }
+
+// PopulateHeapRange is PopulateHeap from the offset start to end, for about timeout. It returns
+// the offset that it has reached, which is at least end if it cannot populate the rest.
+func PopulateHeapRange(start, end int, timeout time.Duration) (reached int) {
 	// Each call holds the address space's lock, which a larger step would keep from other threads.
 	const stepSize = 2 << 20
-	for offset := 0; offset+stepSize <= min(size, advisedSize); offset += stepSize {
+	deadline := time.Now().Add(timeout)
+	for offset := start - start%stepSize; offset+stepSize <= min(end, advisedSize); offset += stepSize {
+		if time.Now().After(deadline) {
+			return offset
+		}
 		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, advisedStart+uintptr(offset), stepSize, unix.MADV_POPULATE_WRITE); errno != 0 {
-			return
+			break
 		}
 	}
+	return max(start, end)
 }

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -21,9 +20,11 @@ const (
 	heapGoalBytes = 640 << 20
 	// largeHeapBytes is the live heap of about three times the reference size.
 	largeHeapBytes = 1 << 30
-	minGCPercent   = 50
-	maxGCPercent   = 400
-	gcInterval     = 250 * time.Millisecond
+	// maxLargeHeapFactor bounds the ratio of such a heap to its live part.
+	maxLargeHeapFactor = 3
+	minGCPercent       = 50
+	maxGCPercent       = 400
+	gcInterval         = 250 * time.Millisecond
 )
 
 // Configure prepares the Go runtime of a controller process. Call it once, early.
@@ -50,44 +51,44 @@ func TuneGarbageCollector(ctx context.Context) {
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		memoryBytes = min(memoryBytes, limit)
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	var cycle collectionCycle
-	currentPercent, populatedGoal := 0, uint64(0)
-	var isPopulating atomic.Bool
+	currentPercent, residentBytes := 0, 0
 	for wait.Sleep(ctx, time.Until(time.Now().Truncate(gcInterval).Add(gcInterval))) == nil {
 		now := time.Now()
 		metrics.Read(samples)
-		liveBytes, goal, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		if number := samples[3].Value.Uint64(); number != cycle.number {
-			cycle = collectionCycle{number, now, allocatedBytes}
+		liveBytes, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		if number := samples[2].Value.Uint64(); number != cycle.number {
+			cycle = collectionCycle{number: number, endedAt: now, allocatedBytes: allocatedBytes}
 		}
 		// SetGCPercent stops the world, so it is called only for a change.
-		percent := computeGCPercent(liveBytes, memoryBytes)
-		switch {
-		case percent != currentPercent:
+		percent := computeGCPercent(liveBytes, uint64(residentBytes))
+		if percent != currentPercent {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
-		case liveBytes <= largeHeapBytes:
-		case cycle.isDue(now, allocatedBytes, liveBytes*uint64(percent)/100):
-			runtime.GC()
-		// While a checkpoint is written, the apply loop of a large intent allocates
-		// faster than a virtual machine supplies new pages. See journal/scaling.md.
-		case goal != populatedGoal && !isPopulating.Swap(true):
-			populatedGoal = goal
-			go func() {
-				defer isPopulating.Store(false)
-				hugepage.PopulateHeap(int(goal))
-			}()
 		}
+		if liveBytes <= largeHeapBytes {
+			continue
+		}
+		if cycle.isDue(now, allocatedBytes, liveBytes*uint64(percent)/100) {
+			runtime.GC()
+			continue
+		}
+		// The apply loop of a large intent allocates faster than a virtual machine supplies new pages, so the heap gets
+		// further headroom only once that is resident. Beyond the least headroom, this takes at most a tenth of a core.
+		leastGoal := int(liveBytes + liveBytes*minGCPercent/100)
+		cycle.populatedBytes = hugepage.PopulateHeapRange(cycle.populatedBytes, leastGoal, gcInterval/2)
+		cycle.populatedBytes = hugepage.PopulateHeapRange(cycle.populatedBytes, int(min(liveBytes*maxLargeHeapFactor, memoryBytes/2)), gcInterval/10)
+		residentBytes = max(residentBytes, cycle.populatedBytes)
 	}
 }
 
 // computeGCPercent returns the multiple of 10 that starts the next collection nearest below
-// heapGoalBytes or, above largeHeapBytes, below half of memoryBytes.
-func computeGCPercent(liveBytes, memoryBytes uint64) int {
+// heapGoalBytes or, above largeHeapBytes, below residentBytes.
+func computeGCPercent(liveBytes, residentBytes uint64) int {
 	goal, maxPercent := uint64(heapGoalBytes), maxGCPercent
 	if liveBytes > largeHeapBytes {
-		goal, maxPercent = memoryBytes/2, maxGCPercent/2
+		goal, maxPercent = residentBytes, (maxLargeHeapFactor-1)*100
 	}
 	percent := int(100*goal/max(liveBytes, 1<<20)) - 100
 	return min(max(percent/10*10, minGCPercent), maxPercent)
@@ -99,6 +100,8 @@ type collectionCycle struct {
 	endedAt time.Time
 	// allocatedBytes counts from the start of the process.
 	allocatedBytes uint64
+	// populatedBytes starts at 0 again, because the runtime returns pages to the kernel.
+	populatedBytes int
 }
 
 // isDue selects the times at which all controllers collect a large heap together. That takes 100 ms

@@ -9,12 +9,12 @@ import (
 )
 
 func TestGCPercentKeepsTheHeapGoalAndAMinimumHeadroom(t *testing.T) {
-	const memoryBytes = 16 * largeHeapBytes
+	const residentBytes = 8 * largeHeapBytes
 	for liveBytes, expected := range map[uint64]int{
 		0: maxGCPercent, heapGoalBytes / 4: 300, heapGoalBytes / 2: 100, heapGoalBytes: minGCPercent, largeHeapBytes: minGCPercent,
-		memoryBytes / 8: 200, memoryBytes / 4: 100, memoryBytes / 2: minGCPercent, memoryBytes: minGCPercent,
+		residentBytes / 4: 200, residentBytes / 2: 100, residentBytes: minGCPercent, 2 * residentBytes: minGCPercent,
 	} {
-		require.Equal(t, expected, computeGCPercent(liveBytes, memoryBytes), "%d live bytes", liveBytes)
+		require.Equal(t, expected, computeGCPercent(liveBytes, residentBytes), "%d live bytes", liveBytes)
 	}
 	require.Equal(t, minGCPercent, computeGCPercent(2*largeHeapBytes, 0))
 }
