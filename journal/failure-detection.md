@@ -232,6 +232,14 @@ Nine of ten came 0.2 to 2.1 s after that member had finished a checkpoint of 550
 does not see such a stall, and their number grows with the members. A fault of less than a sixteenth of a group must therefore
 last 100 ms longer. With 40 non-voters one silent member is suspected after 200 ms instead of 100, and a site as soon as before.
 
+A second run (`9645aa4`, 18 non-voters) collapsed after the site's loss, because the survivors' state machines fell behind. The
+agents sustained it: once a master was 2 s late they dialed once a second, which cost each survivor 0.66 cores, and 11,120 moved to a
+controller that had been current for 50 ms. Under a backlogged master an agent now dials at growing intervals, and moves only to a
+controller that has been current for 2 s. In the model, 40 s of such an overload cost at most 6 dials and no move.
+
+In that run the leader had announced a transfer, so its silence waited 200 ms although its whole site was silent. A verdict on
+another voter now ends that wait.
+
 ### After these changes
 
 On 16 machines at `nalora` (`846b4ea`, one run each), six degraded faults, four crashes with 0.5% loss, `transaction`, `flood`

@@ -151,7 +151,7 @@ func (s *selector) diagnoseMaster() *leaveReason {
 		return errStalled
 	case !hasProgress:
 		return errLate
-	case s.isMasterStale():
+	case s.isMasterCutOff() || m.status.GetStaleness() > max(progressTimeout, s.getMasterTimeout()):
 		return errStale
 	case s.hasVerdict():
 		return errSuspected
@@ -167,11 +167,14 @@ func (s *selector) hasVerdict() bool {
 	})) && s.isDue(s.nextVerdict)
 }
 
-// isMasterStale is prompt only for a master that is cut off. A wide transaction or an overload
-// makes all controllers late, each until another time, and moves would add to their work.
-func (s *selector) isMasterStale() bool {
-	status, timeout := &s.master.status, s.getMasterTimeout()
-	return status.GetStaleness() > max(progressTimeout, timeout) || status.GetLeaderlessTime() > timeout && s.isDue(s.master.lastDelta+timeout-answerTimeout)
+func (s *selector) isMasterCutOff() bool {
+	return s.master.status.GetLeaderlessTime() > s.getMasterTimeout() && s.isDue(s.master.lastDelta+s.getMasterTimeout()-answerTimeout)
+}
+
+// isMasterBacklogged reports whether the master works but lags. A wide transaction or an overload makes
+// all controllers late, each until another time, and handshakes and moves would add to their work.
+func (s *selector) isMasterBacklogged() bool {
+	return s.master.contact != nil && protocol.IsLagging(s.master.status.GetStaleness()) && !s.isMasterCutOff()
 }
 
 // changeMaster reports whether it has ended or started a session.
@@ -230,13 +233,16 @@ func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
 }
 
 func (s *selector) outperformsMaster(c *contact, fault *leaveReason) bool {
-	switch fault {
-	case errSilent:
+	currentDuration := time.Duration(c.status.CurrentMs) * time.Millisecond
+	switch {
+	case fault == errSilent:
 		_, leave := s.getSilenceDeadlines()
 		return s.isDue(leave)
-	case errStale:
+	case fault != errLeaving && s.isMasterBacklogged():
+		return currentDuration >= progressTimeout // It keeps up with the load.
+	case fault == errStale:
 		// After an election all become current within one round, so the master must be stale later than c is current.
-		return time.Duration(c.status.CurrentMs)*time.Millisecond >= minCurrentDuration && s.master.statusTime > c.statusTime
+		return currentDuration >= minCurrentDuration && s.master.statusTime > c.statusTime
 	}
 	return true
 }

@@ -22,6 +22,10 @@ func (s *selector) search(fault *leaveReason) {
 	if (isPending || len(s.contacts) == maxContactCount) && !s.isDue(s.getNextDialTime()) {
 		return
 	}
+	// Under a backlogged master, each dial waits three times as long as the fault had lasted at the one before.
+	if fault != errSilent && fault != errLeaving && s.isMasterBacklogged() && !s.isDue(s.nextDial+min(3*(s.nextDial-s.faultStart), 2*contactTimeout)) {
+		return
+	}
 	var next *candidate
 	for _, c := range s.candidates {
 		if s.canDial(c) && (fault != errSuspected || !s.isSuspected(c.Name)) && (next == nil || s.getDialOrder(c) < s.getDialOrder(next)) {
@@ -125,7 +129,7 @@ func (s *selector) maintainStandby() {
 		}
 		return
 	}
-	if s.master.isSwept() {
+	if s.master.isSwept() && !s.isMasterBacklogged() {
 		s.dialBetterStandby()
 	}
 	for _, c := range s.contacts {

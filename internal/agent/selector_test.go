@@ -19,17 +19,18 @@ import (
 type behavior int
 
 const (
-	behaviorHealthy   behavior = iota
-	behaviorStopped            // It resets connections.
-	behaviorSilent             // No packet arrives.
-	behaviorPaused             // Only its kernel answers.
-	behaviorLagging            // It cannot commit a Hello.
-	behaviorBlackHole          // It answers a standby, but no Hello.
-	behaviorFull               // It refuses each Hello with modelRetryAfter.
-	behaviorQueuing            // The snapshot waits in a queue that advances.
-	behaviorStuck              // The queue advances, but this snapshot's bytes never arrive.
-	behaviorSlowPath           // The snapshot arrives at 8 KiB/s.
-	behaviorExecuting          // It reaches a leader, and has applied nothing since model.executionStart.
+	behaviorHealthy     behavior = iota
+	behaviorStopped              // It resets connections.
+	behaviorSilent               // No packet arrives.
+	behaviorPaused               // Only its kernel answers.
+	behaviorLagging              // It cannot commit a Hello.
+	behaviorBlackHole            // It answers a standby, but no Hello.
+	behaviorFull                 // It refuses each Hello with modelRetryAfter.
+	behaviorQueuing              // The snapshot waits in a queue that advances.
+	behaviorStuck                // The queue advances, but this snapshot's bytes never arrive.
+	behaviorSlowPath             // The snapshot arrives at 8 KiB/s.
+	behaviorExecuting            // It reaches a leader, and has applied nothing since model.executionStart.
+	behaviorJustCurrent          // It has caught up for a moment.
 )
 
 const (
@@ -149,6 +150,8 @@ func (m *model) sendStatus(s *selector, c *modelConnection, current behavior) {
 	case behaviorExecuting:
 		backlogMs := uint32((m.elapsed - m.executionStart).Milliseconds())
 		c.status.StalenessMs, c.status.BacklogMs, c.status.CurrentMs = backlogMs+30, backlogMs, 0
+	case behaviorJustCurrent:
+		c.status.CurrentMs = 500
 	case behaviorQueuing, behaviorStuck:
 		c.status.TransferProgress, c.status.IsTransferring = uint64(m.elapsed), current == behaviorStuck
 	case behaviorSlowPath:
@@ -370,4 +373,28 @@ func TestMasterWhoseBytesAreUnreadIsNotSilent(t *testing.T) {
 	require.Empty(t, m.reasons)
 	readByteAndRun()
 	require.Equal(t, []error{errSilent}, m.reasons)
+}
+
+func TestOverloadOfAllControllersCostsFewHandshakesAndNoMove(t *testing.T) {
+	runWithSeeds(t, 10, func(t *testing.T, seed uint64) {
+		m := newSettledModel(t, seed, 20)
+		m.executionStart = m.elapsed
+		for range 10 {
+			m.setBehavior(0, 20, behaviorExecuting)
+			m.runFor(3500 * time.Millisecond)
+			m.setBehavior(1, 20, behaviorJustCurrent)
+			m.runFor(500 * time.Millisecond)
+		}
+		require.Empty(t, m.reasons)
+		require.LessOrEqual(t, len(m.dials), 6)
+	})
+}
+
+func TestStuckMasterAndStandbyAreLeftWithoutAVerdict(t *testing.T) {
+	runWithSeeds(t, 10, func(t *testing.T, seed uint64) {
+		m := newSettledModel(t, seed, 5)
+		m.executionStart = m.elapsed
+		m.setBehavior(0, 2, behaviorExecuting)
+		m.waitUntil(3*time.Second, m.isServed)
+	})
 }

@@ -189,3 +189,10 @@ func TestLargeClusterWaitsOutAStallOfOneNonVoter(t *testing.T) {
 	s.nodes[20].pause(time.Hour)
 	require.Less(t, s.runUntil(time.Second, s.nodes[20].isSuspected), 220*ms)
 }
+
+func TestTransferDoesNotDelayTheVerdictOnALeaderThatIsLostWithItsSite(t *testing.T) {
+	s := newSimulation(1, 5, 0, func(s *simulation) { s.nodes[0].progress.IsTransferring = true })
+	s.nodes[0].setBlocked(true)
+	s.nodes[1].setBlocked(true)
+	require.Less(t, s.runUntil(time.Second, s.nodes[0].isSuspected), 100*ms)
+}

@@ -195,8 +195,8 @@ func (d *Detector) recordFault(m *member, signal delaySignal, h signalHistory) {
 	}
 	f.isUnresponsive = signal.getValue == nil
 	isExplained := signal.isExplained != nil && signal.isExplained(m)
-	if f.isUnresponsive { // The transfers that a failure causes do not explain it.
-		isExplained, maxDelay = f.beganUnderLoad && m.wasLoaded, persistenceTime
+	if f.isUnresponsive { // No transfer explains a fault that precedes it, or that another member shares.
+		isExplained, maxDelay = f.beganUnderLoad && m.wasLoaded && m.group.verdictCount.at < f.startedAt-probeInterval, persistenceTime
 	}
 	if isExplained {
 		f.explainedAt = d.now + probeInterval
