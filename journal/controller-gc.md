@@ -33,3 +33,7 @@ One controller with that intent, 400 agents and 20,000 changes/s on 8 cores show
 | A `pagetree` without pointers | It would remove most of the marking, but needs its own reclamation of pages that snapshots share. Not built. |
 | More headroom | Chosen: up to 200%, within half of the machine's or the cgroup's memory. Alone it leaves 40 pauses in every period. |
 | All controllers collect at once | Chosen. Times are multiples of a power of two on the wall clock, so controllers with different allocation rates share them without a message. Clocks that disagree only lose the gain. In the unit test, 40 controllers collect at no more than one tick in 60; a first version without a margin for the rate used one in 36. |
+
+With that, pipelined batches and checkpoints that bypass the page cache, the same controller's p99 fell from 230 to 42 ms, in one run each. Collections came every 16 s instead of every 6, and still delayed changes by 50 to 150 ms. The gains were not separated.
+
+The first version tripled the goal at once. On 23 virtual machines, a site's loss raised the live heap by 0.4 GB, and populating three times that took 0.2 to 0.5 cores of each survivor while it was behind. Further headroom is now populated at a tenth of a core, and used only once it is resident.

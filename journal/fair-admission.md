@@ -85,6 +85,14 @@ A request's size says little: 80 bytes that give a 10,000-port network to anothe
 - **The target of 30 ms is missed in all three columns.** For wide transactions admission cannot reach it, because a switch writes in version order: 10,000 flows at 80,000 a second take 125 ms of every 5 s, which is more than 1%. The benchmark's 1,000 agents also share 10 cores for 10 million writes. It needs agents that let other tenants' changes pass a large one.
 - **Not repeated at full size.** At the first step, `nalora` on 16 machines had 201 late changes in `both` and 421 in `large-flood`, and a p99 of 58 ms in `flood`.
 
-## 20,000 changes per second
+## An ordinary tenant in the heavy queue
 
-`--profile nalora --agent-fraction 0.05 --rate 20000 --duration 6s` on the same 10 cores, one run each: the steady p99 is 27 ms at `263e271` and 46 ms now, with 1.03 and 1.06 cores per controller. A third run, with CPU profiles, had 502 ms. The cause was not found.
+At 20,000 changes/s, the largest ordinary tenant needs about 40,000 units/s of an allowance of 65,000. The allowance halved with every 100 ms of a stall, and the burst after the stall made that tenant heavy. Latencies there exceed 50 ms, so the heavy rate was at 1/16, and a tenant that waits saves no allowance: it never left its queue. In one run, all that was queued after the load belonged to one tenant, at that rate.
+
+The meter of the light work now falls eight times more slowly than it rises, and a backlog does not lower the heavy rate below half of that work. `TestTenantWithinItsAllowanceRecoversFromABurstDuringABacklog` ends in refusals without the change. The price: beside 2,000 changes/s, a backlog slows a flood to about 9,000 units/s instead of 1,250.
+
+One token bucket per tenant would have no such trap, and no shared account. It was not built, because twelve floods would then get twelve allowances.
+
+The API's pools and gates were not merged into this scheduler either. Each pool keeps one class of calls from denying another, such as waits that would exclude `status`, and none of them is on the path of a streamed write except the write pool and the decode gate.
+
+[high-rates.md](high-rates.md) has the rest of that regression.

@@ -87,3 +87,7 @@ The checker's test has a fault and a transaction of 10,000 operations every 2 s.
 That test missed two planted defects: an abandoned upload that blocks its tenant forever, and a commit that skips deduplication. `TestUploadWithoutACommitBlocksItsTenantOnlyUntilCommitTimeout` and `TestSecondUploadOfARequestGetsTheRecordedOutcome` fail with them.
 
 Three callers that gave up after 0.5 s took a controller from 66 MiB to 3.7 GiB, because each left a speculation behind. An upload is now committed even if its caller has left, and a replica retains four finished speculations.
+
+## What remains of the commit
+
+With `--bulk-load transaction` on the quiet machine, the others' p99 was 32 and 33 ms. A commit holds the apply loop for 40 ms, 28 of them under the hub's lock. On a noisy host its steps took, in ms: slots and versions 7 to 10, revising the update 5 to 9, resolving partitions 6, the shards 17 to 21, the history and the queues 12 to 16, the subscriptions 14 to 20. No step dominates, and the last two are serial. The target needs about 10 ms less, which would take queues that are sharded by subscriber. That was not built.
