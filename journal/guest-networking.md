@@ -30,7 +30,7 @@ The intent cannot say which of two ports holds an address, and there is no broad
 | The agent relays each VRRP advertisement | Both VMs would become master during an agent's upgrade. |
 | **Agents write learned flows into one table** | Chosen. It is an exception to "a table is exactly the compiled view", so these flows only pick a MAC, and the view's flows do the rest. |
 
-In `TestVirtualIPs`, with keepalived and no controller, a client in the network and a routed one both reached the backup 122 and 169 ms after the primary got SIGTERM (two runs, userspace datapath, clients that retry every 100 ms).
+In `TestVirtualIPs`, with keepalived and no controller, a client in the network and a routed one both reached the backup 135 to 177 ms after the primary got SIGTERM (seven runs on 2 cores, userspace datapath, clients that retry every 100 ms). One earlier run took 1.03 s, when the clients still waited a second for a reply; it did not recur with the shorter timeout.
 
 ## Floating IPs
 

@@ -42,14 +42,16 @@ func (m *machine) hasAddress(t *testing.T, ip netip.Addr) bool {
 // waitForHolder returns when a new connection to ip reaches holder.
 func (m *machine) waitForHolder(t *testing.T, ip netip.Addr, holder *machine) {
 	t.Helper()
+	// An attempt that the move interrupts gets no answer.
+	const attemptTimeout = 100 * time.Millisecond
 	ovstest.WaitUntil(t, fmt.Sprintf("%s reaches %s at %s", m.port.Id, holder.port.Id, ip), func() bool {
-		connection, err := m.dialTCP(ip, 80, 100*time.Millisecond)
+		connection, err := m.dialTCP(ip, 80, attemptTimeout)
 		if err != nil {
 			return false
 		}
 		defer connection.Close()
 		banner := make([]byte, len(holder.port.Id))
-		_ = connection.SetDeadline(time.Now().Add(time.Second))
+		_ = connection.SetDeadline(time.Now().Add(attemptTimeout))
 		_, _ = connection.Read(banner) // A failure leaves it zero.
 		return string(banner) == holder.port.Id
 	})
