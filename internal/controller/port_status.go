@@ -25,13 +25,13 @@ const awaitedReportTimeout = 25 * time.Millisecond
 type portStatusState struct {
 	publisher *portstatus.Publisher
 	tracker   portstatus.Tracker
-	table     *portstatus.Table
+	tables    *portstatus.Tables
 	refreshes sharedComputation[struct{}]
 }
 
 func (c *controller) initializePortStatus() {
 	c.ports.publisher = portstatus.NewPublisher(c.hub.ListSessions)
-	c.ports.table = portstatus.NewTable(portstatus.Source{
+	c.ports.tables = portstatus.NewTables(portstatus.Source{
 		Feed: c.machine.Feed, Tracker: &c.ports.tracker, ShareSnapshot: c.machine.ShareSnapshot,
 		RefreshTracker: func() { c.refreshSwitchStates(listHypervisors) },
 	})
@@ -137,7 +137,7 @@ func (s intentService) WatchPortStatus(ctx context.Context, call *connect.Reques
 	if filter.Kind != 0 && filter.Kind != intent.KindPort {
 		return newError(connect.CodeInvalidArgument, "kind is %q, expected port or none", call.Msg.Kind)
 	}
-	watcher, err := s.ports.table.NewWatcher(ctx, filter, call.Msg.FromVersion)
+	watcher, err := s.ports.tables.NewWatcher(ctx, filter, call.Msg.FromVersion)
 	if err != nil {
 		return convertWatchError(err)
 	}

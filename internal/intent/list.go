@@ -46,28 +46,41 @@ func (s *Snapshot) List(filter Filter, pageToken string, pageSize int) (page []*
 	}
 	pageSize = NormalizePageSize(pageSize)
 	pageBytes := 0
-	selection, satisfiable := s.resolveFilter(filter)
-	for kind, firstID := first.Kind, first.ID; satisfiable && kind < kindLimit; kind, firstID = kind+1, "" {
-		if filter.Kind != 0 && filter.Kind != kind {
-			continue
+	for resource := range s.scanMatchesFrom(filter, first, pageSize) {
+		exported := s.Export(resource)
+		pageBytes += exported.SizeVT()
+		if len(page) == pageSize || len(page) > 0 && pageBytes > MaxPageBytes {
+			return page, Position{resource.GetKind(), resource.GetMetadata().ID}.GetPageToken(), nil
 		}
-		for resource := range s.scanCandidates(selection, kind, max(firstID, filter.IDPrefix, filter.ID), pageSize) {
-			id := resource.GetMetadata().ID
-			if !strings.HasPrefix(id, filter.IDPrefix) || filter.ID != "" && id != filter.ID {
-				break
-			}
-			if !selection.matches(resource) || !resource.GetMetadata().Labels.containsAll(filter.Labels) {
-				continue
-			}
-			exported := s.Export(resource)
-			pageBytes += exported.SizeVT()
-			if len(page) == pageSize || len(page) > 0 && pageBytes > MaxPageBytes {
-				return page, Position{kind, id}.GetPageToken(), nil
-			}
-			page = append(page, exported)
-		}
+		page = append(page, exported)
 	}
 	return page, "", nil
+}
+
+// ScanMatches iterates over the resources that match filter, in the order of List.
+func (s *Snapshot) ScanMatches(filter Filter) iter.Seq[Resource] {
+	return s.scanMatchesFrom(filter, Position{Kind: KindHypervisor}, MaxPageSize)
+}
+
+// scanMatchesFrom is fastest for a caller that stops after about pageSize resources.
+func (s *Snapshot) scanMatchesFrom(filter Filter, first Position, pageSize int) iter.Seq[Resource] {
+	return func(yield func(Resource) bool) {
+		selection, satisfiable := s.resolveFilter(filter)
+		for kind, firstID := first.Kind, first.ID; satisfiable && kind < kindLimit; kind, firstID = kind+1, "" {
+			if filter.Kind != 0 && filter.Kind != kind {
+				continue
+			}
+			for resource := range s.scanCandidates(selection, kind, max(firstID, filter.IDPrefix, filter.ID), pageSize) {
+				id := resource.GetMetadata().ID
+				if !strings.HasPrefix(id, filter.IDPrefix) || filter.ID != "" && id != filter.ID {
+					break
+				}
+				if selection.matches(resource) && resource.GetMetadata().Labels.containsAll(filter.Labels) && !yield(resource) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // NormalizePageSize applies the default and the limit of List.

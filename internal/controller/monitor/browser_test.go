@@ -106,7 +106,7 @@ func TestUpdatesKeepWhatTheUserHasDone(t *testing.T) {
 	document := renderWithUser(t, 100)
 	require.Contains(t, document, "<title>selected survivor, open true, overlap false</title>")
 	require.Contains(t, document, "hv-149")
-	require.Regexp(t, `>at \d\d:\d\d:\d\d<`, document)
+	require.Contains(t, document, `class="cursor"`)
 	require.Contains(t, document, "survivor has no earlier record")
 }
 

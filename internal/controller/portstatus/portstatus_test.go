@@ -98,7 +98,11 @@ func TestWatchersEqualARecomputation(t *testing.T) {
 			defer mutex.Unlock()
 			pollMaster(source.Tracker, time.Now(), "a", master)
 		}
-		table, filter := NewTable(source), []intent.Filter{{}, {Hypervisor: intenttest.ListHypervisors()[0]}}[seed%2]
+		table, filter := NewTables(source), []intent.Filter{{}, {Hypervisor: intenttest.ListHypervisors()[0]}}[seed%2]
+		if seed%4 == 3 { // The filter then applies to the table of all ports.
+			_, err := table.NewWatcher(t.Context(), intent.Filter{}, nil)
+			require.NoError(t, err)
+		}
 		watcher, err := table.NewWatcher(t.Context(), filter, nil)
 		require.NoError(t, err)
 		mirror := map[string]string{}

@@ -1,6 +1,6 @@
 // Package portstatus derives the status of ports from the intent and from the agents' reports, which
 // are not in the log. A master's Publisher offers the reports, another controller's Tracker follows
-// all Publishers, and its Table serves watchers. Nothing runs unless a caller asks. See journal/watch.md.
+// all Publishers, and its Tables serve watchers. Nothing runs unless a caller asks. See journal/watch.md.
 package portstatus
 
 import (

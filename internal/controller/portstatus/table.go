@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
@@ -11,13 +12,13 @@ import (
 )
 
 const (
-	// idleTimeout is how long a Table is maintained without a watcher, for one that reconnects.
+	// idleTimeout is how long a table is maintained without a watcher, for one that reconnects.
 	idleTimeout = 30 * time.Second
 	// maxRetainedEvents bounds the lag of a watcher: about a minute at 2,000 changes/s.
 	maxRetainedEvents = 128 << 10
 )
 
-// Source connects a Table to a controller.
+// Source connects Tables to a controller.
 type Source struct {
 	Feed          *watch.Feed
 	Tracker       *Tracker
@@ -31,6 +32,11 @@ type record struct {
 	Binding
 	terms         intent.Terms
 	state, reason string
+}
+
+func newRecord(snapshot *intent.Snapshot, port intent.Resource) *record {
+	const typicalTermCount = 8
+	return &record{Binding: newBinding(snapshot, port.(*intent.Port)), terms: snapshot.AppendTerms(make(intent.Terms, 0, typicalTermCount), port)}
 }
 
 // event has nil as after if the port is deleted, and no terms as before if it is new.
@@ -50,12 +56,14 @@ type host struct {
 	pendingVersion uint64
 }
 
-// Table maintains the status of every port, once for all watchers, and only while there are any.
-type Table struct {
+// table maintains the status of the ports in its scope, once for all its watchers, and only while there are any.
+type table struct {
 	source Source
+	scope  intent.Filter
+	// isStopped is set under mutex.
+	isStopped atomic.Bool
 
 	mutex        sync.Mutex
-	isRunning    bool
 	watcherCount int
 	lastUse      time.Time
 	// Only run writes the following fields, so it reads them without mutex.
@@ -70,43 +78,47 @@ type Table struct {
 	roundEnded chan struct{}
 }
 
-// NewTable returns an idle table.
-func NewTable(source Source) *Table { return &Table{source: source, roundEnded: make(chan struct{})} }
+// addWatcher returns false if the table has stopped.
+func (t *table) addWatcher() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.watcherCount++
+	return !t.isStopped.Load()
+}
 
-func (t *Table) run() {
-	for isRunning := true; isRunning; {
+func (t *table) run() {
+	for !t.isStopped.Load() {
 		version, changed := t.readChangedPorts()
 		t.source.RefreshTracker()
 		t.mutex.Lock()
 		t.applyRound(time.Now(), version, changed)
 		if t.watcherCount == 0 && time.Since(t.lastUse) > idleTimeout {
-			t.isRunning, t.hosts, t.hostsByPort, t.events, isRunning = false, nil, nil, nil, false
+			t.hosts, t.hostsByPort, t.events = nil, nil, nil
+			t.isStopped.Store(true)
 		}
 		t.mutex.Unlock()
 	}
 }
 
-// readChangedPorts returns at least the ports that changed after t.version, without a state. A deleted one has no terms.
-func (t *Table) readChangedPorts() (version uint64, changed map[string]*record) {
+// readChangedPorts returns at least the ports that changed after t.version, without a state. One that has left the scope has no terms.
+func (t *table) readChangedPorts() (version uint64, changed map[string]*record) {
 	snapshot, release := t.source.ShareSnapshot()
 	defer release()
-	changed = map[string]*record{}
-	addPort := func(port *intent.Port) {
-		changed[port.ID] = &record{Binding: newBinding(snapshot, port), terms: slices.Clip(snapshot.AppendTerms(make(intent.Terms, 0, 8), port))}
-	}
-	ids, err := t.source.Feed.ListChangedIDs(intent.Filter{Kind: intent.KindPort}, t.version)
+	changed, scopeTerms := map[string]*record{}, t.scope.GetTerms()
+	ids, err := t.source.Feed.ListChangedIDs(t.scope, t.version)
 	if t.hosts == nil || err != nil {
-		for resource := range snapshot.ScanResources(intent.KindPort) {
-			addPort(resource.(*intent.Port))
+		for port := range snapshot.ScanMatches(t.scope) {
+			changed[port.GetMetadata().ID] = newRecord(snapshot, port)
 		}
 		ids = slices.Collect(maps.Keys(t.hostsByPort))
 	}
 	for _, id := range ids {
-		if port, found := snapshot.FindResource(intent.KindPort, id).(*intent.Port); found {
-			addPort(port)
-			t.source.Tracker.Await(changed[id].Hypervisor, port.Version)
-		} else {
-			changed[id] = new(record)
+		changed[id] = new(record)
+		if port := snapshot.FindResource(intent.KindPort, id); port != nil {
+			if current := newRecord(snapshot, port); scopeTerms.Matches(current.terms) {
+				changed[id] = current
+				t.source.Tracker.Await(current.Hypervisor, current.Version)
+			}
 		}
 	}
 	for hypervisor, h := range t.hosts {
@@ -117,7 +129,7 @@ func (t *Table) readChangedPorts() (version uint64, changed map[string]*record) 
 	return snapshot.GetVersion(), changed
 }
 
-func (t *Table) applyRound(now time.Time, version uint64, changed map[string]*record) {
+func (t *table) applyRound(now time.Time, version uint64, changed map[string]*record) {
 	isFirstRound := t.hosts == nil
 	if isFirstRound {
 		t.hosts, t.hostsByPort = map[string]*host{}, make(map[string]*host, len(changed))
@@ -150,7 +162,7 @@ func (t *Table) applyRound(now time.Time, version uint64, changed map[string]*re
 	t.roundEnded = make(chan struct{})
 }
 
-func (t *Table) replacePort(now time.Time, id string, port *record) {
+func (t *table) replacePort(now time.Time, id string, port *record) {
 	var previous *record
 	if h := t.hostsByPort[id]; h != nil {
 		previous = h.ports[id]
@@ -173,7 +185,7 @@ func (t *Table) replacePort(now time.Time, id string, port *record) {
 }
 
 // putPort completes port, and adds an event if it differs from previous, which may be nil.
-func (t *Table) putPort(h *host, previous *record, port record) {
+func (t *table) putPort(h *host, previous *record, port record) {
 	if port.state, port.reason = port.computeState(h.report); port.state == StatePending {
 		h.pendingVersion = max(h.pendingVersion, port.Version)
 	}

@@ -16,9 +16,9 @@ const maxStatusesPerResponse = 1024
 // ErrWatcherTooSlow ends a watcher whose next events are no longer retained.
 var ErrWatcherTooSlow = errors.New("the watcher has fallen too far behind: resume from its last version")
 
-// Watcher is a position in a Table.
+// Watcher is a position in a table.
 type Watcher struct {
-	table  *Table
+	table  *table
 	filter intent.Terms
 	// batch is the unread rest of the batch that leads to version. The table's events continue at eventIndex.
 	batch      []event
@@ -26,16 +26,10 @@ type Watcher struct {
 	eventIndex int
 }
 
-// NewWatcher waits for a round that starts after its call. Its first batch has every port that matches filter or,
-// with fromVersion, those that are not active or have changed since. The error is that of ctx or a *watch.CompactedError.
-func (t *Table) NewWatcher(ctx context.Context, filter intent.Filter, fromVersion *uint64) (*Watcher, error) {
-	filter.Kind = intent.KindPort
-	w := &Watcher{table: t, filter: filter.GetTerms()}
+func (w *Watcher) readFirstBatch(ctx context.Context, filter intent.Filter, fromVersion *uint64) error {
+	t := w.table
 	t.mutex.Lock()
-	if t.watcherCount++; !t.isRunning {
-		t.isRunning = true
-		go t.run()
-	}
+	defer t.mutex.Unlock()
 	for lastRound := t.roundCount + 2; t.roundCount < lastRound && ctx.Err() == nil; {
 		roundEnded := t.roundEnded
 		t.mutex.Unlock()
@@ -45,21 +39,10 @@ func (t *Table) NewWatcher(ctx context.Context, filter intent.Filter, fromVersio
 		}
 		t.mutex.Lock()
 	}
-	err := ctx.Err()
-	if err == nil {
-		err = w.collectFirstBatch(filter, fromVersion)
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
-	t.mutex.Unlock()
-	if err != nil {
-		w.Close()
-		return nil, err
-	}
-	return w, nil
-}
-
-// collectFirstBatch requires Table.mutex.
-func (w *Watcher) collectFirstBatch(filter intent.Filter, fromVersion *uint64) error {
-	t, changed := w.table, map[string]bool{}
+	changed := map[string]bool{}
 	if fromVersion != nil {
 		ids, err := t.source.Feed.ListChangedIDs(filter, *fromVersion)
 		if err != nil {

@@ -195,3 +195,25 @@ func TestCompactedVersionIsAnError(t *testing.T) {
 	_, _, err = watcher.Read()
 	require.ErrorAs(t, err, &compacted)
 }
+
+// BenchmarkFeed reports the cost of one changed port on the apply loop, and on the goroutine that encodes.
+func BenchmarkFeed(b *testing.B) {
+	state, tenant := intent.NewState(), intenttest.Tenant{Name: "t", GroupCount: 1, IPsPerPort: 1, HypervisorCount: 100}
+	intenttest.Apply(state, intenttest.NewRequest(slices.Concat(intenttest.PutHypervisors(100), tenant.PutTargets())...))
+	feed := watch.NewFeed(watch.DefaultRetainedBytes)
+	feed.Reset(state.Peek())
+	changes := intenttest.Apply(state, intenttest.NewRequest(tenant.PutPorts(0, 50)...)).Changes
+	require.Len(b, changes, 50)
+	version, appendDuration := state.GetVersion(), time.Duration(0)
+	for b.Loop() {
+		start := time.Now()
+		for index := range changes {
+			version++
+			feed.Append(version, changes[index:index+1])
+		}
+		appendDuration += time.Since(start)
+		feed.Flush()
+	}
+	b.ReportMetric(float64(appendDuration.Nanoseconds())/float64(50*b.N), "append-ns/change")
+	b.ReportMetric(float64((b.Elapsed()-appendDuration).Nanoseconds())/float64(50*b.N), "encode-ns/change")
+}

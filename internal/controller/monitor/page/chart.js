@@ -70,7 +70,7 @@ export function drawChart(card, { samples, events, start, end }, series, { stack
       const value = shown ? getValue(shown) : null;
       return createElement("span", "", createSwatch(color), `${name} `, createElement("b", "", value === null ? "–" : formatNumber(value)));
     });
-    updateChildren(card.querySelector(".legend"), [...values, createElement("span", "", hovered ? `at ${formatTime(hovered.time_ms)}` : "")]);
+    updateChildren(card.querySelector(".legend"), [...values, createElement("span", "", shown ? `at ${formatTime(shown.time_ms)}` : "")]);
   };
   const selectX = (x) => {
     svg.pointerX = x;
