@@ -165,7 +165,7 @@ func TestMonitoringShowsAFailover(t *testing.T) {
 	for _, path := range []string{"../../packaging/alerts.yaml", "../../docs/monitoring.md"} {
 		content, err := os.ReadFile(path)
 		f.requireNoError(err)
-		for _, name := range regexp.MustCompile(`holdfast_\w+`).FindAllString(string(content), -1) {
+		for _, name := range regexp.MustCompile(`holdfast_[a-z0-9_]+\b`).FindAllString(string(content), -1) {
 			if !regexp.MustCompile(`(?m)^(# HELP )?` + name + `[ {]`).MatchString(metrics) {
 				t.Errorf("%s names the metric %s, which is not exported", path, name)
 			}
