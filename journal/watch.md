@@ -10,12 +10,13 @@ Only the designs with numbers were built. The others were rejected on paper.
 |---|---|
 | Replay the Raft log for each watcher | An entry is a request, not its effect: it may be rejected, repeated or uploaded in slices, and a filter needs the old form. |
 | A queue for each watcher | The apply loop would pay per watcher, and a slow one would hold memory. |
-| Export each change on the apply loop | It would add the 1.7 µs below to every change. |
-| **Queue the changes, and encode them once on another goroutine** | Chosen. `BenchmarkFeed`: 0.11 µs per change on the apply loop, and 1.7 µs beside it. |
+| Queue the changes, and export each once on another goroutine | Built first. `BenchmarkFeed`: 0.11 µs per change on the apply loop, and 1.7 µs beside it. That looked free. In a profile at ten times the size, with cold caches, it took 0.15 to 0.22 cores per controller and a quarter of a non-voter's allocations, without any watcher. |
+| Export only while there has been a reader | A watcher could not resume on a controller that had none. |
+| **Queue the changes, keep their stored form, and export a segment when it is first read** | Chosen. 0.11 µs on the apply loop and 0.4 µs beside it. The first reader pays 3 µs. |
 
-A resolved resource refers to numbers, and the state has moved on when it is encoded. `intent.Names` is therefore a private copy of the number tables, which follows the same changes. Filters compare 64-bit hashes with a random seed, so a watcher decodes nothing and copies bytes. The hashes come from the kinds' descriptors.
+A resolved resource refers to numbers, and the state has moved on when it is encoded. `intent.Names` is therefore a private copy of the number tables, which follows the same changes. The feed has the copy at its oldest version, and replays the few changes of names up to the segment that is read. Filters compare 64-bit hashes with a random seed, so a watcher decodes nothing and copies bytes. The hashes come from the kinds' descriptors.
 
-The feed keeps the old form too. `List` at an earlier version lists the current state and reverts the page's later changes. Keeping a snapshot between pages would have made the apply loop copy pages, and tied the caller to one controller. The price is up to 64 MiB per controller, with or without watchers.
+The feed keeps the old form too. `List` at an earlier version lists the current state and reverts the page's later changes. Keeping a snapshot between pages would have made the apply loop copy pages, and tied the caller to one controller. The price is up to 64 MiB per controller, of which it uses a fraction until the changes are read.
 
 **100 watchers** of all changes, `bench --scale 0.1 --rate 2000 --scenario steady`, 20 s, alternating, everything on 8 nearly saturated cores of a shared machine:
 
@@ -24,7 +25,7 @@ The feed keeps the old form too. `List` at an earlier version lists the current 
 | 0 | 19.5, 29.0, 20.8 | 0.82 to 0.85 |
 | 100 | 31.2, 23.3, 24.9 | 0.86 to 0.87 |
 
-The ranges overlap, and the noise is too large to exclude a difference of a few milliseconds. Each watcher got 215 kB/s. In a `chaos` run the checked watcher got all 16,136 transactions, with no compaction.
+The ranges overlap, and the noise is too large to exclude a difference of a few milliseconds. One run each at full `nalora` size, on 32 quiet cores, gave a p50/p99 of 13.8/20.3 ms without and 14.7/23.2 ms with them, at 1.85 and 1.89 cores. All these runs had the first design. Each watcher of the small runs got 215 kB/s. In a `chaos` run the checked watcher got all 16,136 transactions, with no compaction.
 
 Connect frames a stream with binary lengths, which `curl` cannot write or read conveniently. A plain JSON request now gets JSON lines. That made the authorization test hang for ten minutes, because it had relied on the status 415.
 

@@ -83,10 +83,10 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	isExpected := func(hypervisor string) bool {
 		return snapshot.FindResource(intent.KindHypervisor, hypervisor) != nil && !settings.IsInMaintenance(hypervisor)
 	}
-	var expectedCount, expectedSessionCount float64
-	for _, hypervisor := range listHypervisors(snapshot) {
-		if isExpected(hypervisor) {
-			expectedCount++
+	expectedCount, expectedSessionCount := float64(snapshot.CountResources(intent.KindHypervisor)), 0.0
+	for _, hypervisor := range settings.MaintenanceHypervisors {
+		if snapshot.FindResource(intent.KindHypervisor, hypervisor) != nil {
+			expectedCount--
 		}
 	}
 	for _, agent := range local {

@@ -93,8 +93,12 @@ func TestListPagesAndWatchesOfOneCluster(t *testing.T) {
 		strings.NewReader(fmt.Sprintf(`{"from_version": "%d", "id": "d"}`, version)))
 	require.NoError(t, err)
 	defer response.Body.Close()
-	line, err := bufio.NewReader(response.Body).ReadString('\n')
-	require.NoError(t, err)
+	var line string
+	// Earlier responses may only advance the version.
+	for lines := bufio.NewReader(response.Body); !strings.Contains(line, "transactions"); {
+		line, err = lines.ReadString('\n')
+		require.NoError(t, err)
+	}
 	f.requireContains(strings.ReplaceAll(line, " ", ""), fmt.Sprintf(`{"transactions":[{"version":"%d","changes":[{"kind":"network","id":"d","action":"update"`, changed), "10.1.0.0/24")
 	_, body := f.postJSON(first.httpClient, f.Controllers[0], api.IntentServiceWatchProcedure, `{"tenant": null}`)
 	f.requireContains(body, `{"error":`, "invalid_argument", "tenant", "is blank")

@@ -1,6 +1,10 @@
 package intent
 
 import (
+	"encoding/binary"
+	"maps"
+	"sync"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
 
@@ -26,6 +30,14 @@ func (s *Snapshot) CopyNames() *Names {
 		names.tenantReferences[number] = int(referenceCount)
 	}
 	return names
+}
+
+// Clone takes time in proportion to the tenants.
+func (n *Names) Clone() *Names {
+	for _, table := range kinds.numberTables {
+		n.tables.tables[table].Freeze()
+	}
+	return &Names{n.tables, maps.Clone(n.tenantReferences)}
 }
 
 // HasHadResources is false until the first resource is created, because a number table keeps its last number.
@@ -90,4 +102,49 @@ func (c Change) IsVisible() bool {
 	}
 	before, after := c.Old.GetMetadata(), c.New.GetMetadata()
 	return before.Version != after.Version || before.Tenant != after.Tenant
+}
+
+// AffectsNames reports whether Names.Advance needs c.
+func (c Change) AffectsNames() bool {
+	for _, form := range [...]Resource{c.Old, c.New} {
+		if form != nil && (form.GetKind().getDescriptor().numberTable != 0 || statesTenant(form)) {
+			return true
+		}
+	}
+	return false
+}
+
+// AppendStored appends the kind, the ID and both stored forms of c. The format must not leave the process.
+func (c Change) AppendStored(buffer []byte) []byte {
+	e, resource := encoderPool.Get().(*encoder), c.New
+	if resource == nil {
+		resource = c.Old
+	}
+	e.buffer = append(buffer, byte(resource.GetKind()))
+	e.writeString(resource.GetMetadata().ID)
+	for _, form := range [...]Resource{c.Old, c.New} {
+		e.writeFixed(0)
+		if start := len(e.buffer); form != nil {
+			e.writeResource(form)
+			binary.BigEndian.PutUint32(e.buffer[start-4:], uint32(len(e.buffer)-start))
+		}
+	}
+	buffer, e.buffer = e.buffer, nil
+	encoderPool.Put(e)
+	return buffer
+}
+
+// encoderPool is for encoders that escape to the heap through Resource.visitFields.
+var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
+
+// ReadStoredChange returns Old and New of the change at the start of data, which is from AppendStored, and the rest of data.
+func ReadStoredChange(data []byte) (change Change, rest []byte) {
+	kind, d := Kind(data[0]), decoder{remaining: data[1:]}
+	id := string(d.readBytes())
+	for _, form := range [...]*Resource{&change.Old, &change.New} {
+		if stored := d.readExactly(int(d.readFixed())); len(stored) > 0 {
+			*form = decodeResource(kind, id, stored)
+		}
+	}
+	return change, d.remaining
 }

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -20,7 +19,9 @@ const (
 	DefaultRetainedBytes = 64 << 20
 	// flushInterval is the time for which changes are collected before the watchers are woken. A message costs far more than its bytes.
 	flushInterval = 25 * time.Millisecond
-	// maxQueuedChanges bounds the memory of the queue. Above it, Append encodes the queue itself.
+	// maxSegmentsPerRead bounds the time of a Read whose filter matches little.
+	maxSegmentsPerRead = 64
+	// maxQueuedChanges bounds the memory of the queue. Above it, Append flushes it.
 	maxQueuedChanges = 500_000
 )
 
@@ -50,33 +51,26 @@ type Feed struct {
 	appliedVersion    uint64
 	isFlushScheduled  bool
 
-	// flushMutex serializes Flush, and guards the next three fields.
-	flushMutex    sync.Mutex
-	builder       segmentBuilder
-	names         *intent.Names
-	retainedBytes int
-
-	windowMutex sync.RWMutex
-	window      window
-	// changed is window.changed.
+	// mutex precedes queueMutex, and guards the following fields.
+	mutex   sync.Mutex
+	history history
+	// version is that of the last Flush.
+	version uint64
+	// changed is closed when history has further segments, or is replaced.
 	changed chan struct{}
 }
 
-// window is the retained changes: all that lie after oldestVersion, up to version.
+// window is exported changes, without a gap up to version.
 type window struct {
-	oldestVersion, version uint64
-	segments               []*segment
-	// changed is closed when a later window has other segments.
+	version  uint64
+	segments []*segment
+	// changed is closed once there may be later ones.
 	changed <-chan struct{}
 }
 
 // NewFeed returns the feed of an empty state.
 func NewFeed(maxRetainedBytes int) *Feed {
-	changed := make(chan struct{})
-	return &Feed{
-		maxRetainedBytes: maxRetainedBytes,
-		names:            intent.NewState().Peek().CopyNames(), window: window{changed: changed}, changed: changed,
-	}
+	return &Feed{maxRetainedBytes: maxRetainedBytes, history: history{oldestNames: intent.NewState().Peek().CopyNames()}, changed: make(chan struct{})}
 }
 
 // Append follows every log entry. It only queues changes, which must not be modified afterwards.
@@ -113,65 +107,71 @@ func (f *Feed) enqueue(entry queuedEntry) {
 
 // Flush makes all that has been appended readable, and returns its version.
 func (f *Feed) Flush() (version uint64) {
-	f.flushMutex.Lock()
-	defer f.flushMutex.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	f.queueMutex.Lock()
-	queue, version := f.queue, f.appliedVersion
-	f.queue, f.queuedChangeCount, f.isFlushScheduled = nil, 0, false
+	queue := f.queue
+	f.version, f.queue, f.queuedChangeCount, f.isFlushScheduled = f.appliedVersion, make([]queuedEntry, 0, min(len(queue), 1024)), 0, false
 	f.queueMutex.Unlock()
 
-	var added []*segment
-	builder := &f.builder
-	isReset, resetVersion := false, uint64(0)
+	var next storedSegment
 	for index, entry := range queue {
 		if entry.names != nil {
-			f.names, added, *builder = entry.names, nil, segmentBuilder{}
-			isReset, resetVersion = true, entry.oldestVersion
+			f.history, next = history{oldestVersion: entry.oldestVersion, oldestNames: entry.names}, storedSegment{}
 		}
-		builder.addTransaction(entry.version, entry.changes, f.names)
-		if len(builder.records) > 0 && (index == len(queue)-1 || len(builder.data) >= targetSegmentBytes) {
-			added = append(added, builder.takeSegment())
+		if next.addTransaction(entry); len(next.data) > 0 && (index == len(queue)-1 || len(next.data) >= targetStoredBytes) {
+			added := next
+			added.data, next = slices.Clone(next.data), storedSegment{data: next.data[:0]}
+			f.history.addSegment(&added)
 		}
 	}
-
-	f.windowMutex.Lock()
-	defer f.windowMutex.Unlock()
-	w := &f.window
-	if isReset {
-		w.oldestVersion, w.segments, f.retainedBytes = resetVersion, nil, 0
-	}
-	w.version, w.segments = version, append(w.segments, added...)
-	for _, segment := range added {
-		f.retainedBytes += segment.countBytes()
-	}
-	for f.retainedBytes > f.maxRetainedBytes && len(w.segments) > 1 {
-		f.retainedBytes -= w.segments[0].countBytes()
-		w.oldestVersion, w.segments[0], w.segments = w.segments[0].getLastVersion(), nil, w.segments[1:]
-	}
-	if isReset || len(added) > 0 {
+	if len(queue) > 0 {
+		f.history.compact(f.maxRetainedBytes)
 		close(f.changed)
 		f.changed = make(chan struct{})
-		w.changed = f.changed
 	}
-	return version
+	return f.version
 }
 
-// readWindow returns a copy of the window that starts with the first segment that has a record after version.
-// The copy has at most maxSegmentCount segments, and then ends at the version of the last.
-func (f *Feed) readWindow(version uint64, maxSegmentCount int) (window, error) {
-	f.windowMutex.RLock()
-	defer f.windowMutex.RUnlock()
-	w := f.window
-	if version < w.oldestVersion {
-		return w, &CompactedError{version, w.oldestVersion}
+// readWindow starts with the first segment that has a record after version. It ends early after
+// maxSegmentsPerRead of them or the export of about targetStoredBytes, so that no reader delays the others.
+func (f *Feed) readWindow(version uint64) (window, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	h := &f.history
+	if version < h.oldestVersion {
+		return window{}, &CompactedError{version, h.oldestVersion}
 	}
-	w.segments = w.segments[sort.Search(len(w.segments), func(index int) bool { return w.segments[index].getLastVersion() > version }):]
-	if len(w.segments) > maxSegmentCount {
-		w.segments = w.segments[:maxSegmentCount]
-		w.version, w.changed = w.segments[maxSegmentCount-1].getLastVersion(), ClosedChannel
+	w, exportedBytes := window{version: f.version, changed: f.changed}, 0
+	for index := h.findSegment(version); index < len(h.segments); index++ {
+		if len(w.segments) == maxSegmentsPerRead || exportedBytes >= targetStoredBytes {
+			w.version, w.changed = h.segments[index-1].lastVersion, ClosedChannel
+			break
+		}
+		if h.segments[index].exported == nil {
+			exportedBytes += len(h.segments[index].data)
+			h.exportSegment(index)
+		}
+		w.segments = append(w.segments, h.segments[index].exported)
 	}
-	w.segments = slices.Clone(w.segments)
+	h.compact(f.maxRetainedBytes)
 	return w, nil
+}
+
+// visitRecords passes the records after version to visit, up to at least the last Append.
+func (f *Feed) visitRecords(version uint64, visit func(*segment, *record)) error {
+	for lastVersion := f.Flush(); ; {
+		w, err := f.readWindow(version)
+		if err != nil {
+			return err
+		}
+		for s, r := range w.scanRecords(version) {
+			visit(s, r)
+		}
+		if version = w.version; version >= lastVersion {
+			return nil
+		}
+	}
 }
 
 // ClosedChannel is the signal of a watcher that has more to read.

@@ -133,6 +133,14 @@ func TestWatchAndEarlierListsEqualTheStates(t *testing.T) {
 			if random.IntN(20) == 0 {
 				f.feed.Flush()
 			}
+			if random.IntN(30) == 0 {
+				f.readAll(f.feed.NewWatcher(f.state.GetVersion()-1, filter))
+			}
+		}
+		// Readers export the segments in any order.
+		for range random.IntN(8) {
+			_, _, err := f.feed.NewWatcher(firstVersion+random.Uint64N(f.state.GetVersion()-firstVersion), filter).Read()
+			require.NoError(t, err)
 		}
 		mirror, transactions := maps.Clone(expected[firstVersion]), f.readAll(f.feed.NewWatcher(firstVersion, filter))
 		for version := firstVersion + 1; version <= f.state.GetVersion(); version++ {
@@ -174,16 +182,23 @@ func TestLargeTransactionSpansResponses(t *testing.T) {
 }
 
 func TestCompactedVersionIsAnError(t *testing.T) {
-	f, generator := newFixture(t, intent.SupportedFeatureVersion, 4<<10), intenttest.NewGenerator(1)
+	f, generator := newFixture(t, intent.SupportedFeatureVersion, 16<<10), intenttest.NewGenerator(1)
+	whole := newFixture(t, intent.SupportedFeatureVersion, watch.DefaultRetainedBytes)
 	slowWatcher := f.feed.NewWatcher(0, intent.Filter{})
 	for range 200 {
-		f.apply(generator.GenerateValidRequest())
+		request := generator.GenerateValidRequest()
+		f.apply(request)
+		whole.apply(request)
 		f.feed.Flush()
 	}
 	var compacted *watch.CompactedError
 	_, _, err := slowWatcher.Read()
 	require.ErrorAs(t, err, &compacted)
-	require.NotEmpty(t, f.readAll(f.feed.NewWatcher(compacted.OldestVersion, intent.Filter{})))
+	retained := f.readAll(f.feed.NewWatcher(compacted.OldestVersion, intent.Filter{}))
+	require.NotEmpty(t, retained)
+	// The names have followed the compacted changes.
+	all := whole.readAll(whole.feed.NewWatcher(compacted.OldestVersion, intent.Filter{}))
+	require.True(t, proto.Equal(&holdfastv1.WatchResponse{Transactions: all}, &holdfastv1.WatchResponse{Transactions: retained}))
 	_, _, err = f.feed.List(f.state.Peek(), compacted.OldestVersion-1, intent.Filter{}, "", 0)
 	require.ErrorAs(t, err, &compacted)
 
@@ -196,7 +211,7 @@ func TestCompactedVersionIsAnError(t *testing.T) {
 	require.ErrorAs(t, err, &compacted)
 }
 
-// BenchmarkFeed reports the cost of one changed port on the apply loop, and on the goroutine that encodes.
+// BenchmarkFeed reports the cost of one changed port on the apply loop, beside it, and for its first reader.
 func BenchmarkFeed(b *testing.B) {
 	state, tenant := intent.NewState(), intenttest.Tenant{Name: "t", GroupCount: 1, IPsPerPort: 1, HypervisorCount: 100}
 	intenttest.Apply(state, intenttest.NewRequest(slices.Concat(intenttest.PutHypervisors(100), tenant.PutTargets())...))
@@ -204,16 +219,25 @@ func BenchmarkFeed(b *testing.B) {
 	feed.Reset(state.Peek())
 	changes := intenttest.Apply(state, intenttest.NewRequest(tenant.PutPorts(0, 50)...)).Changes
 	require.Len(b, changes, 50)
-	version, appendDuration := state.GetVersion(), time.Duration(0)
-	for b.Loop() {
+	version, durations := state.GetVersion(), map[string]time.Duration{}
+	measure := func(stage string, run func()) {
 		start := time.Now()
-		for index := range changes {
-			version++
-			feed.Append(version, changes[index:index+1])
-		}
-		appendDuration += time.Since(start)
-		feed.Flush()
+		run()
+		durations[stage] += time.Since(start)
 	}
-	b.ReportMetric(float64(appendDuration.Nanoseconds())/float64(50*b.N), "append-ns/change")
-	b.ReportMetric(float64((b.Elapsed()-appendDuration).Nanoseconds())/float64(50*b.N), "encode-ns/change")
+	watcher := feed.NewWatcher(version, intent.Filter{ID: "absent"})
+	for b.Loop() {
+		measure("append", func() {
+			for index := range changes {
+				version++
+				feed.Append(version, changes[index:index+1])
+			}
+		})
+		measure("store", func() { feed.Flush() })
+		measure("export", func() { _, _, _ = watcher.Read() })
+	}
+	require.Equal(b, version, watcher.GetVersion())
+	for stage, duration := range durations {
+		b.ReportMetric(float64(duration.Nanoseconds())/float64(len(changes)*b.N), stage+"-ns/change")
+	}
 }

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -17,25 +16,23 @@ func (f *Feed) List(current *intent.Snapshot, version uint64, filter intent.Filt
 	if err != nil || version == current.GetVersion() {
 		return page, nextPageToken, err
 	}
-	f.Flush()
-	window, err := f.readWindow(version, math.MaxInt)
-	if err != nil {
-		return nil, "", err
-	}
 	// Both tokens have passed or come from List.
 	first, _ := intent.ParsePageToken(pageToken)
 	end, _ := intent.ParsePageToken(nextPageToken)
 	// earlierForms has each changed resource of the page's range at version, or nil unless it matched then.
 	earlierForms, terms := map[intent.Position][]byte{}, filter.GetTerms()
-	for s, r := range window.scanRecords(version) {
+	err = f.visitRecords(version, func(s *segment, r *record) {
 		position := intent.Position{Kind: r.kind, ID: string(s.getBytes(r.id))}
 		if _, isKnown := earlierForms[position]; isKnown || position.Compare(first) < 0 || nextPageToken != "" && position.Compare(end) >= 0 {
-			continue
+			return
 		}
 		earlierForms[position] = nil
 		if terms.Matches(s.getTerms(r.before)) {
 			earlierForms[position] = s.getBytes(r.before.encoded)
 		}
+	})
+	if err != nil {
+		return nil, "", err
 	}
 	return mergePage(page, earlierForms, intent.NormalizePageSize(pageSize), nextPageToken)
 }

@@ -7,10 +7,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-// targetSegmentBytes keeps the unit of compaction small. A transaction is never divided between segments.
-const targetSegmentBytes = 256 << 10
-
-// segment holds consecutive transactions. It is immutable, and its lists have no pointers for the garbage collector to follow.
+// segment is the exported form of a storedSegment. It is immutable, and its lists have no pointers for the garbage collector to follow.
 type segment struct {
 	records []record
 	data    []byte
@@ -35,7 +32,6 @@ type record struct {
 
 func (s *segment) getBytes(of span) []byte       { return s.data[of.start:of.end] }
 func (s *segment) getTerms(of form) intent.Terms { return s.terms[of.terms.start:of.terms.end] }
-func (s *segment) getLastVersion() uint64        { return s.records[len(s.records)-1].version }
 
 func (s *segment) countBytes() int {
 	return int(unsafe.Sizeof(*s)) + cap(s.records)*int(unsafe.Sizeof(record{})) + cap(s.data) + 8*cap(s.terms)
@@ -43,13 +39,10 @@ func (s *segment) countBytes() int {
 
 type segmentBuilder segment
 
-// addTransaction also advances names.
-func (b *segmentBuilder) addTransaction(version uint64, changes []intent.Change, names *intent.Names) {
+// addTransaction also advances names by nameChanges.
+func (b *segmentBuilder) addTransaction(version uint64, changes []intent.Change, names *intent.Names, nameChanges []intent.Change) {
 	index := len(b.records)
 	for _, change := range changes {
-		if !change.IsVisible() {
-			continue
-		}
 		resource := change.New
 		if resource == nil {
 			resource = change.Old
@@ -60,12 +53,9 @@ func (b *segmentBuilder) addTransaction(version uint64, changes []intent.Change,
 		added.before = b.addForm(change.Old, names)
 		b.records = append(b.records, added)
 	}
-	names.Advance(changes)
-	for _, change := range changes {
-		if change.IsVisible() {
-			b.records[index].after = b.addForm(change.New, names)
-			index++
-		}
+	names.Advance(nameChanges)
+	for offset, change := range changes {
+		b.records[index+offset].after = b.addForm(change.New, names)
 	}
 }
 
@@ -80,12 +70,7 @@ func (b *segmentBuilder) addForm(resource intent.Resource, names *intent.Names) 
 	return form{span{uint32(dataStart), uint32(len(b.data))}, span{uint32(termStart), uint32(len(b.terms))}}
 }
 
-// takeSegment returns a copy without spare capacity, and empties b.
+// takeSegment returns a copy without spare capacity.
 func (b *segmentBuilder) takeSegment() *segment {
-	taken := &segment{slices.Clone(b.records), slices.Clone(b.data), slices.Clone(b.terms)}
-	b.records, b.data, b.terms = b.records[:0], b.data[:0], b.terms[:0]
-	if len(taken.data) > 2*targetSegmentBytes {
-		*b = segmentBuilder{}
-	}
-	return taken
+	return &segment{slices.Clone(b.records), slices.Clone(b.data), slices.Clone(b.terms)}
 }

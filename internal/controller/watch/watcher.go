@@ -1,8 +1,6 @@
 package watch
 
 import (
-	"math"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -11,8 +9,6 @@ import (
 const (
 	// targetMessageBytes is all that a watcher holds while its client does not read. One change may exceed it.
 	targetMessageBytes = 64 << 10
-	// maxSegmentsPerRead bounds the time of a Read whose filter matches little.
-	maxSegmentsPerRead = 64
 )
 
 // The field numbers of WatchResponse, WatchedTransaction and ResourceChange.
@@ -51,7 +47,7 @@ func (w *Watcher) GetVersion() uint64 { return w.version }
 // Read returns the next transactions as an encoded WatchResponse, which is valid until the next call, and
 // a channel that is closed once there may be more. It only copies the encoded resources. The error is a *CompactedError.
 func (w *Watcher) Read() (transactions []byte, more <-chan struct{}, err error) {
-	window, err := w.feed.readWindow(w.version, maxSegmentsPerRead)
+	window, err := w.feed.readWindow(w.version)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -136,16 +132,11 @@ func appendVarintField(buffer []byte, number protowire.Number, value uint64) []b
 // ListChangedIDs returns the IDs of the resources that changed after version and matched filter before or after
 // that change, possibly repeated, up to at least the last Append. The error is a *CompactedError.
 func (f *Feed) ListChangedIDs(filter intent.Filter, version uint64) (ids []string, err error) {
-	f.Flush()
-	window, err := f.readWindow(version, math.MaxInt)
-	if err != nil {
-		return nil, err
-	}
 	terms := filter.GetTerms()
-	for s, r := range window.scanRecords(version) {
+	err = f.visitRecords(version, func(s *segment, r *record) {
 		if terms.Matches(s.getTerms(r.before)) || terms.Matches(s.getTerms(r.after)) {
 			ids = append(ids, string(s.getBytes(r.id)))
 		}
-	}
-	return ids, nil
+	})
+	return ids, err
 }
