@@ -21,19 +21,21 @@ const expiredCallerRetention = 24 * time.Hour
 
 // getAgentExpiry returns the zero time unless the agent's certificate expires soon. An
 // agent reports its current file, because its session can outlast a renewal by months.
-func getAgentExpiry(info *session.Info, presented map[pki.Identity]pki.Expiry) time.Time {
+func (c *controller) getAgentExpiry(info *session.Info) time.Time {
 	if info.CertificateExpiry != 0 {
 		return time.Unix(info.CertificateExpiry, 0)
 	}
-	expiry, isKnown := presented[pki.Identity{Role: pki.RoleAgent, Name: info.Hypervisor}]
-	if isKnown && expiry.IsNear() && info.Release.FeatureVersion < intent.FeatureVersion3 {
+	if info.Release.FeatureVersion >= intent.FeatureVersion3 {
+		return time.Time{}
+	}
+	if expiry, isKnown := c.config.Credentials.GetAgentExpiry(info.Hypervisor); isKnown && expiry.IsNear() {
 		return expiry.NotAfter
 	}
 	return time.Time{}
 }
 
 // listExpiringCertificates covers this controller, the agents that it masters, and its API clients.
-func (c *controller) listExpiringCertificates() (certificates []*peerapi.PresentedCertificate) {
+func (c *controller) listExpiringCertificates(sessions []session.Info) (certificates []*peerapi.PresentedCertificate) {
 	credentials, settings := c.config.Credentials, c.machine.GetSettings()
 	add := func(identity pki.Identity, notAfter time.Time) {
 		if !notAfter.IsZero() && !settings.IsRevoked(identity.String()) {
@@ -43,12 +45,11 @@ func (c *controller) listExpiringCertificates() (certificates []*peerapi.Present
 	if own := credentials.GetExpiry(); own.IsNear() {
 		add(credentials.GetIdentity(), own.NotAfter)
 	}
-	presented := credentials.GetPeerExpiries()
-	for _, info := range c.hub.ListSessions() {
-		add(pki.Identity{Role: pki.RoleAgent, Name: info.Hypervisor}, getAgentExpiry(&info, presented))
+	for index := range sessions {
+		add(pki.Identity{Role: pki.RoleAgent, Name: sessions[index].Hypervisor}, c.getAgentExpiry(&sessions[index]))
 	}
-	for identity, expiry := range presented {
-		if identity.Role != pki.RoleAgent && identity.Role != pki.RoleController && expiry.IsNear() && time.Since(expiry.NotAfter) < expiredCallerRetention {
+	for identity, expiry := range credentials.ScanCallerExpiries {
+		if expiry.IsNear() && time.Since(expiry.NotAfter) < expiredCallerRetention {
 			add(identity, expiry.NotAfter)
 		}
 	}
@@ -73,7 +74,8 @@ func addExpiringCertificates(status *holdfastv1.GetStatusResponse, reports []mem
 	for _, result := range reports {
 		certificates = append(certificates, result.report.GetExpiringCertificates()...)
 	}
-	if certificates = sortCertificates(certificates); len(certificates) == 0 {
+	certificates = sortCertificates(certificates)
+	if len(certificates) == 0 {
 		return
 	}
 	status.ExpiringCertificateCount = uint32(len(certificates))
@@ -92,7 +94,7 @@ func describeExpiry(notAfter time.Time) string {
 	return "expires at " + notAfter.UTC().Format(time.RFC3339)
 }
 
-func (c *controller) collectCertificateMetrics(scrape monitor.Scrape) {
+func (c *controller) collectCertificateMetrics(scrape monitor.Scrape, sessions []session.Info) {
 	scrape.AddGauge("certificate_expiry_timestamp_seconds", "When this controller's certificate or its CA expires.", float64(c.config.Credentials.GetExpiry().NotAfter.Unix()))
-	scrape.AddGauge("expiring_certificates", "Certificates of this controller, its agents and its API clients that should be renewed.", float64(len(c.listExpiringCertificates())))
+	scrape.AddGauge("expiring_certificates", "Certificates of this controller, its agents and its API clients that should be renewed.", float64(len(c.listExpiringCertificates(sessions))))
 }

@@ -40,7 +40,8 @@ func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.
 		report.BacklogAgeMs = new(uint32(s.hub.GetBacklogAge().Milliseconds()))
 	}
 	if call.Msg.IncludeAgents {
-		report.Agents, report.ExpiringCertificates = s.listLocalAgents(), s.listExpiringCertificates()
+		sessions := s.hub.ListSessions()
+		report.Agents, report.ExpiringCertificates = s.listLocalAgents(sessions), s.listExpiringCertificates(sessions)
 	}
 	return connect.NewResponse(report), nil
 }

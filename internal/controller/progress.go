@@ -101,12 +101,12 @@ func (p *progressTracker) classifyAgent(now time.Time, info session.Info, stalen
 }
 
 // listLocalAgents describes the agents that this controller masters, or refuses as outdated.
-func (c *controller) listLocalAgents() []*holdfastv1.AgentStatus {
-	now, staleness, sessions := time.Now(), c.node.GetReplicaLag().Staleness, c.hub.ListSessions()
-	agents, presented := make([]*holdfastv1.AgentStatus, len(sessions)), c.config.Credentials.GetPeerExpiries()
+func (c *controller) listLocalAgents(sessions []session.Info) []*holdfastv1.AgentStatus {
+	now, staleness := time.Now(), c.node.GetReplicaLag().Staleness
+	agents := make([]*holdfastv1.AgentStatus, len(sessions))
 	for position, info := range sessions {
 		// The session continues, but the agent cannot start another.
-		if notAfter := getAgentExpiry(&info, presented); !notAfter.IsZero() && now.After(notAfter) {
+		if notAfter := c.getAgentExpiry(&info); !notAfter.IsZero() && now.After(notAfter) {
 			problem := &protocol.Problem{Scope: protocol.Problem_SCOPE_SETUP, Message: "the agent's certificate " + describeExpiry(notAfter) + ", so it cannot fail over"}
 			info.Health = &protocol.Health{Problems: append(slices.Clone(info.Health.GetProblems()), problem)}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/session"
 )
 
 // maxListedProblems bounds WaitForVersionResponse.problems and down_ports.
@@ -86,7 +87,8 @@ func (c *controller) addDownPorts(response *holdfastv1.WaitForVersionResponse, r
 			if !isRequested[binding.ID] && !request.AllHypervisors {
 				continue
 			}
-			if response.DownPortCount++; response.DownPortCount <= maxListedProblems {
+			response.DownPortCount++
+			if response.DownPortCount <= maxListedProblems {
 				response.DownPorts = append(response.DownPorts, binding.GetStatus(portstatus.Switch{Version: binding.Version, Condition: condition}))
 			}
 		}
@@ -161,9 +163,9 @@ func findEndpointObstacle(endpoint, peer traceEndpoint, condition *peerapi.Switc
 	return "", ""
 }
 
-// countLimitedPorts returns the number of ports at their connection limit on the switches that this controller masters.
-func (c *controller) countLimitedPorts() (portCount int) {
-	for _, info := range c.hub.ListSessions() {
+// countLimitedPorts returns the number of ports at their connection limit on the switches of sessions.
+func countLimitedPorts(sessions []session.Info) (portCount int) {
+	for _, info := range sessions {
 		for _, slots := range info.Health.GetLimitedSlots() {
 			portCount += bits.OnesCount8(slots)
 		}

@@ -27,8 +27,8 @@ type Files struct {
 type Credentials struct {
 	identity Identity
 	current  atomic.Pointer[material]
-	// clientExpiries maps an Identity to an Expiry.
-	clientExpiries sync.Map
+	// agentExpiries maps a name, and callerExpiries an Identity, to an Expiry.
+	agentExpiries, callerExpiries sync.Map
 
 	files       Files // zero for credentials issued in memory
 	reloadMutex sync.Mutex
@@ -206,7 +206,7 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsa
 		return Identity{}, fmt.Errorf("verify certificate of %s: %w", id, err)
 	}
 	if usage == x509.ExtKeyUsageClientAuth {
-		c.clientExpiries.Store(id, getLatestExpiry(chains))
+		c.recordClientExpiry(id, getLatestExpiry(chains))
 	}
 	return id, nil
 }

@@ -69,11 +69,24 @@ func newMaterial(loaded material) *material {
 // GetExpiry returns the expiry of the current certificate and its CA. It reads the files if they have changed.
 func (c *Credentials) GetExpiry() Expiry { return c.getMaterial().getExpiry() }
 
-// GetPeerExpiries returns the expiry of the chain that each client last presented in a successful handshake.
-func (c *Credentials) GetPeerExpiries() map[Identity]Expiry {
-	expiries := map[Identity]Expiry{}
-	for identity, expiry := range c.clientExpiries.Range {
-		expiries[identity.(Identity)] = expiry.(Expiry)
+func (c *Credentials) recordClientExpiry(identity Identity, expiry Expiry) {
+	switch identity.Role {
+	case RoleController: // It reports its own.
+	case RoleAgent:
+		c.agentExpiries.Store(identity.Name, expiry)
+	default:
+		c.callerExpiries.Store(identity, expiry)
 	}
-	return expiries
+}
+
+// GetAgentExpiry returns the expiry of the chain that the agent of hypervisor last presented in a successful handshake.
+func (c *Credentials) GetAgentExpiry(hypervisor string) (expiry Expiry, isKnown bool) {
+	stored, _ := c.agentExpiries.Load(hypervisor)
+	expiry, isKnown = stored.(Expiry)
+	return expiry, isKnown
+}
+
+// ScanCallerExpiries iterates over the same for the admins, operators and readers.
+func (c *Credentials) ScanCallerExpiries(yield func(Identity, Expiry) bool) {
+	c.callerExpiries.Range(func(identity, expiry any) bool { return yield(identity.(Identity), expiry.(Expiry)) })
 }
