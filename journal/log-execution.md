@@ -62,7 +62,7 @@ With the publish stage, at `nalora-10x`, five alternating rounds, wall / CPU in 
 |---|---|---|
 | One | 19.1 / 21.1 | 20.1 / 21.8 |
 | Prepare and execute; publish | 20.6 / 26.3 | 16.1 / 26.5 |
-| Three (chosen from 16 KiB of commands) | 17.6 / 23.9 | 9.8 / 21.7 |
+| Three (chosen; from 17 entries on since [high-rates.md](high-rates.md)) | 17.6 / 23.9 | 9.8 / 21.7 |
 
 Waking a goroutine is so slow here that the old code needed more time for a batch of 20 than for 20 batches of 1. A replica that is behind gets batches of 256 KiB.
 
@@ -73,6 +73,7 @@ Waking a goroutine is so slow here that the old code needed more time for a batc
 | At most 64 items per node, to prefetch fewer lines | 10.1–10.9 µs against 10.0–10.6 |
 | 1 KiB pages with 32 or 64 items | 9.3–11.6 µs; 100 to 170 MiB more heap, slower collections |
 | Prefetching the resources that the prepare stage wrote on another core | 10.7 µs with and 11.0 without, in ranges that overlap; removed |
+| Prefetching the partitions of 8 or 16 updates together, before `view.Store.Apply` | 5.5 and 6.6 µs against 4.9 and 5.8 without, in `BenchmarkStore`; removed. On a cluster that stage takes 15 µs, probably because it shares its cache lines with the other stages and the sender. |
 
 The heap already had huge pages. The checkpoint policy is unchanged: fewer checkpoints would lengthen the replay at a restart, and it was not measured.
 
