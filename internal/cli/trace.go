@@ -41,9 +41,9 @@ is 7 if the packet is dropped or its fate is unknown.`,
 			return err
 		}
 		if response.GetVerdict() == "unknown" {
-			return newExitError(exitCheckFailed, "a switch on the path does not hold the traced flows")
+			return newExitError(exitCheckFailed, "the intent alone does not say what happens to the packet")
 		}
-		if response.GetVerdict() == "dropped" || response.GetVerdict() == "unknown" {
+		if response.GetVerdict() == "dropped" {
 			return newExitError(exitCheckFailed, "the packet is %s", response.GetVerdict())
 		}
 		return nil
