@@ -44,4 +44,5 @@ In `TestVirtualIPs`, with keepalived and no controller, a client in the network 
 - A packet that the agent returned with a patch port as its input port was lost. With the controller port it arrives.
 - On the kernel datapath, a connection from a port to its own floating IP stalled after the handshake. The packet passes the same zone twice, so the inbound translation now has `ct_clear`.
 - The differential test found that the userspace datapath of Open vSwitch 3.1 tracks SCTP without ports.
+- `get --output yaml` panicked on the first boolean field of a resource, which no test exported. A seeded test now writes generated resources of every kind and reads them back.
 - Of 56 seeds of the differential test on the userspace datapath, seed 12 fails: a datagram of 7 fragments is lost right after one of 47 from the same port, between two ports that use no new field. Without the large datagram it passes. The oracle does not model that effect of `ipf.c`, and was left as strict as it is. Seed 52 sends no packet through a floating IP, and so fails the test's check of its own coverage.

@@ -46,6 +46,8 @@ func appendFields(buffer []byte, message protoreflect.Message, firstIndent, inde
 			buffer = appendFields(append(buffer, '\n'), value.Message(), indent+"  ", indent+"  ")
 		case field.Kind() == protoreflect.StringKind:
 			buffer = append(appendString(append(buffer, ' '), value.String()), '\n')
+		case field.Kind() == protoreflect.BoolKind:
+			buffer = append(strconv.AppendBool(append(buffer, ' '), value.Bool()), '\n')
 		default:
 			buffer = append(strconv.AppendUint(append(buffer, ' '), value.Uint(), 10), '\n')
 		}
