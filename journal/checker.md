@@ -64,6 +64,35 @@ The last 14 s were the packet traces, which then started after the latencies and
 batches and final tables of the others, on all cores. The sequential replay is what remains. Modeling tenants during it would hide about 10 s, but
 would keep every tenant's working state in memory at once, and memory has ended this check before. Checking during the run would take the driver's CPU from the measurement.
 
+### Modeling during the transfer
+
+A full run with 1.5 million changes still printed its latencies only 268 s after the collection. The old benchmark had logs for
+40 switches and could not show why. `BenchmarkCheck` now synthesizes one for every switch. At `nalora-2.5x` for 75 s (75 million
+batches) on 8 cores, the check took 35 s, and 27 s to the latencies:
+
+| Part | CPU seconds | Change | After |
+|---|---|---|---|
+| Replay, sequential | 15 | It starts while the logs are transferred. Sampled snapshots are released at once, so it copies no pages. | 14 |
+| Model | 44 | Also during the transfer. | 42 |
+| Scan and comparison of the logs | 40, and the scan | One decoding instead of two; a call's times lie beside its tally. | 37 for both |
+| Recompiled tables | 62 | A partition's digest is computed once for all tables. | 32 |
+
+The replay had needed the logs only to choose the batches whose tables it recompiled. The same number of tables is now drawn from
+the calls (8 hypervisors at each of 64 versions) and compared with the model, which every batch is compared with. The draw no longer
+prefers sweeps. `TestRecompilationFindsAWrongModel` plants an error that only this comparison can find.
+
+| `nalora-10x`, 1.5 million changes, 8 cores | Replay | Model | Comparison | Latencies | Report |
+|---|---|---|---|---|---|
+| Benchmark with 327 million batches, at a load average of 100 on 32 cores | 77 s | 32 s | 27 s | 137 s | 186 s |
+| A driver on its own machine, 15,000 agents; the transfer took the first 38 s | 108 s | 36 s | 38 s | 187 s | 232 s |
+
+So the work itself fell by little, and the sequential replay is more than half of it. What changed is that no machine but the
+driver is needed after the transfer, and that the final `List` runs beside it. Not built:
+
+- **Replaying the import before the load** would save 50 s, but adds about 3 GB to the heap of the process that keeps the schedule.
+- **The controller's own prefetching and three stages** would perhaps halve the replay, but the checker would then share them with what it checks.
+- **Replaying tenants in parallel** is not possible while numbers and slots are allocated across tenants.
+
 ## Planted defects
 
 The agent-side defects are wrappers around the recording switch under the real agent. They reproduce what such an agent would write at a real handover; they are not a second agent with faulty protocol logic. One run each, with 40 agents:
