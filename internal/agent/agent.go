@@ -89,8 +89,8 @@ type Status struct {
 	// SnapshotBytes counts all that was received. WastedSnapshotBytes is the part that was discarded before any sweep.
 	SnapshotBytes, WastedSnapshotBytes uint64
 	LastSweep                          time.Time
-	// LeaveReason names why the last session with a verified snapshot ended.
-	LeaveReason string
+	// LeaveReason names why the last session with a verified snapshot ended. Abandoned is the controller of the last later one that had none.
+	LeaveReason, Abandoned string
 	// HoldReason says why the agent writes nothing until it is adopted.
 	HoldReason string
 	// SwitchError is the last failure to write, while the table is behind the input.

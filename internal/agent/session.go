@@ -101,8 +101,11 @@ func (s *session) finish(reason error) {
 	a.table.detach()
 	a.table.flush(false)
 	if s.isSwept.Load() {
-		a.updateStatus(func(status *Status) { status.Master, status.LeaveReason = "", getLeaveReasonName(reason) })
+		a.updateStatus(func(status *Status) {
+			status.Master, status.LeaveReason, status.Abandoned = "", getLeaveReasonName(reason), ""
+		})
 	} else {
+		a.updateStatus(func(status *Status) { status.Abandoned = s.controller.Name })
 		s.countSnapshot()
 	}
 	if a.lifetime.Err() == nil {

@@ -88,6 +88,7 @@ func (h *host) observeAgent() (hasMaster bool) {
 			PreviousMaster: h.lastMaster,
 			Master:         status.Master,
 			Reason:         status.LeaveReason,
+			Abandoned:      status.Abandoned,
 			EntryCount:     status.SnapshotEntries - h.lastStatus.SnapshotEntries,
 			ByteCount:      status.SnapshotBytes - h.lastStatus.SnapshotBytes,
 		})

@@ -53,7 +53,8 @@ type Snapshot struct {
 	Hypervisor             string
 	SweptAt                time.Time
 	PreviousMaster, Master string
-	Reason                 string
+	// Abandoned is the last controller that the agent tried in vain between the two.
+	Reason, Abandoned string
 	// Upgrade says that the agent prefers Master to PreviousMaster.
 	Upgrade               bool
 	EntryCount, ByteCount uint64
@@ -313,6 +314,9 @@ func (r *Report) countFailovers(t *Timeline) {
 // other than to rebalance. Leaving and returning to the same master counts too.
 // A fault of the agent also explains the first sweep after its start, however long that took.
 func (t *Timeline) isFalseFailover(snapshot Snapshot, previousSweep time.Time) bool {
+	if snapshot.Reason == "returning" && snapshot.Abandoned != "" {
+		snapshot.PreviousMaster = snapshot.Abandoned // The return has failed, so its target must have had the fault.
+	}
 	hasStalledMaster := t.hasStall(snapshot.SweptAt, func(stall fault.Event) bool {
 		return stall.Controller != "" && stall.Controller == snapshot.PreviousMaster
 	})

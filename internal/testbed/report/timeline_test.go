@@ -70,6 +70,16 @@ func TestOnlyAReturnExcusesAMoveToAPreferredController(t *testing.T) {
 	}
 }
 
+func TestFailedReturnIsFalseUnlessItsTargetHadAFault(t *testing.T) {
+	timeline := &Timeline{Events: []fault.Event{{Controller: "a", Start: toTime(900), End: toTime(2000), Recovered: toTime(2000)}}}
+	for target, expected := range map[string]bool{"a": false, "c": true} {
+		move := Snapshot{SweptAt: toTime(1000), PreviousMaster: "b", Abandoned: target, Master: "b", Reason: "returning"}
+		if isFalse := timeline.isFalseFailover(move, toTime(0)); isFalse != expected {
+			t.Errorf("isFalseFailover is %t for a return to %q, expected %t", isFalse, target, expected)
+		}
+	}
+}
+
 func TestFailoverFigures(t *testing.T) {
 	result := newCrashReport()
 	crash := result.Faults[0]

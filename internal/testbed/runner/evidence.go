@@ -241,7 +241,7 @@ func (r *run) measureSnapshots() (snapshots []report.Snapshot) {
 		snapshots = append(snapshots, report.Snapshot{
 			Hypervisor: snapshot.Hypervisor, SweptAt: sweptAt, PreviousMaster: snapshot.PreviousMaster, Master: snapshot.Master,
 			Upgrade: slices.Index(preference, snapshot.Master) < slices.Index(preference, snapshot.PreviousMaster),
-			Reason:  snapshot.Reason, EntryCount: snapshot.EntryCount, ByteCount: snapshot.ByteCount,
+			Reason:  snapshot.Reason, Abandoned: snapshot.Abandoned, EntryCount: snapshot.EntryCount, ByteCount: snapshot.ByteCount,
 		})
 	}
 	slices.SortFunc(snapshots, func(a, b report.Snapshot) int { return a.SweptAt.Compare(b.SweptAt) })
