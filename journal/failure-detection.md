@@ -204,6 +204,7 @@ The bounded loss score has a price. In the simulation, a follower that loses 10%
 100 ms (p90 136) instead of 82 (124), and a leader after 78 instead of 54.
 
 The benchmark excused every move to a controller that the agent prefers, also one for `stale`. It now excuses only a return.
+It also blamed the healthy master when a return failed because its target had just failed: 57 agents in one `chaos`, all for one target.
 
 ### What failed
 

@@ -171,10 +171,10 @@ func (s *selector) isMasterCutOff() bool {
 	return s.master.status.GetLeaderlessTime() > s.getMasterTimeout() && s.isDue(s.master.lastDelta+s.getMasterTimeout()-answerTimeout)
 }
 
-// isMasterBacklogged reports whether the master works but lags. A wide transaction or an overload makes
+// isMasterBacklogged reports whether the master serves but lags. A wide transaction or an overload makes
 // all controllers late, each until another time, and handshakes and moves would add to their work.
 func (s *selector) isMasterBacklogged() bool {
-	return s.master.contact != nil && protocol.IsLagging(s.master.status.GetStaleness()) && !s.isMasterCutOff()
+	return s.master.contact != nil && s.master.isSwept() && protocol.IsLagging(s.master.status.GetStaleness()) && !s.isMasterCutOff()
 }
 
 // changeMaster reports whether it has ended or started a session.
