@@ -90,12 +90,22 @@ The leader, a follower and 16 non-voters are cut off for 4 s. Longest lag of a s
 With a log of 1.85 MB/s, as after compression, and random pauses of 50 ms on average, the p99 lag of the non-voters that were running was
 3, 22 and 61 ms at 2, 10 and 30 pauses a second in the cluster. During a loss of 15 s it was 3, 50 and 84 ms.
 
+Those figures are for a silence timeout of 37.5 ms. It trades the cost of a paused upstream against needless moves. For the second, every non-voter was paused
+a third of the time, for 15 ms on average, with round trips of 10 ms, as on the overloaded machines below. One seed each:
+
+| Silence | Lag behind a paused upstream | Busy members: moves per second; most copies sent; p99 lag |
+|---|---|---|
+| 37.5 ms | 43 to 103 ms | 130; 4.7; 78 ms |
+| 62.5 ms, chosen | 72 to 112 ms | 23; 4.2; 75 ms |
+| 125 ms | Not run | 0; 4.0; 79 ms |
+
+The simulation has no slow start, so a move costs more than it shows.
+
 ### What went wrong on the way
 
 - A subscriber blamed its upstream for a fault further up. After a few faults all avoided each other, and one waited 289 ms. A non-voter now tells its subscribers when it is waiting too.
 - The last 250 to 500 ms of a catch-up left in one burst, because only older entries were paced. That is the 43 ms above.
 - An upstream sent one of its unsynced writes per message. Its subscriber took the rest for a backlog, and lengthened its timeout to 250 ms.
-- With a silence of two heartbeats, a paused upstream cost 72 to 82 ms. With one and a half, a paused non-voter costs 43 to 61. A paused follower costs 72 to 103, probably because two levels then move and receive their backlog at once.
 - One machine cannot show this fault. With 16 non-voters at 24 Mbit/s the old design was overloaded before the fault. With 24 on 8 cores, at a load average of 180, the new one lacked the CPU time to catch up.
 
 ### On separate machines

@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// relaySilenceTimeout takes a member that has missed one heartbeat out of the tree.
-	// A move costs one round
-	// trip and no agent, so it needs no verdict, and may be wrong.
-	relaySilenceTimeout = tickInterval * 3 / 2
+	// relaySilenceTimeout takes a member that has missed two heartbeats out of the tree.
+	// A move costs one round trip and no agent, so it needs no verdict, and may be wrong.
+	relaySilenceTimeout = tickInterval * 5 / 2
 	// minPlanInterval lets one plan answer the reports of all the members that one fault affects.
 	minPlanInterval = time.Millisecond
 )
