@@ -108,11 +108,9 @@ type Hub struct {
 	// subscriptionMutex admits one goroutine at a time to mutex for the longer
 	// operations on subscribers, so that Publish waits for at most one of them.
 	subscriptionMutex sync.Mutex
-	// turnMutex is held by the caller of lockInTurn that waits for mutex.
-	turnMutex sync.Mutex
 
 	// mutex guards the following fields, and those of the sender and connections.
-	mutex     sync.Mutex
+	mutex     priorityMutex
 	store     *view.Store // nil before the first Publish or Reset.
 	clusterID string
 	receipt   []byte // The last one issued.
@@ -195,14 +193,14 @@ type Publication struct {
 // Publish advances the views by consecutive log entries. It takes several at
 // once, so that a replica that is behind does not wait for the lock per entry.
 func (h *Hub) Publish(publications ...Publication) {
-	h.mutex.Lock()
+	h.mutex.LockWithPriority()
 	defer h.mutex.Unlock()
 	now := time.Now()
 	for index, publication := range publications {
 		// Heartbeats need the lock too, and a batch of large transactions takes far longer than their interval.
 		if index > 0 && time.Since(now) > maxPublishDuration {
 			h.mutex.Unlock()
-			h.lockInTurn()
+			h.mutex.LockWithPriority()
 			now = time.Now()
 		}
 		if h.store == nil {
@@ -221,14 +219,6 @@ func (h *Hub) Publish(publications ...Publication) {
 
 // RecordBatch is egress.Pacer.RecordBatch. It takes no lock.
 func (h *Hub) RecordBatch(duration time.Duration) { h.sender.pacer.RecordBatch(duration) }
-
-// lockInTurn acquires mutex after any other caller that already waits for it. sync.Mutex alone
-// promises no order, so a holder that releases and acquires it again could starve the sender.
-func (h *Hub) lockInTurn() {
-	h.turnMutex.Lock()
-	defer h.turnMutex.Unlock()
-	h.mutex.Lock()
-}
 
 // Reset replaces the views by those of state, from view.DeriveState, at version.
 // It ends all sessions, because the skipped log entries may have superseded them.

@@ -106,7 +106,7 @@ func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
 	clear(s.outputs)
 	s.frames, s.outputs, s.packetCount = s.frames[:0], s.outputs[:0], 0
 	h := s.hub
-	h.lockInTurn()
+	h.mutex.LockWithPriority()
 	defer h.mutex.Unlock()
 	status := h.getStatus()
 	s.roundNumber++
