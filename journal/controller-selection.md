@@ -57,6 +57,14 @@ The files for selection and sessions went from 1,618 to about 1,560 lines, and f
 - *An agent that is handling a read is busy, so its master is not at fault.* Each heartbeat then counted as
   progress, and a master that never committed the `Hello` was never left.
 
+## A last resort during a recovery
+
+Of five runs of `chaos --scale 0.25` on eight cores of a busy machine, two had changes up to 0.7 s past the 5 s bound. In both,
+all agents returned from a partition while two controllers were restarting and a fifth of the switches were empty. A fifth to a third of the agents
+took a restarting controller as a last resort, and needed up to 4 s to leave it. By reading, they waited for a controller that was current
+within 100 ms, whereas an agent without a master accepts 500 ms. Both now accept the same. The model shows the gain; these runs were
+limited by the CPU too, and do not.
+
 ## Left open
 
 An agent behind a black hole still returns to its preferred controller every 32 s, and the next large delta is then 2 s late.

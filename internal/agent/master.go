@@ -242,7 +242,9 @@ func (s *selector) outperformsMaster(c *contact, fault *leaveReason) bool {
 		return currentDuration >= progressTimeout // It keeps up with the load.
 	case fault == errStale:
 		// After an election all become current within one round, so the master must be stale later than c is current.
-		return currentDuration >= minCurrentDuration && s.master.statusTime > c.statusTime
+		// Any controller that does not lag is better than a last resort that has not served.
+		isLastResort := !s.master.isSwept() && protocol.IsLagging(s.master.status.GetStaleness())
+		return (currentDuration >= minCurrentDuration || isLastResort) && s.master.statusTime > c.statusTime
 	}
 	return true
 }

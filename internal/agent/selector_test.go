@@ -31,6 +31,7 @@ const (
 	behaviorSlowPath             // The snapshot arrives at 8 KiB/s.
 	behaviorExecuting            // It reaches a leader, and has applied nothing since model.executionStart.
 	behaviorJustCurrent          // It has caught up for a moment.
+	behaviorBusy                 // It serves, but is never current.
 )
 
 const (
@@ -150,6 +151,8 @@ func (m *model) sendStatus(s *selector, c *modelConnection, current behavior) {
 	case behaviorExecuting:
 		backlogMs := uint32((m.elapsed - m.executionStart).Milliseconds())
 		c.status.StalenessMs, c.status.BacklogMs, c.status.CurrentMs = backlogMs+30, backlogMs, 0
+	case behaviorBusy:
+		c.status.StalenessMs, c.status.CurrentMs, size = 150, 0, modelSnapshotSize
 	case behaviorJustCurrent:
 		c.status.CurrentMs = 500
 	case behaviorQueuing, behaviorStuck:
@@ -397,4 +400,13 @@ func TestStuckMasterAndStandbyAreLeftWithoutAVerdict(t *testing.T) {
 		m.setBehavior(0, 2, behaviorExecuting)
 		m.waitUntil(3*time.Second, m.isServed)
 	})
+}
+
+func TestLastResortIsLeftForABusyController(t *testing.T) {
+	m := newModel(t, 1, 3)
+	m.setBehavior(0, 3, behaviorSilent)
+	m.setBehavior(0, 1, behaviorLagging)
+	m.waitUntil(2*time.Second, func() bool { return len(m.hellos) > 0 })
+	m.setBehavior(1, 3, behaviorBusy)
+	m.waitUntil(500*time.Millisecond, func() bool { return m.selector.master.isSwept() })
 }
