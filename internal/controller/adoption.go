@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
@@ -30,21 +31,21 @@ func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfast
 		hypervisors = s.findHeldAgents(ctx, snapshot)
 	}
 	response, admitted := &holdfastv1.AdoptResponse{}, map[string]*holdfastv1.SwitchDifference{}
-	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, 0, hypervisors) {
-		difference := reply.exportDifference()
+	for _, reply := range s.peers.QuerySwitches(ctx, protocol.Query_KIND_VERIFY, 0, hypervisors) {
+		difference := exportDifference(reply)
 		if difference.Error == "" {
 			difference.Error = explainAdoptionRefusal(snapshot, reply, call.Msg.Force)
 		}
 		if difference.Error == "" {
-			admitted[reply.hypervisor] = difference
+			admitted[reply.Hypervisor] = difference
 		}
 		response.Switches = append(response.Switches, difference)
 	}
 	if call.Msg.Preview {
 		return connect.NewResponse(response), nil
 	}
-	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_ADOPT, 0, slices.Collect(maps.Keys(admitted))) {
-		difference, writes := admitted[reply.hypervisor], reply.Writes
+	for _, reply := range s.peers.QuerySwitches(ctx, protocol.Query_KIND_ADOPT, 0, slices.Collect(maps.Keys(admitted))) {
+		difference, writes := admitted[reply.Hypervisor], reply.Writes
 		difference.Error, difference.Adds, difference.Modifies, difference.Deletes = reply.Error, writes.GetAdds(), writes.GetModifies(), writes.GetDeletes()
 	}
 	for _, difference := range response.Switches {
@@ -58,10 +59,10 @@ func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfast
 }
 
 // explainAdoptionRefusal returns "" unless adoption would cut off machines that the intent does not describe.
-func explainAdoptionRefusal(snapshot *intent.Snapshot, preview switchReply, isForced bool) string {
+func explainAdoptionRefusal(snapshot *intent.Snapshot, preview peers.SwitchReply, isForced bool) string {
 	switch unknown := preview.UnknownInterfaces; {
 	case preview.HoldReason == "":
-	case snapshot.FindResource(intent.KindHypervisor, preview.hypervisor) == nil:
+	case snapshot.FindResource(intent.KindHypervisor, preview.Hypervisor) == nil:
 		return "refused: the hypervisor is not registered, so its table would drop all traffic"
 	case len(unknown) > 0 && !isForced:
 		names := strings.Join(unknown[:min(len(unknown), maxNamedInterfaces)], ", ")
@@ -77,7 +78,7 @@ func explainAdoptionRefusal(snapshot *intent.Snapshot, preview switchReply, isFo
 // between two masters, and those that have reported nothing in their session yet.
 func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snapshot) (held []string) {
 	var unreported []string
-	for _, agent := range mergeAgents(s.gatherReports(ctx, true), snapshot) {
+	for _, agent := range mergeAgents(s.peers.GatherReports(ctx, true), snapshot) {
 		switch {
 		case agent.State == agentHeld:
 			held = append(held, agent.Hypervisor)
@@ -85,9 +86,9 @@ func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snap
 			unreported = append(unreported, agent.Hypervisor)
 		}
 	}
-	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, 0, unreported) {
+	for _, reply := range s.peers.QuerySwitches(ctx, protocol.Query_KIND_VERIFY, 0, unreported) {
 		if reply.HoldReason != "" {
-			held = append(held, reply.hypervisor)
+			held = append(held, reply.Hypervisor)
 		}
 	}
 	return held

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
@@ -31,13 +32,13 @@ func (c *controller) reportAgentVersions(ctx context.Context) {
 		return
 	}
 	status := c.node.GetStatus()
-	if member, _ := findMember(status.Members, c.config.Name); status.Leader != "" || !member.Voter {
+	if member, _ := peers.FindMember(status.Members, c.config.Name); status.Leader != "" || !member.Voter {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, agentVersionsInterval)
 	defer cancel()
-	lists := callMembers(status.Members, func(member consensus.Member) []*peerapi.AgentVersionReport {
-		response, err := c.peers.getClient(member).ListWitnesses(ctx, connect.NewRequest(&peerapi.ListWitnessesRequest{}))
+	lists := peers.CallMembers(status.Members, func(member consensus.Member) []*peerapi.AgentVersionReport {
+		response, err := c.peers.GetClient(member).ListWitnesses(ctx, connect.NewRequest(&peerapi.ListWitnessesRequest{}))
 		if err != nil || response.Msg.ClusterId != status.ClusterID {
 			return nil
 		}

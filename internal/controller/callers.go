@@ -14,6 +14,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
@@ -70,13 +71,13 @@ func (c *controller) describeIdentity(ctx context.Context, identity pki.Identity
 		response.WasRevoked = replica.GetSettings().IsRevoked(identity.String())
 		response.Seen = identity.Role == pki.RoleAgent && replica.GetMastership(identity.Name).Epoch != 0
 	})
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peers.ReportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, member := range c.node.GetStatus().Members {
 		calls.Go(func() {
-			answer, err := c.peers.getClient(member).FindCaller(ctx, connect.NewRequest(&peerapi.FindCallerRequest{Identity: identity.String()}))
+			answer, err := c.peers.GetClient(member).FindCaller(ctx, connect.NewRequest(&peerapi.FindCallerRequest{Identity: identity.String()}))
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {

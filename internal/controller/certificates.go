@@ -11,6 +11,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
@@ -69,10 +70,10 @@ func sortCertificates(certificates []*peerapi.PresentedCertificate) []*peerapi.P
 	})
 }
 
-func addExpiringCertificates(status *holdfastv1.GetStatusResponse, reports []memberReport, maxListedCount int) {
+func addExpiringCertificates(status *holdfastv1.GetStatusResponse, reports []peers.MemberReport, maxListedCount int) {
 	var certificates []*peerapi.PresentedCertificate
 	for _, result := range reports {
-		certificates = append(certificates, result.report.GetExpiringCertificates()...)
+		certificates = append(certificates, result.Report.GetExpiringCertificates()...)
 	}
 	certificates = sortCertificates(certificates)
 	if len(certificates) == 0 {

@@ -18,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/controller/statemachine"
 	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/session"
@@ -34,7 +35,7 @@ type controller struct {
 	machine *statemachine.Machine
 	hub     *session.Hub
 	api     *apiserver.Server
-	peers   *peerClients
+	peers   *peers.Clients
 
 	limits       *callLimits
 	sockets      listeners
@@ -105,7 +106,10 @@ func runOnce(ctx context.Context, config Config) error {
 		// The queued calls hold their shares of the write pool, and the rest of it is for the light tenants.
 		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4), GetBacklog: func() time.Duration { return c.hub.GetBacklogAge() },
 	})
-	c.peers = newPeerClients(config.Name, config.Credentials, peerService{c}, config.Network.DialerAdapter)
+	c.peers = peers.NewClients(peers.Config{
+		LocalName: config.Name, Local: peerService{c}, Credentials: config.Credentials, DialerAdapter: config.Network.DialerAdapter,
+		Node: c.node, GetHypervisorSnapshot: c.machine.GetHypervisorSnapshot,
+	})
 	c.initializePortStatus()
 	c.api = c.newAPIServer()
 	c.machine.Attach(statemachine.Observers{Hub: c.hub, OnSettings: c.applySettings, OnExecutions: c.writes.Scheduler.RecordExecutions})
@@ -184,7 +188,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 		err = c.node.Err()
 	}
 	c.finishCalls()
-	c.peers.retainMembers(nil)
+	c.peers.RetainMembers(nil)
 	return err
 }
 

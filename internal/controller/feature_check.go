@@ -9,6 +9,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -48,7 +49,7 @@ func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*ho
 		}
 	}
 	needsTunnel := snapshot.CountResources(intent.KindHypervisor) > 1
-	for _, reply := range c.runQuery(ctx, query) {
+	for _, reply := range c.peers.RunQuery(ctx, query) {
 		var messages []string
 		for _, problem := range reply.Health.GetProblems() {
 			if needsTunnel || problem.Scope != protocol.Problem_SCOPE_TUNNEL {
@@ -56,9 +57,9 @@ func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*ho
 			}
 		}
 		if reply.Error != "" {
-			check.unchecked = append(check.unchecked, describe(reply.hypervisor, reply.Error))
+			check.unchecked = append(check.unchecked, describe(reply.Hypervisor, reply.Error))
 		} else if len(messages) > 0 {
-			check.failed = append(check.failed, describe(reply.hypervisor, messages[0]))
+			check.failed = append(check.failed, describe(reply.Hypervisor, messages[0]))
 		}
 	}
 	return check
@@ -101,10 +102,10 @@ type hostCheckCache struct {
 	refreshAt, expiresAt time.Time
 }
 
-// getCheck returns a recent result of check, or nil if there is none within reportTimeout.
+// getCheck returns a recent result of check, or nil if there is none within peers.ReportTimeout.
 func (c *hostCheckCache) getCheck(check func() hostCheck) *hostCheck {
 	if finished := c.refreshIfDue(check); finished != nil {
-		wait.IsClosedWithin(finished, reportTimeout)
+		wait.IsClosedWithin(finished, peers.ReportTimeout)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -129,7 +130,7 @@ func (c *hostCheckCache) refreshIfDue(check func() hostCheck) <-chan struct{} {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.last, c.refreshAt = &result, time.Now().Add(reuseTime)
-		c.expiresAt = c.refreshAt.Add(max(reuseTime, reportTimeout))
+		c.expiresAt = c.refreshAt.Add(max(reuseTime, peers.ReportTimeout))
 		close(c.finished)
 		c.finished = nil
 	}()

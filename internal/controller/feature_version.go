@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -71,7 +72,7 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 // checkFeatureSupport fails unless every member, this one included, and every
 // connected agent supports target. A member that lacks it would stop at the entry.
 func (c *controller) checkFeatureSupport(ctx context.Context, target uint32) ([]*holdfastv1.AgentStatus, error) {
-	reports := c.gatherReports(ctx, true)
+	reports := c.peers.GatherReports(ctx, true)
 	agents := mergeAgents(reports, c.machine.GetHypervisorSnapshot())
 	blockers := listFeatureBlockers(target, reports, agents)
 	// A controller that was just removed is not among the reports.
@@ -89,13 +90,13 @@ func newRaiseRefusal(target uint32, blockers []string) error {
 }
 
 // listFeatureBlockers names the members and connected agents that are not known to support target.
-func listFeatureBlockers(target uint32, reports []memberReport, agents []*holdfastv1.AgentStatus) (blockers []string) {
+func listFeatureBlockers(target uint32, reports []peers.MemberReport, agents []*holdfastv1.AgentStatus) (blockers []string) {
 	for _, result := range reports {
-		switch status := result.report.GetStatus(); {
+		switch status := result.Report.GetStatus(); {
 		case status == nil:
-			blockers = append(blockers, fmt.Sprintf("controller %s does not answer", result.member.Name))
+			blockers = append(blockers, fmt.Sprintf("controller %s does not answer", result.Member.Name))
 		case status.SupportedFeatureVersion < target:
-			blockers = append(blockers, fmt.Sprintf("controller %s supports up to %d", result.member.Name, status.SupportedFeatureVersion))
+			blockers = append(blockers, fmt.Sprintf("controller %s supports up to %d", result.Member.Name, status.SupportedFeatureVersion))
 		}
 	}
 	var names []string
@@ -112,10 +113,10 @@ func listFeatureBlockers(target uint32, reports []memberReport, agents []*holdfa
 }
 
 // describeFeatureVersions adds to status the supported feature version and what prevents a raise to it.
-func (c *controller) describeFeatureVersions(status *holdfastv1.GetStatusResponse, reports []memberReport, agents []*holdfastv1.AgentStatus) {
+func (c *controller) describeFeatureVersions(status *holdfastv1.GetStatusResponse, reports []peers.MemberReport, agents []*holdfastv1.AgentStatus) {
 	status.SupportedFeatureVersion = intent.SupportedFeatureVersion
 	for _, result := range reports {
-		status.SupportedFeatureVersion = max(status.SupportedFeatureVersion, result.report.GetStatus().GetSupportedFeatureVersion())
+		status.SupportedFeatureVersion = max(status.SupportedFeatureVersion, result.Report.GetStatus().GetSupportedFeatureVersion())
 	}
 	target := status.SupportedFeatureVersion
 	if target <= status.FeatureVersion {

@@ -12,6 +12,7 @@ import (
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -55,7 +56,7 @@ func (s switchService) visitFlowPages(ctx context.Context, request *holdfastv1.L
 	if request.Desired {
 		readFirst = s.compileDesiredFlows
 	}
-	query := &peerapi.QuerySwitchesRequest{Kind: protocol.Query_KIND_LIST_FLOWS, Hypervisors: []string{request.Hypervisor}, Nonce: newQueryNonce(), IsPaged: true}
+	query := &peerapi.QuerySwitchesRequest{Kind: protocol.Query_KIND_LIST_FLOWS, Hypervisors: []string{request.Hypervisor}, Nonce: peers.NewQueryNonce(), IsPaged: true}
 	part, err := readFirst(ctx, query)
 	if err == nil {
 		// The first part is the largest: one page, or the whole table from a compilation or an agent of protocol version 1.
@@ -97,8 +98,8 @@ func (s switchService) readInstalledFlows(ctx context.Context, query *peerapi.Qu
 }
 
 func (s switchService) queryFlows(ctx context.Context, query *peerapi.QuerySwitchesRequest) (*protocol.Reply, error) {
-	reply := s.runQuery(ctx, query)[0]
-	message := fmt.Sprintf("cannot read the table of hypervisor %q: %s", reply.hypervisor, reply.Error)
+	reply := s.peers.RunQuery(ctx, query)[0]
+	message := fmt.Sprintf("cannot read the table of hypervisor %q: %s", reply.Hypervisor, reply.Error)
 	switch {
 	case reply.IsOverloaded:
 		return nil, apiserver.NewRefusal(apiserver.ReasonOverloaded, errors.New(message))

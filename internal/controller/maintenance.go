@@ -17,6 +17,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/backup"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -39,7 +40,7 @@ func (s clusterService) changeController(ctx context.Context, change *intent.Con
 		return 0, err
 	}
 	members := s.node.GetStatus().Members
-	if _, found := findMember(members, change.Name); !found {
+	if _, found := peers.FindMember(members, change.Name); !found {
 		return 0, newError(connect.CodeNotFound, "controller %q is not a member", change.Name)
 	}
 	if change.GetDrained() || change.Weight != nil && *change.Weight == 0 {
@@ -86,11 +87,11 @@ func (s clusterService) waitUntilDrained(ctx context.Context, name string, versi
 		var target *holdfastv1.LocalStatus
 		hasSuccessor := false
 		suspects, _ := s.node.GetSuspects()
-		for _, result := range s.gatherReports(ctx, false) {
-			if status := result.report.GetStatus(); result.member.Name == name {
+		for _, result := range s.peers.GatherReports(ctx, false) {
+			if status := result.Report.GetStatus(); result.Member.Name == name {
 				target = status
-			} else if result.member.Voter && status.GetReady() && !status.Draining {
-				suspect, isSuspected := health.FindSuspect(suspects, result.member.Name)
+			} else if result.Member.Voter && status.GetReady() && !status.Draining {
+				suspect, isSuspected := health.FindSuspect(suspects, result.Member.Name)
 				hasSuccessor = hasSuccessor || !isSuspected || suspect.IsRecovering
 			}
 		}
@@ -107,7 +108,7 @@ func (s clusterService) waitUntilDrained(ctx context.Context, name string, versi
 
 func isConnected(status consensus.Status, name string) bool {
 	return name == status.Name || slices.ContainsFunc(status.Peers, func(peer consensus.PeerStatus) bool {
-		return peer.Name == name && peer.Connected && peer.Silence < reportTimeout
+		return peer.Name == name && peer.Connected && peer.Silence < peers.ReportTimeout
 	})
 }
 
@@ -140,7 +141,7 @@ func (s clusterService) checkRevocable(ctx context.Context, identity pki.Identit
 	if err := s.waitForRead(ctx); err != nil {
 		return err
 	}
-	if _, found := findMember(s.node.GetStatus().Members, identity.Name); found && identity.Role == pki.RoleController {
+	if _, found := peers.FindMember(s.node.GetStatus().Members, identity.Name); found && identity.Role == pki.RoleController {
 		return newError(connect.CodeFailedPrecondition, "controller %q is a member: remove or replace it first", identity.Name)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
@@ -53,7 +54,7 @@ func (s clusterService) prepareMember(ctx context.Context, requested *holdfastv1
 	if identity := (pki.Identity{Role: pki.RoleController, Name: member.Name}); settings.IsRevoked(identity.String()) {
 		return member, newError(connect.CodeFailedPrecondition, "identity %s is revoked: choose another name", identity)
 	}
-	if _, found := findMember(s.node.GetStatus().Members, member.Name); !found && getEffectiveWeight(settings, member.Name) != intent.DefaultWeight {
+	if _, found := peers.FindMember(s.node.GetStatus().Members, member.Name); !found && getEffectiveWeight(settings, member.Name) != intent.DefaultWeight {
 		defaults := &intent.ControllerChange{Name: member.Name, Weight: new(uint32(intent.DefaultWeight)), Drained: new(false)}
 		_, err = s.commitSettings(ctx, &intent.SettingsChange{Controllers: []*intent.ControllerChange{defaults}})
 	}
@@ -74,7 +75,7 @@ func (s clusterService) finishMemberChange(ctx context.Context, method string, e
 
 // hasMember reports whether an earlier call has added member with the same addresses.
 func (s clusterService) hasMember(member consensus.Member) bool {
-	existing, _ := findMember(s.node.GetStatus().Members, member.Name)
+	existing, _ := peers.FindMember(s.node.GetStatus().Members, member.Name)
 	existing.ID, existing.Voter = member.ID, member.Voter
 	return existing == member
 }
@@ -127,7 +128,7 @@ func (s clusterService) replaceMember(ctx context.Context, oldName string, repla
 		}
 	}
 	// The promotion has removed the old member, unless AddMember registered the replacement.
-	if _, remains := findMember(s.node.GetStatus().Members, oldName); err == nil && remains {
+	if _, remains := peers.FindMember(s.node.GetStatus().Members, oldName); err == nil && remains {
 		return s.removeMember(ctx, oldName)
 	}
 	return err
@@ -135,7 +136,7 @@ func (s clusterService) replaceMember(ctx context.Context, oldName string, repla
 
 func (s clusterService) promoteMember(ctx context.Context, name string) error {
 	isVoter := func() bool {
-		member, _ := findMember(s.node.GetStatus().Members, name)
+		member, _ := peers.FindMember(s.node.GetStatus().Members, name)
 		return member.Voter
 	}
 	if !isVoter() {
@@ -151,7 +152,7 @@ func (s clusterService) promoteMember(ctx context.Context, name string) error {
 func (s clusterService) waitUntilVoter(ctx context.Context, name string) error {
 	for {
 		changed := s.node.MembersChanged()
-		member, isMember := findMember(s.node.GetStatus().Members, name)
+		member, isMember := peers.FindMember(s.node.GetStatus().Members, name)
 		if member.Voter {
 			return nil
 		}

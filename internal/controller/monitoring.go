@@ -47,8 +47,8 @@ func (c *controller) checkReady(status consensus.Status) error {
 // sampleCluster feeds the status page. It also keeps the connections to the other members open.
 func (c *controller) sampleCluster(ctx context.Context) {
 	now, reports := time.Now(), map[string]*peerapi.Report{}
-	for _, result := range c.gatherReports(ctx, false) {
-		reports[result.member.Name] = result.report
+	for _, result := range c.peers.GatherReports(ctx, false) {
+		reports[result.Member.Name] = result.Report
 	}
 	c.history.Record(now, reports)
 	c.writes.Scheduler.SetClusterBacklogs(listBacklogAges(reports))

@@ -3,11 +3,11 @@ package controller
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -45,7 +45,7 @@ func (c *controller) followMembers(ctx context.Context) {
 		membersChanged := c.node.MembersChanged()
 		members := c.node.GetStatus().Members
 		c.hub.SetPlacement(computePlacement(members, c.machine.GetSettings()))
-		c.peers.retainMembers(members)
+		c.peers.RetainMembers(members)
 		select {
 		case <-membersChanged:
 		case <-c.settingsChanged:
@@ -71,14 +71,6 @@ func getEffectiveWeight(settings *intent.Settings, name string) uint32 {
 		return controller.Weight
 	}
 	return 0
-}
-
-func findMember(members []consensus.Member, name string) (member consensus.Member, found bool) {
-	position := slices.IndexFunc(members, func(member consensus.Member) bool { return member.Name == name })
-	if position < 0 {
-		return member, false
-	}
-	return members[position], true
 }
 
 // resignDrainedLeadership keeps a drained controller from leading while a healthy voter can, until ctx ends.
@@ -110,8 +102,8 @@ func (c *controller) resignDrainedLeadership(ctx context.Context) {
 func chooseSuccessor(status consensus.Status, suspects []consensus.Suspect, settings *intent.Settings) string {
 	var best, bestSuspect consensus.PeerStatus
 	for _, peer := range status.Peers {
-		member, _ := findMember(status.Members, peer.Name)
-		if !member.Voter || member.ID != peer.ID || !peer.Connected || peer.Silence >= reportTimeout || settings.GetController(peer.Name).Drained {
+		member, _ := peers.FindMember(status.Members, peer.Name)
+		if !member.Voter || member.ID != peer.ID || !peer.Connected || peer.Silence >= peers.ReportTimeout || settings.GetController(peer.Name).Drained {
 			continue
 		}
 		suspect, isSuspected := health.FindSuspect(suspects, peer.Name)

@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -67,17 +68,17 @@ func (c *controller) refreshSwitchStates(listOfInterest func(*intent.Snapshot) [
 func (c *controller) runSwitchStateRound() {
 	c.ports.refreshes.getResult(func(ctx context.Context) struct{} {
 		start, members := time.Now(), c.node.GetStatus().Members
-		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		ctx, cancel := context.WithTimeout(ctx, peers.ReportTimeout)
 		defer cancel()
 		var names []string
 		for _, member := range members {
 			names = append(names, member.Name)
 		}
 		requests := c.ports.tracker.TakeRequests(names)
-		callMembers(members, func(member consensus.Member) error {
-			ctx, cancel := c.limitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= suspectReportTimeout })
+		peers.CallMembers(members, func(member consensus.Member) error {
+			ctx, cancel := c.peers.LimitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= peers.SuspectReportTimeout })
 			defer cancel()
-			response, err := c.peers.getClient(member).ListSwitchStates(ctx, connect.NewRequest(requests[member.Name]))
+			response, err := c.peers.GetClient(member).ListSwitchStates(ctx, connect.NewRequest(requests[member.Name]))
 			if err == nil { // Otherwise the member's reports expire.
 				c.ports.tracker.RecordResponse(time.Now(), member.Name, requests[member.Name], response.Msg)
 			}

@@ -13,6 +13,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -110,10 +111,10 @@ func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, reques
 // runWaitRound removes from lagging the hypervisors that reach version within timeout and can forward,
 // and moves those whose identity two agents use to duplicates.
 func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging, duplicates map[string]bool, health waitHealth, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout+reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout+peers.ReportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	s.callMasters(ctx, slices.Collect(maps.Keys(lagging)), func(ctx context.Context, master peerClient, hypervisors []string) {
+	s.peers.CallMasters(ctx, slices.Collect(maps.Keys(lagging)), func(ctx context.Context, master peers.Client, hypervisors []string) {
 		if master == nil {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 )
 
 // resumeTimeout covers a recovery and an election.
@@ -42,11 +43,11 @@ func (s clusterService) resume(ctx context.Context, request *holdfastv1.ResumeRe
 }
 
 // listSeedWarnings names the addresses for which a recovery after a power cut would wait in vain.
-func listSeedWarnings(reports []memberReport) (warnings []string) {
+func listSeedWarnings(reports []peers.MemberReport) (warnings []string) {
 	namesBySeed := map[string][]string{}
 	for _, result := range reports {
-		for _, seed := range result.report.GetSilentSeeds() {
-			namesBySeed[seed] = append(namesBySeed[seed], result.member.Name)
+		for _, seed := range result.Report.GetSilentSeeds() {
+			namesBySeed[seed] = append(namesBySeed[seed], result.Member.Name)
 		}
 	}
 	for _, seed := range slices.Sorted(maps.Keys(namesBySeed)) {

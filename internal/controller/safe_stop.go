@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -28,10 +29,10 @@ type memberHealth struct {
 }
 
 // newMemberHealth takes controllers after markSuspects.
-func newMemberHealth(controllers []*holdfastv1.ControllerStatus, reports []memberReport) memberHealth {
+func newMemberHealth(controllers []*holdfastv1.ControllerStatus, reports []peers.MemberReport) memberHealth {
 	health := memberHealth{controllers, map[string][]string{}}
 	for _, result := range reports {
-		health.unreachableVoters[result.member.Name] = result.report.GetUnreachableVoters()
+		health.unreachableVoters[result.Member.Name] = result.Report.GetUnreachableVoters()
 	}
 	return health
 }
@@ -127,7 +128,7 @@ func (h memberHealth) explainUnsafeRemoval(name string) string {
 // checkRemovable complements the leader's check, which knows only its own links and only small packets.
 func (c *controller) checkRemovable(ctx context.Context, name string) error {
 	for deadline := time.Now().Add(removalCheckTimeout); ; {
-		reports := c.gatherReports(ctx, false)
+		reports := c.peers.GatherReports(ctx, false)
 		status := summarizeControllers(c.getLocalStatus(), reports, c.machine.GetSettings())
 		reason := newMemberHealth(status.Controllers, reports).explainUnsafeRemoval(name)
 		if reason == "" {

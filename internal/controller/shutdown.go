@@ -51,8 +51,8 @@ func (c *controller) handOverAgents(ctx context.Context) {
 	missCount := 0
 	go runPeriodically(ctx, successorInterval, func(ctx context.Context) {
 		missCount++
-		for _, result := range c.gatherReports(ctx, false) {
-			if result.report.GetStatus().GetReady() {
+		for _, result := range c.peers.GatherReports(ctx, false) {
+			if result.Report.GetStatus().GetReady() {
 				missCount = 0
 			}
 		}

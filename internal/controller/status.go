@@ -14,6 +14,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/buildinfo"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -62,7 +63,7 @@ func convertToMilliseconds(duration time.Duration) float64 {
 }
 
 func getRole(node consensus.Status) string {
-	member, _ := findMember(node.Members, node.Name)
+	member, _ := peers.FindMember(node.Members, node.Name)
 	switch {
 	case node.State != consensus.StateProven:
 		return "recovering"
@@ -93,7 +94,7 @@ func exportMember(member consensus.Member) *holdfastv1.Member {
 func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *holdfastv1.GetStatusResponse {
 	// The log position is read first, so that entries committed during the call do not count as lag.
 	local := c.getLocalStatus()
-	reports := c.gatherReportsPromptly(ctx)
+	reports := c.peers.GatherReportsPromptly(ctx)
 	snapshot := c.machine.GetHypervisorSnapshot()
 	status := summarizeControllers(local, reports, snapshot.GetSettings())
 	agents := mergeAgents(reports, snapshot)
@@ -104,7 +105,7 @@ func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *
 	return status
 }
 
-func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport, settings *intent.Settings) *holdfastv1.GetStatusResponse {
+func summarizeControllers(local *holdfastv1.LocalStatus, reports []peers.MemberReport, settings *intent.Settings) *holdfastv1.GetStatusResponse {
 	status := &holdfastv1.GetStatusResponse{
 		ClusterId: local.ClusterId, ReportedBy: local.Name, Term: local.Term,
 		RevokedIdentities: settings.RevokedIdentities, FeatureVersion: settings.FeatureVersion,
@@ -112,10 +113,10 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport,
 	// The committed log is that of the reporting controller if it is current, because the others answer later.
 	commitIndex := local.CommitIndex
 	for _, result := range reports {
-		member, own := settings.GetController(result.member.Name), result.report.GetStatus()
-		controller := &holdfastv1.ControllerStatus{Member: exportMember(result.member), Status: own, Weight: member.Weight, Drained: member.Drained}
-		if result.err != nil {
-			controller.Error = result.err.Error()
+		member, own := settings.GetController(result.Member.Name), result.Report.GetStatus()
+		controller := &holdfastv1.ControllerStatus{Member: exportMember(result.Member), Status: own, Weight: member.Weight, Drained: member.Drained}
+		if result.Err != nil {
+			controller.Error = result.Err.Error()
 		}
 		status.Controllers = append(status.Controllers, controller)
 		status.Version = max(status.Version, own.GetAppliedIndex())
@@ -140,10 +141,10 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []memberReport,
 
 // mergeAgents returns every registered or connected hypervisor, sorted. Of two
 // sessions of one hypervisor, that with the higher epoch counts.
-func mergeAgents(reports []memberReport, snapshot *intent.Snapshot) []*holdfastv1.AgentStatus {
+func mergeAgents(reports []peers.MemberReport, snapshot *intent.Snapshot) []*holdfastv1.AgentStatus {
 	agents := make(map[string]*holdfastv1.AgentStatus, snapshot.CountResources(intent.KindHypervisor))
 	for _, result := range reports {
-		for _, agent := range result.report.GetAgents() {
+		for _, agent := range result.Report.GetAgents() {
 			if agent.Epoch >= agents[agent.Hypervisor].GetEpoch() {
 				agents[agent.Hypervisor] = agent
 			}

@@ -13,6 +13,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -175,11 +176,11 @@ func countLimitedPorts(sessions []session.Info) (portCount int) {
 
 // readConditions gives the switches one round to reach version. It asks only their masters, not the agents.
 func (c *controller) readConditions(ctx context.Context, version uint64, hypervisors []string) (reached map[string]bool, conditions map[string]*peerapi.SwitchCondition, duplicates []string) {
-	ctx, cancel := context.WithTimeout(ctx, waitRoundTimeout+reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, waitRoundTimeout+peers.ReportTimeout)
 	defer cancel()
 	reached, conditions = map[string]bool{}, map[string]*peerapi.SwitchCondition{}
 	var mutex sync.Mutex
-	c.callMasters(ctx, hypervisors, func(ctx context.Context, master peerClient, group []string) {
+	c.peers.CallMasters(ctx, hypervisors, func(ctx context.Context, master peers.Client, group []string) {
 		if master == nil {
 			return
 		}
@@ -200,4 +201,11 @@ func (c *controller) readConditions(ctx context.Context, version uint64, hypervi
 		}
 	})
 	return reached, conditions, duplicates
+}
+
+func exportDifference(r peers.SwitchReply) *holdfastv1.SwitchDifference {
+	return &holdfastv1.SwitchDifference{
+		Hypervisor: r.Hypervisor, Error: r.Error, Adds: r.Writes.GetAdds(), Modifies: r.Writes.GetModifies(), Deletes: r.Writes.GetDeletes(),
+		Problems: exportProblems(r.Hypervisor, r.Health), SetupChanges: r.SetupChanges,
+	}
 }

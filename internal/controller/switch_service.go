@@ -28,7 +28,7 @@ func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfa
 }
 
 func (s switchService) listAgents(ctx context.Context) *holdfastv1.ListAgentsResponse {
-	reports := s.gatherReportsPromptly(ctx)
+	reports := s.peers.GatherReportsPromptly(ctx)
 	snapshot := s.machine.GetHypervisorSnapshot()
 	response := &holdfastv1.ListAgentsResponse{Agents: markMaintenance(mergeAgents(reports, snapshot), snapshot.GetSettings())}
 	for _, agent := range response.Agents {
@@ -41,8 +41,8 @@ func (s switchService) listAgents(ctx context.Context) *holdfastv1.ListAgentsRes
 		}
 	}
 	for _, result := range reports {
-		if result.err != nil {
-			response.UnreachableControllers = append(response.UnreachableControllers, result.member.Name)
+		if result.Err != nil {
+			response.UnreachableControllers = append(response.UnreachableControllers, result.Member.Name)
 		}
 	}
 	return response
@@ -90,8 +90,8 @@ func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfas
 		}
 	}
 	// An agent compares its table with its own input, so that input must be current too.
-	for _, reply := range s.querySwitches(ctx, protocol.Query_KIND_VERIFY, snapshot.GetVersion(), hypervisors) {
-		difference := reply.exportDifference()
+	for _, reply := range s.peers.QuerySwitches(ctx, protocol.Query_KIND_VERIFY, snapshot.GetVersion(), hypervisors) {
+		difference := exportDifference(reply)
 		if reply.Error == "" && reply.HoldReason != "" {
 			difference.Error = "the agent holds its table: " + reply.HoldReason
 		}

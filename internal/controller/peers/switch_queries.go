@@ -1,4 +1,4 @@
-package controller
+package peers
 
 import (
 	"context"
@@ -12,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -25,35 +24,29 @@ const (
 	queryRetryInterval = 50 * time.Millisecond
 )
 
-// switchReply is one agent's answer to a query. Error also covers the failure to ask it.
-type switchReply struct {
-	hypervisor string
+// SwitchReply is one agent's answer to a query. Error also covers the failure to ask it.
+type SwitchReply struct {
+	Hypervisor string
 	*protocol.Reply
 }
 
-func (r switchReply) exportDifference() *holdfastv1.SwitchDifference {
-	return &holdfastv1.SwitchDifference{
-		Hypervisor: r.hypervisor, Error: r.Error, Adds: r.Writes.GetAdds(), Modifies: r.Writes.GetModifies(), Deletes: r.Writes.GetDeletes(),
-		Problems: exportProblems(r.hypervisor, r.Health), SetupChanges: r.SetupChanges,
-	}
-}
-
-// querySwitches asks each of hypervisors through its master, and returns one
+// QuerySwitches asks each of hypervisors through its master, and returns one
 // reply for each, sorted by hypervisor. Every kind of query is idempotent.
-func (c *controller) querySwitches(ctx context.Context, kind protocol.Query_Kind, minVersion uint64, hypervisors []string) []switchReply {
-	return c.runQuery(ctx, &peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: hypervisors, MinVersion: minVersion, Nonce: newQueryNonce()})
+func (p *Clients) QuerySwitches(ctx context.Context, kind protocol.Query_Kind, minVersion uint64, hypervisors []string) []SwitchReply {
+	return p.RunQuery(ctx, &peerapi.QuerySwitchesRequest{Kind: kind, Hypervisors: hypervisors, MinVersion: minVersion, Nonce: NewQueryNonce()})
 }
 
-func newQueryNonce() uint64 { return rand.Uint64() | 1 }
+// NewQueryNonce returns a value for QuerySwitchesRequest.nonce.
+func NewQueryNonce() uint64 { return rand.Uint64() | 1 }
 
-// runQuery is querySwitches for any request. Each master gets a copy with its own hypervisors.
-func (c *controller) runQuery(ctx context.Context, query *peerapi.QuerySwitchesRequest) []switchReply {
+// RunQuery is QuerySwitches for any request. Each master gets a copy with its own hypervisors.
+func (p *Clients) RunQuery(ctx context.Context, query *peerapi.QuerySwitchesRequest) []SwitchReply {
 	hypervisors := slices.Compact(slices.Sorted(slices.Values(query.Hypervisors)))
 	var mutex sync.Mutex
 	latest := make(map[string]*protocol.Reply, len(hypervisors))
 	// runRound returns the hypervisors that have a master and failed.
 	runRound := func(pending []string) (failed []string) {
-		c.callMasters(ctx, pending, func(ctx context.Context, master peerClient, group []string) {
+		p.CallMasters(ctx, pending, func(ctx context.Context, master Client, group []string) {
 			request := proto.CloneOf(query)
 			request.Hypervisors = group
 			received, err := queryMaster(ctx, master, request)
@@ -76,14 +69,14 @@ func (c *controller) runQuery(ctx context.Context, query *peerapi.QuerySwitchesR
 	for deadline := time.Now().Add(queryRetryTimeout); len(failed) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, queryRetryInterval) == nil; {
 		failed = runRound(failed)
 	}
-	replies := make([]switchReply, len(hypervisors))
+	replies := make([]SwitchReply, len(hypervisors))
 	for position, hypervisor := range hypervisors {
-		replies[position] = switchReply{hypervisor, latest[hypervisor]}
+		replies[position] = SwitchReply{hypervisor, latest[hypervisor]}
 	}
 	return replies
 }
 
-func queryMaster(ctx context.Context, master peerClient, request *peerapi.QuerySwitchesRequest) ([]*protocol.Reply, error) {
+func queryMaster(ctx context.Context, master Client, request *peerapi.QuerySwitchesRequest) ([]*protocol.Reply, error) {
 	if master == nil {
 		return nil, errors.New("no agent is connected")
 	}

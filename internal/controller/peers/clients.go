@@ -1,0 +1,188 @@
+// Package peers calls the other controllers, and through them the agents that they master.
+package peers
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi/peerapiconnect"
+	"github.com/nalora-cloud/holdfast/internal/dial"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+)
+
+const (
+	// ReportTimeout is how long a dead or paused member delays a status call.
+	ReportTimeout = 500 * time.Millisecond
+	// SuspectReportTimeout replaces it for a member that the failure detector suspects.
+	SuspectReportTimeout = 100 * time.Millisecond
+	// connectionTimeout bounds a dial, a handshake and an unanswered ping.
+	connectionTimeout = 3 * time.Second
+)
+
+// Client calls one controller.
+type Client = peerapiconnect.PeerServiceClient
+
+// Config configures Clients.
+type Config struct {
+	LocalName string
+	// Local serves the calls to this controller.
+	Local         Client
+	Credentials   *pki.Credentials
+	DialerAdapter dial.DialerAdapter
+	Node          *consensus.Node
+	// GetHypervisorSnapshot returns the masterships of the local replica.
+	GetHypervisorSnapshot func() *intent.Snapshot
+}
+
+// Clients keeps one HTTP/2 connection to each other member's API listener.
+type Clients struct {
+	config Config
+	dialer dial.Dialer
+
+	mutex   sync.Mutex
+	remotes map[string]remotePeer
+}
+
+type remotePeer struct {
+	address   string
+	transport *http.Transport
+	client    Client
+}
+
+// NewClients connects to a member at the first call to it.
+func NewClients(config Config) *Clients {
+	return &Clients{config: config, dialer: config.DialerAdapter.Adapt(&net.Dialer{Timeout: connectionTimeout}), remotes: map[string]remotePeer{}}
+}
+
+// GetClient returns the client of member. That of this controller uses no connection.
+func (p *Clients) GetClient(member consensus.Member) Client {
+	if member.Name == p.config.LocalName {
+		return p.config.Local
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	remote := p.remotes[member.Name]
+	if remote.address != member.APIAddress {
+		transport := &http.Transport{
+			DialContext:         dial.NewHTTPDialer(p.dialer),
+			TLSClientConfig:     p.config.Credentials.NewClientConfig(member.Name),
+			TLSHandshakeTimeout: connectionTimeout,
+			ForceAttemptHTTP2:   true,
+			MaxConnsPerHost:     1,
+			IdleConnTimeout:     time.Minute,
+			HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+		}
+		remote = remotePeer{member.APIAddress, transport, peerapiconnect.NewPeerServiceClient(
+			&http.Client{Transport: transport}, "https://"+member.APIAddress, connect.WithCodec(apiserver.BinaryCodec{}))}
+		p.remotes[member.Name] = remote
+	}
+	return remote.client
+}
+
+// RetainMembers drops the clients of all controllers but members.
+func (p *Clients) RetainMembers(members []consensus.Member) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for name, remote := range p.remotes {
+		if _, found := FindMember(members, name); !found {
+			remote.transport.CloseIdleConnections()
+			delete(p.remotes, name)
+		}
+	}
+}
+
+// MemberReport is the answer of one member: either Report or Err is set.
+type MemberReport struct {
+	Member consensus.Member
+	Report *peerapi.Report
+	Err    error
+}
+
+// GatherReports asks all members at once, and returns within ReportTimeout.
+func (p *Clients) GatherReports(ctx context.Context, includeAgents bool) []MemberReport {
+	return p.gatherReportsWithin(ctx, includeAgents, ReportTimeout)
+}
+
+// GatherReportsPromptly is GatherReports for a listing. A decision needs the reports of suspects too, so it must not use this.
+func (p *Clients) GatherReportsPromptly(ctx context.Context) []MemberReport {
+	return p.gatherReportsWithin(ctx, true, SuspectReportTimeout)
+}
+
+// gatherReportsWithin waits for a suspected member only until suspectTimeout has passed.
+func (p *Clients) gatherReportsWithin(ctx context.Context, includeAgents bool, suspectTimeout time.Duration) []MemberReport {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, ReportTimeout)
+	defer cancel()
+	status := p.config.Node.GetStatus()
+	return CallMembers(status.Members, func(member consensus.Member) MemberReport {
+		ctx, cancel := p.LimitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= suspectTimeout })
+		defer cancel()
+		response, err := p.GetClient(member).GetReport(ctx, connect.NewRequest(&peerapi.GetReportRequest{IncludeAgents: includeAgents}))
+		if err != nil {
+			return MemberReport{Member: member, Err: explainPeerError(ctx, err)}
+		}
+		if clusterID := response.Msg.GetStatus().GetClusterId(); clusterID != "" && clusterID != status.ClusterID {
+			return MemberReport{Member: member, Err: fmt.Errorf("it belongs to cluster %q, expected %q", clusterID, status.ClusterID)}
+		}
+		return MemberReport{Member: member, Report: response.Msg}
+	})
+}
+
+// CallMembers runs call for all members at once, and returns the results in their order.
+func CallMembers[Result any](members []consensus.Member, call func(consensus.Member) Result) []Result {
+	results := make([]Result, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() { results[index] = call(member) })
+	}
+	calls.Wait()
+	return results
+}
+
+// CallMasters groups hypervisors by the master that the local replica records,
+// and runs call for all groups at once. The group without a master gets nil.
+// A call's context ends once a hypervisor of its group has left a suspected master.
+func (p *Clients) CallMasters(ctx context.Context, hypervisors []string, call func(ctx context.Context, master Client, hypervisors []string)) {
+	snapshot, members := p.config.GetHypervisorSnapshot(), p.config.Node.GetStatus().Members
+	groups := map[string][]string{}
+	for _, hypervisor := range hypervisors {
+		master := snapshot.GetMastership(hypervisor).Controller
+		groups[master] = append(groups[master], hypervisor)
+	}
+	var calls sync.WaitGroup
+	for name, group := range groups {
+		var master Client
+		if member, found := FindMember(members, name); found {
+			master = p.GetClient(member)
+		}
+		calls.Go(func() {
+			ctx, cancel := p.LimitCallToSuspect(ctx, name, func() bool {
+				current := p.config.GetHypervisorSnapshot()
+				return slices.ContainsFunc(group, func(hypervisor string) bool { return current.GetMastership(hypervisor).Controller != name })
+			})
+			defer cancel()
+			call(ctx, master, group)
+		})
+	}
+	calls.Wait()
+}
+
+// FindMember returns the one of members that is called name.
+func FindMember(members []consensus.Member, name string) (member consensus.Member, found bool) {
+	position := slices.IndexFunc(members, func(member consensus.Member) bool { return member.Name == name })
+	if position < 0 {
+		return member, false
+	}
+	return members[position], true
+}
