@@ -20,7 +20,8 @@ func (c *Client) WaitForPort(ctx context.Context, id string) (status *holdfastv1
 	request := &holdfastv1.WaitForPortRequest{Id: id, TimeoutMs: 1}
 	for ctx.Err() == nil {
 		var response *connect.Response[holdfastv1.PortStatus]
-		switch response, err = c.Intent().WaitForPort(ctx, connect.NewRequest(request)); {
+		response, err = c.Intent().WaitForPort(ctx, connect.NewRequest(request))
+		switch {
 		case err == nil && response.Msg.State == "active":
 			return response.Msg, nil
 		case err == nil:
@@ -55,7 +56,8 @@ func (c *Client) WatchPortStatus(ctx context.Context, request *holdfastv1.WatchR
 	for {
 		var handlerError error
 		err := followStream(ctx, c.pool, open, func(response *holdfastv1.WatchPortStatusResponse) error {
-			if batch = append(batch, response.Statuses...); response.IsIncomplete {
+			batch = append(batch, response.Statuses...)
+			if response.IsIncomplete {
 				return nil
 			}
 			if isFirstBatch {

@@ -41,7 +41,8 @@ func (c *Client) List(ctx context.Context, request *holdfastv1.ListRequest) (*ho
 		}
 		all.PortStatuses = append(all.PortStatuses, page.Msg.PortStatuses...)
 		all.Resources, all.Version, all.HistoryId = append(all.Resources, page.Msg.Resources...), page.Msg.Version, page.Msg.HistoryId
-		if next.PageToken, next.Version = page.Msg.NextPageToken, page.Msg.Version; next.PageToken == "" {
+		next.PageToken, next.Version = page.Msg.NextPageToken, page.Msg.Version
+		if next.PageToken == "" {
 			return all, nil
 		}
 	}
@@ -115,7 +116,8 @@ func followStream[Response any](ctx context.Context, owner *pool, open streamOpe
 		}
 		if target == nil {
 			if len(tried) == 0 {
-				if failure = owner.getConnectError(); connect.CodeOf(failure) == connect.CodeUnauthenticated {
+				failure = owner.getConnectError()
+				if connect.CodeOf(failure) == connect.CodeUnauthenticated {
 					return failure
 				}
 				failure = connect.NewError(connect.CodeUnavailable, failure)

@@ -76,7 +76,8 @@ JSON output has one port per line.`,
 		case (*isWatch || *isStatus) && (len(ids) > 1 || *limit > 0 || filter.PageToken != "" || o.format == formatYAML):
 			return newExitError(exitInvalid, "--watch and --status cannot be combined with several IDs, --limit, --page-token or --output yaml")
 		}
-		switch filter.Id = strings.Join(ids, ""); {
+		filter.Id = strings.Join(ids, "")
+		switch {
 		case *isStatus && *isWatch:
 			return o.watchPortStatuses(&filter)
 		case *isStatus:

@@ -24,7 +24,8 @@ func newWatchRequest(filter *holdfastv1.ListRequest) *holdfastv1.WatchRequest {
 // watchResources prints the changes after fromVersion until it is interrupted. Without fromVersion it lists the resources first.
 func (o *operator) watchResources(filter *holdfastv1.ListRequest, fromVersion *uint64) error {
 	request := newWatchRequest(filter)
-	if request.FromVersion = fromVersion; fromVersion == nil {
+	request.FromVersion = fromVersion
+	if fromVersion == nil {
 		ctx, cancel := o.newCallContext()
 		defer cancel()
 		listed, err := o.client.List(ctx, filter)

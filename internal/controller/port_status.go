@@ -152,7 +152,8 @@ func (s intentService) WatchPortStatus(ctx context.Context, call *connect.Reques
 		if len(response.Statuses) == 0 && !isHeartbeat && !isInBatch {
 			return nil, changed, nil
 		}
-		if isInBatch = response.IsIncomplete; !isInBatch {
+		isInBatch = response.IsIncomplete
+		if !isInBatch {
 			response.HistoryId = s.getHistoryID(response.Version)
 		}
 		return response, changed, nil

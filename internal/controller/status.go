@@ -172,7 +172,8 @@ func summarizeAgents(agents []*holdfastv1.AgentStatus, maxListedCount int) *hold
 	for _, agent := range agents {
 		addIf := func(condition bool, count *uint32, names *[]string) {
 			if condition {
-				if *count++; len(*names) < maxListedCount {
+				*count++
+				if len(*names) < maxListedCount {
 					*names = append(*names, agent.Hypervisor)
 				}
 			}
@@ -183,7 +184,8 @@ func summarizeAgents(agents []*holdfastv1.AgentStatus, maxListedCount int) *hold
 		if agent.State != agentUnconnected && agent.State != agentOutdated {
 			summary.ConnectedCount++
 		}
-		if addIf(agent.InMaintenance, &summary.MaintenanceCount, &summary.Maintenance); agent.InMaintenance {
+		addIf(agent.InMaintenance, &summary.MaintenanceCount, &summary.Maintenance)
+		if agent.InMaintenance {
 			continue
 		}
 		addIf(agent.State == agentStale, &summary.StaleCount, &summary.Stale)

@@ -125,7 +125,8 @@ func (c *controller) startWatch(ctx context.Context, request *holdfastv1.WatchRe
 		return filter, 0, err
 	}
 	currentVersion := c.machine.Feed.Flush()
-	switch version = request.GetFromVersion(); {
+	version = request.GetFromVersion()
+	switch {
 	case request.FromVersion == nil:
 		version = currentVersion
 	case version > currentVersion:
@@ -192,7 +193,8 @@ func serveWatch[Response any](
 			err = stream.Send(response)
 			heartbeat.Reset(watchHeartbeatInterval)
 		}
-		if apiserver.ReleaseEarly(ctx); err != nil {
+		apiserver.ReleaseEarly(ctx)
+		if err != nil {
 			return err
 		}
 		if isHeartbeat, err = c.waitForWatchEvent(ctx, changed, heartbeat.C); err != nil {

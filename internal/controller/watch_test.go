@@ -31,7 +31,8 @@ func TestWatchResumesOnEveryController(t *testing.T) {
 		defer close(transactions)
 		result <- f.client.Watch(f.ctx, &holdfastv1.WatchRequest{FromVersion: &listed.Version, HistoryId: listed.HistoryId}, func(response *holdfastv1.WatchResponse) error {
 			for _, transaction := range response.Transactions {
-				if transactions <- transaction; transaction.Changes[0].Action == "delete" {
+				transactions <- transaction
+				if transaction.Changes[0].Action == "delete" {
 					return errStopWatch
 				}
 			}

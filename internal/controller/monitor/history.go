@@ -141,7 +141,8 @@ func (h *History) recordQuorum(now time.Time, reports map[string]*peerapi.Report
 		}
 	}
 	if h.hasHadQuorum && len(reports) > 0 && hasQuorum == h.lacksQuorum {
-		if h.lacksQuorum = !hasQuorum; hasQuorum {
+		h.lacksQuorum = !hasQuorum
+		if hasQuorum {
 			h.addEvent(now, "return", "The quorum is back")
 		} else {
 			h.addEvent(now, "failover", "The quorum is lost")

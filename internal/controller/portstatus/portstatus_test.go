@@ -112,7 +112,8 @@ func TestWatchersEqualARecomputation(t *testing.T) {
 				require.NoError(t, err)
 				for _, status := range response.Statuses {
 					require.NotEqual(t, into[status.Id], status.String(), "seed %d: a status is repeated", seed)
-					if seenStates[status.State], into[status.Id] = true, status.String(); status.State == StateRemoved {
+					seenStates[status.State], into[status.Id] = true, status.String()
+					if status.State == StateRemoved {
 						delete(into, status.Id)
 					}
 				}

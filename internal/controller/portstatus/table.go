@@ -186,7 +186,8 @@ func (t *table) replacePort(now time.Time, id string, port *record) {
 
 // putPort completes port, and adds an event if it differs from previous, which may be nil.
 func (t *table) putPort(h *host, previous *record, port record) {
-	if port.state, port.reason = port.computeState(h.report); port.state == StatePending {
+	port.state, port.reason = port.computeState(h.report)
+	if port.state == StatePending {
 		h.pendingVersion = max(h.pendingVersion, port.Version)
 	}
 	added := event{id: port.ID}

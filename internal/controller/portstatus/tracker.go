@@ -102,7 +102,8 @@ func (t *Tracker) RecordResponse(now time.Time, name string, request *peerapi.Li
 			continue
 		}
 		tracked := master.switches[state.Hypervisor]
-		if tracked.epoch, tracked.Version = state.Epoch, state.Version; state.Condition != nil {
+		tracked.epoch, tracked.Version = state.Epoch, state.Version
+		if state.Condition != nil {
 			tracked.Condition = state.Condition
 		}
 		master.switches[state.Hypervisor] = tracked

@@ -119,7 +119,8 @@ func (f *Feed) Flush() (version uint64) {
 		if entry.names != nil {
 			f.history, next = history{oldestVersion: entry.oldestVersion, oldestNames: entry.names}, storedSegment{}
 		}
-		if next.addTransaction(entry); len(next.data) > 0 && (index == len(queue)-1 || len(next.data) >= targetStoredBytes) {
+		next.addTransaction(entry)
+		if len(next.data) > 0 && (index == len(queue)-1 || len(next.data) >= targetStoredBytes) {
 			added := next
 			added.data, next = slices.Clone(next.data), storedSegment{data: next.data[:0]}
 			f.history.addSegment(&added)
@@ -168,7 +169,8 @@ func (f *Feed) visitRecords(version uint64, visit func(*segment, *record)) error
 		for s, r := range w.scanRecords(version) {
 			visit(s, r)
 		}
-		if version = w.version; version >= lastVersion {
+		version = w.version
+		if version >= lastVersion {
 			return nil
 		}
 	}

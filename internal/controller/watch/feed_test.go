@@ -70,7 +70,8 @@ func (f fixture) listAt(version uint64, filter intent.Filter, pageSize int) reso
 		for _, resource := range page {
 			listed.put(resource)
 		}
-		if count, token = count+len(page), nextToken; token == "" {
+		count, token = count+len(page), nextToken
+		if token == "" {
 			require.Len(f, listed, count, "a resource is on two pages")
 			return listed
 		}
@@ -149,7 +150,8 @@ func TestWatchAndEarlierListsEqualTheStates(t *testing.T) {
 					_, exists := mirror[change.Kind+"/"+change.Id]
 					require.Equal(t, change.Action != "create" && change.Action != "enter", exists, "seed %d: %v", seed, change)
 					actions[change.Action] = true
-					if delete(mirror, change.Kind+"/"+change.Id); change.Resource != nil {
+					delete(mirror, change.Kind+"/"+change.Id)
+					if change.Resource != nil {
 						mirror.put(change.Resource)
 					}
 				}

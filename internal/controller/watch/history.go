@@ -49,7 +49,8 @@ func (s *storedSegment) addTransaction(entry queuedEntry) {
 		return
 	}
 	binary.BigEndian.PutUint32(s.data[start+8:], visibleCount)
-	if s.lastVersion = entry.version; nameChanges != nil {
+	s.lastVersion = entry.version
+	if nameChanges != nil {
 		s.nameChanges = append(s.nameChanges, queuedEntry{version: entry.version, changes: nameChanges})
 	}
 }

@@ -60,7 +60,8 @@ func mergePage(currentPage []*holdfastv1.Resource, earlierForms map[intent.Posit
 				return nil, "", err
 			}
 		}
-		if pageBytes += resource.SizeVT(); len(page) == pageSize || len(page) > 0 && pageBytes > intent.MaxPageBytes {
+		pageBytes += resource.SizeVT()
+		if len(page) == pageSize || len(page) > 0 && pageBytes > intent.MaxPageBytes {
 			return page, position.GetPageToken(), nil
 		}
 		page = append(page, resource)

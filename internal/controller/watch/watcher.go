@@ -61,7 +61,8 @@ func (w *Watcher) Read() (transactions []byte, more <-chan struct{}, err error) 
 			}
 			current, recordCount = r.version, 0
 		}
-		if recordCount++; recordCount <= w.skippedCount {
+		recordCount++
+		if recordCount <= w.skippedCount {
 			continue
 		}
 		action := w.selectAction(s, r)

@@ -27,7 +27,8 @@ func TestWatchViolations(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run, watch := s.buildRun(), history.Watch{FromVersion: fromVersion}
 			watch.Record(&holdfastv1.WatchResponse{Transactions: transactions, Version: transactions[len(transactions)-1].Version})
-			if run.Watches = append(run.Watches, watch); name == "exact" {
+			run.Watches = append(run.Watches, watch)
+			if name == "exact" {
 				assertViolations(t, Check(run, Options{}))
 			} else {
 				assertViolations(t, Check(run, Options{}), KindWrongWatch)
