@@ -22,3 +22,17 @@ func TestFileKeepsAtMostTwiceItsLimit(t *testing.T) {
 		require.Equal(t, expected, string(content))
 	}
 }
+
+func TestFileKeepsAppendingIfItCannotBeRenamed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.log")
+	require.NoError(t, os.Mkdir(path+".old", 0o700))
+	file, err := OpenFile(path, 4)
+	require.NoError(t, err)
+	for range 2 {
+		_, err := file.Write([]byte("line\n"))
+		require.NoError(t, err)
+	}
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "line\nline\n", string(content))
+}

@@ -2,10 +2,12 @@ package ovscluster
 
 import (
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
 const exitCheckFailed = 7
@@ -117,6 +120,20 @@ func TestCommandsReportWhatCannotForward(t *testing.T) {
 		s.requireCommand(t, exitCheckFailed, "port "+port.Id+" has no usable interface on hv-1", "trace %s %s", port.Id, source.port.Id)
 		s.requireCommand(t, 0, "2 of 2 switches match", "verify")
 		s.applyIntent(t, intenttest.Delete(intent.KindPort, port.Id))
+	})
+	// The machine must outlast the subtest, because its interface stays on the bridge.
+	plugMachine := func() { source.waitForPing(t, s.addMachine(t, 0, "red-1", "10.0.1.20", "red-open")) }
+	t.Run("DriftIsCountedAndAPlugIsNot", func(t *testing.T) {
+		countRepairs := func() string {
+			var metrics strings.Builder
+			require.NoError(t, cluster.DownloadURL(s.ctx, http.DefaultClient, s.Agents[0].URL+"/metrics", &metrics))
+			return regexp.MustCompile(`holdfast_agent_drift_repairs_total\{.*`).FindString(metrics.String())
+		}
+		before := countRepairs()
+		plugMachine()
+		require.Equal(t, before, countRepairs())
+		host.MustRun(t, "ovs-ofctl -O OpenFlow14 add-flow br-int table=200,actions=drop")
+		require.Eventually(t, func() bool { return countRepairs() != before }, time.Minute, 50*time.Millisecond)
 	})
 	t.Run("StaleInterfaceWithHigherNumber", func(t *testing.T) {
 		host.Namespace.MustRun(t, "ip link add stale up type veth peer name stale-peer")
