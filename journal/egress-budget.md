@@ -88,14 +88,14 @@ A test requires 2 a second of at most 40 bytes. An agent with an open `Hello` st
 
 Lines without tests, and named constants that are not strings or enumerations:
 
-| Package | `abd0186` | `d5ec27d` | Now |
+| Package | `abd0186` | `d5ec27d` | `1a3332f` |
 |---|---|---|---|
 | `session` | 2,527; 61 | 2,676; 38 | 2,524; 33 |
 | `egress` | | 568; 20 | 707; 34 |
 | `lossrepair` | 409; 10 | 350; 7 | 288; 7 |
 | `batchconn` | 114; 5 | 114; 5 | |
 
-The sum has 74 constants for 76, and 3,519 lines for 3,050: `abd0186` had no limit for bulk, no admission and no sketches. About 250 lines that left `session` are in `egress`.
+The sum has 74 constants for 76, and 3,519 lines for 3,050: `abd0186` had no limit for bulk, no admission and no sketches. About 250 lines that left `session` are in `egress`. The priority mutex and the adaptive hold then made it 2,543; 33 and 726; 35.
 
 ## Left open
 
