@@ -69,3 +69,9 @@ After [log-execution.md](log-execution.md) and [view-store.md](view-store.md), `
 | Both | 1,231 | 2,606 |
 
 The transaction takes 54 to 65 ms to decode and execute, 16 to 21 to derive and 22 to 30 to publish, in sequence. Every 5 s, a stall would have to stay under 75 ms to leave the p99 at 25. Decoding on several goroutines would not be enough, by these figures, so the miss stands.
+
+## Acquire batching, again
+
+`holdfast bench --scale 0.25 --scenario crash-leader --fault-count 3` on 8 cores of a shared machine, in the order batched, single, single, batched. The last sweep of about 200 agents took 74, 74, 61, 40, 65 and 45 ms in batches, and 53, 43, 74, 33, 51 and 47 ms with one entry each. **Batching gains nothing at this size,** and may cost a round trip, because a batch waits for the one before it.
+
+It stays: without it the code is no shorter, and a site's loss at ten times Nalora would add 16,000 log entries, almost a second of its load, when the replicas have the least time. That case was not measured.

@@ -96,3 +96,16 @@ One token bucket per tenant would have no such trap, and no shared account. It w
 The API's pools and gates were not merged into this scheduler either. Each pool keeps one class of calls from denying another, such as waits that would exclude `status`, and none of them is on the path of a streamed write except the write pool and the decode gate.
 
 [high-rates.md](high-rates.md) has the rest of that regression.
+
+## Floods after these changes
+
+`internal/testbed/overload` with `--scale 0.1`, 4 s per flood, the floods' callers and the cluster on the same 8 cores. One run each.
+
+| Flood | Median change, ms | Slowest, ms | Failed changes | Elections |
+|---|---|---|---|---|
+| None | 5 | 19 | 0 | 0 |
+| `list` (500 callers); `backup` (100) | 7; 5 | 24; 16 | 0 | 0 |
+| `tenant-calls`; `tenant-streams`; `tenant-large` | 6; 11; 14 | 158; 34; 116 | 0 | 0 |
+| `combined` | **2,088** | **2,088** | **1** | **1** |
+
+`combined` fails as before. Its 13,000 callers share the controllers' cores here, so this run cannot tell their CPU time from the server's.
