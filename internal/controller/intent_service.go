@@ -150,7 +150,11 @@ func (s intentService) Get(ctx context.Context, call *connect.Request[holdfastv1
 		return nil, newError(connect.CodeNotFound, "%s %q does not exist", kind, call.Msg.Id)
 	}
 	if includesStatus {
-		response.PortStatus = s.readPortStatuses(binding)[0]
+		statuses, err := s.readPortStatuses(ctx, response.Version, binding)
+		if err != nil {
+			return nil, err
+		}
+		response.PortStatus = statuses[0]
 	}
 	return connect.NewResponse(&response), nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
+	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -26,16 +27,18 @@ const awaitedReportTimeout = 25 * time.Millisecond
 type portStatusState struct {
 	publisher *portstatus.Publisher
 	tracker   portstatus.Tracker
+	source    portstatus.Source
 	tables    *portstatus.Tables
 	refreshes sharedComputation[struct{}]
 }
 
 func (c *controller) initializePortStatus() {
 	c.ports.publisher = portstatus.NewPublisher(c.hub.ListSessions)
-	c.ports.tables = portstatus.NewTables(portstatus.Source{
+	c.ports.source = portstatus.Source{
 		Feed: c.machine.Feed, Tracker: &c.ports.tracker, ShareSnapshot: c.machine.ShareSnapshot,
-		RefreshTracker: func() { c.refreshSwitchStates(listHypervisors) },
-	})
+		RefreshTracker: func() { c.refreshSwitchStates(listHypervisors) }, WaitForRead: c.waitForRead,
+	}
+	c.ports.tables = portstatus.NewTables(c.ports.source)
 }
 
 func (s peerService) ListSwitchStates(ctx context.Context, call *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error) {
@@ -88,10 +91,10 @@ func (c *controller) runSwitchStateRound() {
 	})
 }
 
-// readPortStatuses waits for the masters, so the caller must hold no gate.
-func (c *controller) readPortStatuses(bindings ...portstatus.Binding) (statuses []*holdfastv1.PortStatus) {
+// readPortStatuses waits for the masters, so the caller must hold no gate. The bindings were read at version.
+func (c *controller) readPortStatuses(ctx context.Context, version uint64, bindings ...portstatus.Binding) (statuses []*holdfastv1.PortStatus, err error) {
 	if len(bindings) == 0 {
-		return nil
+		return nil, nil
 	}
 	tracker, now, hypervisors := &c.ports.tracker, time.Now(), map[string]bool{}
 	for _, binding := range bindings {
@@ -105,7 +108,20 @@ func (c *controller) readPortStatuses(bindings ...portstatus.Binding) (statuses 
 	for _, binding := range bindings {
 		statuses = append(statuses, binding.GetStatus(tracker.GetSwitch(now, binding.Hypervisor)))
 	}
-	return statuses
+	filter := intent.Filter{Kind: intent.KindPort}
+	if len(bindings) == 1 {
+		filter.ID = bindings[0].ID
+	}
+	isSuperseded, err := c.ports.source.FindSuperseded(ctx, filter, version)
+	if _, isCompacted := errors.AsType[*watch.CompactedError](err); isCompacted {
+		return nil, apiserver.NewRefusal(apiserver.ReasonNotReady, err) // The replica has installed a checkpoint meanwhile.
+	}
+	for _, status := range statuses {
+		if status.State == portstatus.StateActive && isSuperseded[status.Id] {
+			status.State, status.Reason = portstatus.StatePending, portstatus.ReasonPending
+		}
+	}
+	return statuses, err
 }
 
 func (s intentService) WaitForPort(ctx context.Context, call *connect.Request[holdfastv1.WaitForPortRequest]) (*connect.Response[holdfastv1.PortStatus], error) {
@@ -115,14 +131,21 @@ func (s intentService) WaitForPort(ctx context.Context, call *connect.Request[ho
 	}
 	for {
 		var binding portstatus.Binding
-		if err := s.inspectReplica(ctx, func(replica *intent.Snapshot) { binding = portstatus.FindBinding(replica, call.Msg.Id) }); err != nil {
+		var version uint64
+		if err := s.inspectReplica(ctx, func(replica *intent.Snapshot) {
+			binding, version = portstatus.FindBinding(replica, call.Msg.Id), replica.GetVersion()
+		}); err != nil {
 			return nil, err
 		}
 		if binding.Version == 0 {
 			return nil, newError(connect.CodeNotFound, "port %q does not exist", call.Msg.Id)
 		}
-		if status := s.readPortStatuses(binding)[0]; status.State == portstatus.StateActive || !time.Now().Before(deadline) {
-			return connect.NewResponse(status), nil
+		statuses, err := s.readPortStatuses(ctx, version, binding)
+		if err != nil {
+			return nil, err
+		}
+		if statuses[0].State == portstatus.StateActive || !time.Now().Before(deadline) {
+			return connect.NewResponse(statuses[0]), nil
 		}
 		if err := cmp.Or(ctx.Err(), s.checkAvailable()); err != nil {
 			return nil, err

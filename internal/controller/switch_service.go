@@ -57,7 +57,7 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 	if err != nil {
 		return nil, err
 	}
-	bindings := []portstatus.Binding{portstatus.FindBinding(snapshot, call.Msg.SourcePort)}
+	version, bindings := snapshot.GetVersion(), []portstatus.Binding{portstatus.FindBinding(snapshot, call.Msg.SourcePort)}
 	if response.DeliveredPort != "" {
 		bindings = append(bindings, portstatus.FindBinding(snapshot, response.DeliveredPort))
 	}
@@ -67,7 +67,10 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 		s.correctTraceVerdict(ctx, response, source, destination)
 	}
 	apiserver.ReleaseEarly(ctx)
-	response.PortStatuses = s.readPortStatuses(bindings...)
+	response.PortStatuses, err = s.readPortStatuses(ctx, version, bindings...)
+	if err != nil {
+		return nil, err
+	}
 	return connect.NewResponse(response), nil
 }
 

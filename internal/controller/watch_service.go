@@ -95,8 +95,12 @@ func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv
 		if err := apiserver.ReserveUnaryResponse(ctx, response); err != nil {
 			return nil, err
 		}
+		version := snapshot.GetVersion()
 		apiserver.ReleaseEarly(ctx)
-		response.PortStatuses = s.readPortStatuses(bindings...)
+		response.PortStatuses, err = s.readPortStatuses(ctx, version, bindings...)
+		if err != nil {
+			return nil, err
+		}
 	}
 	return connect.NewResponse(response), nil
 }

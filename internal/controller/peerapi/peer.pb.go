@@ -375,7 +375,9 @@ type SwitchState struct {
 	Epoch   uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent if it is unchanged.
-	Condition     *SwitchCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	Condition *SwitchCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	// If epoch is 0: the age of the last report that was published.
+	ReportAgeMs   uint64 `protobuf:"varint,5,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"report_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +438,13 @@ func (x *SwitchState) GetCondition() *SwitchCondition {
 		return x.Condition
 	}
 	return nil
+}
+
+func (x *SwitchState) GetReportAgeMs() uint64 {
+	if x != nil {
+		return x.ReportAgeMs
+	}
+	return 0
 }
 
 type FindCallerRequest struct {
@@ -1048,14 +1057,15 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x128\n" +
-	"\x06states\x18\x03 \x03(\v2 .holdfast.peerapi.v1.SwitchStateR\x06states\"\xa1\x01\n" +
+	"\x06states\x18\x03 \x03(\v2 .holdfast.peerapi.v1.SwitchStateR\x06states\"\xc5\x01\n" +
 	"\vSwitchState\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
 	"hypervisor\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12B\n" +
-	"\tcondition\x18\x04 \x01(\v2$.holdfast.peerapi.v1.SwitchConditionR\tcondition\"/\n" +
+	"\tcondition\x18\x04 \x01(\v2$.holdfast.peerapi.v1.SwitchConditionR\tcondition\x12\"\n" +
+	"\rreport_age_ms\x18\x05 \x01(\x04R\vreportAgeMs\"/\n" +
 	"\x11FindCallerRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"*\n" +
 	"\x12FindCallerResponse\x12\x14\n" +

@@ -177,6 +177,7 @@ func (m *SwitchState) CloneVT() *SwitchState {
 	r.Epoch = m.Epoch
 	r.Version = m.Version
 	r.Condition = m.Condition.CloneVT()
+	r.ReportAgeMs = m.ReportAgeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -645,6 +646,9 @@ func (this *SwitchState) EqualVT(that *SwitchState) bool {
 		return false
 	}
 	if !this.Condition.EqualVT(that.Condition) {
+		return false
+	}
+	if this.ReportAgeMs != that.ReportAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1350,6 +1354,11 @@ func (m *SwitchState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReportAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportAgeMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Condition != nil {
 		size, err := m.Condition.MarshalToSizedBufferVT(dAtA[:i])
@@ -2096,6 +2105,9 @@ func (m *SwitchState) SizeVT() (n int) {
 	if m.Condition != nil {
 		l = m.Condition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReportAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3241,6 +3253,25 @@ func (m *SwitchState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportAgeMs", wireType)
+			}
+			m.ReportAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package portstatus
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/big"
@@ -83,6 +84,16 @@ func TestStatusSurvivesAFailoverAndOnlyChangesAreSent(t *testing.T) {
 	requireState(StateUnknown)
 }
 
+func TestReportOfASilentAgentExpiresAfterOneLifetime(t *testing.T) {
+	tracker, master, now := new(Tracker), newFakeMaster(), time.Now()
+	for _, age := range []time.Duration{reportLifetime - 50*time.Millisecond, reportLifetime} {
+		master.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 1, Version: 10, ReportAge: age}
+		pollMaster(tracker, now, "a", master)
+		now = now.Add(50 * time.Millisecond)
+		require.Equal(t, age < reportLifetime, tracker.GetSwitch(now, "hv").Condition != nil, "age %v", age)
+	}
+}
+
 // The table is updated incrementally, so each watcher is compared with a recomputation.
 func TestWatchersEqualARecomputation(t *testing.T) {
 	seenStates := map[string]bool{}
@@ -92,6 +103,7 @@ func TestWatchersEqualARecomputation(t *testing.T) {
 		// mutex keeps the table's goroutine from state and master.
 		var mutex sync.Mutex
 		source.ShareSnapshot = func() (*intent.Snapshot, func()) { mutex.Lock(); return state.Peek(), mutex.Unlock }
+		source.WaitForRead = func(context.Context) error { return nil }
 		source.RefreshTracker = func() {
 			time.Sleep(100 * time.Microsecond)
 			mutex.Lock()

@@ -28,6 +28,7 @@ type Publisher struct {
 type publishedState struct {
 	epoch, version uint64
 	condition      *peerapi.SwitchCondition
+	lastReport     time.Time
 	// The sequence numbers at which the agent was last listed, anything changed, and epoch or condition changed.
 	listedSequence, sequence, conditionSequence uint64
 }
@@ -42,10 +43,11 @@ func (p *Publisher) ListChanges(request *peerapi.ListSwitchStatesRequest) *peera
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sequence++
+	now := time.Now()
 	for _, info := range p.listSessions() {
 		// A new session has reported nothing yet, and its previous report remains valid.
 		if info.ReportAge < reportLifetime && (info.Version != 0 || info.HoldReason != "" || info.SwitchError != "") {
-			p.recordSession(&info)
+			p.recordSession(now, &info)
 		}
 	}
 	response, knownSequence := &peerapi.ListSwitchStatesResponse{ProcessId: p.processID, Sequence: p.sequence}, request.Sequence
@@ -54,12 +56,15 @@ func (p *Publisher) ListChanges(request *peerapi.ListSwitchStatesRequest) *peera
 	}
 	for hypervisor, state := range p.states {
 		if state.listedSequence != p.sequence && state.epoch != 0 {
-			*state = publishedState{sequence: p.sequence}
+			*state = publishedState{sequence: p.sequence, lastReport: state.lastReport}
 		}
 		if state.sequence > knownSequence {
 			changed := &peerapi.SwitchState{Hypervisor: hypervisor, Epoch: state.epoch, Version: state.version}
 			if state.conditionSequence > knownSequence {
 				changed.Condition = state.condition
+			}
+			if state.epoch == 0 {
+				changed.ReportAgeMs = uint64(now.Sub(state.lastReport).Milliseconds())
 			}
 			response.States = append(response.States, changed)
 		}
@@ -67,7 +72,7 @@ func (p *Publisher) ListChanges(request *peerapi.ListSwitchStatesRequest) *peera
 	return response
 }
 
-func (p *Publisher) recordSession(info *session.Info) {
+func (p *Publisher) recordSession(now time.Time, info *session.Info) {
 	state := p.states[info.Hypervisor]
 	if state == nil {
 		state = new(publishedState)
@@ -81,5 +86,5 @@ func (p *Publisher) recordSession(info *session.Info) {
 	if state.version != info.Version {
 		state.version, state.sequence = info.Version, p.sequence
 	}
-	state.listedSequence = p.sequence
+	state.listedSequence, state.lastReport = p.sequence, now.Add(-info.ReportAge)
 }

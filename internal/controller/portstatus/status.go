@@ -20,6 +20,9 @@ const (
 	StateRemoved = "removed"
 )
 
+// ReasonPending is the reason of StatePending.
+const ReasonPending = "the switch has not confirmed the port's last change"
+
 // Switch is an agent's last report. Condition is nil if there is none.
 type Switch struct {
 	Version   uint64
@@ -89,7 +92,7 @@ func (b *Binding) computeState(report Switch) (state, reason string) {
 	case condition.SwitchError != "":
 		return StateUnknown, "the agent cannot write its table: " + condition.SwitchError
 	case report.Version < b.Version:
-		return StatePending, "the switch has not confirmed the port's last change"
+		return StatePending, ReasonPending
 	case HasSlot(condition.Health.GetUnusableSlots(), b.Slot):
 		return StateDown, DescribeUnusablePort(condition.Health, b.ID)
 	}

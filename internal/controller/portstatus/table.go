@@ -1,6 +1,7 @@
 package portstatus
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -25,6 +26,22 @@ type Source struct {
 	ShareSnapshot func() (snapshot *intent.Snapshot, release func())
 	// RefreshTracker returns once the masters have answered requests that were taken after its call. It paces the rounds.
 	RefreshTracker func()
+	// WaitForRead returns once Feed has every transaction that was committed before its call.
+	WaitForRead func(context.Context) error
+}
+
+// FindSuperseded returns the ports in filter that have changed after version. A report that was read before
+// the call may be of a table without such a port, so a clear bit in it does not show that the port is usable.
+func (s Source) FindSuperseded(ctx context.Context, filter intent.Filter, version uint64) (isSuperseded map[string]bool, err error) {
+	if err := s.WaitForRead(ctx); err != nil {
+		return nil, err
+	}
+	ids, err := s.Feed.ListChangedIDs(filter, version)
+	isSuperseded = make(map[string]bool, len(ids))
+	for _, id := range ids {
+		isSuperseded[id] = true
+	}
+	return isSuperseded, err
 }
 
 // record is the immutable status of one port.
@@ -67,9 +84,11 @@ type table struct {
 	watcherCount int
 	lastUse      time.Time
 	// Only run writes the following fields, so it reads them without mutex.
-	version     uint64
-	hosts       map[string]*host
-	hostsByPort map[string]*host
+	version uint64
+	// isSuperseded has the ports that changed after version, as of the last round's reports.
+	isSuperseded map[string]bool
+	hosts        map[string]*host
+	hostsByPort  map[string]*host
 	// events are the latest ones, and droppedEventCount precede them.
 	events            []event
 	droppedEventCount int
@@ -90,8 +109,13 @@ func (t *table) run() {
 	for !t.isStopped.Load() {
 		version, changed := t.readChangedPorts()
 		t.source.RefreshTracker()
+		reports := t.readReports(changed)
+		isSuperseded, err := t.source.FindSuperseded(context.Background(), t.scope, version)
 		t.mutex.Lock()
-		t.applyRound(time.Now(), version, changed)
+		if err == nil { // Otherwise the next round reads the same ports again.
+			t.isSuperseded = isSuperseded
+			t.applyRound(version, changed, reports)
+		}
 		if t.watcherCount == 0 && time.Since(t.lastUse) > idleTimeout {
 			t.hosts, t.hostsByPort, t.events = nil, nil, nil
 			t.isStopped.Store(true)
@@ -129,14 +153,29 @@ func (t *table) readChangedPorts() (version uint64, changed map[string]*record) 
 	return snapshot.GetVersion(), changed
 }
 
-func (t *table) applyRound(now time.Time, version uint64, changed map[string]*record) {
+// readReports returns the report of each hypervisor that has a port in the table or in changed.
+func (t *table) readReports(changed map[string]*record) map[string]Switch {
+	now, reports := time.Now(), make(map[string]Switch, len(t.hosts))
+	for hypervisor := range t.hosts {
+		reports[hypervisor] = Switch{}
+	}
+	for _, port := range changed {
+		reports[port.Hypervisor] = Switch{}
+	}
+	for hypervisor := range reports {
+		reports[hypervisor] = t.source.Tracker.GetSwitch(now, hypervisor)
+	}
+	return reports
+}
+
+func (t *table) applyRound(version uint64, changed map[string]*record, reports map[string]Switch) {
 	isFirstRound := t.hosts == nil
 	if isFirstRound {
 		t.hosts, t.hostsByPort = map[string]*host{}, make(map[string]*host, len(changed))
 	}
 	for hypervisor, h := range t.hosts {
 		previous := h.report
-		h.report = t.source.Tracker.GetSwitch(now, hypervisor)
+		h.report = reports[hypervisor]
 		if len(h.ports) == 0 {
 			delete(t.hosts, hypervisor)
 		} else if h.report.Condition != previous.Condition || h.report.Version < previous.Version || h.pendingVersion != 0 && h.report != previous {
@@ -149,7 +188,7 @@ func (t *table) applyRound(now time.Time, version uint64, changed map[string]*re
 		}
 	}
 	for id, port := range changed {
-		t.replacePort(now, id, port)
+		t.replacePort(id, port, reports[port.Hypervisor])
 	}
 	if excess := len(t.events) - maxRetainedEvents; isFirstRound {
 		t.events = nil
@@ -162,7 +201,7 @@ func (t *table) applyRound(now time.Time, version uint64, changed map[string]*re
 	t.roundEnded = make(chan struct{})
 }
 
-func (t *table) replacePort(now time.Time, id string, port *record) {
+func (t *table) replacePort(id string, port *record, report Switch) {
 	var previous *record
 	if h := t.hostsByPort[id]; h != nil {
 		previous = h.ports[id]
@@ -177,7 +216,7 @@ func (t *table) replacePort(now time.Time, id string, port *record) {
 	}
 	h := t.hosts[port.Hypervisor]
 	if h == nil {
-		h = &host{report: t.source.Tracker.GetSwitch(now, port.Hypervisor), ports: map[string]*record{}}
+		h = &host{report: report, ports: map[string]*record{}}
 		t.hosts[port.Hypervisor] = h
 	}
 	t.hostsByPort[id] = h
@@ -187,6 +226,10 @@ func (t *table) replacePort(now time.Time, id string, port *record) {
 // putPort completes port, and adds an event if it differs from previous, which may be nil.
 func (t *table) putPort(h *host, previous *record, port record) {
 	port.state, port.reason = port.computeState(h.report)
+	wasActive := previous != nil && previous.Version == port.Version && previous.state == StateActive
+	if port.state == StateActive && t.isSuperseded[port.ID] && !wasActive {
+		port.state, port.reason = StatePending, ReasonPending
+	}
 	if port.state == StatePending {
 		h.pendingVersion = max(h.pendingVersion, port.Version)
 	}

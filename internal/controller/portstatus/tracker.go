@@ -87,7 +87,7 @@ func (t *Tracker) RecordResponse(now time.Time, name string, request *peerapi.Li
 		}
 		if master != nil {
 			for hypervisor := range master.switches {
-				t.recordDeparture(master, hypervisor)
+				t.recordDeparture(master, hypervisor, now)
 			}
 		}
 		master = &trackedMaster{processID: response.ProcessId, switches: map[string]trackedSwitch{}}
@@ -98,7 +98,7 @@ func (t *Tracker) RecordResponse(now time.Time, name string, request *peerapi.Li
 	}
 	for _, state := range response.States {
 		if state.Epoch == 0 {
-			t.recordDeparture(master, state.Hypervisor)
+			t.recordDeparture(master, state.Hypervisor, now.Add(-time.Duration(state.ReportAgeMs)*time.Millisecond))
 			continue
 		}
 		tracked := master.switches[state.Hypervisor]
@@ -112,9 +112,10 @@ func (t *Tracker) RecordResponse(now time.Time, name string, request *peerapi.Li
 	maps.DeleteFunc(t.departed, func(_ string, tracked trackedSwitch) bool { return now.Sub(tracked.lastHeard) >= reportLifetime })
 }
 
-func (t *Tracker) recordDeparture(master *trackedMaster, hypervisor string) {
+// recordDeparture dates the tracked report to lastReport, or to the master's last response if that is earlier.
+func (t *Tracker) recordDeparture(master *trackedMaster, hypervisor string, lastReport time.Time) {
 	if tracked, found := master.switches[hypervisor]; found && tracked.epoch >= t.departed[hypervisor].epoch {
-		tracked.lastHeard = master.lastResponse
+		tracked.lastHeard = slices.MinFunc([]time.Time{master.lastResponse, lastReport}, time.Time.Compare)
 		t.departed[hypervisor] = tracked
 	}
 	delete(master.switches, hypervisor)
