@@ -77,6 +77,7 @@ var (
 	}
 	limitedLinks          = underlay.Conditions{LinkMbit: 40}
 	frequentCheckpoints   = []string{"--checkpoint-log-bytes", "200000"}
+	rareCheckpoints       = []string{"--checkpoint-log-bytes", "1000000000"}
 	unsyncedWritesAreLost = cluster.DiskOptions{LosesUnsyncedWrites: true}
 
 	longSchedules = []schedule{
@@ -112,6 +113,14 @@ var (
 		{name: "non-voters", options: cluster.Options{VoterCount: 3, NonVoterCount: 9, ProxyPeers: true, ControllerArguments: frequentCheckpoints}, faults: []faultStep{
 			{"kill the leader", killLeader}, {"fail non-voters", failNonVoters}, {"overlap faults", overlapFaults}, {"wipe a disk", wipeDisk},
 			{"kill two of three voters", killTwoVoters}, {"isolate the leader", isolateLeader},
+		}},
+		// Two followers serve at most eight of the non-voters, so the others depend on a relay.
+		{name: "relays", options: cluster.Options{VoterCount: 3, NonVoterCount: 14, ProxyPeers: true, ControllerArguments: frequentCheckpoints}, faults: []faultStep{
+			{"fail relays", failRelays}, {"fail relays", failRelays}, {"cut links between non-voters", cutNonVoterLinks}, {"pause successive leaders", pauseSuccessiveLeaders},
+		}},
+		{name: "restarts", options: cluster.Options{Disk: unsyncedWritesAreLost, ControllerArguments: rareCheckpoints}, faults: []faultStep{
+			{"cut the power during stops", cutPowerDuringStops}, {"silence agents", silenceAgents},
+			{"restore a switch without controllers", restoreSwitchWithoutControllers}, {"restore a switch without controllers", restoreSwitchWithoutControllers},
 		}},
 		{name: "upgrade", startsReleased: true, faults: []faultStep{{"upgrade", upgradeWithFaults}}},
 		{name: "degraded", options: cluster.Options{InterceptSyncs: true}, faults: []faultStep{
@@ -156,6 +165,7 @@ func TestPromises(t *testing.T) {
 					t.Errorf("%s: %d violations, the first:\n%s", check, len(messages), strings.Join(messages[:min(3, len(messages))], "\n"))
 				}
 				assert.Positive(t, min(len(r.record.reads), len(r.record.tables), result.waitCount), "reads, tables and waits")
+				assert.Positive(t, min(len(r.record.lists), result.watchedCount, result.activeCount), "lists, watched transactions and active statuses")
 				if !t.Failed() && s.name == shortSchedule.name {
 					checkThatEachCheckCanFail(t, &r.record)
 				}
@@ -180,6 +190,7 @@ func runSchedule(t *testing.T, s schedule, seed uint64) (*run, *verdict) {
 	rand.New(rand.NewPCG(seed, 1)).Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	r := startRun(t, s.options, seed)
 	r.savesAgentState = s.savesAgentState
+	r.hasWatches.Store(!s.startsReleased)
 	r.recordFaults(faults, *leastDuration)
 	result := checkRecord(&r.record)
 	for _, failure := range r.failures {
@@ -187,8 +198,10 @@ func runSchedule(t *testing.T, s schedule, seed uint64) (*run, *verdict) {
 	}
 	length := r.getTime()
 	t.Logf("RESULT %s: %d violated checks; %d writes, %d acknowledged, %d reads, %d tables, %d waits, %d new epochs, %d timed refusals; "+
+		"%d lists, %d watches, %d compacted, %d watched transactions, %d active statuses; "+
 		"slowest delivery %v, refusal %v, write beside over-limit requests %v; longest silence %v; stalled for %v of %v",
 		t.Name(), len(result.violations), len(r.record.writes), result.acknowledgedCount, len(r.record.reads), len(r.record.tables), result.waitCount, result.epochCount, result.refusalCount,
+		len(r.record.lists), len(r.record.watches), r.record.compactedCount, result.watchedCount, result.activeCount,
 		roundDuration(result.slowestDelivery), roundDuration(result.slowestRefusal), roundDuration(result.slowestOverloaded), roundDuration(result.longestSilence),
 		roundDuration(length-r.record.getRunTime(0, length)), roundDuration(length))
 	return r, result

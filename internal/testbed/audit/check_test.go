@@ -20,6 +20,7 @@ type verdict struct {
 	violations map[string][]string
 
 	acknowledgedCount, refusalCount, waitCount, epochCount             int
+	watchedCount, activeCount                                          int
 	slowestDelivery, slowestRefusal, slowestOverloaded, longestSilence time.Duration
 }
 
@@ -38,6 +39,9 @@ func checkRecord(r *record) *verdict {
 	c.checkAvailability()
 	c.checkMajorityLosses()
 	c.checkTables()
+	c.checkLists()
+	c.checkWatches()
+	c.checkStatuses()
 	for hypervisor := range hypervisorCount {
 		c.checkSamples(hypervisor)
 		c.checkDelivery(hypervisor)

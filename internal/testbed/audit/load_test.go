@@ -147,6 +147,9 @@ func (r *run) submitWrite(target int, w *write) outcome {
 	if attempt.outcome == acknowledged && w.sequence%10 == 0 {
 		r.waitForSwitches(w, attempt.version)
 	}
+	if attempt.outcome == acknowledged && w.sequence%10 == 2 {
+		r.readStatus(w, attempt.version)
+	}
 	if attempt.outcome == acknowledged && w.sequence%10 == 1 {
 		time.Sleep(time.Duration(w.sequence%7) * 300 * time.Millisecond)
 		repeat := r.sendAttempt(w.sequence/10%len(r.directClients), request)
@@ -164,11 +167,15 @@ func (r *run) waitForSwitches(w *write, version uint64) {
 	response, err := r.client.Intent().WaitForVersion(ctx, connect.NewRequest(&holdfastv1.WaitForVersionRequest{Version: version, TimeoutMs: 3000}))
 	if err == nil && response.Msg.GetReached() {
 		w.waitReturned = r.getTime()
-		for _, group := range r.agentGroups {
-			select {
-			case group.pollRequests <- struct{}{}:
-			default:
-			}
+		r.requestPolls()
+	}
+}
+
+func (r *run) requestPolls() {
+	for _, group := range r.agentGroups {
+		select {
+		case group.pollRequests <- struct{}{}:
+		default:
 		}
 	}
 }
@@ -222,6 +229,8 @@ func (r *run) startLoad(ctx context.Context) {
 			r.submitWrite(viaClient, r.drawWrite(bulkNetwork, networks[bulkNetwork].portCount))
 		}
 	})
+	startLoop(200*time.Millisecond, r.listAcrossControllers)
+	startLoop(200*time.Millisecond, r.resumeWatch)
 	for target := range r.directClients {
 		startLoop(100*time.Millisecond, func(tick int) { r.submitWrite(target, r.drawWrite(networkIndexes[tick%7], 1)) })
 		startLoop(50*time.Millisecond, func(tick int) { r.readPort(target, networkIndexes[tick%7]*portStride+tick%3) })

@@ -126,11 +126,20 @@ func (m *model) getSwitch(hypervisor int, version uint64) switchModel {
 	return m.switches[hypervisor][m.findSwitchIndex(hypervisor, version)]
 }
 
+// countWrites returns the number of writes up to version.
+func (m *model) countWrites(version uint64) int {
+	return sort.Search(len(m.writes), func(index int) bool { return m.writes[index].getResult().version > version })
+}
+
 func (m *model) getPort(port int, version uint64) binding {
+	return m.getPortState(port, version).binding
+}
+
+func (m *model) getPortState(port int, version uint64) portModel {
 	states := m.ports[port]
 	count := sort.Search(len(states), func(index int) bool { return states[index].version > version })
 	if count == 0 {
-		return binding{}
+		return portModel{}
 	}
-	return states[count-1].binding
+	return states[count-1]
 }

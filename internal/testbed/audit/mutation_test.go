@@ -22,6 +22,12 @@ func cloneRecord(original *record) *record {
 	}
 	r.reads, r.tables = slices.Clone(r.reads), slices.Clone(r.tables)
 	r.limitedRequests = slices.Clone(r.limitedRequests)
+	r.lists, r.statuses, r.watches = slices.Clone(r.lists), slices.Clone(r.statuses), nil
+	for _, watch := range original.watches {
+		copied := *watch
+		copied.transactions = slices.Clone(watch.transactions)
+		r.watches = append(r.watches, &copied)
+	}
 	r.finalMarkers, r.finalPorts = maps.Clone(r.finalMarkers), maps.Clone(r.finalPorts)
 	return &r
 }
@@ -45,6 +51,14 @@ func checkThatEachCheckCanFail(t *testing.T, original *record) {
 		reverted := last
 		reverted.requested, reverted.Version = last.requested+time.Minute, 1
 		r.samples[busy] = append(r.samples[busy], reverted, last)
+	}
+	findWatch := func(r *record) *watchRecord {
+		return r.watches[slices.IndexFunc(r.watches, func(w *watchRecord) bool {
+			return w.filter == noFilter && len(w.transactions) > 1 && !w.transactions[0].isOutsideModel()
+		})]
+	}
+	findActiveStatus := func(r *record) *statusRecord {
+		return &r.statuses[slices.IndexFunc(r.statuses, func(s statusRecord) bool { return s.state == "active" && s.knownVersion > 0 })]
 	}
 	for check, corrupt := range map[string]func(*record){
 		"P1 valid write is settled":    func(r *record) { r.writes[0].attempts = []call{{}} },
@@ -73,6 +87,25 @@ func checkThatEachCheckCanFail(t *testing.T, original *record) {
 		"P5 no answer without a majority": func(r *record) { findRefusal(r).attempts[0].outcome = acknowledged },
 		"P5 prompt refusal":               func(r *record) { r.stalls = nil; findRefusal(r).attempts[0].returned += 2 * refusalBound },
 		"limits protect other tenants":    func(r *record) { r.overloads = []interval{r.load} },
+
+		"List has one version":        func(r *record) { r.lists[0].pageVersions = []uint64{1, 2} },
+		"List is that of its version": func(r *record) { r.lists[0].ports = append(slices.Clone(r.lists[0].ports), portModel{}) },
+		"watch has no gap":            func(r *record) { w := findWatch(r); w.transactions = w.transactions[1:] },
+		"watch is in order, without a repeat": func(r *record) {
+			w := findWatch(r)
+			w.transactions = slices.Insert(w.transactions, 0, w.transactions[0])
+		},
+		"watch has the exact changes":        func(r *record) { first := &findWatch(r).transactions[0]; first.changes = first.changes[1:] },
+		"watch has only acknowledged writes": func(r *record) { findWatch(r).transactions[0].version = 1 << 40 },
+		"watch survives a failover":          func(r *record) { w := findWatch(r); w.failure, w.silence = "compacted", interval{} },
+
+		"status is of the last change": func(r *record) { s := findActiveStatus(r); s.knownVersion = s.portVersion + 1 },
+		"status is not repeated":       func(r *record) { s := findActiveStatus(r); s.previous = s.portStatus },
+		"failover changes no status": func(r *record) {
+			r.statuses[0].previous, r.statuses[0].returned = portStatus{hypervisor: idle, state: "active"}, 0
+		},
+		"active port is bound and has an interface": func(r *record) { findActiveStatus(r).hypervisor++ },
+		"active port is on its switch":              func(r *record) { findActiveStatus(r).returned = r.load.start },
 	} {
 		r := cloneRecord(original)
 		corrupt(r)

@@ -109,6 +109,10 @@ type tableSample struct {
 
 type interval struct{ start, end instant }
 
+func (i interval) overlapsAny(others []interval) bool {
+	return slices.ContainsFunc(others, func(other interval) bool { return other.start <= i.end && i.start <= other.end })
+}
+
 // majorityLoss is an interval in which no majority existed for certain.
 type majorityLoss struct {
 	interval
@@ -122,6 +126,11 @@ type record struct {
 	limitedRequests []limitedRequest
 	samples         [hypervisorCount][]sample
 	tables          []tableSample
+	lists           []listRecord
+	watches         []*watchRecord
+	statuses        []statusRecord
+	// compactedCount is the number of resumed streams that failed with out_of_range.
+	compactedCount int
 	// idleWrites holds what `ovs-ofctl monitor` saw on the idle tenant's Open vSwitch.
 	idleWrites []string
 

@@ -390,6 +390,7 @@ func upgradeWithFaults(r *run) {
 	r.record.raiseAfter = r.commitVersion()
 	r.runCommand(0, "feature-version", "raise", fmt.Sprint(intent.SupportedFeatureVersion))
 	r.record.raiseBy = r.commitVersion()
+	r.hasWatches.Store(true)
 	failLeader()
 	r.waitUntil(func(context.Context) error {
 		r.mutex.Lock()

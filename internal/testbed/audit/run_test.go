@@ -53,6 +53,8 @@ type run struct {
 	// savesAgentState gives the fleets a state directory.
 	savesAgentState        bool
 	skipsLargeTransactions atomic.Bool
+	// hasWatches is false while a process may run the previous release.
+	hasWatches atomic.Bool
 
 	writeCount atomic.Int64
 	calls      sync.WaitGroup
@@ -60,6 +62,10 @@ type run struct {
 	gate   sync.RWMutex
 	mutex  sync.Mutex
 	record record
+	// The watchers of the Go client set these three.
+	watchPositions  []watchPosition
+	watchedVersions map[portFilter]uint64
+	watchedStatuses map[int]portStatus
 	// failures lists the documented procedures that did not work.
 	failures []string
 }
@@ -122,6 +128,7 @@ func startRun(t *testing.T, options cluster.Options, seed uint64) *run {
 		require.NoError(t, os.RemoveAll(options.Directory))
 	}
 	r := &run{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), origin: time.Now(), binary: clustertest.GetBinary(t)}
+	r.watchedVersions = map[portFilter]uint64{}
 	r.cluster = clustertest.Start(t, options)
 	config, err := client.LoadConfig(r.cluster.ClientConfigFile)
 	require.NoError(t, err)
@@ -157,6 +164,10 @@ func (r *run) recordFaults(faults []faultStep, duration time.Duration) {
 	require.NoError(r.t, err)
 	defer r.idleMonitor.Close()
 
+	for _, filter := range followedFilters {
+		observers.Go(func() { r.followIntent(ctx, filter) })
+	}
+	observers.Go(func() { r.followStatuses(ctx) })
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	r.record.load.start = r.getTime()
@@ -177,6 +188,9 @@ func (r *run) recordFaults(faults []faultStep, duration time.Duration) {
 	settleTimer.Stop()
 	r.expectSuccess(r.readFinalIntent(r.t.Context()))
 	r.waitUntil(func(context.Context) error { return r.checkConverged() })
+	if r.hasWatches.Load() {
+		r.waitUntil(func(context.Context) error { return r.checkWatchersAreCurrent() })
+	}
 	// The agents on Open vSwitch have no underlay to report healthy.
 	r.runCommand(0, "verify", "hv-0", "hv-1", "hv-2", "hv-3", "hv-4", "hv-5", "hv-6", "hv-7", "hv-8", "hv-9")
 	r.compareReplicas()
