@@ -25,7 +25,7 @@ The feed keeps the old form too. `List` at an earlier version lists the current 
 | 0 | 19.5, 29.0, 20.8 | 0.82 to 0.85 |
 | 100 | 31.2, 23.3, 24.9 | 0.86 to 0.87 |
 
-The ranges overlap, and the noise is too large to exclude a difference of a few milliseconds. One run each at full `nalora` size, on 32 quiet cores, gave a p50/p99 of 13.8/20.3 ms without and 14.7/23.2 ms with them, at 1.85 and 1.89 cores. All these runs had the first design. Each watcher of the small runs got 215 kB/s. In a `chaos` run the checked watcher got all 16,136 transactions, with no compaction.
+The ranges overlap, and the noise is too large to exclude a difference of a few milliseconds. One run each at full `nalora` size, on 32 quiet cores, gave a p50/p99 of 13.8/20.3 ms without and 14.7/23.2 ms with them, at 1.85 and 1.89 cores. All these runs had the first design. Three more pairs of small runs with the last design, disturbed by stolen CPU time, gave 22, 41 and 30 ms without and 36, 41 and 33 ms with them. Each watcher of the small runs got 215 kB/s. In a `chaos` run the checked watcher got all 16,136 transactions, with no compaction.
 
 Connect frames a stream with binary lengths, which `curl` cannot write or read conveniently. A plain JSON request now gets JSON lines. That made the authorization test hang for ten minutes, because it had relied on the status 415.
 
@@ -45,10 +45,14 @@ An idle agent reports once a second, so a round also asks the switches with pend
 
 **Resumption.** Statuses have no global order. A watermark over all masters would stall at a dead master or a stuck switch. Sending every port again would put about 9 MB per watcher into a failover. A resumed stream instead has the ports that changed or are not active, and the client infers the rest. This needs no agreement between controllers.
 
-Two wrong guesses:
+Wrong guesses:
 
 - *A report that stays valid for 5 s hides a failover.* Not on a controller that was first asked during the failover, which is where the dead controller's watchers go. The cluster test saw `unknown`. Such a controller now waits up to 2 s for an agent that may be moving.
 - *One table of all ports serves every watcher.* At `nalora` size under load, the first watch of one hypervisor took 1.2 to 1.4 s. With a table of its own it takes 0.08 to 0.11 s.
+- *A report that is newer than the port's version is as good as one of that version.* The port may have left that switch since, which clears its bit. An independent audit saw a port without an interface as `active` for a moment, 70 to 500 times per run. A status now counts only if the port has not changed after the report was read.
+- *The two lifetimes of 5 s overlap.* The master's and the follower's added up, so a silent agent stayed `active` for 10 s. The master now states the report's age.
+
+Through two leader crashes at `nalora` size, with 400 agents and two watchers of all ports, no port of a running agent became `unknown`, and no status was repeated. The p99 during the faults was 15 and 21 ms, against 14 and 12 ms without watchers, on 8 shared cores. The table took 70 to 100 MB.
 
 ## Maintenance
 

@@ -129,7 +129,11 @@ func (t *table) readChangedPorts() (version uint64, changed map[string]*record) 
 	snapshot, release := t.source.ShareSnapshot()
 	defer release()
 	changed, scopeTerms := map[string]*record{}, t.scope.GetTerms()
-	ids, err := t.source.Feed.ListChangedIDs(t.scope, t.version)
+	var ids []string
+	var err error
+	if t.hosts != nil { // The first round would make the feed export all that it retains.
+		ids, err = t.source.Feed.ListChangedIDs(t.scope, t.version)
+	}
 	if t.hosts == nil || err != nil {
 		for port := range snapshot.ScanMatches(t.scope) {
 			changed[port.GetMetadata().ID] = newRecord(snapshot, port)
