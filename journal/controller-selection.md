@@ -63,7 +63,7 @@ Of five runs of `chaos --scale 0.25` on eight cores of a busy machine, two had c
 all agents returned from a partition while two controllers were restarting and a fifth of the switches were empty. A fifth to a third of the agents
 took a restarting controller as a last resort, and needed up to 4 s to leave it. By reading, they waited for a controller that was current
 within 100 ms, whereas an agent without a master accepts 500 ms. Both now accept the same. The model shows the gain; these runs were
-limited by the CPU too, and do not.
+limited by the CPU too. The next three had no late change, which is too few to prove it.
 
 ## Left open
 
