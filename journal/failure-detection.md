@@ -247,7 +247,11 @@ On 16 machines at `nalora` (`846b4ea`, one run each), six degraded faults, four 
 and `cold-start` had no false failover or election. `both` had 19 and `large-flood` 2, against 1,065 and 2,219 at `d6d0af3`.
 Of those 21, 18 were `late`, in bursts within single fleets that were seconds behind, and from all masters alike.
 
-The same commit on one quiet 8-core machine, `--scale 0.25 --fault-count 2 --controller-flag=--hold-down=1s`, in ms.
+Ten degraded faults on other machines (`4e65b5b`) had 2,802 false failovers and a median fault p99 of 254 ms, at a steady p99 of 156.
+All four verdicts without an injected fault were against one controller, whose host took 3.35 of its 8 cores on average: three
+silences of over 60 ms, and round trips 84 ms too long. The benchmark knows only the faults that it injects.
+
+`846b4ea` on one quiet 8-core machine, `--scale 0.25 --fault-count 2 --controller-flag=--hold-down=1s`, in ms.
 No run had a violation, a false failover or a false election.
 
 | Scenario | Steady p99 | Fault p99 | From the second second | Worst change |
