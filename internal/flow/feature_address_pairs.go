@@ -45,7 +45,8 @@ var addressPairFeature = feature{
 	staticRules: []Rule{
 		{TableConntrack, priorityService, []Match{matchARP, matchSending, matchARPReply}, nil},
 		{TableLocalSwitch, priorityService, []Match{matchARP, matchTunnel}, newSharedRequest(RequestTunnelARP, meterTunnelARP)},
-		{TableLearned, priorityDefault + 1, []Match{matchExact(RegisterDelivering, 1)}, nil},
+		{TableLearned, priorityDefault + 2, []Match{matchExact(RegisterDelivering, 1)}, nil},
+		{TableLearned, priorityDefault + 1, []Match{matchFromProvider}, newSharedRequest(RequestResolve, meterProviderARPRequest)},
 		{TableLearned, priorityDefault, nil, newRequest(RequestResolve)},
 	},
 	templates: map[shape]template{

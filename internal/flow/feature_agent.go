@@ -27,6 +27,9 @@ const (
 	meterProviderARPRequest
 	meterProviderARPReply
 	meterInboundError
+
+	// SharedMeterCount is the number of those meters.
+	SharedMeterCount = iota
 )
 
 func (r Request) String() string {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -125,6 +126,47 @@ func testLiveMigration(t *testing.T) {
 	s.applyIntent(t, intenttest.Delete(intent.KindSecurityRule, "guest-1"))
 	require.False(t, canSend(shellEnd, clientEnd, silenceDuration), "the ingress rule still decides, although an egress rule admits everything")
 	require.True(t, canSend(serverEnd, downloadEnd, deliveryTimeout))
+}
+
+func TestDeletedRuleCutsTheStreamOfAMigratedServer(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newSite(t)
+	s.applyIntent(t, append(newTenant("red"), newGroup("red", "guest",
+		&holdfastv1.SecurityRule{Direction: "egress"}, &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "tcp"})...)...)
+	client, server := s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open"), s.addMobileMachine(t, "red-1", "10.0.1.10", "guest")
+	server.waitForPing(t, client)
+	clientEnd, serverEnd := client.openPair(t, server, 8080)
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
+			_, err = serverEnd.Write([]byte{0})
+		}
+	}()
+	var receivedCount atomic.Int64
+	go func() {
+		for buffer := make([]byte, 1); ; receivedCount.Add(1) {
+			if _, err := clientEnd.Read(buffer); err != nil {
+				return
+			}
+		}
+	}()
+
+	server.port.MigrationTarget = "hv-1"
+	s.applyIntent(t, intenttest.Put(server.port))
+	ovstest.WaitUntil(t, "the target has the connection", func() bool {
+		return strings.Contains(s.hosts[1].MustRun(t, "ovs-appctl dpctl/dump-conntrack"), "ESTABLISHED")
+	})
+	server.switchHypervisor(t)
+	server.port.Hypervisor, server.port.MigrationTarget = "hv-1", ""
+	s.applyIntent(t, intenttest.Put(server.port))
+	movedCount := receivedCount.Load()
+	ovstest.WaitUntil(t, "the stream continues", func() bool { return receivedCount.Load() > movedCount+100 })
+
+	s.applyIntent(t, intenttest.Delete(intent.KindSecurityRule, "guest-1"))
+	ovstest.WaitUntil(t, "the stream has stopped", func() bool {
+		previousCount := receivedCount.Load()
+		time.Sleep(time.Second)
+		return receivedCount.Load() == previousCount
+	})
 }
 
 func TestSharedNetworkKeepsTenantsGroupsApart(t *testing.T) {

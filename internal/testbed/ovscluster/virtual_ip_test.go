@@ -131,3 +131,34 @@ func testVirtualIPs(t *testing.T) {
 		t.Logf("both clients reached the backup %s after the primary was stopped", time.Since(start))
 	})
 }
+
+func TestAddressPairsAreReachedFromAPhysicalNetwork(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s, ip := newProviderSite(t), netip.MustParseAddr("198.51.100.100")
+	primary, backup := s.addMachine(t, 0, "public", "198.51.100.20", "red-open"), s.addMachine(t, 1, "public", "198.51.100.21", "red-open")
+	private, standby := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open")
+	for server, ips := range map[*machine][]netip.Addr{primary: {ip}, backup: {ip, primary.ip}, standby: {private.ip}} {
+		for _, pairIP := range ips {
+			server.port.AllowedAddressPairs = append(server.port.AllowedAddressPairs, &holdfastv1.AddressPair{Cidr: pairIP.String() + "/32"})
+		}
+		s.applyIntent(t, intenttest.Put(server.port))
+	}
+	floating := s.putFloatingIP(t, "198.51.100.10", private)
+
+	t.Run("a port's IP that is also in another port's pair", func(t *testing.T) {
+		s.outside.MustRun(t, "ip neighbor flush all")
+		s.outside.requireConnection(t, primary, 80)
+		s.outside.requireConnection(t, floating, 80)
+	})
+	t.Run("a virtual IP that its holder has not announced", func(t *testing.T) {
+		primary.MustRun(t, "ip address add %s/24 dev eth0", ip)
+		s.outside.requireConnection(t, &machine{ip: ip, port: primary.port}, 80)
+	})
+	t.Run("a virtual IP that moves", func(t *testing.T) {
+		primary.MustRun(t, "ip address delete %s/24 dev eth0", ip)
+		backup.MustRun(t, "ip address add %s/24 dev eth0", ip)
+		backup.MustRun(t, "busybox arping -U -c 1 -I eth0 %s", ip)
+		s.outside.waitForHolder(t, ip, backup)
+		primary.waitForHolder(t, ip, backup)
+	})
+}

@@ -65,8 +65,6 @@ func (r *Responder) translateError(packet *Packet, isOutbound bool) error {
 	} else {
 		copy(quoted[sourceOffset:], header.DstIP)
 		packet.Fields[flow.RegisterNeighborIP], next = uint64(decodeIP(header.DstIP)), flow.TableNeighbors
-		// A patch port is unknown to the datapath, which would drop the packet when conntrack returns it.
-		packet.Fields[flow.FieldInPort] = flow.PortAgent
 	}
 	setChecksum(quoted[:quotedLength], 10)
 	setChecksum(message, 2)

@@ -91,13 +91,19 @@ func (r *Responder) learnHolder(holder Neighbor) (isChanged bool, err error) {
 // resolveNextHop handles a packet for which the switch has no learned flow.
 func (r *Responder) resolveNextHop(packet *Packet) error {
 	key := flow.LearnedKey{Network: packet.getNetwork(), IP: entry.IP(packet.Fields[flow.RegisterNeighborIP])}
-	if pending := r.queries[key]; pending != nil && len(pending.packets) > 0 {
+	isFromProvider := packet.hasSharedMeter()
+	if pending := r.queries[key]; pending != nil && len(pending.packets) > 0 && !isFromProvider {
 		if len(pending.packets) < maxWaitingPackets {
 			pending.packets = append(pending.packets, packet)
 		}
 		return nil
 	}
-	local, network := r.readLocalView(), r.readNetworkView(key.Network, key.IP)
+	// Every hypervisor gets a physical network's ARP requests, so each answers only for its own ports.
+	local := r.readLocalView()
+	if isFromProvider && !local.mayHoldAddress(key.Network, key.IP) {
+		return nil
+	}
+	network := r.readNetworkView(key.Network, key.IP)
 	var macs []entry.MAC
 	switch port := local.ports[packet.getSlot()]; {
 	case key.IP == flow.VRRPGroup && port != nil:
@@ -107,6 +113,9 @@ func (r *Responder) resolveNextHop(packet *Packet) error {
 		macs = r.learned[key.Network][key].macs
 	case network.getFixedHolder(key.IP) != 0:
 		macs = []entry.MAC{network.getFixedHolder(key.IP)}
+	case isFromProvider:
+		// The holder's reply makes learnFromPort announce it to the physical network.
+		return r.probeLocalCandidates(local, network, key)
 	default:
 		r.getQuery(key).packets = []*Packet{packet}
 		return r.askForHolder(local, network, key)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gopacket/gopacket/layers"
+
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -35,6 +37,9 @@ type Packet struct {
 
 func (p *Packet) getSlot() uint16    { return uint16(p.Fields[flow.RegisterSlot]) }
 func (p *Packet) getNetwork() uint32 { return uint32(p.Fields[flow.RegisterNetwork]) }
+
+// hasSharedMeter reports whether the switch has attributed the packet to no local port.
+func (p *Packet) hasSharedMeter() bool { return p.Fields[flow.RegisterSlot] > entry.MaxSlot }
 
 // Neighbor says that IP is at MAC in Network.
 type Neighbor struct {
@@ -165,5 +170,10 @@ func (r *Responder) resumePacket(packet *Packet, table flow.Table) error {
 			actions = append(actions, flow.SetField{Field: field, Value: value})
 		}
 	}
-	return r.target.SendPacket(uint32(packet.Fields[flow.FieldInPort]), append(actions, flow.Resubmit{Table: table}), packet.Frame)
+	inPort := uint32(packet.Fields[flow.FieldInPort])
+	if packet.hasSharedMeter() && decodeLayer[*layers.ARP](packet.Frame) == nil {
+		// A patch port is unknown to the datapath, which would drop the packet when conntrack returns it.
+		inPort = flow.PortAgent
+	}
+	return r.target.SendPacket(inPort, append(actions, flow.Resubmit{Table: table}), packet.Frame)
 }

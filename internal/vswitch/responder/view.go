@@ -21,7 +21,8 @@ type localPort struct {
 	network uint32
 	mac     entry.MAC
 	// ips starts with the port's first IP.
-	ips []entry.IP
+	ips   []entry.IP
+	pairs []entry.Prefix
 }
 
 func (r *Responder) readLocalView() *localView {
@@ -48,6 +49,9 @@ func (r *Responder) readLocalView() *localView {
 			address := record.PortMAC()
 			port := getPort(address.Slot)
 			port.network, port.mac = address.Network, address.MAC
+		case entry.KindPortAddressPair:
+			port := getPort(record.PortAddressPair().Slot)
+			port.pairs = append(port.pairs, record.PortAddressPair().Prefix)
 		case entry.KindPortIP:
 			address := record.PortIP()
 			if port := getPort(address.Slot); address.IsSecondary {
@@ -73,6 +77,16 @@ func (l *localView) findPort(network uint32, mac entry.MAC) *localPort {
 		}
 	}
 	return nil
+}
+
+// mayHoldAddress reports whether ip is an IP, or in an address pair, of a local port of network.
+func (l *localView) mayHoldAddress(network uint32, ip entry.IP) bool {
+	for _, port := range l.ports {
+		if port.network == network && (slices.Contains(port.ips, ip) || slices.ContainsFunc(port.pairs, func(pair entry.Prefix) bool { return pair.Contains(ip) })) {
+			return true
+		}
+	}
+	return false
 }
 
 // networkView is the part of a network's partition that concerns some addresses.
