@@ -171,6 +171,10 @@ func (t *tracer) traceConnection(sender *holdfastv1.Port, packet trace.Packet) {
 	if !matches || receiver == nil || receiver == sender || receiver.MigrationTarget+sender.MigrationTarget != "" {
 		return
 	}
+	// With both ends equal, conntrack takes a reply for another packet of the opener.
+	if packet.Protocol != flow.ProtocolICMP && packet.SourceIP == packet.DestinationIP && packet.SourcePort == packet.DestinationPort {
+		return
+	}
 	// The reply needs no rule of its own.
 	if reply := delivered.NewReply(); t.expected.forwardPacket(receiver, reply) == sender && t.expected.findFloatingIP(receiver, reply) == 0 {
 		t.compareReceiver(receiver, reply, sender)
