@@ -119,7 +119,7 @@ func (f *FloatingIP) addToIndexes(t *transaction, current *operation) *Error {
 		t.putKey(tablePortFloatingIPs, newPortFloatingKey(f.Port, f.ID), t.value.buffer)
 	}
 	cidr, _ := network.findCIDR(f.IP)
-	return checkHostIP(path, f.IP, cidr)
+	return cmp.Or(checkHostIP(path, f.IP, cidr), network.checkNextHop(path, f.IP))
 }
 
 func (t *transaction) updateFloatingPorts(current *operation) *Error {

@@ -194,8 +194,11 @@ func (t *transaction) findUncoveredIP(network *Network) (ip entry.IP, found bool
 // checkNetworkAddresses needs the IPs of the end state.
 func (t *transaction) checkNetworkAddresses(current *operation) *Error {
 	network, isPut := current.New.(*Network)
-	if !isPut || !t.isEnforcing {
+	if !isPut {
 		return nil
+	}
+	if err := t.checkNextHopOwners(network); err != nil || !t.isEnforcing {
+		return err
 	}
 	old, _ := current.Old.(*Network)
 	return t.markViolation(t.checkCIDRs(network, old))

@@ -84,6 +84,10 @@ func (m model) isValid() bool {
 		claims[[2]string{scope, value}] = true
 	}
 	getCIDRs := func(network string) []string { return m["network/"+network].GetNetwork().GetCidrs() }
+	isNextHop := func(network, ip string) bool {
+		dhcp := m["network/"+network].GetNetwork().GetDhcp()
+		return dhcp.GetGateway() == ip || slices.ContainsFunc(dhcp.GetRoutes(), func(route *holdfastv1.Route) bool { return route.NextHop == ip })
+	}
 	for name, resource := range m {
 		tenant := m.getTenant(name)
 		switch kind := resource.Kind.(type) {
@@ -97,6 +101,7 @@ func (m model) isValid() bool {
 			floating, port := kind.FloatingIp, m["port/"+kind.FloatingIp.Port].GetPort()
 			claim(floating.Network, floating.Ip)
 			check(m.isProvider(floating.Network) && containsAddress(getCIDRs(floating.Network), floating.Ip))
+			check(!isNextHop(floating.Network, floating.Ip))
 			check(floating.Port == "" || len(port.GetIps()) > 0)
 			if len(port.GetIps()) > 0 {
 				portIP := cmp.Or(floating.PortIp, port.Ips[0])
@@ -115,6 +120,7 @@ func (m model) isValid() bool {
 			claim(port.Network, port.Mac)
 			for _, ip := range port.Ips {
 				claim(port.Network, ip)
+				check(tenant == network.GetTenant() || !isNextHop(port.Network, ip))
 				check(containsAddress(getCIDRs(port.Network), ip))
 			}
 			for _, group := range port.SecurityGroups {

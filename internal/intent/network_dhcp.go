@@ -84,6 +84,32 @@ func (p *parser) parseNextHop(path field, text string, network *Network) entry.I
 	return ip
 }
 
+// checkNextHop refuses ip for a floating IP or another tenant's port, which would receive the traffic of the whole network.
+func (n *Network) checkNextHop(path field, ip entry.IP) *Error {
+	if n.DHCP != nil && slices.ContainsFunc(n.DHCP.ListRoutes(), func(route entry.GuestRoute) bool { return route.NextHop == ip }) {
+		return newConflict(path.String(), ip, "is the dhcp.gateway or a next hop of network %q", n.ID)
+	}
+	return nil
+}
+
+// checkNextHopOwners is checkNextHop for a put of network. It needs the IPs of the end state.
+func (t *transaction) checkNextHopOwners(network *Network) *Error {
+	if network.DHCP == nil {
+		return nil
+	}
+	for index, route := range network.DHCP.ListRoutes() {
+		kind, id := t.GetIPOwner(network.Number, route.NextHop)
+		if kind == KindFloatingIP || kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 {
+			path := field{name: "dhcp.gateway"}
+			if index < len(network.DHCP.Routes) {
+				path = newElementField("dhcp.routes", index, "next_hop")
+			}
+			return newConflict(path.String(), route.NextHop, "is used by %s %q, but must not be a floating IP or belong to another tenant", kind, id)
+		}
+	}
+	return nil
+}
+
 // export returns nil if d is nil.
 func (d *DHCP) export() *holdfastv1.DHCP {
 	if d == nil {

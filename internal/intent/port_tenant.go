@@ -26,12 +26,18 @@ func (t *transaction) assignPortTenant(port *Port, network *Network, isStated bo
 	port.NetworkTenant = network.Tenant
 	switch {
 	case port.Tenant == network.Tenant:
+		return nil
 	case !network.IsShared:
 		return newConflict("tenant", t.GetTenantName(port.Tenant), "network %q belongs to tenant %q and is not shared", network.ID, t.GetTenantName(network.Tenant))
 	case port.IsSecurityDisabled:
 		return newConflict("port_security_disabled", true, "would let the port use the addresses of other tenants in network %q", network.ID)
 	case len(port.Pairs) > 0:
 		return newConflict("allowed_address_pairs", port.Pairs[0].Prefix, "would let the port use the addresses of other tenants in network %q", network.ID)
+	}
+	for index, ip := range port.IPs {
+		if err := network.checkNextHop(newElementField("ips", index, ""), ip); err != nil {
+			return err
+		}
 	}
 	return nil
 }

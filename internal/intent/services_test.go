@@ -104,6 +104,28 @@ func TestInvalidServiceFieldsAreNamed(t *testing.T) {
 	}
 }
 
+func TestOnlyTheNetworksTenantHasItsNextHops(t *testing.T) {
+	newNetwork := func(gateway, nextHop string) *holdfastv1.Network {
+		network := newProviderNetwork("public", 0)
+		network.Shared, network.Dhcp = true, &holdfastv1.DHCP{Gateway: gateway, Routes: []*holdfastv1.Route{{Destination: "10.0.0.0/8", NextHop: nextHop}}}
+		return network
+	}
+	newPort := func(tenant, ip string) *holdfastv1.Port {
+		return &holdfastv1.Port{Id: "port", Network: "public", Tenant: tenant, Mac: "02:00:00:00:00:01", Ips: []string{ip}}
+	}
+	state := newServiceState(t, intent.FeatureVersion3)
+	require.NoError(t, putResources(state, newNetwork("198.51.100.1", "198.51.100.2"), newPort("guest", "198.51.100.3"), newFloatingIP("first", "public", "198.51.100.4", "", "")))
+	for expected, resource := range map[string]any{
+		`ip "198.51.100.1": is the dhcp.gateway or a next hop of network "public"`: newFloatingIP("first", "public", "198.51.100.1", "", ""),
+		`ips[0] "198.51.100.2": is the dhcp.gateway or a next hop`:                 newPort("guest", "198.51.100.2"),
+		`dhcp.gateway "198.51.100.4": is used by floating_ip "first"`:              newNetwork("198.51.100.4", "198.51.100.2"),
+		`dhcp.routes[0].next_hop "198.51.100.3": is used by port "port"`:           newNetwork("198.51.100.1", "198.51.100.3"),
+	} {
+		require.ErrorContains(t, putResources(state, resource), expected)
+	}
+	require.NoError(t, putResources(state, newPort("operator", "198.51.100.1")))
+}
+
 func TestServiceFieldsNeedFeatureVersion3(t *testing.T) {
 	for _, resource := range []any{
 		newProtocolRule("sctp", nil, nil), newProtocolRule("6", nil, nil), newProtocolRule("icmp", new(uint32(0)), nil), newDHCPNetwork(&holdfastv1.DHCP{}),
