@@ -1,6 +1,7 @@
 package packettrace
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -25,6 +26,29 @@ func isVirtualIP(snapshot *intent.Snapshot, network *intent.Network, ip entry.IP
 			return prefix.Contains(ip) && (prefix.Length == 32 || id == "" && network.Provider == nil)
 		})
 	})
+}
+
+// explainInactiveFloatingIP returns why destination carries no traffic, if it is a floating IP in a provider network of source. Otherwise it returns "".
+func explainInactiveFloatingIP(snapshot *intent.Snapshot, source *intent.Port, destination entry.IP) string {
+	networks := []uint32{source.Network}
+	for _, translation := range source.Translations {
+		networks = append(networks, translation.Network)
+	}
+	for _, network := range networks {
+		floating, isFloating := snapshot.FindResource(snapshot.GetIPOwner(network, destination)).(*intent.FloatingIP)
+		if !isFloating {
+			continue
+		}
+		switch port, hasPort := snapshot.FindResource(intent.KindPort, floating.Port).(*intent.Port); {
+		case !hasPort:
+			return fmt.Sprintf("Floating IP %s has no port.", floating.ID)
+		case port.Hypervisor == 0:
+			return fmt.Sprintf("Port %s of floating IP %s is not bound to a hypervisor.", port.ID, floating.ID)
+		case snapshot.GetRouterIDByNetwork(port.Network) == "":
+			return fmt.Sprintf("Floating IP %s needs a router on network %s of its port %s.", floating.ID, snapshot.GetID(intent.KindNetwork, port.Network), port.ID)
+		}
+	}
+	return ""
 }
 
 // findPhysicalReceiver returns the other hypervisor, if any, to which the physical network switches a packet of source.

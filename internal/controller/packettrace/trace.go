@@ -100,6 +100,11 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	default:
 		response.Reason = lastHop.explainDrop(last)
 	}
+	// The switches have no flow that says so: to them the address is unknown.
+	reason := explainInactiveFloatingIP(snapshot, source, packet.DestinationIP)
+	if reason != "" && (response.Verdict == "external" || last.Table == flow.TableResolved && response.Verdict == "dropped") {
+		response.Verdict, response.Reason = "dropped", reason
+	}
 	return response, nil
 }
 
@@ -112,6 +117,9 @@ func resolveFirstHop(snapshot *intent.Snapshot, source *intent.Port, destination
 	nextHop, found := chooseNextHop(snapshot, network, destination)
 	if !found && network.Provider != nil {
 		return externalMAC, ""
+	}
+	if !found && len(source.Translations) > 0 {
+		return 0, fmt.Sprintf("%s is outside network %s, which has no router. Floating IP %s needs one, as the guest's gateway.", destination, network.ID, source.Translations[0].IP)
 	}
 	if !found {
 		return 0, fmt.Sprintf("%s is outside network %s, which has no router.", destination, network.ID)

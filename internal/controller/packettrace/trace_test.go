@@ -39,6 +39,13 @@ func newSnapshot(t *testing.T) *intent.Snapshot {
 		newPort("db-2", "front", "10.0.0.4", "hv-0", "database"),
 		newPort("unbound", "front", "10.0.0.5", "", "web"),
 		newPort("alone", "isolated", "10.0.2.6", "hv-0", "web"),
+		newPort("db-3", "back", "10.0.1.7", "hv-1", "web"),
+		&holdfastv1.Network{Id: "public", Tenant: "acme", Cidrs: []string{"198.51.100.0/24"}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"}},
+		newPort("direct", "public", "198.51.100.2", "hv-1", "web"),
+		&holdfastv1.FloatingIP{Id: "spare", Network: "public", Ip: "198.51.100.10"},
+		&holdfastv1.FloatingIP{Id: "stopped", Network: "public", Ip: "198.51.100.11", Port: "unbound"},
+		&holdfastv1.FloatingIP{Id: "unrouted", Network: "public", Ip: "198.51.100.12", Port: "alone"},
+		&holdfastv1.FloatingIP{Id: "active", Network: "public", Ip: "198.51.100.13", Port: "db-3"},
 	} {
 		request.Operations = append(request.Operations, intenttest.Put(resource))
 	}
@@ -95,6 +102,11 @@ func TestVerdictsAndErrors(t *testing.T) {
 		{SourcePort: "web-1", Destination: "db-1", DestinationPortNumber: 5432}: "invalid_argument: protocol icmp has no port numbers",
 		newRequest("web-1", "db-1", 65536):                                      "invalid_argument: destination_port_number",
 		newRequest("web-1", "2001:db8::1", 80):                                  "invalid_argument: destination",
+		newRequest("alone", "198.51.100.2", 80):                                 "has no router. Floating IP 198.51.100.12 needs one",
+		newRequest("direct", "198.51.100.10", 80):                               "dropped: Floating IP spare has no port",
+		newRequest("db-3", "198.51.100.11", 80):                                 "dropped: Port unbound of floating IP stopped is not bound",
+		newRequest("direct", "198.51.100.12", 80):                               "dropped: Floating IP unrouted needs a router on network isolated",
+		newRequest("direct", "198.51.100.13", 80):                               "no ingress rule of port db-3",
 		newRequest("absent", "db-1", 80):                                        "not_found",
 	} {
 		response, err := TracePacket(snapshot, request, computeView)
