@@ -78,6 +78,8 @@ var invalidFiles = map[string]string{
 	"port:\n\tid: p":                                            `(at or after "\tid: p")`,
 	"network:":                                                  "f.json:1: no resource",
 	"operations: [{}]":                                          "no resource",
+	"load_balancer: {id: a}":                                    `f.json:1: field "load_balancer": Holdfast does not support load balancers`,
+	"network: {id: a, metadataService: true}":                   `network "a": field "metadataService": Holdfast does not support a metadata service`,
 	"netwrk: {}":                                                `unknown field "netwrk"`,
 	"text":                                                      `expected a resource, an operation or a request, found "text"`,
 	"port: &a {<<: *a}":                                         "aliases expand to more than 16 levels",

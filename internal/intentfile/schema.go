@@ -264,6 +264,12 @@ func getPresence(node *yaml.Node) presence.State {
 	return presence.Set
 }
 
+// unsupportedFeatures is keyed by the field names of other network controllers, in lowercase and without underscores.
+var unsupportedFeatures = map[string]string{
+	"loadbalancer": "load balancers", "metadataservice": "a metadata service", "metadata": "a metadata service; for annotations use labels",
+	"snat": "source NAT gateways; use a floating_ip", "externalgateway": "source NAT gateways; use a floating_ip",
+}
+
 // findField accepts a field's protobuf name or its lowerCamelCase JSON name, as the API does.
 func (d *nodeDecoder) findField(key *yaml.Node, descriptor protoreflect.MessageDescriptor) (protoreflect.FieldDescriptor, *schemaError) {
 	fields := descriptor.Fields()
@@ -272,6 +278,9 @@ func (d *nodeDecoder) findField(key *yaml.Node, descriptor protoreflect.MessageD
 	}
 	if field := fields.ByJSONName(key.Value); field != nil {
 		return field, nil
+	}
+	if feature := unsupportedFeatures[strings.ReplaceAll(strings.ToLower(key.Value), "_", "")]; feature != "" {
+		return nil, d.newError(key, "field %q: Holdfast does not support %s", key.Value, feature)
 	}
 	names := make([]string, fields.Len())
 	for index := range names {
