@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -42,8 +43,9 @@ func (s *Switch) checkMeters(_ *observation, requirements vswitch.Requirements) 
 	if err != nil {
 		return []vswitch.Problem{newProblem(vswitch.ScopeSwitch, "cannot read the datapath's meter features: %v", err)}
 	}
-	if int(capacity) <= len(requirements.Ports) {
-		return []vswitch.Problem{newProblem(vswitch.ScopeSwitch, "the datapath has %d meters, but needs one for each port; the kernel datapath has them from Linux 4.18", capacity)}
+	if int(capacity) < len(requirements.Ports)+flow.SharedMeterCount {
+		return []vswitch.Problem{newProblem(vswitch.ScopeSwitch, "the datapath has %d meters, but needs %d and one for each port; the kernel datapath has them from Linux 4.18",
+			capacity, flow.SharedMeterCount)}
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -277,6 +278,28 @@ func TestEverySupportedFeatureVersionHasChecks(t *testing.T) {
 	f := newOwnedFixture(t, vswitch.Requirements{})
 	require.Empty(t, f.CheckFeatureVersion(protocol.SupportedFeatureVersion, vswitch.Requirements{}))
 	require.NotEmpty(t, f.CheckFeatureVersion(protocol.SupportedFeatureVersion+1, vswitch.Requirements{}))
+}
+
+func TestRaiseNeedsAMeterForEachPort(t *testing.T) {
+	t.Parallel()
+	f := newOwnedFixture(t, vswitch.Requirements{})
+	var capacity int
+	features := f.host.MustRun(t, "ovs-ofctl -O OpenFlow14 meter-features br-int")
+	_, err := fmt.Sscanf(features[strings.Index(features, "max_meter:"):], "max_meter:%d", &capacity)
+	require.NoError(t, err)
+	requirements := vswitch.Requirements{Ports: make([]vswitch.LocalPort, capacity-flow.SharedMeterCount)}
+	require.Empty(t, f.CheckFeatureVersion(3, requirements))
+	requirements.Ports = append(requirements.Ports, vswitch.LocalPort{})
+	require.Contains(t, fmt.Sprint(f.CheckFeatureVersion(3, requirements)), fmt.Sprintf("the datapath has %d meters", capacity))
+	require.Empty(t, f.CheckFeatureVersion(2, requirements))
+}
+
+func TestMeterOfAnotherControllerIsCorrected(t *testing.T) {
+	t.Parallel()
+	f := newOwnedFixture(t, vswitch.Requirements{})
+	f.host.MustRun(t, "ovs-ofctl -O OpenFlow14 add-meter br-int meter=1,kbps,band=type=drop,rate=1000000")
+	f.synchronizeTable(newFence(1, 2), flow.AppendPortZone(nil, entry.PortZone{Slot: 1, HasMeter: true}))
+	require.Contains(t, f.host.MustRun(t, "ovs-ofctl -O OpenFlow14 dump-meters br-int"), "rate=50 burst_size=100")
 }
 
 // The package has no older release, so a mock answers on the control socket.

@@ -12,6 +12,7 @@ const (
 	multipartMeterFeatures = 11
 
 	meterAdd    = 0
+	meterModify = 1
 	meterDelete = 2
 )
 
@@ -23,15 +24,17 @@ func (f Flow) GetMeter() (meter flow.Meter, found bool) {
 	return flow.Meter{ID: wire.Uint32(f.Instructions[4:])}, true
 }
 
-// AddMeters creates the meters that flows use, unless they exist. A bundle cannot contain that.
+// AddMeters creates the meters that flows use, or corrects those that another controller has left. A bundle cannot contain that.
 func (c *Connection) AddMeters(flows []Flow) error {
 	const packetsWithBurst, dropBand, bandLength, meterModFailed, meterExists = 2 | 4, 1, 16, 12, 1
 	request := c.newExchange()
 	for _, current := range flows {
 		if meter, found := current.GetMeter(); found {
 			rate, burst := meter.GetLimit()
-			body := wire.AppendUint64(nil, meterAdd<<48|packetsWithBurst<<32|uint64(meter.ID))
-			request.add(typeMeterMod, wire.AppendUint64(wire.AppendUint64(body, dropBand<<48|bandLength<<32|uint64(rate)), uint64(burst)<<32))
+			for _, command := range [...]uint64{meterAdd, meterModify} {
+				body := wire.AppendUint64(nil, command<<48|packetsWithBurst<<32|uint64(meter.ID))
+				request.add(typeMeterMod, wire.AppendUint64(wire.AppendUint64(body, dropBand<<48|bandLength<<32|uint64(rate)), uint64(burst)<<32))
+			}
 		}
 	}
 	// If that rejection hides another, the switch rejects the flow that lacks its meter.
