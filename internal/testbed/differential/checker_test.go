@@ -51,6 +51,10 @@ func (c *checker) checkProbes(probes []probe) {
 	for len(probes) > 0 {
 		size, frameCount := 0, 0
 		for ; size < len(probes) && frameCount+probes[size].getFrameCount() <= maxWindowFrameCount; size++ {
+			// The userspace datapath can queue a datagram behind the rest of an oversized one, so there the order would matter.
+			if c.oracle.isUserspace && size > 0 && probes[size-1].getFrameCount() > maxReleasedFragmentCount {
+				break
+			}
 			frameCount += probes[size].getFrameCount()
 		}
 		c.checkWindow(probes[:size])

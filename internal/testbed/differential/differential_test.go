@@ -87,6 +87,11 @@ func runSeed(t *testing.T, seed uint64) {
 		r.changeWorld(fmt.Sprint("step ", step), r.generator.changeWorld(), fault)
 		r.checkRound()
 	}
+	// The random changes may have given no floating IP a router, an interface and a rule at once.
+	for attempt := 0; attempt < 10 && r.inboundCount+r.outboundCount == 0; attempt++ {
+		r.changeWorld("reachable floating IP", r.generator.admitFloatingTraffic(), withoutFault)
+		r.checkRound()
+	}
 
 	t.Logf("%+v", r.statistics)
 	require.Less(t, r.undeterminedCount, r.deliveredCount, "the oracle must decide most packets")

@@ -35,6 +35,18 @@ func (g *generator) moveFloatingIP() {
 	g.floatingIPs[ip] = &holdfastv1.FloatingIP{Id: ip, Network: providerNetwork, Ip: ip, Port: port.Id}
 }
 
+// admitFloatingTraffic moves a floating IP, gives every tenant a router and every group a rule for the outside, and returns a copy of the result.
+func (g *generator) admitFloatingTraffic() world {
+	g.moveFloatingIP()
+	for _, tenant := range tenants {
+		g.putRouter(tenant)
+	}
+	for group := range g.groups {
+		g.rules[group+"-outside"] = &holdfastv1.SecurityRule{Id: group + "-outside", SecurityGroup: group, Direction: "ingress", Protocol: "udp", RemoteCidr: "203.0.113.0/24"}
+	}
+	return g.clone()
+}
+
 // findFloatingIP returns the zero value unless address, in network, has one.
 func (w world) findFloatingIP(network string, address netip.Addr) netip.Addr {
 	for _, floating := range w.floatingIPs {

@@ -14,6 +14,9 @@ const maxCertainIdleTime = 15 * time.Second
 // maxQueuedFragmentCount is the capacity of the userspace datapath's reassembly queue, which all tenants share.
 const maxQueuedFragmentCount = 1000
 
+// maxReleasedFragmentCount is how many fragments one conntrack action of Open vSwitch 3.1's userspace datapath returns.
+const maxReleasedFragmentCount = 32
+
 // verdict is the set of a packet's permitted outcomes.
 type verdict struct{ mayPass, mayDrop bool }
 
@@ -279,8 +282,10 @@ func (o *oracle) applyRules(portID string, isEgress bool, connection tuple, p pa
 		rules := w.findAdmittingRules(portID, direction, connection)
 		result.mayPass = result.mayPass || len(rules) > 0
 		if o.isUserspace && (p.getFrameCount() > 1 || p.protocol == "sctp") {
-			// Open vSwitch 3.1 gives SCTP and later fragments no port, and releases at most 32 at once.
-			rules = slices.DeleteFunc(rules, func(rule *holdfastv1.SecurityRule) bool { return rule.PortMax != 0 || p.getFrameCount() > 32 })
+			// Open vSwitch 3.1 gives SCTP and later fragments no port.
+			rules = slices.DeleteFunc(rules, func(rule *holdfastv1.SecurityRule) bool {
+				return rule.PortMax != 0 || p.getFrameCount() > maxReleasedFragmentCount
+			})
 		}
 		if !o.isUserspace && p.kind == kindError && connection == p.tuple {
 			// With the kernel datapath, Open vSwitch has no original tuple for an ICMP error from the connection's client.
