@@ -45,4 +45,22 @@ In `TestVirtualIPs`, with keepalived and no controller, a client in the network 
 - On the kernel datapath, a connection from a port to its own floating IP stalled after the handshake. The packet passes the same zone twice, so the inbound translation now has `ct_clear`.
 - The differential test found that the userspace datapath of Open vSwitch 3.1 tracks SCTP without ports.
 - `get --output yaml` panicked on the first boolean field of a resource, which no test exported. A seeded test now writes generated resources of every kind and reads them back.
-- Of 56 seeds of the differential test on the userspace datapath, seed 12 fails: a datagram of 7 fragments is lost right after one of 47 from the same port, between two ports that use no new field. Without the large datagram it passes. The oracle does not model that effect of `ipf.c`, and was left as strict as it is. Seed 52 sends no packet through a floating IP, and so fails the test's check of its own coverage.
+- A packet from a physical network had no meter, so a miss in table 51 dropped it without asking the agent. A virtual IP that its holder had not announced, and a port whose IP was also in another port's pair, were unreachable from outside. Such a packet now has a shared meter. Each agent asks only its own ports, because every hypervisor gets the same ARP request.
+- A floating IP or another tenant's port could have the address of a provider network's gateway, and its hypervisor would have announced that to the physical network. That is now refused.
+- A meter that another controller had left kept its rate, because an existing one counted as created.
+- The checker expected a reply to pass when both ends of a connection were equal, which an address pair permits. Conntrack cannot tell such a reply from the opener's packet.
+- Of 56 seeds of the differential test on the userspace datapath, seed 52 sent no packet through a floating IP. A run without one now adds a reachable floating IP at its end.
+
+## Lost fragments
+
+Seed 12 lost a datagram of 7 fragments after one of 47 that a rule denied. In Open vSwitch 3.1, `ipf_send_completed_frags` returns at most 32 fragments from one conntrack action, and gives the rest to the next action of any zone, where table 21 must drop them.
+
+The first guess, that the order of the two datagrams suffices, was wrong. Both must become complete in one action. The experiment stopped `ovs-vswitchd`, wrote the frames to one TAP device, resumed it and then sent a packet from another port. Each cell has three equal runs.
+
+| Fragments of the small datagram that arrive | Handwritten flows | `abd0186` | Feature version 3 |
+|---|---|---|---|
+| After one of 47 | 7 | 7 | 7 |
+| Its first fragment precedes one of 30 | 7 | 7 | 7 |
+| Its first fragment precedes one of 47 | 0, with 22 queued | 0, with 22 queued | 0, with 22 queued |
+
+The datapath can produce that order by itself, since it executes a packet that misses its cache before the others of a batch. That step is inferred for seed 12, not observed. The test's windows assume that the order of their packets does not matter, so on this datapath a window now ends after an oversized datagram. The oracle is unchanged.
