@@ -102,7 +102,8 @@ func (c *call) handleTimeout() time.Duration {
 	default:
 		c.startHedge(c.selectHedgeTarget())
 	}
-	return minimumHedgeDelay + c.sizeDelay
+	// The interval grows with the age, or the timers of a backlog of calls would take the CPU that ends it.
+	return min(max((getMonotonicTime()-c.lastAttemptStart)/4, minimumHedgeDelay), lostAttemptTimeout) + c.sizeDelay
 }
 
 // selectHedgeTarget steers new calls away from silent endpoints, and returns the endpoint for an
