@@ -17,6 +17,8 @@ const (
 	segmentSize            = 1448
 	delayedAcknowledgement = 40 * time.Millisecond
 	retransmissionTimeout  = 200 * time.Millisecond
+	// modelTurnCount is that of a controller with 8 threads, whatever the GOMAXPROCS of the test.
+	modelTurnCount = 4
 )
 
 // linkConfig describes a FIFO queue in front of a link, and the paths behind it.
@@ -64,6 +66,7 @@ type linkOutcome struct {
 // newLink keeps transferCount transfers of transferSize bytes going until ctx ends.
 func newLink(ctx context.Context, config linkConfig, transferCount, transferSize int) *link {
 	l := &link{scheduler: NewScheduler(), linkConfig: config, random: rand.New(rand.NewPCG(1, 2)), lastWrite: time.Now()}
+	l.scheduler.freeTurnCount = modelTurnCount
 	for range transferCount {
 		go func() {
 			for ctx.Err() == nil {
@@ -77,7 +80,7 @@ func newLink(ctx context.Context, config linkConfig, transferCount, transferSize
 func (l *link) runTransfer(ctx context.Context, size int) {
 	l.mutex.Lock()
 	socket := &modelSocket{link: l, roundTrip: l.roundTrips[l.random.IntN(len(l.roundTrips))], isDead: l.random.Float64() < l.deadShare}
-	maxTurnDuration := l.maxTurnDuration
+	maxTurnDuration, random := l.maxTurnDuration, rand.New(rand.NewPCG(l.random.Uint64(), 0))
 	if l.random.Float64() < l.slowShare {
 		socket.readDelay = 2 * time.Second
 	}
@@ -90,9 +93,9 @@ func (l *link) runTransfer(ctx context.Context, size int) {
 	transfer := l.scheduler.NewTransfer(socket, size, 1)
 	for size > 0 && transfer.WaitForTurn(ctx) == nil {
 		sliceSize := min(size, transfer.GetSliceSize())
-		_ = wait.Sleep(ctx, rand.N(maxTurnDuration/2+1))
+		_ = wait.Sleep(ctx, time.Duration(random.Int64N(int64(maxTurnDuration/2+1))))
 		socket.write(sliceSize)
-		_ = wait.Sleep(ctx, rand.N(maxTurnDuration/2+1))
+		_ = wait.Sleep(ctx, time.Duration(random.Int64N(int64(maxTurnDuration/2+1))))
 		transfer.EndTurn(sliceSize)
 		size -= sliceSize
 	}
