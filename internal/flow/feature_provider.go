@@ -25,6 +25,23 @@ func AppendProvider(flows []Flow, network uint32, provider entry.Provider, port 
 // GetSimulatedPort returns the OpenFlow number of a physical network on a switch without bindings. It is above every slot.
 func GetSimulatedPort(physicalNetwork entry.NameHash) uint32 { return 1<<30 | physicalNetwork.High>>2 }
 
+// NarrowSimulatedPort replaces a GetSimulatedPort in f with a number that Open vSwitch accepts.
+// Physical networks can collide in that range, so it is only for benchmarks.
+func NarrowSimulatedPort(f Flow) Flow {
+	const firstPort, firstReservedPort = PortTunnel + 1, 0xff00
+	narrow := func(segment uint64) uint64 {
+		vlan, port := unpackWords(segment)
+		return packWords(uint32(vlan), uint32(firstPort+port%(firstReservedPort-firstPort)))
+	}
+	switch shape(f.Key[0] >> shapeShift) {
+	case shapeProviderInput, shapeProviderARPInput:
+		f.Key[1] = narrow(f.Key[1])
+	case shapeProviderOutput:
+		f.Value = narrow(f.Value)
+	}
+	return f
+}
+
 func matchSegment(segment uint64) []Match {
 	vlan, port := unpackWords(segment)
 	if vlan != 0 {

@@ -34,15 +34,27 @@ func mirrorToOpenVSwitch(ctx context.Context, recorded vswitch.Switch) (mirrored
 	return mirroredSwitch{recorded, bridge}, func() { _ = bridge.Close(); instance.Close() }, nil
 }
 
+func narrowPorts(flows []flow.Flow) []flow.Flow {
+	narrowed := make([]flow.Flow, len(flows))
+	for index, current := range flows {
+		narrowed[index] = flow.NarrowSimulatedPort(current)
+	}
+	return narrowed
+}
+
 func (s mirroredSwitch) Apply(batch *vswitch.Batch) error {
-	if err := s.bridge.Apply(batch); err != nil {
+	narrowed := &vswitch.Batch{Fence: batch.Fence, Puts: narrowPorts(batch.Puts)}
+	for _, key := range batch.Deletes {
+		narrowed.Deletes = append(narrowed.Deletes, flow.NarrowSimulatedPort(flow.Flow{Key: key}).Key)
+	}
+	if err := s.bridge.Apply(narrowed); err != nil {
 		return err
 	}
 	return s.Switch.Apply(batch)
 }
 
 func (s mirroredSwitch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
-	written, err := s.bridge.Synchronize(fence, desired, mode)
+	written, err := s.bridge.Synchronize(fence, narrowPorts(desired), mode)
 	if err != nil {
 		return written, err
 	}
