@@ -14,7 +14,7 @@ var (
 	// refused or never sent. The call can never take effect.
 	ErrRefused = errors.New("transaction refused")
 	// ErrOutcomeUnknown means that the transaction may have been applied, or may
-	// still be. Repeating a request from NewApplyRequest settles it.
+	// still be. Repeating a request from NewApplyRequest resolves it.
 	ErrOutcomeUnknown = errors.New("transaction outcome unknown")
 )
 

@@ -94,7 +94,7 @@ func TestReadLeavesAnEndpointThatOnlyThisClientHasLost(t *testing.T) {
 
 func TestOutdatedVerdictOfASuspectIsIgnored(t *testing.T) {
 	cluster := startFakeCluster(t, 3)
-	leader, paused, witness := cluster.controllers[0], cluster.controllers[1], cluster.controllers[2]
+	leader, paused, observer := cluster.controllers[0], cluster.controllers[1], cluster.controllers[2]
 	apiClient := cluster.newClient(t, true)
 	waitUntilLeaderIsCalled := func(expected bool) {
 		require.Eventually(t, func() bool {
@@ -104,7 +104,7 @@ func TestOutdatedVerdictOfASuspectIsIgnored(t *testing.T) {
 	}
 	paused.reportSuspect(leader)
 	waitUntilLeaderIsCalled(false)
-	witness.reportSuspect(paused)
+	observer.reportSuspect(paused)
 	waitUntilLeaderIsCalled(true)
 }
 

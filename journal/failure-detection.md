@@ -63,7 +63,7 @@ differ between members and arrive up to 300 ms late.
   The first fix missed a former leader, which had never answered its successor, and the false
   election recurred. It has not since, in four resumes. I did not profile that stall.
 - *A loss score of 5.5 is out of reach at 0.5%.* It was reached once in 3 simulated hours.
-  7.5 was not in 24 (`-run Uniform -quiet-duration 24h`), and costs 20 ms.
+  7.5 was not in 24 (`-run Uniform -uniform-loss-duration 24h`), and costs 20 ms.
 - *Applying ahead of the disk touches nothing else.* It had two defects. Two checkpoints could
   compact entries that Raft had not read yet, and it panicked; a simulation found that. And a
   removal was answered while the member was still listed; an end-to-end test found that.

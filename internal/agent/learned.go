@@ -89,9 +89,9 @@ func (l *learnedControllers) addSeeds(controllers []Controller) []Controller {
 
 // recordPlacement returns the announced controllers and the seeds. It does not wait for the disk.
 func (l *learnedControllers) recordPlacement(placement []*protocol.Placement) (controllers []Controller) {
-	for _, placed := range placement {
-		if !slices.ContainsFunc(controllers, func(other Controller) bool { return other.Address == placed.Address }) {
-			controllers = append(controllers, Controller{Name: placed.Name, Address: placed.Address, Weight: placed.Weight})
+	for _, listed := range placement {
+		if !slices.ContainsFunc(controllers, func(other Controller) bool { return other.Address == listed.Address }) {
+			controllers = append(controllers, Controller{Name: listed.Name, Address: listed.Address, Weight: listed.Weight})
 		}
 	}
 	addresses, latest := listAddresses(controllers), l.latest.Load()

@@ -155,7 +155,7 @@ func (l *link) handleWelcome(payload []byte) error {
 }
 
 // handleStatus also accepts the placement, unless the controller lags. One
-// that recovers from an empty or old disk does not know today's members.
+// that recovers from an empty or old disk does not know the current members.
 func (l *link) handleStatus(payload []byte, session *session) (err error) {
 	l.update(func(s *selector) {
 		status := &l.contact.status
@@ -208,6 +208,6 @@ func (l *link) write(frames []byte, isAwaited bool) {
 	if err != nil {
 		l.cancel(err)
 	} else if isAwaited {
-		lossrepair.Find(l.tls).ScheduleTailLossProbe(lossrepair.PromptDelay)
+		lossrepair.Find(l.tls).ScheduleTailLossProbe(lossrepair.MinTailLossProbeDelay)
 	}
 }

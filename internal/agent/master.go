@@ -10,7 +10,7 @@ import (
 
 // This file has the selector's decisions about the master. A fault only starts
 // a search. The agent moves once another controller has answered, so an election,
-// or an outage of the agent's own network, moves nobody.
+// or an outage of the agent's own network, moves no agent.
 
 // docs/limits.md gives the reasons for these values.
 const (

@@ -122,8 +122,8 @@ func (s *selector) maintainStandby() {
 	}
 	s.nextReview = s.now + s.addJitter(reviewInterval)
 	s.scheduleWakeUp(s.nextReview)
-	isSettled := s.getRank(s.master.peerName) == 0
-	if isSettled && s.config.Tuning.DisableStandby {
+	hasPreferredMaster := s.getRank(s.master.peerName) == 0
+	if hasPreferredMaster && s.config.Tuning.DisableStandby {
 		for len(s.contacts) > 0 {
 			s.close(s.contacts[0], errEvicted, 0)
 		}
@@ -134,8 +134,8 @@ func (s *selector) maintainStandby() {
 	}
 	for _, c := range s.contacts {
 		// A standby that detects failures reports a verdict unasked, once it knows the master.
-		isQuiet := isSettled && c.status.DetectsFailures && s.isUsable(c) && c.confirmedTime > max(s.master.helloTime, s.now-3*reviewInterval)
-		if c.openTime != 0 && !isQuiet {
+		skipsHeartbeat := hasPreferredMaster && c.status.DetectsFailures && s.isUsable(c) && c.confirmedTime > max(s.master.helloTime, s.now-3*reviewInterval)
+		if c.openTime != 0 && !skipsHeartbeat {
 			s.probeStandby(c)
 		}
 	}

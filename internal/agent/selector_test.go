@@ -200,8 +200,8 @@ func (m *model) setBehavior(first, end int, next behavior) {
 	}
 }
 
-// newSettledModel has its master and its standby, and has forgotten its dials and Hellos.
-func newSettledModel(t *testing.T, seed uint64, controllerCount int) *model {
+// newSteadyModel has its master and its standby, and has forgotten its dials and Hellos.
+func newSteadyModel(t *testing.T, seed uint64, controllerCount int) *model {
 	m := newModel(t, seed, controllerCount)
 	m.runFor(6 * time.Second)
 	require.True(t, m.isServed())
@@ -221,7 +221,7 @@ func TestAgentFindsAHealthyMajorityAfterAnyFaults(t *testing.T) {
 	runWithSeeds(t, 300, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		controllerCount := []int{1, 3, 5, 9}[random.IntN(4)]
-		m := newSettledModel(t, seed, controllerCount)
+		m := newSteadyModel(t, seed, controllerCount)
 		for range random.IntN(6) {
 			for index := range controllerCount {
 				m.setBehavior(index, index+1, behaviorStopped+behavior(random.IntN(int(behaviorFull))))
@@ -266,7 +266,7 @@ func TestLongOutageCostsFewDials(t *testing.T) {
 }
 
 func TestCrashOfTheMasterCostsNoRoundTrip(t *testing.T) {
-	m := newSettledModel(t, 1, 5)
+	m := newSteadyModel(t, 1, 5)
 	m.setBehavior(0, 1, behaviorStopped)
 	m.advanceTick()
 	require.Equal(t, []string{m.selector.candidates[1].Name}, m.hellos)
@@ -293,14 +293,14 @@ func TestSnapshotCompletesIfEveryPathIsSlow(t *testing.T) {
 
 func TestLostPathIsLeftAfterUnansweredRequests(t *testing.T) {
 	for interval, expected := range map[time.Duration]time.Duration{10 * time.Millisecond: 1100 * time.Millisecond, protocol.RareHeartbeatInterval: 1600 * time.Millisecond} {
-		m := newSettledModel(t, 1, 5)
+		m := newSteadyModel(t, 1, 5)
 		m.heartbeatInterval = interval
 		m.runFor(10 * time.Second)
-		lastHeard := m.connections[0].lastHeartbeat
+		lastHeartbeat := m.connections[0].lastHeartbeat
 		m.setBehavior(0, 1, behaviorSilent)
 		m.statusRequestCount = 0
 		m.waitUntil(2*time.Second, func() bool { return len(m.reasons) > 0 })
-		require.InDelta(t, expected, m.elapsed-lastHeard, float64(5*modelTick), "interval %s", interval)
+		require.InDelta(t, expected, m.elapsed-lastHeartbeat, float64(5*modelTick), "interval %s", interval)
 		require.Equal(t, 10, m.statusRequestCount, "interval %s", interval)
 	}
 }
@@ -308,7 +308,7 @@ func TestLostPathIsLeftAfterUnansweredRequests(t *testing.T) {
 func TestStallsOfTheAgentsHostAreNotSilence(t *testing.T) {
 	for _, stall := range []time.Duration{150 * time.Millisecond, 2 * time.Second, time.Minute} {
 		for silence := time.Duration(0); silence < 590*time.Millisecond; silence += 12 * time.Millisecond {
-			m := newSettledModel(t, 1, 5)
+			m := newSteadyModel(t, 1, 5)
 			m.setBehavior(0, 1, behaviorSilent)
 			m.runFor(silence)
 			m.elapsed += stall
@@ -322,14 +322,14 @@ func TestStallsOfTheAgentsHostAreNotSilence(t *testing.T) {
 }
 
 func TestMasterThatBecomesIdleIsAskedOnce(t *testing.T) {
-	m := newSettledModel(t, 1, 5)
+	m := newSteadyModel(t, 1, 5)
 	m.heartbeatInterval = protocol.RareHeartbeatInterval
 	m.runFor(time.Minute)
 	require.Equal(t, 1, m.statusRequestCount)
 }
 
 func TestWideTransactionMovesNobodyButAStuckStateMachineIsLeft(t *testing.T) {
-	m := newSettledModel(t, 1, 5)
+	m := newSteadyModel(t, 1, 5)
 	m.executionStart = m.elapsed
 	m.setBehavior(0, 5, behaviorExecuting)
 	for rank := 4; rank >= 0; rank-- { // The master finishes last.
@@ -360,7 +360,7 @@ func TestMasterWhoseBytesAreUnreadIsNotSilent(t *testing.T) {
 	_, err = masterSocket.Write([]byte{1, 2})
 	require.NoError(t, err)
 
-	m := newSettledModel(t, 1, 5)
+	m := newSteadyModel(t, 1, 5)
 	m.setBehavior(0, 1, behaviorSilent)
 	a := &Agent{selector: m.selector, lifetime: t.Context(), timer: time.NewTimer(time.Hour), session: &session{link: &link{socket: socket}}}
 	readByteAndRun := func() {
@@ -380,7 +380,7 @@ func TestMasterWhoseBytesAreUnreadIsNotSilent(t *testing.T) {
 
 func TestOverloadOfAllControllersCostsFewHandshakesAndNoMove(t *testing.T) {
 	runWithSeeds(t, 10, func(t *testing.T, seed uint64) {
-		m := newSettledModel(t, seed, 20)
+		m := newSteadyModel(t, seed, 20)
 		m.executionStart = m.elapsed
 		for range 10 {
 			m.setBehavior(0, 20, behaviorExecuting)
@@ -395,7 +395,7 @@ func TestOverloadOfAllControllersCostsFewHandshakesAndNoMove(t *testing.T) {
 
 func TestStuckMasterAndStandbyAreLeftWithoutAVerdict(t *testing.T) {
 	runWithSeeds(t, 10, func(t *testing.T, seed uint64) {
-		m := newSettledModel(t, seed, 5)
+		m := newSteadyModel(t, seed, 5)
 		m.executionStart = m.elapsed
 		m.setBehavior(0, 2, behaviorExecuting)
 		m.waitUntil(3*time.Second, m.isServed)

@@ -77,7 +77,7 @@ func (o *operator) checkExistence(items []intentfile.Item, options transactionOp
 			return err
 		}
 		if connect.CodeOf(err) != connect.CodeNotFound {
-			return explainUnsettledRequest(err, options.requestID)
+			return explainUnresolvedRequest(err, options.requestID)
 		}
 		// No resource has this version, so the probe changes nothing. It fails with
 		// invalid_argument only if the request ID has an outcome for other operations.
@@ -92,7 +92,7 @@ func (o *operator) checkExistence(items []intentfile.Item, options transactionOp
 		case connect.CodeFailedPrecondition:
 			return err
 		}
-		return explainUnsettledRequest(probeError, options.requestID)
+		return explainUnresolvedRequest(probeError, options.requestID)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func newTraceCommand() *cobra.Command {
 		Long: `Follow the first packet of a connection through the flow tables that the current
 intent calls for. DESTINATION is a port ID or an IPv4 address. The verdict also
 reflects what the agents on the path report about their switches. The exit code
-is 7 if the packet is dropped or its fate is unknown.`,
+is 7 if the packet is dropped or its verdict is unknown.`,
 		Example: "  holdfast trace web-1 db-1 --protocol tcp --port 5432\n  holdfast trace web-1 10.0.1.5 --flows",
 		Args:    cobra.ExactArgs(2),
 	}

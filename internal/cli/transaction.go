@@ -57,15 +57,15 @@ func (o *operator) runTransaction(content intentfile.Content, options transactio
 	if err != nil {
 		return err
 	}
-	// A request_id that the caller chose may belong to an earlier attempt, which a refusal does not settle.
+	// A request_id that the caller chose may belong to an earlier attempt, which a refusal does not resolve.
 	mayBeRepeated := request.RequestId != "" && !request.DryRun
 	request.RequestId = cmp.Or(request.RequestId, rand.Text())
 	result, err := o.applyWithFileVersions(request, content.Items)
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
-		return fmt.Errorf("%w\nto settle the outcome, repeat the command now with --request-id %s", err, request.RequestId)
+		return fmt.Errorf("%w\nto resolve the outcome, repeat the command now with --request-id %s", err, request.RequestId)
 	case err != nil && mayBeRepeated:
-		return explainUnsettledRequest(err, request.RequestId)
+		return explainUnresolvedRequest(err, request.RequestId)
 	case err != nil:
 		return err
 	}
@@ -82,12 +82,12 @@ func (o *operator) runTransaction(content intentfile.Content, options transactio
 	})
 }
 
-// explainUnsettledRequest keeps exitUnavailable from denying an earlier attempt with requestID.
-func explainUnsettledRequest(err error, requestID string) error {
+// explainUnresolvedRequest keeps exitUnavailable from denying an earlier attempt with requestID.
+func explainUnresolvedRequest(err error, requestID string) error {
 	if getExitCode(err) != exitUnavailable {
 		return err
 	}
-	return newExitError(exitOutcomeUnknown, "%w\nan earlier attempt with --request-id %s may still take effect; repeat the command to settle the outcome", err, requestID)
+	return newExitError(exitOutcomeUnknown, "%w\nan earlier attempt with --request-id %s may still take effect; repeat the command to resolve the outcome", err, requestID)
 }
 
 // newTransactionRequest combines the flags with the request fields in the

@@ -1,6 +1,6 @@
 // Package connlimit bounds the open connections of a listener, and so its file
 // descriptors. A full listener closes its oldest unprotected connection for a new
-// one, so connections that are idle or unauthenticated lock nobody out.
+// one, so connections that are idle or unauthenticated lock no client out.
 package connlimit
 
 import (

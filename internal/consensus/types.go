@@ -93,7 +93,7 @@ type ReplicaLag struct {
 	Staleness time.Duration
 	// Backlog is the part of Staleness that only waits for entries to arrive and be applied.
 	Backlog time.Duration
-	// CurrentFor is how long rounds have been completing promptly without a
+	// CurrentFor is how long rounds have been completing in time without a
 	// gap; it is 0 while the node is not current.
 	CurrentFor time.Duration
 }

@@ -51,10 +51,10 @@ func TestSwitchWriteMetricEqualsTheSwitchesCounters(t *testing.T) {
 	// The writes of a paused fleet happen when its sessions are about to end.
 	f.fleet.Pause()
 	version := addPort()
-	victim := f.Controllers[0]
-	endedCount += f.readMetric(victim, "holdfast_switch_writes_total")
-	victim.Kill()
-	f.requireNoError(victim.Start())
+	killed := f.Controllers[0]
+	endedCount += f.readMetric(killed, "holdfast_switch_writes_total")
+	killed.Kill()
+	f.requireNoError(killed.Start())
 	f.requireNoError(f.WaitUntilReady(f.ctx))
 	f.fleet.Resume()
 	requireEqualCounts(version)

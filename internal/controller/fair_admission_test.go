@@ -23,24 +23,24 @@ func putGroup(tenant, id string) *holdfastv1.Operation {
 func TestFloodingTenantIsRefusedExactlyAndOthersOnItsStreamAreServed(t *testing.T) {
 	const writeLimit, callsPerMessage, messageCount = 2048, 1024, 20
 	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{fmt.Sprint("--max-concurrent-writes=", writeLimit)}})
-	f.apply(putGroup("flood", "flood"), putGroup("quiet", "quiet"))
+	f.apply(putGroup("flood", "flood"), putGroup("light", "light"))
 	service := f.dial(f.Controllers[0])
 	stream := f.openStream(service)
 
-	// Each message has one call of the quiet tenant, after the flood's. Every second request has no request_id.
+	// Each message has one call of the light tenant, after the flood's. Every second request has no request_id.
 	var requests []*holdfastv1.ApplyRequest
 	message := &holdfastv1.ApplyStreamRequest{}
-	isQuiet := func(index int) bool { return index%callsPerMessage == callsPerMessage-1 }
+	isLightTenant := func(index int) bool { return index%callsPerMessage == callsPerMessage-1 }
 	results := map[uint64]*holdfastv1.ApplyResult{}
 	for index := range callsPerMessage * messageCount {
 		request := client.NewApplyRequest(putGroup("flood", fmt.Sprint(index)))
-		if isQuiet(index) {
-			request.Operations[0] = putGroup("quiet", fmt.Sprint(index))
+		if isLightTenant(index) {
+			request.Operations[0] = putGroup("light", fmt.Sprint(index))
 		} else if index%2 == 0 {
 			request.RequestId = ""
 		}
 		requests, message.Calls = append(requests, request), append(message.Calls, &holdfastv1.ApplyCall{CallId: uint64(index), Request: request})
-		if isQuiet(index) {
+		if isLightTenant(index) {
 			f.requireNoError(stream.Send(message))
 			message.Calls = nil
 			stream.receiveUntil(results, func() bool { return results[uint64(index)] != nil })
@@ -63,7 +63,7 @@ func TestFloodingTenantIsRefusedExactlyAndOthersOnItsStreamAreServed(t *testing.
 		if result.Error == nil {
 			continue
 		}
-		require.False(t, isQuiet(index), "call %d: %v", index, result)
+		require.False(t, isLightTenant(index), "call %d: %v", index, result)
 		require.Equal(t, apiserver.ReasonOverloaded, result.Error.Refused.GetReason())
 		require.Positive(t, result.Error.Refused.RetryAfterMs)
 		require.Equal(t, request.RequestId == "", connect.Code(result.Error.Code) == connect.CodeResourceExhausted)
@@ -97,10 +97,10 @@ func TestSmallRequestsWithMuchWorkWaitInFrontOfTheLog(t *testing.T) {
 		network := &holdfastv1.Network{Id: "large-network", Tenant: fmt.Sprint("t", index), Cidrs: []string{"10.0.0.0/8"}}
 		message.Calls = append(message.Calls, &holdfastv1.ApplyCall{CallId: index, Request: client.NewApplyRequest(intenttest.Put(network))})
 	}
-	message.Calls = append(message.Calls, &holdfastv1.ApplyCall{CallId: callerCount, Request: client.NewApplyRequest(putGroup("quiet", "second"))})
-	version, results := f.apply(putGroup("quiet", "first")), map[uint64]*holdfastv1.ApplyResult{}
+	message.Calls = append(message.Calls, &holdfastv1.ApplyCall{CallId: callerCount, Request: client.NewApplyRequest(putGroup("light", "second"))})
+	version, results := f.apply(putGroup("light", "first")), map[uint64]*holdfastv1.ApplyResult{}
 	f.requireNoError(stream.Send(message))
 	stream.receiveUntil(results, func() bool { return results[callerCount] != nil })
 	require.Nil(t, results[callerCount].Error)
-	require.Less(t, results[callerCount].Version-version, uint64(10), "log entries before the quiet tenant's")
+	require.Less(t, results[callerCount].Version-version, uint64(10), "log entries before the light tenant's")
 }

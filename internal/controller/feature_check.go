@@ -92,7 +92,7 @@ func newFeatureCheckQuery(snapshot *intent.Snapshot, hypervisor string, target u
 	return query
 }
 
-// hostCheckCache serves status, which must answer promptly and may be polled. A raise never uses it.
+// hostCheckCache serves status, which must answer with low latency and may be polled. A raise never uses it.
 type hostCheckCache struct {
 	mutex sync.Mutex
 	// finished is closed when the running check ends. It is nil if none runs.

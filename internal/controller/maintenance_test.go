@@ -207,7 +207,7 @@ func TestRollingRestartFailsNoWriteAndRewritesNothing(t *testing.T) {
 	}
 	stopLoad()
 	f.requireSwitchWrites(writeCount)
-	for _, controller := range f.Controllers { // The last ones have nobody to hand over to.
+	for _, controller := range f.Controllers { // The last ones have no peer to hand over to.
 		f.requireNoError(controller.Stop(f.ctx))
 	}
 }

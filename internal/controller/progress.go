@@ -61,7 +61,7 @@ func (p *progressTracker) record(now time.Time, appliedIndex, commitIndex uint64
 	}
 	switches := make(map[string][]pendingVersion, len(sessions))
 	for _, info := range sessions {
-		// A session that waits for its snapshot has been sent nothing, but owes its epoch.
+		// A session that waits for its snapshot has been sent nothing, but has yet to confirm its epoch.
 		pending := append(p.switches[info.Hypervisor], pendingVersion{max(info.SentVersion, info.Epoch), now})
 		// Of the overdue samples, the latest is enough.
 		for len(pending) > 0 && pending[0].version <= info.Version || len(pending) > 1 && now.Sub(pending[1].since) > staleAfter {

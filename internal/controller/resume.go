@@ -42,7 +42,7 @@ func (s clusterService) resume(ctx context.Context, request *holdfastv1.ResumeRe
 	return newError(connect.CodeUnavailable, "the cluster did not resume: %s", strings.Join(s.getClusterStatus(ctx, 0).Warnings, " "))
 }
 
-// listSeedWarnings names the addresses for which a recovery after a power cut would wait in vain.
+// listSeedWarnings names the addresses for which a recovery after a power cut would wait without an answer.
 func listSeedWarnings(reports []peers.MemberReport) (warnings []string) {
 	namesBySeed := map[string][]string{}
 	for _, result := range reports {

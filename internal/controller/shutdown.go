@@ -43,7 +43,7 @@ func (c *controller) resignLeadership(ctx context.Context) {
 	}
 }
 
-// handOverAgents gives up early when no other controller is ready, as when the
+// handOverAgents returns early when no other controller is ready, as when the
 // whole cluster is being stopped.
 func (c *controller) handOverAgents(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, agentHandoverTimeout)

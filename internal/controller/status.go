@@ -94,7 +94,7 @@ func exportMember(member consensus.Member) *holdfastv1.Member {
 func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *holdfastv1.GetStatusResponse {
 	// The log position is read first, so that entries committed during the call do not count as lag.
 	local := c.getLocalStatus()
-	reports := c.peers.GatherReportsPromptly(ctx)
+	reports := c.peers.GatherReportsForListing(ctx)
 	snapshot := c.machine.GetHypervisorSnapshot()
 	status := summarizeControllers(local, reports, snapshot.GetSettings())
 	agents := mergeAgents(reports, snapshot)

@@ -119,7 +119,7 @@ func (c *controller) correctTraceVerdict(ctx context.Context, response *holdfast
 		return
 	}
 	for _, pair := range [][2]traceEndpoint{{source, destination}, {destination, source}} {
-		verdict, reason := findEndpointObstacle(pair[0], pair[1], conditions[pair[0].hypervisor])
+		verdict, reason := findEndpointProblem(pair[0], pair[1], conditions[pair[0].hypervisor])
 		if verdict != "" {
 			response.Verdict, response.Reason, response.DeliveredPort = verdict, "The intent delivers the packet, but "+reason+".", ""
 			return
@@ -138,8 +138,8 @@ func (c *controller) correctTraceVerdict(ctx context.Context, response *holdfast
 	}
 }
 
-// findEndpointObstacle returns empty strings if the endpoint's agent reports no obstacle.
-func findEndpointObstacle(endpoint, peer traceEndpoint, condition *peerapi.SwitchCondition) (verdict, reason string) {
+// findEndpointProblem returns empty strings if the endpoint's agent reports no problem.
+func findEndpointProblem(endpoint, peer traceEndpoint, condition *peerapi.SwitchCondition) (verdict, reason string) {
 	health, needsTunnel := condition.GetHealth(), endpoint.hypervisor != peer.hypervisor
 	blocking := portstatus.FindBlockingProblem(health, needsTunnel)
 	switch {

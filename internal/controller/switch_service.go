@@ -28,7 +28,7 @@ func (s switchService) ListAgents(ctx context.Context, _ *connect.Request[holdfa
 }
 
 func (s switchService) listAgents(ctx context.Context) *holdfastv1.ListAgentsResponse {
-	reports := s.peers.GatherReportsPromptly(ctx)
+	reports := s.peers.GatherReportsForListing(ctx)
 	snapshot := s.machine.GetHypervisorSnapshot()
 	response := &holdfastv1.ListAgentsResponse{Agents: markMaintenance(mergeAgents(reports, snapshot), snapshot.GetSettings())}
 	for _, agent := range response.Agents {

@@ -311,7 +311,7 @@ func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrP
 		s.request.count = 0
 	}
 	s.discardAcknowledged(received.offset)
-	// A report that precedes the last retransmission says nothing about its fate.
+	// A report that precedes the last retransmission says nothing about its delivery.
 	if received.offset == s.base && received.gapEnd > s.base && received.highestNumber >= s.repairNumber {
 		s.sendRange(now, s.base, received.gapEnd, false, batch)
 		s.repairNumber = s.sealer.lastNumber

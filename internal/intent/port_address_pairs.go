@@ -69,7 +69,7 @@ func (p *Port) ListVirtualPrefixes() (prefixes []entry.Prefix) {
 }
 
 // ListMemberIPs returns the addresses that the port's groups stand for as remote groups: its IPs, and
-// those of its pairs that are single addresses. A wider pair would open the other members to strangers.
+// those of its pairs that are single addresses. A wider pair would open the other members to ports outside the group.
 func (p *Port) ListMemberIPs() []entry.IP {
 	ips := slices.Clip(p.IPs)
 	for _, pair := range p.Pairs {

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// PromptDelay is the least delay of a tail loss probe for a write that something waits for.
-	PromptDelay = 2 * time.Millisecond
+	// MinTailLossProbeDelay is the least delay of a tail loss probe for a write that something waits for.
+	MinTailLossProbeDelay = 2 * time.Millisecond
 	// delayedAcknowledgementTimeout is above the 40 ms for which Linux holds an acknowledgement.
 	delayedAcknowledgementTimeout = 50 * time.Millisecond
 	// minStallDuration is two ticks of Debian's kernel.
@@ -159,7 +159,7 @@ func (c *Conn) Write(records []byte) (int, error) {
 	count, err := c.Conn.Write(records[offset:])
 	c.sentPrefixSize, c.lastWrite, c.canProbe = 0, now, err == nil && endsWithEncryptedRecord(records)
 	if c.isEnabled.Load() {
-		c.schedule(PromptDelay)
+		c.schedule(MinTailLossProbeDelay)
 	}
 	return offset + count, err
 }

@@ -94,7 +94,7 @@ func TestLossNeedsAScheduledTailLossProbeUnlessRepairIsEnabled(t *testing.T) {
 	require.NoError(t, server.SetReadDeadline(time.Now().Add(300*time.Millisecond)))
 	_, err := server.Read(make([]byte, 1))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-	Find(client).ScheduleTailLossProbe(PromptDelay)
+	Find(client).ScheduleTailLossProbe(MinTailLossProbeDelay)
 	requireText(t, server, expected)
 }
 

@@ -23,7 +23,7 @@ const (
 type Acquire struct {
 	Hypervisor    string
 	ExpectedEpoch uint64
-	// Nonce identifies the Hello, and makes a repeated proposal harmless.
+	// Nonce identifies the Hello, and makes a repeated proposal idempotent.
 	Nonce uint64
 }
 

@@ -213,7 +213,7 @@ func (s *sender) writeRound() {
 			output.needsLossProbe = !c.stream.Send(now, s.frames[output.start:output.end], output.delivery, s.policy, batch).IsZero()
 			// Datagrams repair their own stream, and on TCP the next delta reveals the loss of one.
 			if output.delivery == datagram.DeliveryReliable && !c.stream.IsActive() {
-				c.repair.ScheduleTailLossProbe(lossrepair.PromptDelay)
+				c.repair.ScheduleTailLossProbe(lossrepair.MinTailLossProbeDelay)
 			}
 		}
 		s.hub.flushBatch(batch)

@@ -30,21 +30,21 @@ func TestLaggingSubscriberCostsAboutOneView(t *testing.T) {
 		apply(operations)
 	}
 	hypervisor := generated.ListHypervisors()[0]
-	prompt, lagging, waiting := &modelAgent{hypervisor: hypervisor}, &modelAgent{hypervisor: hypervisor}, &modelAgent{hypervisor: hypervisor}
-	for _, agent := range []*modelAgent{prompt, lagging} {
+	current, lagging, waiting := &modelAgent{hypervisor: hypervisor}, &modelAgent{hypervisor: hypervisor}, &modelAgent{hypervisor: hypervisor}
+	for _, agent := range []*modelAgent{current, lagging} {
 		agent.subscribe(store)
 		agent.takeSnapshot(t, store)
 	}
 	waiting.subscribe(store)
 
-	promptSize, maxViewSize := 0, 0
+	currentSize, maxViewSize := 0, 0
 	for _, change := range generated.Changes {
 		apply(change.Operations)
-		changes := store.TakeChanges(prompt.subscriber, nil)
-		promptSize, maxViewSize = promptSize+changes.Size, max(maxViewSize, int(changes.Summary.Count)*entry.EncodedSize)
+		changes := store.TakeChanges(current.subscriber, nil)
+		currentSize, maxViewSize = currentSize+changes.Size, max(maxViewSize, int(changes.Summary.Count)*entry.EncodedSize)
 		require.LessOrEqual(t, lagging.subscriber.GetQueuedSize(), view.MaxSmallQueueSize+2*maxViewSize)
 	}
-	require.Greater(t, promptSize, 5*maxViewSize, "the changes exceed the view")
+	require.Greater(t, currentSize, 5*maxViewSize, "the changes exceed the view")
 
 	changes := store.TakeChanges(lagging.subscriber, nil).Compact(false)
 	require.Less(t, changes.Size, maxViewSize*5/4)

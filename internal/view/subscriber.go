@@ -133,7 +133,7 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 	}
 	snapshot := &subscriber.queue
 	entered := s.changeReferences(subscriber, s.roots[hypervisor], 1)
-	// For an agent that is older than the history, the search would read all changes of each busy partition in vain.
+	// For an agent that is older than the history, the search would read all changes of each busy partition without a match.
 	searchesHistory := inventory.acceptsPatches && (inventory.Version == 0 || inventory.Version >= s.history.horizon)
 	var hasKept, hasMissed bool
 	for _, index := range entered {

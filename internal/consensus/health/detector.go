@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// DefaultFailureTimeout is the silence after which a member is suspected on a quiet network.
+	// DefaultFailureTimeout is the silence after which a member is suspected on a network without jitter or loss.
 	DefaultFailureTimeout = 60 * time.Millisecond
 	// MinFailureTimeout spans three probes.
 	MinFailureTimeout = 4 * probeInterval
-	// MaxFailureTimeout is when a leader steps down that has heard no majority.
+	// MaxFailureTimeout is when a leader steps down that has no contact with a majority.
 	MaxFailureTimeout = 250 * time.Millisecond
 	// DefaultHoldDown is how long a suspect must be healthy after its first fault.
 	DefaultHoldDown = 5 * time.Second
@@ -118,7 +118,7 @@ func (d *Detector) SetMembers(members []*schema.Member) {
 		if listed.Name == d.Name {
 			m = d.self
 		} else if m == nil {
-			m = &member{name: listed.Name, link: link{heardAt: d.now + connectTimeout}}
+			m = &member{name: listed.Name, link: link{lastContactAt: d.now + connectTimeout}}
 		}
 		m.isVoter, m.group = listed.Voter, &d.nonVoters
 		if m.isVoter {

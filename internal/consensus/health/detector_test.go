@@ -12,7 +12,7 @@ import (
 
 // All durations in this file are virtual, so they do not depend on the machine.
 
-var quietDuration = flag.Duration("quiet-duration", time.Minute, "virtual time for which a uniform loss must cause no verdict")
+var uniformLossDuration = flag.Duration("uniform-loss-duration", time.Minute, "virtual time for which a uniform loss must cause no verdict")
 
 type injectedFault struct {
 	inject func(*simulatedNode)
@@ -189,7 +189,7 @@ func TestDistantVoterIsNotSuspected(t *testing.T) {
 func TestUniformLossCausesNoVerdict(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(1, 5, 1, func(s *simulation) { s.forEachPath(func(p *path) { p.lossRate = 0.005 }) })
-	s.runFor(*quietDuration)
+	s.runFor(*uniformLossDuration)
 	require.Empty(t, s.verdicts)
 	s.nodes[0].pause(time.Hour)
 	require.Less(t, s.runUntil(time.Second, s.nodes[0].isSuspected), 90*ms)

@@ -31,11 +31,11 @@ const (
 
 // link is what this member measures about its path to another.
 type link struct {
-	// receivedAt is the time of the last probe. heardAt is the same, moved forward by stalls of this process.
-	receivedAt, heardAt time.Duration
-	isDisconnected      bool
-	paddedTimestamp     uint64
-	paddedReceivedAt    time.Duration
+	// receivedAt is the time of the last probe. lastContactAt is the same, moved forward by stalls of this process.
+	receivedAt, lastContactAt time.Duration
+	isDisconnected            bool
+	paddedTimestamp           uint64
+	paddedReceivedAt          time.Duration
 	// echoedAt and paddedEchoedAt are when the latest probes that the member has echoed were sent.
 	echoedAt, paddedEchoedAt time.Duration
 	// paddedAnsweredAt is when the latest new echo of a padded probe arrived.
@@ -106,7 +106,7 @@ func (d *Detector) measureSelf(progress Progress) {
 
 // subtractLocalStall keeps a stall of this process from making the member appear silent or slow.
 func (l *link) subtractLocalStall(now, duration time.Duration) {
-	for _, at := range []*time.Duration{&l.heardAt, &l.echoedAt, &l.paddedEchoedAt, &l.paddedReceivedAt, &l.paddedAnsweredAt} {
+	for _, at := range []*time.Duration{&l.lastContactAt, &l.echoedAt, &l.paddedEchoedAt, &l.paddedReceivedAt, &l.paddedAnsweredAt} {
 		*at = max(*at, min(*at+duration, now))
 	}
 	l.stalledAt = now
@@ -124,7 +124,7 @@ func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 	default:
 		m.jitter.add(d.now, float64(min(gap-d.getProbeInterval(m), maxJitter)))
 	}
-	m.receivedAt, m.heardAt, m.isDisconnected = d.now, d.now, false
+	m.receivedAt, m.lastContactAt, m.isDisconnected = d.now, d.now, false
 
 	if sentAt, isValid := d.decodeTime(probe.EchoedTimestamp); isValid {
 		m.echoedAt, m.roundTrip = max(m.echoedAt, sentAt), max(1, d.now-sentAt-time.Duration(probe.EchoDelay))
@@ -168,14 +168,14 @@ func (d *Detector) isReached(m *member) bool {
 
 // isReportCurrent is false for old probes, which a member reads after a pause or behind a delayed link.
 func (d *Detector) isReportCurrent(m *member) bool {
-	return m == d.self || (m.report != nil && !m.isDisconnected && d.now-m.heardAt < connectTimeout && m.roundTrip-m.baseline < connectTimeout/2)
+	return m == d.self || (m.report != nil && !m.isDisconnected && d.now-m.lastContactAt < connectTimeout && m.roundTrip-m.baseline < connectTimeout/2)
 }
 
 // GetRoundTrips returns the latest round trip to each member that answers probes.
 func (d *Detector) GetRoundTrips() map[string]time.Duration {
 	roundTrips := map[string]time.Duration{}
 	for _, m := range d.members {
-		if m.roundTrip > 0 && d.now-m.heardAt < connectTimeout {
+		if m.roundTrip > 0 && d.now-m.lastContactAt < connectTimeout {
 			roundTrips[m.name] = m.roundTrip
 		}
 	}

@@ -74,7 +74,7 @@ func TestOverloadThatFollowsTheLeaderCausesFewVerdicts(t *testing.T) {
 	require.LessOrEqual(t, len(s.verdicts), 6)
 }
 
-// Whoever leads is congested, and silent for 300 ms at a time. A real failure is still detected within a second.
+// Each leader is congested, and silent for 300 ms at a time. A real failure is still detected within a second.
 func TestCongestionThatFollowsTheLeaderIsWaitedOut(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(1, 5, 0, nil)

@@ -131,7 +131,7 @@ func (d *Detector) reachesMajority(isReached func(*member) bool) bool {
 
 // isSilent allows a member with a longer probe interval to lose as many probes as a voter.
 func (d *Detector) isSilent(m *member) bool {
-	return m.isDisconnected || d.now-m.heardAt > m.group.timeout+2*(d.getProbeInterval(m)-probeInterval)
+	return m.isDisconnected || d.now-m.lastContactAt > m.group.timeout+2*(d.getProbeInterval(m)-probeInterval)
 }
 
 // isBulkStalled reports whether the padded probes to or from m are later than the others by the timeout, less margin.
@@ -150,7 +150,7 @@ func (d *Detector) diagnoseMembers() {
 		switch signal, h := d.findOutlier(m); {
 		case m == d.self || !hasMajority:
 			m.observedFault = fault{}
-		case d.isSilent(m) && signal.cause == CauseStarved && d.now-m.heardAt < connectTimeout && !m.isDisconnected:
+		case d.isSilent(m) && signal.cause == CauseStarved && d.now-m.lastContactAt < connectTimeout && !m.isDisconnected:
 			d.recordFault(m, delaySignal{cause: CauseStarved}, signalHistory{}) // A CPU quota stops a process for most of each period.
 		case d.isSilent(m):
 			d.recordFault(m, delaySignal{cause: CauseSilent}, signalHistory{})
@@ -206,7 +206,7 @@ func (d *Detector) recordFault(m *member, signal delaySignal, h signalHistory) {
 		f.confirmedAt += signal.confirmationTime + max(0, m.group.timeout-DefaultFailureTimeout)
 	}
 	if m.isDisconnected {
-		f.confirmedAt, f.backoff = d.now-persistenceTime, 0 // A closed connection leaves no doubt.
+		f.confirmedAt, f.backoff = d.now-persistenceTime, 0 // A closed connection needs no confirmation.
 	} else if !f.isUnresponsive && h.risenAt < f.confirmedAt {
 		f.confirmedAt = max(f.confirmedAt, d.now+1) // An average outlasts a stall that has ended.
 	}

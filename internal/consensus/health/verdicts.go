@@ -20,7 +20,7 @@ func (d *Detector) GetBackoff() time.Duration { return d.getBackoff(&d.voters) }
 func (d *Detector) DescribeEvidence(name string) string {
 	m := cmp.Or(d.membersByName[name], d.self)
 	return fmt.Sprintf("silence=%dms scheduling=%dms loss_score=%.1f link=%dms replication=%dms sync=%dms apply=%dms cpu_cores=%.1f is_transferring=%t",
-		(d.now-m.heardAt)/1e6, m.report.GetSchedulingDelay()/1e6, m.report.GetLossScore(), m.report.GetLinkDelay()/1e6, m.report.GetReplicationDelay()/1e6,
+		(d.now-m.lastContactAt)/1e6, m.report.GetSchedulingDelay()/1e6, m.report.GetLossScore(), m.report.GetLinkDelay()/1e6, m.report.GetReplicationDelay()/1e6,
 		m.report.GetSyncDelay()/1e6, m.report.GetApplyDelay()/1e6, m.report.GetCpuCores(), m.report.GetIsTransferring())
 }
 

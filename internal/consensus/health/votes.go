@@ -15,8 +15,8 @@ const (
 	// A member's count falls by one in memberDecayFactor base hold-downs, and a group's in groupDecayFactor.
 	memberDecayFactor, groupDecayFactor = 4, 2
 	maxMemberCount                      = 6
-	// A group's first promptCount verdicts have no backoff. At maxGroupCount, a dead leader is still replaced within a second.
-	promptCount, maxGroupCount = 2, 4
+	// A group's first noBackoffCount verdicts have no backoff. At maxGroupCount, a dead leader is still replaced within a second.
+	noBackoffCount, maxGroupCount = 2, 4
 	// persistenceTime tells a fault from a stall.
 	persistenceTime = 200 * time.Millisecond
 	// flapCount is the number of such silences in one hold-down that is called flapping.
@@ -74,10 +74,10 @@ func (d *Detector) recordVerdict(m *member, cause Cause) {
 // moves with the leadership and the agents, so a series of verdicts would otherwise never end.
 func (d *Detector) getBackoff(g *group) time.Duration {
 	count := int(math.Ceil(g.verdictCount.getValue(d.now, groupDecayFactor*d.HoldDown)))
-	if count < promptCount {
+	if count < noBackoffCount {
 		return 0
 	}
-	return persistenceTime << (count - promptCount)
+	return persistenceTime << (count - noBackoffCount)
 }
 
 // castVotes replaces this voter's votes, and reports whether they have changed.

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	resumeAdvice      = "if no running controller's disk was restored from a copy, run `holdfast resume --disks-not-restored`"
-	forceQuorumAdvice = "if their disks are lost, run `holdfast controller force-quorum`"
+	resumeHint      = "if no running controller's disk was restored from a copy, run `holdfast resume --disks-not-restored`"
+	forceQuorumHint = "if their disks are lost, run `holdfast controller force-quorum`"
 )
 
 // Evidence is the input of a recovery. model/recovery.pml checks the rules that evaluate it.
@@ -76,7 +76,7 @@ func (e Evidence) Evaluate() (result Evaluation) {
 		return slices.ContainsFunc(e.Reports, func(report *schema.Report) bool { return report.RunningId == id })
 	})
 
-	// The floor must be a log whose holder can campaign, or nobody could be elected.
+	// The floor must be a log whose holder can campaign, or no leader could be elected.
 	// That excludes lost disks, learners, and the incoming voters of a joint
 	// membership that may be uncommitted. Its outgoing voters hold all that it committed.
 	result.VoterSets = requiredSets
@@ -107,13 +107,13 @@ func (e Evidence) isTrusted(id uint64) bool {
 func (e Evidence) describeShortfall(voterSets [][]*schema.Member, members []*schema.Member, bestLogEnd schema.Position) string {
 	for _, voters := range voterSets {
 		if schema.CountVoters(voters, e.isCounted) < schema.GetMajoritySize(len(voters)) {
-			return e.describeMissingVoters(voters, schema.GetMajoritySize(len(voters))) + "; " + forceQuorumAdvice
+			return e.describeMissingVoters(voters, schema.GetMajoritySize(len(voters))) + "; " + forceQuorumHint
 		}
 	}
 	for _, report := range e.Reports {
 		if report.KnownCommitIndex > bestLogEnd.Index {
 			return fmt.Sprintf("version %d was committed, but the best voter's log ends at %d: waiting for the controller that holds it%s; %s",
-				report.KnownCommitIndex, bestLogEnd.Index, formatNames(" (no answer from %s)", e.listAbsentees(members)), forceQuorumAdvice)
+				report.KnownCommitIndex, bestLogEnd.Index, formatNames(" (no answer from %s)", e.listUnresponsivePeers(members)), forceQuorumHint)
 		}
 	}
 	for _, voters := range voterSets {
@@ -122,11 +122,11 @@ func (e Evidence) describeShortfall(voterSets [][]*schema.Member, members []*sch
 			continue
 		}
 		if requiredCount := GetRecoveryQuorumSize(len(voters)); schema.CountVoters(voters, e.isCounted) < requiredCount {
-			return e.describeMissingVoters(voters, requiredCount) + "; " + resumeAdvice
+			return e.describeMissingVoters(voters, requiredCount) + "; " + resumeHint
 		}
 		// Any number of the answers may come from old disks, so an absent member may hold the only copy of an entry.
-		if absentees := e.listAbsentees(members); len(absentees) > 0 && !e.AgentVersions.supportsLog(bestLogEnd) {
-			return fmt.Sprintf("waiting for %s, which may hold later writes%s; %s", strings.Join(absentees, ", "), e.AgentVersions.describeShortfall(bestLogEnd), resumeAdvice)
+		if unresponsive := e.listUnresponsivePeers(members); len(unresponsive) > 0 && !e.AgentVersions.supportsLog(bestLogEnd) {
+			return fmt.Sprintf("waiting for %s, which may hold later writes%s; %s", strings.Join(unresponsive, ", "), e.AgentVersions.describeShortfall(bestLogEnd), resumeHint)
 		}
 		if !e.IsDiscoveryOver {
 			return "listening for later members and for agents' receipts"
@@ -146,20 +146,20 @@ func (e Evidence) describeMissingVoters(voters []*schema.Member, requiredCount i
 		requiredCount, len(voters), len(voters)-len(missingNames), strings.Join(missingNames, ", "))
 }
 
-// listAbsentees returns the members and seeds that have not answered. A non-voting
+// listUnresponsivePeers returns the members and seeds that have not answered. A non-voting
 // member or a seed may have become a voter after every answering disk was copied.
-func (e Evidence) listAbsentees(members []*schema.Member) (absentees []string) {
+func (e Evidence) listUnresponsivePeers(members []*schema.Member) (unresponsive []string) {
 	for _, member := range members {
 		if !slices.ContainsFunc(e.Reports, func(report *schema.Report) bool { return report.Name == member.Name }) {
-			absentees = append(absentees, member.Name)
+			unresponsive = append(unresponsive, member.Name)
 		}
 	}
-	slices.Sort(absentees)
-	absentees = slices.Compact(absentees)
+	slices.Sort(unresponsive)
+	unresponsive = slices.Compact(unresponsive)
 	for _, seed := range e.SilentSeeds {
-		absentees = append(absentees, "peer address "+seed)
+		unresponsive = append(unresponsive, "peer address "+seed)
 	}
-	return absentees
+	return unresponsive
 }
 
 // formatNames returns format applied to the joined names, or "" if there are none.

@@ -57,7 +57,7 @@ func (r *treePlanner) planTree(isTick bool) time.Duration {
 		return r.nextPlanAt
 	}
 	isLive := func(p *peer) bool {
-		return p != nil && p.isMember && p.cascade.request != nil && !p.isDisconnected && r.now-p.heardAt <= relaySilenceTimeout
+		return p != nil && p.isMember && p.cascade.request != nil && !p.isDisconnected && r.now-p.lastContactAt <= relaySilenceTimeout
 	}
 	// If most voters appear silent, this member has stalled, or has not heard from them yet.
 	if !schema.HasMajority(r.voterSets, func(id uint64) bool { return id == r.self.id || isLive(r.peersByID[id]) }) {

@@ -31,7 +31,7 @@ const (
 )
 
 type electionState struct {
-	raftStartedAt, leaderHeardAt, stallEndedAt time.Duration
+	raftStartedAt, lastLeaderContactAt, stallEndedAt time.Duration
 	// majoritySeenAt is the last time that a leader with a majority was known to exist.
 	majoritySeenAt time.Duration
 	campaignAt     time.Duration
@@ -84,7 +84,7 @@ func (r *Replica) setLeader(leader *peer) {
 	if leader == nil {
 		return
 	}
-	r.leaderHeardAt = r.now
+	r.lastLeaderContactAt = r.now
 	r.dispatchAt, r.needsReadRound, r.hasPendingMembership = 0, true, false
 	if r.announcedTerm != r.term {
 		r.announcedTerm = r.term
@@ -119,7 +119,7 @@ func (r *Replica) runElectionTimers() time.Duration {
 		if r.DisableFastElection {
 			timeout = slowElectionTimeout
 		}
-		if expiresAt := max(r.leaderHeardAt+timeout, r.stallEndedAt+stallGracePeriod); r.now < expiresAt {
+		if expiresAt := max(r.lastLeaderContactAt+timeout, r.stallEndedAt+stallGracePeriod); r.now < expiresAt {
 			return expiresAt
 		}
 		r.forgetLeader("it is silent")

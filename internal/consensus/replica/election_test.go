@@ -197,7 +197,7 @@ func TestLeaderWithStalledDiskDelaysNoCommitAndIsReplaced(t *testing.T) {
 	for timeout, getVerdicts := range map[time.Duration]func(*simulatedNode) []health.Suspect{
 		1200 * time.Millisecond: nil, commitStallTimeout + 100*time.Millisecond: func(*simulatedNode) []health.Suspect { return nil },
 	} {
-		s, leader, followers := startSettledSimulation(t, 1, func(s *simulation) { s.getVerdicts = getVerdicts })
+		s, leader, followers := startSteadySimulation(t, 1, func(s *simulation) { s.getVerdicts = getVerdicts })
 		leader.diskStalledUntil = s.now + time.Hour
 		require.Less(t, s.measureWorstOutage(followers[0], timeout), 30*time.Millisecond)
 		require.Contains(t, followers, s.findLeader())
@@ -205,7 +205,7 @@ func TestLeaderWithStalledDiskDelaysNoCommitAndIsReplaced(t *testing.T) {
 }
 
 func TestOneSlowSyncKeepsTheLeader(t *testing.T) {
-	s, leader, followers := startSettledSimulation(t, 1, nil)
+	s, leader, followers := startSteadySimulation(t, 1, nil)
 	leader.diskStalledUntil = s.now + 500*time.Millisecond
 	require.Less(t, s.measureWorstOutage(followers[0], 2*time.Second), 10*time.Millisecond)
 	require.Same(t, leader, s.findLeader())

@@ -86,7 +86,7 @@ func (r *Replica) ConfirmDisks() {
 }
 
 func (r *diskRecovery) confirmDisk() {
-	if !r.isConfirmed && !r.isSettled() {
+	if !r.isConfirmed && !r.isFullyProven() {
 		r.Logger.Warn("an operator has asserted that the disk was not restored from a copy")
 		r.isConfirmed = true
 	}

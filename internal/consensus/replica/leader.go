@@ -61,7 +61,7 @@ func (r *Replica) getWriteAge() time.Duration {
 	return r.now - r.writes[0].issuedAt - time.Duration(size)*writeTimePerByte
 }
 
-// checkDiskStall steps down a leader whose disk has stopped, without a verdict. It is in no hurry: the
+// checkDiskStall steps down a leader whose disk has stopped, without a verdict. Its timeout is long: the
 // followers' disks commit meanwhile, and if they are stalled too, a successor would be no faster.
 func (r *Replica) checkDiskStall() {
 	age := r.getWriteAge()

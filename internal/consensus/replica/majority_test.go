@@ -12,7 +12,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-// startAndSplit runs the cluster under load until it has settled. The minority
+// startAndSplit runs the cluster under load until it is in a steady state. The minority
 // has the leader, as many other voters as a majority can spare, and all non-voters.
 func (s *simulation) startAndSplit(voterCount int) (majority, minority []*simulatedNode) {
 	s.startAll()
@@ -80,7 +80,7 @@ func TestConnectedMajorityCommitsWithinASecond(t *testing.T) {
 }
 
 func TestPeriodicLargeEntriesDoNotMaskASlowLink(t *testing.T) {
-	s, leader, followers := startSettledSimulation(t, 1, nil)
+	s, leader, followers := startSteadySimulation(t, 1, nil)
 	var proposeLargeEntry func()
 	proposeLargeEntry = func() {
 		s.commandPadding = strings.Repeat("x", largeMessageBytes)
@@ -96,7 +96,7 @@ func TestPeriodicLargeEntriesDoNotMaskASlowLink(t *testing.T) {
 }
 
 func TestFollowerThatReceivesNoEntriesIsSuspected(t *testing.T) {
-	s, leader, followers := startSettledSimulation(t, 1, nil)
+	s, leader, followers := startSteadySimulation(t, 1, nil)
 	s.getLink(leader, followers[0]).dropsLargePackets = true
 	require.True(t, s.runUntil(time.Second, func() bool { return len(followers[1].replica.GetSuspects()) > 0 }))
 	require.Equal(t, followers[0].name, followers[1].replica.GetSuspects()[0].Name)

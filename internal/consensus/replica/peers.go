@@ -27,7 +27,7 @@ type peer struct {
 	id                uint64
 	isMember, isVoter bool
 	isDisconnected    bool
-	heardAt           time.Duration
+	lastContactAt     time.Duration
 	// respondedAt is the time of the last response to this leader in respondedTerm.
 	respondedAt   time.Duration
 	respondedTerm uint64

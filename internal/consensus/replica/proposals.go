@@ -21,7 +21,7 @@ const (
 	// majorityTimeout is how long a request waits out an election.
 	majorityTimeout = 700 * time.Millisecond
 	// outcomeGracePeriod is how long a proposal outlives its leader. The next
-	// leader's first commit normally comes sooner, and settles its outcome.
+	// leader's first commit normally comes sooner, and determines its outcome.
 	outcomeGracePeriod = 40 * time.Millisecond
 	// requestTimeout bounds the wait for a leader that is alive but does not answer.
 	requestTimeout = 10 * time.Second
@@ -51,7 +51,7 @@ type proposalState struct {
 	// queued proposals have no attempt that can take effect, so refusing them is exact.
 	queued     []*Proposal
 	dispatchAt time.Duration
-	// inflight[i] is the attempt numbered firstSequence+i, or nil once it is settled.
+	// inflight[i] is the attempt numbered firstSequence+i, or nil once it is resolved.
 	inflight      []*Proposal
 	firstSequence uint64
 	// committed proposals wait for the state machine, in index order.
@@ -111,7 +111,7 @@ func (r *Replica) dispatchRelay() {
 	}
 }
 
-// takeInflightProposal settles an attempt. It returns nil if it was settled before.
+// takeInflightProposal resolves an attempt. It returns nil if it was resolved before.
 func (r *Replica) takeInflightProposal(sequence uint64) *Proposal {
 	offset := sequence - r.firstSequence
 	if offset >= uint64(len(r.inflight)) {
@@ -126,7 +126,7 @@ func (r *Replica) takeInflightProposal(sequence uint64) *Proposal {
 	return proposal
 }
 
-// takeInflightProposals settles and returns the attempts that satisfy predicate.
+// takeInflightProposals resolves and returns the attempts that satisfy predicate.
 func (r *Replica) takeInflightProposals(predicate func(*Proposal) bool) (taken []*Proposal) {
 	firstSequence := r.firstSequence
 	for i, proposal := range r.inflight {

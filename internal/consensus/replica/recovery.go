@@ -64,21 +64,21 @@ func (r *Replica) isProven() bool {
 	return r.raft != nil && r.state.Condition == schema.Condition_CONDITION_PROVEN
 }
 
-// isSettled reports whether the disk is proven for every ID that it answers for.
-func (r *diskRecovery) isSettled() bool {
+// isFullyProven reports whether the disk is proven for every ID that it answers for.
+func (r *diskRecovery) isFullyProven() bool {
 	return r.state.Condition == schema.Condition_CONDITION_PROVEN && len(r.state.PreviousIds) == 0
 }
 
 func (r *diskRecovery) isLogBelowFloor() bool { return r.log.getEnd().IsBefore(r.voteFloor) }
 
-// IsSearching reports whether the replica needs news of its cluster. The host
+// IsSearching reports whether the replica needs reports from its cluster. The host
 // then asks its seeds and calls ReportDiscovery.
 func (r *Replica) IsSearching() bool {
 	if r.raft == nil {
 		return true
 	}
 	isListed := r.membership.FindMember(r.Name).HasID(r.self.id)
-	return r.leader == nil && (!isListed || r.now-max(r.leaderHeardAt, r.raftStartedAt) > leaderlessProbeDelay)
+	return r.leader == nil && (!isListed || r.now-max(r.lastLeaderContactAt, r.raftStartedAt) > leaderlessProbeDelay)
 }
 
 // ReportDiscovery reports the answer of seed, which is empty if its disk is.
@@ -232,7 +232,7 @@ func (r *diskRecovery) finishRecovery() {
 
 // advanceRecovery takes the next step of a recovery without a leader.
 func (r *diskRecovery) advanceRecovery() {
-	if r.isSettled() || r.isSwitchingID || r.state.IsDiverged || r.durableState.Term < r.fenceTerm {
+	if r.isFullyProven() || r.isSwitchingID || r.state.IsDiverged || r.durableState.Term < r.fenceTerm {
 		return
 	}
 	result := r.collectEvidence().Evaluate()

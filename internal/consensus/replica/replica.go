@@ -211,7 +211,7 @@ func (r *Replica) startRaft() {
 		// canChangeMembership validates; Raft would substitute an empty entry silently.
 		DisableConfChangeValidation: true,
 		StepDownOnRemoval:           true,
-		Logger:                      quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+		Logger:                      errorOnlyLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
 	})
 	if err != nil {
 		panic(fmt.Errorf("start Raft as member %x: %w", r.state.MemberId, err))
@@ -234,12 +234,12 @@ func (r *Replica) stopRaft() {
 	r.failInflightProposals()
 }
 
-// quietLogger skips Raft's routine messages, which repeat on every campaign.
+// errorOnlyLogger skips Raft's routine messages, which repeat on every campaign.
 // Panicf still panics with its message.
-type quietLogger struct{ *raft.DefaultLogger }
+type errorOnlyLogger struct{ *raft.DefaultLogger }
 
-func (quietLogger) Infof(string, ...any)    {}
-func (quietLogger) Warningf(string, ...any) {}
+func (errorOnlyLogger) Infof(string, ...any)    {}
+func (errorOnlyLogger) Warningf(string, ...any) {}
 
 // stepRaft passes message to Raft. The only possible errors name an unknown
 // sender, whose message is to be ignored.
@@ -279,7 +279,7 @@ func (r *Replica) Receive(name string, message schema.Message) {
 	if from == r.self {
 		return
 	}
-	from.heardAt, from.isDisconnected = r.now, false
+	from.lastContactAt, from.isDisconnected = r.now, false
 	if message.Control.GetReport() == nil && (!from.isMember || (message.Raft != nil && message.Raft.GetTo() != r.self.id)) {
 		from.hasOtherMembership = true
 	}
@@ -362,7 +362,7 @@ func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
 		r.refreshRole()
 	}
 	if isFromLeader {
-		r.leaderHeardAt, r.majoritySeenAt = r.now, r.now
+		r.lastLeaderContactAt, r.majoritySeenAt = r.now, r.now
 	}
 }
 

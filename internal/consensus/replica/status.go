@@ -94,7 +94,7 @@ func (r *Replica) GetStatus() Status {
 		}
 		p := r.getPeer(member.Name)
 		matchIndex := max(matchIndexes[id], p.cascade.withheldAcknowledgement.GetIndex())
-		status.Peers = append(status.Peers, PeerStatus{Name: member.Name, ID: id, Silence: r.now - p.heardAt, MatchIndex: matchIndex})
+		status.Peers = append(status.Peers, PeerStatus{Name: member.Name, ID: id, Silence: r.now - p.lastContactAt, MatchIndex: matchIndex})
 	}
 	return status
 }

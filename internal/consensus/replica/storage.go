@@ -93,7 +93,7 @@ func (r *Replica) handleStorageAppend(message *raftpb.Message) {
 		r.logBytes += uint64(schema.Message{Raft: message}.GetPayloadSize())
 		r.issueWrite(write)
 	case len(r.writes) > 0:
-		// A new commit index alone is not worth a sync; the next write carries it.
+		// A new commit index alone does not need a sync; the next write carries it.
 		last := r.writes[len(r.writes)-1]
 		last.raft, last.responses = r.raft, append(last.responses, message.Responses...)
 	default:

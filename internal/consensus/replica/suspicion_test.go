@@ -43,8 +43,8 @@ func (s *simulation) startWrongVerdicts(seed uint64) {
 	}
 }
 
-// startSettledSimulation is startSimulation under load, once the detectors have measured the jitter.
-func startSettledSimulation(t *testing.T, seed uint64, configure func(*simulation)) (s *simulation, leader *simulatedNode, followers []*simulatedNode) {
+// startSteadySimulation is startSimulation under load, once the detectors have measured the jitter.
+func startSteadySimulation(t *testing.T, seed uint64, configure func(*simulation)) (s *simulation, leader *simulatedNode, followers []*simulatedNode) {
 	t.Helper()
 	s, leader, followers = startSimulation(t, seed, configure)
 	s.runFor(3 * time.Second)
@@ -88,7 +88,7 @@ func TestFaultyLeaderIsReplacedAndNamed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(4) {
-				s, leader, followers := startSettledSimulation(t, seed, nil)
+				s, leader, followers := startSteadySimulation(t, seed, nil)
 				term := leader.replica.term
 				c.inject(s, leader)
 				require.Less(t, s.measureWorstOutage(followers[seed], 2*time.Second), c.maxOutage)
@@ -104,17 +104,17 @@ func TestFaultyLeaderIsReplacedAndNamed(t *testing.T) {
 
 // The leader's stall ends as the verdict forms, so only two of the four followers see it.
 func TestFollowerReturnsToALeaderWhoseVerdictIsWithdrawn(t *testing.T) {
-	var convinced []*simulatedNode
+	var suspectingNodes []*simulatedNode
 	var verdicts []health.Suspect
-	s, leader, followers := startSettledSimulation(t, 1, func(s *simulation) {
+	s, leader, followers := startSteadySimulation(t, 1, func(s *simulation) {
 		s.getVerdicts = func(n *simulatedNode) []health.Suspect {
-			if slices.Contains(convinced, n) {
+			if slices.Contains(suspectingNodes, n) {
 				return verdicts
 			}
 			return nil
 		}
 	})
-	convinced, verdicts = followers[:2], []health.Suspect{{Name: leader.name, Cause: health.CauseSilent}}
+	suspectingNodes, verdicts = followers[:2], []health.Suspect{{Name: leader.name, Cause: health.CauseSilent}}
 	s.runFor(5 * time.Millisecond)
 	require.Nil(t, followers[0].replica.leader)
 	verdicts = []health.Suspect{{Name: leader.name, Cause: health.CauseSilent, IsRecovering: true}}
@@ -122,13 +122,13 @@ func TestFollowerReturnsToALeaderWhoseVerdictIsWithdrawn(t *testing.T) {
 	require.Same(t, leader, s.findLeader())
 
 	// That attempt does not count against the limit.
-	convinced, verdicts = followers, []health.Suspect{{Name: leader.name, Cause: health.CauseSilent}}
+	suspectingNodes, verdicts = followers, []health.Suspect{{Name: leader.name, Cause: health.CauseSilent}}
 	s.runFor(50 * time.Millisecond)
 	require.Contains(t, followers, s.findLeader())
 }
 
 func TestMemberDoesNotWaitForItsOwnDisk(t *testing.T) {
-	s, leader, followers := startSettledSimulation(t, 1, nil)
+	s, leader, followers := startSteadySimulation(t, 1, nil)
 	leader.extraSyncDuration, followers[0].extraSyncDuration = 100*time.Millisecond, 100*time.Millisecond
 	for _, n := range []*simulatedNode{leader, followers[0]} {
 		require.Less(t, s.measureWorstOutage(n, 300*time.Millisecond), 10*time.Millisecond)
@@ -144,7 +144,7 @@ func TestEntryIsNotAppliedBeforeAMajorityHasSyncedIt(t *testing.T) {
 }
 
 func TestSuspectLeadsOnlyIfNobodyElseCan(t *testing.T) {
-	s, first, followers := startSettledSimulation(t, 1, nil)
+	s, first, followers := startSteadySimulation(t, 1, nil)
 	first.pause(300 * time.Millisecond)
 	s.runFor(time.Second)
 	// The first leader ranks first, has the whole log, and is in its hold-down.
@@ -165,7 +165,7 @@ func TestSuspectLeadsOnlyIfNobodyElseCan(t *testing.T) {
 }
 
 func TestTolerantTimeoutOutlastsStalls(t *testing.T) {
-	s, leader, followers := startSettledSimulation(t, 1, func(s *simulation) { s.failureTimeout = health.MaxFailureTimeout })
+	s, leader, followers := startSteadySimulation(t, 1, func(s *simulation) { s.failureTimeout = health.MaxFailureTimeout })
 	term := leader.replica.term
 	for _, n := range []*simulatedNode{leader, followers[0], leader} {
 		n.pause(150 * time.Millisecond)
@@ -207,7 +207,7 @@ func TestLeaderThatCannotCommitIsReplacedWithoutAVerdict(t *testing.T) {
 }
 
 func TestResumedMemberDoesNotMakeTheLeaderRepeatAppends(t *testing.T) {
-	s, paused, _ := startSettledSimulation(t, 1, nil)
+	s, paused, _ := startSteadySimulation(t, 1, nil)
 	paused.pause(5 * time.Second)
 	s.runFor(5*time.Second - time.Millisecond)
 	toResumed := s.getLink(s.findLeader(), paused)

@@ -24,7 +24,7 @@ const (
 	lostDisksCount   wrongRule = "lost_disks_count"
 	noVoteFloor      wrongRule = "no_vote_floor"
 	noFence          wrongRule = "no_fence"
-	// outvoteOneOldDisk resumes on n - majority + 2 answers, whoever is absent.
+	// outvoteOneOldDisk resumes on n - majority + 2 answers, whichever members are absent.
 	outvoteOneOldDisk wrongRule = "outvote_one_old_disk"
 	// relayUncommittedEntries is a rule of replication: an upstream sends its whole log.
 	relayUncommittedEntries wrongRule = "relay_uncommitted_entries"

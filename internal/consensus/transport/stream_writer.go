@@ -59,7 +59,7 @@ func (w *streamWriter) writeMessages(messages ...schema.Message) (err error) {
 		return err
 	}
 	if w.lane == bulkLane { // On the other lanes, the next probe reveals a loss.
-		w.repair.ScheduleTailLossProbe(lossrepair.PromptDelay)
+		w.repair.ScheduleTailLossProbe(lossrepair.MinTailLossProbeDelay)
 	}
 	w.isStalled = w.detectsStalls && w.repair.IsStalled()
 	if cap(w.buffer) > 16*bufferSize {

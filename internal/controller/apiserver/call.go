@@ -56,7 +56,7 @@ func ReserveResponse(ctx context.Context, byteCount int) error {
 }
 
 // DelayRefusal slows a client that repeats a refused request at once, and the refusal of a request
-// above smallReservationBytes in any case. The call must not hold its request any more: it gives up
+// above smallReservationBytes in any case. The call must not hold its request any more: it releases
 // its share of the Pool, which other calls of the same identity need.
 func DelayRefusal(ctx context.Context, requestBytes int) {
 	c := getCall(ctx)

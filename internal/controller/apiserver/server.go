@@ -55,11 +55,11 @@ type route struct {
 const (
 	// maxPendingRejections bounds the rejections that are being sent. Further streams are reset.
 	maxPendingRejections = 8192
-	// Above maxPromptRejectionRate per second, a rejection takes rejectionDelay, or as much longer as keeps
+	// Above maxUndelayedRejectionRate per second, a rejection takes rejectionDelay, or as much longer as keeps
 	// the pending ones to maxDelayedRejectionRate.
-	maxDelayedRejectionRate = 4000
-	maxPromptRejectionRate  = 1000
-	rejectionDelay          = 250 * time.Millisecond
+	maxDelayedRejectionRate   = 4000
+	maxUndelayedRejectionRate = 1000
+	rejectionDelay            = 250 * time.Millisecond
 )
 
 // Config configures a Server.
@@ -114,7 +114,7 @@ func New(config Config) *Server {
 	for index, class := range decodeClasses {
 		s.decodeGates[index] = NewGate("requests of its size", class.maxConcurrent)
 	}
-	s.rejectionLimiter = rate.NewLimiter(maxPromptRejectionRate, maxPromptRejectionRate)
+	s.rejectionLimiter = rate.NewLimiter(maxUndelayedRejectionRate, maxUndelayedRejectionRate)
 	s.connections.open, s.connections.onAuthenticated = map[*tls.Conn]*connection{}, config.OnAuthenticated
 	s.streamContext, s.endStreams = context.WithCancel(context.Background())
 	s.revoked.Store(&map[string]bool{})

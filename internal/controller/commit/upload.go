@@ -41,7 +41,7 @@ func (p *Pipeline) commitLargeTransaction(transaction *Transaction) {
 // pass, and commits it when the replicas should have executed it speculatively.
 func (p *Pipeline) commitAsUpload(transaction *Transaction) (version uint64, err error) {
 	// If the caller leaves, the outcome is unknown to it, and the commit goes on. Otherwise
-	// every replica would have executed the transaction in vain, and would again for each retry.
+	// every replica would have executed the transaction without a commit, and would again for each retry.
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(transaction.ctx), newCommitDeadline())
 	defer cancel()
 	parts := intent.SplitUpload(transaction.command)

@@ -29,8 +29,8 @@ const (
 
 // Configure prepares the Go runtime of a controller process. Call it once, early.
 func Configure() {
-	const heapAdvice = 12 << 30 // The heap at ten times the reference size.
-	hugepage.AdviseHeap(heapAdvice)
+	const hugePageHeapBytes = 12 << 30 // The heap at ten times the reference size.
+	hugepage.AdviseHeap(hugePageHeapBytes)
 	// A controller keeps about two cores busy. On a larger host, more threads only
 	// add wake-ups, and let each collection occupy every core. See journal/fan-out.md.
 	const maxThreadCount = 8

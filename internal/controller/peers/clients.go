@@ -114,8 +114,8 @@ func (p *Clients) GatherReports(ctx context.Context, includeAgents bool) []Membe
 	return p.gatherReportsWithin(ctx, includeAgents, ReportTimeout)
 }
 
-// GatherReportsPromptly is GatherReports for a listing. A decision needs the reports of suspects too, so it must not use this.
-func (p *Clients) GatherReportsPromptly(ctx context.Context) []MemberReport {
+// GatherReportsForListing is GatherReports for a listing. A decision needs the reports of suspects too, so it must not use this.
+func (p *Clients) GatherReportsForListing(ctx context.Context) []MemberReport {
 	return p.gatherReportsWithin(ctx, true, SuspectReportTimeout)
 }
 

@@ -39,8 +39,8 @@ type trackedMaster struct {
 type trackedSwitch struct {
 	Switch
 	epoch uint64
-	// lastHeard is set only in Tracker.departed.
-	lastHeard time.Time
+	// lastReportAt is set only in Tracker.departed.
+	lastReportAt time.Time
 }
 
 // Await makes the next requests ask hypervisor for a report of version, which it would otherwise send within a second.
@@ -109,13 +109,13 @@ func (t *Tracker) RecordResponse(now time.Time, name string, request *peerapi.Li
 		master.switches[state.Hypervisor] = tracked
 	}
 	master.sequence, master.lastResponse = response.Sequence, now
-	maps.DeleteFunc(t.departed, func(_ string, tracked trackedSwitch) bool { return now.Sub(tracked.lastHeard) >= reportLifetime })
+	maps.DeleteFunc(t.departed, func(_ string, tracked trackedSwitch) bool { return now.Sub(tracked.lastReportAt) >= reportLifetime })
 }
 
 // recordDeparture dates the tracked report to lastReport, or to the master's last response if that is earlier.
 func (t *Tracker) recordDeparture(master *trackedMaster, hypervisor string, lastReport time.Time) {
 	if tracked, found := master.switches[hypervisor]; found && tracked.epoch >= t.departed[hypervisor].epoch {
-		tracked.lastHeard = slices.MinFunc([]time.Time{master.lastResponse, lastReport}, time.Time.Compare)
+		tracked.lastReportAt = slices.MinFunc([]time.Time{master.lastResponse, lastReport}, time.Time.Compare)
 		t.departed[hypervisor] = tracked
 	}
 	delete(master.switches, hypervisor)
@@ -126,7 +126,7 @@ func (t *Tracker) GetSwitch(now time.Time, hypervisor string) Switch {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var latest trackedSwitch
-	if departed := t.departed[hypervisor]; now.Sub(departed.lastHeard) < reportLifetime {
+	if departed := t.departed[hypervisor]; now.Sub(departed.lastReportAt) < reportLifetime {
 		latest = departed
 	}
 	for _, master := range t.masters {

@@ -59,7 +59,7 @@ func (c checker) checkDurability() {
 		version, exists := c.finalMarkers[w.sequence]
 		switch {
 		case result.outcome == unknown || result.outcome == rejected:
-			c.report("P1 valid write is settled", "write %d: %+v", w.sequence, result)
+			c.report("P1 valid write is resolved", "write %d: %+v", w.sequence, result)
 		case c.finalMarkers == nil:
 		case result.outcome == acknowledged && version != result.version:
 			c.report("P1 write is kept", "write %d %+v has version %d in the final List", w.sequence, result, version)

@@ -100,7 +100,7 @@ func changeLimitsBetweenAttempts(r *run) {
 	for index := range 256 {
 		ips = append(ips, fmt.Sprintf(`"10.0.1.%d"`, index))
 	}
-	r.settleRequest(viaClient, client.NewApplyRequest(targets...))
+	r.resolveRequest(viaClient, client.NewApplyRequest(targets...))
 	// Six puts of this port have 314,000 units of work, and only the last one is executed.
 	widePort := r.parseOperation(`"port": {"id": "wide-port", "network": "limited", "mac": "06:00:00:00:00:01", "ips": [%s], "security_groups": [%s]}`,
 		strings.Join(ips, ","), strings.Join(groups, ","))
@@ -147,8 +147,8 @@ func (r *run) sendLimitedRequest(operations []*holdfastv1.Operation, expected ou
 	sendWithHedge := func() {
 		attempts, target := make([]call, 2), r.random.IntN(len(r.directClients))
 		var senders sync.WaitGroup
-		senders.Go(func() { attempts[0] = r.settleRequest(viaClient, request) })
-		senders.Go(func() { attempts[1] = r.settleRequest(target, request) })
+		senders.Go(func() { attempts[0] = r.resolveRequest(viaClient, request) })
+		senders.Go(func() { attempts[1] = r.resolveRequest(target, request) })
 		senders.Wait()
 		limited.attempts = append(limited.attempts, attempts...)
 	}
@@ -178,11 +178,11 @@ func (r *run) sendLimitedRequest(operations []*holdfastv1.Operation, expected ou
 	r.record.limitedRequests = append(r.record.limitedRequests, limited)
 }
 
-// settleRequest repeats request until it is acknowledged or rejected.
-func (r *run) settleRequest(target int, request *holdfastv1.ApplyRequest) (attempt call) {
+// resolveRequest repeats request until it is acknowledged or rejected.
+func (r *run) resolveRequest(target int, request *holdfastv1.ApplyRequest) (attempt call) {
 	r.waitUntil(func(context.Context) error {
 		if attempt = r.sendAttempt(target, request); attempt.outcome != acknowledged && attempt.outcome != rejected {
-			return fmt.Errorf("the request is not settled: %+v", attempt)
+			return fmt.Errorf("the request is not resolved: %+v", attempt)
 		}
 		return nil
 	})

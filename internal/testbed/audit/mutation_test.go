@@ -61,7 +61,7 @@ func checkThatEachCheckCanFail(t *testing.T, original *record) {
 		return &r.statuses[slices.IndexFunc(r.statuses, func(s statusRecord) bool { return s.state == "active" && s.knownVersion > 0 })]
 	}
 	for check, corrupt := range map[string]func(*record){
-		"P1 valid write is settled":    func(r *record) { r.writes[0].attempts = []call{{}} },
+		"P1 valid write is resolved":   func(r *record) { r.writes[0].attempts = []call{{}} },
 		"P1 write is kept":             func(r *record) { delete(r.finalMarkers, getLastWrite(r).sequence) },
 		"P1 final intent":              func(r *record) { delete(r.finalPorts, 0) },
 		"P1 request applies once":      func(r *record) { getLastWrite(r).repeat = &call{outcome: acknowledged, version: 1} },

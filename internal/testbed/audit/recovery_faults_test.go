@@ -184,7 +184,7 @@ func (r *run) waitForAPI(controller *cluster.Controller) {
 	})
 }
 
-// forceQuorum loses three disks. Of the two survivors only one has every write, and the command must insist on it.
+// forceQuorum loses three disks. Of the two survivors only one has every write, and the command must require that one.
 func forceQuorum(r *run) {
 	c := r.drawAnyControllers()
 	defer r.beginOutage()(startAllowance)

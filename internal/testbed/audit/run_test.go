@@ -183,9 +183,9 @@ func (r *run) recordFaults(faults []faultStep, duration time.Duration) {
 	stopLoad()
 	r.record.load.end = r.getTime()
 
-	settleTimer := time.AfterFunc(recoveryTimeout, cancel)
+	recoveryTimer := time.AfterFunc(recoveryTimeout, cancel)
 	r.calls.Wait()
-	settleTimer.Stop()
+	recoveryTimer.Stop()
 	r.expectSuccess(r.readFinalIntent(r.t.Context()))
 	r.waitUntil(func(context.Context) error { return r.checkConverged() })
 	if r.hasWatches.Load() {

@@ -23,7 +23,7 @@ type wipingSwitch struct {
 
 	mutex  sync.Mutex
 	master *observedConnection
-	// table is what the agent believes is installed. It is nil unless the switch is wiped.
+	// table is what the agent has recorded as installed. It is nil unless the switch is wiped.
 	table []flow.Flow
 }
 

@@ -67,7 +67,7 @@ type Snapshot struct {
 	SweptAt    history.Time
 	// PreviousMaster is empty for the first snapshot of the switch.
 	PreviousMaster, Master string
-	// Reason is why the agent left PreviousMaster. Abandoned is the last controller that it then tried in vain.
+	// Reason is why the agent left PreviousMaster. Abandoned is the last controller that it then tried without success.
 	Reason, Abandoned string
 	// EntryCount and ByteCount include the interrupted attempts before this snapshot.
 	EntryCount, ByteCount uint64

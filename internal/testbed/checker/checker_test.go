@@ -140,7 +140,7 @@ func TestSwitchViolations(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOutageOfTheAgentExcusesLateness(t *testing.T) {
+func TestOnlyAnOutageOfTheAgentExemptsLateness(t *testing.T) {
 	s := newTwoTenantSimulation(t)
 	s.addPort()
 	s.synchronize("hv-0")
@@ -176,16 +176,16 @@ func TestHistoryViolations(t *testing.T) {
 		alter    func(run *history.Run)
 		expected []Kind
 	}{
-		"a refused call":      {appendCall(history.Refused), nil},
-		"a rejected call":     {appendCall(history.Rejected), []Kind{KindRejectedChange}},
-		"an unsettled call":   {appendCall(history.Unknown), []Kind{KindMissingEvidence}},
-		"no final List":       {func(run *history.Run) { run.Resources = nil }, []Kind{KindMissingEvidence}},
-		"no switch log":       {func(run *history.Run) { run.Switches = run.Switches[1:] }, []Kind{KindMissingEvidence}},
-		"no agents":           {func(run *history.Run) { run.Hypervisors, run.Switches = nil, nil }, []Kind{KindMissingEvidence}},
-		"a skewed clock":      {func(run *history.Run) { run.Switches[0].ClockOffset = -time.Second }, []Kind{KindMissingEvidence}},
-		"a lost resource":     {func(run *history.Run) { run.Resources = run.Resources[1:] }, []Kind{KindLostChange}},
-		"a lost update":       {func(run *history.Run) { run.Resources[0].Version-- }, []Kind{KindLostChange}},
-		"a write from nobody": {func(run *history.Run) { run.Resources[0].Version += 100 }, []Kind{KindUnexpectedChange}},
+		"a refused call":         {appendCall(history.Refused), nil},
+		"a rejected call":        {appendCall(history.Rejected), []Kind{KindRejectedChange}},
+		"an unresolved call":     {appendCall(history.Unknown), []Kind{KindMissingEvidence}},
+		"no final List":          {func(run *history.Run) { run.Resources = nil }, []Kind{KindMissingEvidence}},
+		"no switch log":          {func(run *history.Run) { run.Switches = run.Switches[1:] }, []Kind{KindMissingEvidence}},
+		"no agents":              {func(run *history.Run) { run.Hypervisors, run.Switches = nil, nil }, []Kind{KindMissingEvidence}},
+		"a skewed clock":         {func(run *history.Run) { run.Switches[0].ClockOffset = -time.Second }, []Kind{KindMissingEvidence}},
+		"a lost resource":        {func(run *history.Run) { run.Resources = run.Resources[1:] }, []Kind{KindLostChange}},
+		"a lost update":          {func(run *history.Run) { run.Resources[0].Version-- }, []Kind{KindLostChange}},
+		"a write without a call": {func(run *history.Run) { run.Resources[0].Version += 100 }, []Kind{KindUnexpectedChange}},
 		"a refused call that appears": {func(run *history.Run) { run.Calls[1].Outcome = history.Refused },
 			[]Kind{KindUnexpectedChange, KindWrongTable, KindRedundantWrite}},
 		"versions against real time": {func(run *history.Run) {

@@ -15,7 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
 
-// simulation produces the history of a flawless cluster, by synchronizing
+// simulation produces the history of a correct cluster, by synchronizing
 // switches with whole tables compiled from scratch. Each event takes 1 ms.
 type simulation struct {
 	t        testing.TB

@@ -247,7 +247,7 @@ func (c *Cluster) GetCrashError() error {
 }
 
 // Close kills every process and leaves the directory in place. Acknowledged
-// changes are durable, and a graceful stop would have nobody to hand over to.
+// changes are durable, and a graceful stop would have no peer to hand over to.
 func (c *Cluster) Close() {
 	for _, child := range c.children {
 		child.Kill()

@@ -202,7 +202,7 @@ func (g *generator) fillAddresses() {
 	}
 }
 
-// exchangeTenants makes two ports with one address, or a port and a vacancy, exchange their tenants.
+// exchangeTenants makes two ports with one address, or a port and an unassigned address, exchange their tenants.
 func (g *generator) exchangeTenants() {
 	port := g.pickPort()
 	address, oldTenant := getFirstAddress(port), g.getTenant(port)

@@ -43,19 +43,19 @@ func RunFlood(ctx, loadContext context.Context, applier Applier, flood *workload
 	return slices.Concat(calls...)
 }
 
-// sendFloodCall outlasts loadContext only to settle an unknown outcome.
+// sendFloodCall outlasts loadContext only to resolve an unknown outcome.
 func (g *Generator) sendFloodCall(ctx, loadContext context.Context, operations []*holdfastv1.Operation) history.Call {
 	request, now := client.NewApplyRequest(operations...), history.Now()
 	call := history.Call{Operations: operations, Scheduled: now, Sent: now}
-	isSettled, err := g.sendAttempt(loadContext, request, &call)
+	isResolved, err := g.sendAttempt(loadContext, request, &call)
 	if workload.ClassifyOutcome(err) == history.Refused {
 		time.Sleep(retryInterval)
 		return history.Call{Outcome: history.Refused}
 	}
-	isSettled = isSettled && call.Outcome != history.Unknown
-	for !isSettled {
+	isResolved = isResolved && call.Outcome != history.Unknown
+	for !isResolved {
 		time.Sleep(retryInterval)
-		isSettled, _ = g.sendAttempt(ctx, request, &call) // call has the error.
+		isResolved, _ = g.sendAttempt(ctx, request, &call) // call has the error.
 	}
 	return call
 }

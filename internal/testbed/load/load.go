@@ -40,11 +40,11 @@ type Generator struct {
 	// again. It may depend on one with another ordering key that a fault has delayed.
 	ConflictTimeout time.Duration
 
-	applier      Applier
-	attemptSlots chan struct{}
-	retrySlots   chan struct{}
-	sentCount    atomic.Int64
-	settledCount atomic.Int64
+	applier       Applier
+	attemptSlots  chan struct{}
+	retrySlots    chan struct{}
+	sentCount     atomic.Int64
+	resolvedCount atomic.Int64
 }
 
 // NewGenerator returns a generator that sends through applier.
@@ -53,9 +53,9 @@ func NewGenerator(applier Applier) *Generator {
 }
 
 // GetCounts returns how many transactions have become due, and how many of those have returned.
-func (g *Generator) GetCounts() (sentCount, settledCount int64) {
-	settledCount = g.settledCount.Load()
-	return g.sentCount.Load(), settledCount
+func (g *Generator) GetCounts() (sentCount, resolvedCount int64) {
+	resolvedCount = g.resolvedCount.Load()
+	return g.sentCount.Load(), resolvedCount
 }
 
 // Import applies operations in order, in large transactions. It halves one that exceeds a budget.
@@ -137,7 +137,7 @@ func (g *Generator) Run(ctx context.Context, schedule Schedule, start history.Ti
 
 // sendCall sends a transaction until it is acknowledged or rejected, or ctx ends. It returns the code of a rejection.
 func (g *Generator) sendCall(ctx context.Context, call *history.Call) connect.Code {
-	defer g.settledCount.Add(1)
+	defer g.resolvedCount.Add(1)
 	// The outcome of a request ID is final, so a conflict needs a new request.
 	for deadline := time.Now().Add(g.ConflictTimeout); ; time.Sleep(retryInterval) {
 		code := connect.CodeOf(g.sendRequest(ctx, call))
@@ -152,22 +152,22 @@ func (g *Generator) sendRequest(ctx context.Context, call *history.Call) error {
 	g.attemptSlots <- struct{}{}
 	request := client.NewApplyRequest(call.Operations...)
 	call.Sent = history.Now()
-	settled, err := g.sendAttempt(ctx, request, call)
+	isResolved, err := g.sendAttempt(ctx, request, call)
 	<-g.attemptSlots
-	if settled {
+	if isResolved {
 		return err
 	}
 	g.retrySlots <- struct{}{}
 	defer func() { <-g.retrySlots }()
 	for {
-		if settled, err := g.sendAttempt(ctx, request, call); settled {
+		if isResolved, err := g.sendAttempt(ctx, request, call); isResolved {
 			return err
 		}
 		time.Sleep(retryInterval)
 	}
 }
 
-func (g *Generator) sendAttempt(ctx context.Context, request *holdfastv1.ApplyRequest, call *history.Call) (settled bool, err error) {
+func (g *Generator) sendAttempt(ctx context.Context, request *holdfastv1.ApplyRequest, call *history.Call) (isResolved bool, err error) {
 	version, err := g.applier.Apply(ctx, request)
 	call.Returned = history.Now()
 	call.Outcome, call.Version, call.Error = workload.ClassifyOutcome(err), version, ""

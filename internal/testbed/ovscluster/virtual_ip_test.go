@@ -68,7 +68,7 @@ func testVirtualIPs(t *testing.T) {
 		&holdfastv1.SecurityRule{Direction: "ingress", Protocol: "112", RemoteGroup: "servers"}, &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "tcp"})...)...)
 	primary, backup := s.addMachine(t, 0, "red-1", "10.0.1.10", "servers"), s.addMachine(t, 1, "red-1", "10.0.1.11", "servers")
 	neighbor, routed := s.addMachine(t, 0, "red-1", "10.0.1.12", "red-open"), s.addMachine(t, 0, "red-2", "10.0.2.10", "red-open")
-	gateway, stranger := s.addMachine(t, 1, "red-2", "10.0.2.20"), s.addMachine(t, 1, "red-1", "10.0.1.13", "red-open")
+	gateway, nonMember := s.addMachine(t, 1, "red-2", "10.0.2.20"), s.addMachine(t, 1, "red-1", "10.0.1.13", "red-open")
 	for _, server := range []*machine{primary, backup} {
 		server.port.AllowedAddressPairs = []*holdfastv1.AddressPair{{Cidr: virtualIP.String() + "/32"}}
 		s.applyIntent(t, intenttest.Put(server.port))
@@ -104,8 +104,8 @@ func testVirtualIPs(t *testing.T) {
 	s.requireCommand(t, exitCheckFailed, "virtual IP", "trace %s %s", routed.port.Id, virtualIP)
 
 	t.Run("a port without the pair cannot take the address", func(t *testing.T) {
-		stranger.MustRun(t, "ip address add %s/24 dev eth0", virtualIP)
-		stranger.MustRun(t, "busybox arping -U -c 1 -I eth0 %s", virtualIP)
+		nonMember.MustRun(t, "ip address add %s/24 dev eth0", virtualIP)
+		nonMember.MustRun(t, "busybox arping -U -c 1 -I eth0 %s", virtualIP)
 		routed.requireConnection(t, &machine{ip: virtualIP, port: primary.port}, 80)
 	})
 	t.Run("advertisements and traffic need no agent", func(t *testing.T) {

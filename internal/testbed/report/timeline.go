@@ -19,8 +19,8 @@ const (
 	// detectionSlack allows for a detected fault's start being later than its first effect.
 	detectionSlack  = 50 * time.Millisecond
 	maxSeriesPoints = 1200
-	// settlingTime is how long a fault may take to be detected and evaded.
-	settlingTime = time.Second
+	// detectionWindow is how long a fault may take to be detected and failed over.
+	detectionWindow = time.Second
 	// stallEffectDuration is how long after its end a controller's stall explains a move or an election.
 	stallEffectDuration = 250 * time.Millisecond
 )
@@ -53,7 +53,7 @@ type Snapshot struct {
 	Hypervisor             string
 	SweptAt                time.Time
 	PreviousMaster, Master string
-	// Abandoned is the last controller that the agent tried in vain between the two.
+	// Abandoned is the last controller that the agent tried without success between the two.
 	Reason, Abandoned string
 	// Upgrade says that the agent prefers Master to PreviousMaster.
 	Upgrade               bool
@@ -201,8 +201,8 @@ func (t *Timeline) describeFault(events []fault.Event) (described Fault, recover
 	described.SnapshotBytesPerAgent = float64(byteCount / max(1, snapshotCount))
 	window := getFaultWindow(first)
 	described.LatencyMs = t.summarizeChanges(func(c Change) bool { return window.Contains(c.Scheduled) })
-	settled := fault.Interval{Start: first.Start.Add(settlingTime), End: first.End}
-	described.SettledLatencyMs = t.summarizeChanges(func(c Change) bool { return settled.Contains(c.Scheduled) })
+	afterDetection := fault.Interval{Start: first.Start.Add(detectionWindow), End: first.End}
+	described.SettledLatencyMs = t.summarizeChanges(func(c Change) bool { return afterDetection.Contains(c.Scheduled) })
 	described.RecoveryLatencyMs = t.summarizeChanges(func(c Change) bool {
 		return !window.Contains(c.Scheduled) && isInAny(recoveryWindows, c.Scheduled)
 	})
@@ -265,10 +265,10 @@ func (t *Timeline) buildSeries() []SeriesPoint {
 
 // countFailovers sets the totals of snapshots, moves and elections.
 func (r *Report) countFailovers(t *Timeline) {
-	var unsettled []fault.Interval
+	var quorumLossWindows []fault.Interval
 	for _, loss := range fault.FindPossibleMajorityLoss(t.Events, t.VoterCount) {
 		r.NoMajorityMs += ToMilliseconds(loss.End.Sub(loss.Start))
-		unsettled = append(unsettled, fault.Interval{Start: loss.Start, End: loss.End.Add(faultWindow)})
+		quorumLossWindows = append(quorumLossWindows, fault.Interval{Start: loss.Start, End: loss.End.Add(faultWindow)})
 	}
 	since := t.Load.Start
 	if len(t.Events) > 0 {
@@ -291,7 +291,7 @@ func (r *Report) countFailovers(t *Timeline) {
 		}
 		reason := cmp.Or(snapshot.Reason, "unknown")
 		r.MoveReasons[reason]++
-		if !isInAny(unsettled, snapshot.SweptAt) && t.isFalseFailover(snapshot, previousSweep) {
+		if !isInAny(quorumLossWindows, snapshot.SweptAt) && t.isFalseFailover(snapshot, previousSweep) {
 			r.FalseFailovers++
 			r.FalseFailoverReasons[reason]++
 		}
@@ -304,13 +304,13 @@ func (r *Report) countFailovers(t *Timeline) {
 		}
 		r.Elections++
 		isCause := func(event fault.Event) bool { return event.WasLeader && getEffectPeriod(event).Contains(election) }
-		if !isInAny(unsettled, election) && !slices.ContainsFunc(t.Events, isCause) && !t.hasStall(election, func(stall fault.Event) bool { return stall.WasLeader }) {
+		if !isInAny(quorumLossWindows, election) && !slices.ContainsFunc(t.Events, isCause) && !t.hasStall(election, func(stall fault.Event) bool { return stall.WasLeader }) {
 			r.FalseElections++
 		}
 	}
 }
 
-// isFalseFailover reports whether a healthy agent gave up a healthy master,
+// isFalseFailover reports whether a healthy agent left a healthy master,
 // other than to rebalance. Leaving and returning to the same master counts too.
 // A fault of the agent also explains the first sweep after its start, however long that took.
 func (t *Timeline) isFalseFailover(snapshot Snapshot, previousSweep time.Time) bool {

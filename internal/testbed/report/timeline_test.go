@@ -61,7 +61,7 @@ func TestWindows(t *testing.T) {
 	}
 }
 
-func TestOnlyAReturnExcusesAMoveToAPreferredController(t *testing.T) {
+func TestOnlyAReturnExemptsAMoveToAPreferredController(t *testing.T) {
 	for reason, expected := range map[string]bool{"returning": false, "": false, "stale": true, "suspected": true} {
 		move := Snapshot{SweptAt: toTime(1000), PreviousMaster: "b", Master: "a", Upgrade: true, Reason: reason}
 		if isFalse := (&Timeline{}).isFalseFailover(move, toTime(0)); isFalse != expected {

@@ -132,7 +132,7 @@ func (r *run) addFloodCalls(calls []history.Call) {
 }
 
 // addExternalEvents adds the faults in FaultLog and, if the scenario expects them, the others that the polls
-// detected. Overload looks like a fault to the polls, so elsewhere it is a warning and excuses nothing.
+// detected. Overload looks like a fault to the polls, so elsewhere it is a warning and exempts nothing.
 func (r *run) addExternalEvents() (err error) {
 	var declared, undeclared []fault.Event
 	for index, controller := range r.topology.Controllers {
@@ -181,14 +181,14 @@ func (r *run) runScenario(ctx context.Context) {
 
 func (r *run) logProgress(ctx context.Context, generator *load.Generator) {
 	for wait.Sleep(ctx, progressInterval) == nil {
-		sentCount, settledCount := generator.GetCounts()
+		sentCount, resolvedCount := generator.GetCounts()
 		var sessionCounts []uint32
 		var term uint64
 		for _, sample := range r.monitor.GetSamples() {
 			sessionCounts = append(sessionCounts, sample.Status.GetSessionCount())
 			term = max(term, sample.Status.GetTerm())
 		}
-		r.Logger.Info("load", "sent", sentCount, "outstanding", sentCount-settledCount, "term", term, "agents_per_controller", sessionCounts)
+		r.Logger.Info("load", "sent", sentCount, "outstanding", sentCount-resolvedCount, "term", term, "agents_per_controller", sessionCounts)
 	}
 }
 

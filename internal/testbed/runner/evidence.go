@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// settleTimeout is longer than the delivery bound, so a change that is still missing after it is a violation.
-	settleTimeout = 6 * time.Second
+	// convergenceTimeout is longer than the delivery bound, so a change that is still missing after it is a violation.
+	convergenceTimeout = 6 * time.Second
 	// A restarted controller gets this long to load its state, which suspends the promises that need it.
 	baseStartAllowance        = 3 * time.Second
 	startAllowancePerResource = 5 * time.Microsecond
@@ -37,7 +37,7 @@ func (r *run) collectEvidence(ctx context.Context) error {
 		lastVersion = max(lastVersion, call.Version)
 	}
 	// Whether a switch that is still behind lacks a change is for the checker to evaluate.
-	_ = r.waitForSwitches(ctx, settleTimeout, lastVersion)
+	_ = r.waitForSwitches(ctx, convergenceTimeout, lastVersion)
 	r.collectionStart = history.Now()
 
 	laterOffsets, err := r.measureClockOffsets(ctx)

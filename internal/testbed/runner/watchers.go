@@ -21,7 +21,7 @@ import (
 
 // startWatchers starts r.WatcherCount watchers of all changes. The first is a Go client, whose transactions
 // are evidence. The others do not decode, so that they load the controllers and not the driver.
-// stop waits until the first has every acknowledged call, or for settleTimeout. It may be called again.
+// stop waits until the first has every acknowledged call, or for convergenceTimeout. It may be called again.
 func (r *run) startWatchers(ctx context.Context) (stop func(), err error) {
 	if r.WatcherCount == 0 {
 		return func() {}, nil
@@ -46,7 +46,7 @@ func (r *run) startWatchers(ctx context.Context) (stop func(), err error) {
 		for _, call := range r.evidence.Calls {
 			acknowledgedVersion = max(acknowledgedVersion, call.Version)
 		}
-		for deadline := time.Now().Add(settleTimeout); lastVersion.Load() < acknowledgedVersion && time.Now().Before(deadline) && ctx.Err() == nil; {
+		for deadline := time.Now().Add(convergenceTimeout); lastVersion.Load() < acknowledgedVersion && time.Now().Before(deadline) && ctx.Err() == nil; {
 			time.Sleep(10 * time.Millisecond)
 		}
 		cancel()

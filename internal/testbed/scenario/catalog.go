@@ -213,19 +213,19 @@ func (e *Environment) injectTogether(ctx context.Context, action fault.Action, c
 }
 
 func runMajorityLoss(ctx context.Context, e *Environment) error {
-	victims, err := e.claimVoters(ctx, (e.Topology.GetVoterCount()+1)/2)
+	targets, err := e.claimVoters(ctx, (e.Topology.GetVoterCount()+1)/2)
 	if err != nil {
 		return err
 	}
-	return e.injectTogether(ctx, fault.Kill, victims, silenceDuration, 5*time.Second)
+	return e.injectTogether(ctx, fault.Kill, targets, silenceDuration, 5*time.Second)
 }
 
 func runMajorityPartition(ctx context.Context, e *Environment) error {
-	victims, err := e.claimVoters(ctx, (e.Topology.GetVoterCount()+1)/2)
+	targets, err := e.claimVoters(ctx, (e.Topology.GetVoterCount()+1)/2)
 	if err != nil {
 		return err
 	}
-	return e.injectTogether(ctx, fault.Isolate, victims, crashDuration, 0)
+	return e.injectTogether(ctx, fault.Isolate, targets, crashDuration, 0)
 }
 
 // runOldDisk lets the restored controller and the lagging ones, a majority, run

@@ -159,7 +159,7 @@ func (r rawConn) GetTCPInfo() (*unix.TCPInfo, error) {
 		Data_segs_out: uint32(c.transmissionCount), Total_retrans: uint32(c.retransmissionCount), Backoff: uint8(c.timeoutCount),
 		Bytes_sent: uint64(c.sentBytes + c.retransmittedBytes), Bytes_retrans: uint64(c.retransmittedBytes), Bytes_acked: uint64(c.acknowledgedBytes),
 		Last_data_sent: uint32((c.network.getTime() - c.lastSentAt).Milliseconds()),
-		Last_ack_recv:  uint32((c.network.getTime() - c.lastHeardAt).Milliseconds()),
+		Last_ack_recv:  uint32((c.network.getTime() - c.lastReceivedAt).Milliseconds()),
 	}
 	for _, s := range c.outstanding {
 		if s.isAcknowledged {

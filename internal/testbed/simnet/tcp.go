@@ -55,13 +55,13 @@ type tcpReceiver struct {
 	lastDelivered  *segment
 	arrivalCount   int
 	hasReceivedFIN bool
-	lastHeardAt    time.Duration
+	lastReceivedAt time.Duration
 }
 
 func (c *conn) establish(peer *conn, roundTrip time.Duration) {
 	c.peer, c.window, c.slowStartThreshold = peer, initialWindow, math.Inf(1)
 	c.smoothedRoundTrip, c.roundTripVariance, c.minRoundTrip = roundTrip, roundTrip/2, roundTrip
-	c.lastSegment, c.lastHeardAt = &segment{}, c.network.getTime()
+	c.lastSegment, c.lastReceivedAt = &segment{}, c.network.getTime()
 	peer.lastDelivered = c.lastSegment
 	c.retransmission = alarm{network: c.network, run: c.handleTimeout}
 	if c.keepAlive.Enable {
@@ -82,7 +82,7 @@ func (c *conn) sendReset() {
 }
 
 func (c *conn) runKeepAlive() {
-	silence := c.network.getTime() - c.lastHeardAt
+	silence := c.network.getTime() - c.lastReceivedAt
 	switch {
 	case c.err != nil || c.isReleased:
 		return
@@ -142,7 +142,7 @@ func (c *conn) receiveSegment(s *segment, sentAs int, sentAt time.Duration) {
 		c.sendReset()
 		return
 	}
-	c.arrivalCount, c.lastHeardAt = c.arrivalCount+1, c.network.getTime()
+	c.arrivalCount, c.lastReceivedAt = c.arrivalCount+1, c.network.getTime()
 	if s.receivedAs == 0 {
 		s.receivedAs = c.arrivalCount
 	}
@@ -157,7 +157,7 @@ func (c *conn) receiveSegment(s *segment, sentAs int, sentAt time.Duration) {
 
 func (c *conn) receiveAcknowledgement(arrivalCount, sentAs int, sentAt time.Duration) {
 	now := c.network.getTime()
-	c.lastHeardAt = now
+	c.lastReceivedAt = now
 	if c.err != nil || sentAs == 0 {
 		return
 	}

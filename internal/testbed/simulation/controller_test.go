@@ -118,7 +118,7 @@ type controller struct {
 	listener *listener
 	stop     context.CancelFunc
 	lag      time.Duration
-	// hidesLag makes the controller believe that it is current.
+	// hidesLag makes the controller report that it is current.
 	hidesLag bool
 	// proposalDelay holds each proposal back before it is committed.
 	proposalDelay             time.Duration

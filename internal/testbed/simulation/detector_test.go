@@ -86,7 +86,7 @@ func suspectControllers(controllers ...*controller) func([]*protocol.Suspect) []
 	}
 }
 
-// flapVerdicts suspects the next of controllers, or nobody, after each period.
+// flapVerdicts suspects the next of controllers, or none, after each period.
 func flapVerdicts(period time.Duration, controllers ...*controller) func([]*protocol.Suspect) []*protocol.Suspect {
 	start := time.Now()
 	return func([]*protocol.Suspect) []*protocol.Suspect {

@@ -117,7 +117,7 @@ func (g *generator) addTenants(portCount, networkCount int) {
 }
 
 func (g *generator) newTenant(id string, size, networkCount int) tenant {
-	created := tenant{id: id, networkCount: networkCount, ports: make([]port, size+1), vacantIndex: size, adminIndex: noIndex}
+	created := tenant{id: id, networkCount: networkCount, ports: make([]port, size+1), absentPortIndex: size, adminIndex: noIndex}
 	for index := range size {
 		created.ports[index] = g.newPort()
 	}
@@ -145,7 +145,7 @@ func (g *generator) selectPort(t *tenant) int {
 		if t.hot && g.random.Float64() < hotPortShare {
 			index = 0
 		}
-		if index != t.vacantIndex {
+		if index != t.absentPortIndex {
 			return index
 		}
 	}
@@ -155,15 +155,15 @@ func (g *generator) generateChange() (operation *holdfastv1.Operation, orderingK
 	t := g.selectTenant()
 	var index int
 	switch percent := g.random.IntN(100); {
-	case percent < createOrDeletePercent && t.vacantIndex == noIndex:
+	case percent < createOrDeletePercent && t.absentPortIndex == noIndex:
 		index = g.selectPort(t)
-		t.vacantIndex = index
+		t.absentPortIndex = index
 		if t.adminIndex == index {
 			t.adminIndex = noIndex
 		}
 		return newDelete("port", t.getPortID(index)), t.formatID("port", index)
 	case percent < createOrDeletePercent:
-		index, t.vacantIndex = t.vacantIndex, noIndex
+		index, t.absentPortIndex = t.absentPortIndex, noIndex
 		t.ports[index] = g.newPort()
 	case percent < migrationPercent:
 		index = g.selectPort(t)

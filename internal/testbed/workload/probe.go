@@ -71,7 +71,7 @@ type prober struct {
 }
 
 func (p *prober) sendCall(ctx context.Context, generation int) history.RegisterCall {
-	// A call that has started runs to its end, which settles its outcome.
+	// A call that has started runs to its end, which determines its outcome.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
 	defer cancel()
 	call := history.RegisterCall{

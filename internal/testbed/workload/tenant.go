@@ -18,11 +18,11 @@ type tenant struct {
 	// a port's network and IP and is its ordering key, so changes to different
 	// indexes commute.
 	ports []port
-	// vacantIndex is the element of ports that does not exist, and adminIndex
+	// absentPortIndex is the element of ports that does not exist, and adminIndex
 	// the one that is in the admin group. Either may be noIndex.
-	vacantIndex, adminIndex int
-	ruleChangeCount         int
-	routeChangeCount        int
+	absentPortIndex, adminIndex int
+	ruleChangeCount             int
+	routeChangeCount            int
 }
 
 const noIndex = -1
@@ -94,7 +94,7 @@ func (t *tenant) appendInitial(operations []*holdfastv1.Operation) []*holdfastv1
 		newRulePut(&holdfastv1.SecurityRule{Id: t.id + "-out", SecurityGroup: group, Direction: "egress", Protocol: "any", RemoteCidr: "0.0.0.0/0"}),
 	)
 	for index := range t.ports {
-		if index != t.vacantIndex {
+		if index != t.absentPortIndex {
 			operations = append(operations, t.newPortPut(index))
 		}
 	}

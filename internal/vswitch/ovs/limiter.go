@@ -57,7 +57,7 @@ type connectionLimiter struct {
 }
 
 // limitConnections runs until ctx ends. It then lifts the limits that follow the
-// usage, which would go on dropping connections with nobody to adjust or report them.
+// usage, which would go on dropping connections with no agent to adjust or report them.
 func (s *Switch) limitConnections(ctx context.Context) {
 	limiter := connectionLimiter{owner: s, limitTimes: map[limitedPort]time.Time{}}
 	for wait.Sleep(ctx, usagePollInterval) == nil {
@@ -283,31 +283,31 @@ func (l *connectionLimiter) shareKernelTable(ports []limitedPort, current map[ui
 
 // evictKernelEntries makes room, and leaves the remaining open connections in entries and in l.usage.
 func (l *connectionLimiter) evictKernelEntries(ports []limitedPort, entries map[uint16][]conntrack.Entry) error {
-	deleteEntries := func(victims []conntrack.Entry) (err error) {
-		if err = conntrack.DeleteEntries(victims); err == nil {
+	deleteEntries := func(evicted []conntrack.Entry) (err error) {
+		if err = conntrack.DeleteEntries(evicted); err == nil {
 			l.usage, err = readKernelUsage()
 		}
 		l.setZones(ports, func(slot uint16) int { return len(entries[slot]) })
 		return err
 	}
-	var victims []conntrack.Entry
+	var evicted []conntrack.Entry
 	for slot, list := range entries {
 		closedCount, _ := slices.BinarySearchFunc(list, conntrack.Unassured, func(current conntrack.Entry, state conntrack.State) int { return cmp.Compare(current.State, state) })
 		// A closed connection keeps its entry for two minutes, which must not limit or displace an open one.
 		if l.usage.GetFreeCount() < l.usage.Capacity/4 {
-			victims = append(victims, list[:closedCount]...)
+			evicted = append(evicted, list[:closedCount]...)
 		}
 		entries[slot] = list[closedCount:]
 	}
-	if err := deleteEntries(victims); err != nil {
+	if err := deleteEntries(evicted); err != nil {
 		return err
 	}
 	// A tenant that merely stays at its limit loses nothing.
 	const minReserveFraction = 0.75
-	victims = nil
+	evicted = nil
 	for slot, count := range l.usage.ComputeExcess(minReserveFraction) {
-		victims, entries[slot] = append(victims, entries[slot][:count]...), entries[slot][count:]
+		evicted, entries[slot] = append(evicted, entries[slot][:count]...), entries[slot][count:]
 		l.logEviction(ports, slot, count)
 	}
-	return deleteEntries(victims)
+	return deleteEntries(evicted)
 }

@@ -18,7 +18,7 @@ type Datapath interface {
 }
 
 // Transfer recreates the connections of the ports that leave a hypervisor on their targets, in their
-// original directions. Otherwise a target would take whoever sends first for a connection's opener.
+// original directions. Otherwise a target would take the first sender for a connection's opener.
 type Transfer struct {
 	responder *Responder
 	datapath  Datapath

@@ -64,7 +64,7 @@ func (u Usage) ComputeAllowances() map[uint16]Allowance {
 		for _, zone := range tenant.zones {
 			// Half is divided equally, for a port that starts, and half by use, for one that is busy.
 			count := (growth/len(tenant.zones) + growth*(zone.Count+1)/(tenant.count+len(tenant.zones))) / 2
-			// A quiet port keeps working while another port of its tenant floods.
+			// An idle port keeps working while another port of its tenant floods.
 			minimumCount := freeCount/(2*len(u.Zones)) - zone.Count
 			allowances[zone.Number] = Allowance{Count: max(count, minimumCount), IsLarge: tenant.count > freeCount}
 		}

@@ -46,7 +46,7 @@ func TestOneTenantStopsAtEightNinthsAndLosesNothing(t *testing.T) {
 		allowances := usage.ComputeAllowances()
 		require.Zero(t, allowances[1].Count)
 		if portCount > 1 {
-			require.Positive(t, allowances[2].Count, "a quiet port of the same tenant")
+			require.Positive(t, allowances[2].Count, "an idle port of the same tenant")
 		}
 	}
 }
