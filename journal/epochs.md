@@ -12,11 +12,13 @@ P3: no switch applies a write from a superseded epoch. The hard case is a contro
 | The leader reassigns agents when it suspects a controller | The old master can write between the commit and the moment the agent hears of it. A leader failure delays every handover by its detection. |
 | The agent leaves first, then acquires a new epoch by compare-and-swap | Chosen. An epoch is superseded only after its agent has left it, with no clock involved. |
 
-The epoch is the log index of the `Acquire`. A controller starts a session only from its apply loop, when it applies that entry, so the snapshot's version is at least the epoch. That makes a lagging master harmless without any separate currency check: the check in `checkLag` only saves time.
+The epoch is the log index of the `Acquire`. A controller starts a session only from its apply loop, when it applies that entry, so the snapshot's version is at least the epoch. That makes a lagging master harmless without any check of its lag: refusing a `Hello` above `protocol.LagLimit` only saves time.
 
 Each Hello has a random nonce in its `Acquire`. Without it, proposing again after an unknown outcome would fail its own comparison and cost the agent a round trip.
 
 ## When to leave
+
+This was the first design. [controller-selection.md](controller-selection.md) has the current one, and [staging.md](staging.md#the-stage-outlives-its-session) says why the stage is now kept when a session ends.
 
 The first sketch was "leave when the master has been silent for 250 ms". Thinking it through for a CPU-starved host showed a cascade: agents that are not scheduled see silence, leave, and their handshakes and snapshots starve the rest. Three rules replaced it.
 

@@ -48,4 +48,4 @@ The cost is one read barrier and one small commit per rejection. An error longer
 
 `TestChangedWorkBudgetChangesNoOutcome` and `TestBudgetsAndQuotasHoldAtEveryFeatureVersion` fail on `abd0186`. The audit switches a quota and a budget after and during the first attempts of a request, sends each attempt to two controllers at once, and compares every answer with the final intent.
 
-`intent.IsBudgetError` still matches the error's text. `import` must split its batches against controllers of the previous release too, whose errors have no detail.
+`import` splits a batch on the code `resource_exhausted`, not on the error's text or a detail, so it also works against controllers of the previous release.

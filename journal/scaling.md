@@ -25,8 +25,8 @@ The cheap test had the whole 10x intent and 8 to 15% of the agents.
   groups of eight entries on three goroutines. The first looks up networks, groups and
   hypervisors in a frozen copy of those tables. The second uses a result only if its
   table is still that copy, so the outcome never depends on timing.
-- **Packets.** One API call was four packets. `internal/batchconn` merges the writes of a
-  connection that has more than 2,000 per second, for up to 1 ms. Measured together
+- **Packets.** One API call was four packets. A package `batchconn` merged the writes of a
+  connection that had more than 2,000 per second, for up to 1 ms. Measured together
   with huge pages, the driver went from 5.3 to 3.9 cores. Once the client batched its calls, it gained
   nothing and was deleted: see [tcp-loss-repair.md](tcp-loss-repair.md#deletions).
 - **The history** was one slice, and growing it copied 20 MB under the hub's lock: a third

@@ -37,8 +37,8 @@ silence, the agent moves, and the next controller loses more.
 
 TCP's estimate includes delayed acknowledgements. It stayed at 8 to 12 ms on an almost
 idle path, and held the rounds at their 80 ms limit. The probe is answered at once, so
-it was kept (`internal/session/congestion.go`). On one CPU-starved machine it also
-latched, so it now acts only while connections lose packets too.
+it was kept. On one CPU-starved machine it also latched, so it then acted only while
+connections lost packets too. [egress-budget.md](egress-budget.md) has the design that replaced it.
 
 ## Other defects that these runs found
 
