@@ -94,6 +94,15 @@ func TestReportOfASilentAgentExpiresAfterOneLifetime(t *testing.T) {
 	}
 }
 
+func TestReportOutlastsTheRemovalOfItsMaster(t *testing.T) {
+	tracker, master, now := new(Tracker), newFakeMaster(), time.Now()
+	master.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 1, Version: 10}
+	pollMaster(tracker, now, "a", master)
+	tracker.TakeRequests([]string{"b"})
+	require.EqualValues(t, 10, tracker.GetSwitch(now, "hv").Version)
+	require.Zero(t, tracker.GetSwitch(now.Add(reportLifetime), "hv"))
+}
+
 // The table is updated incrementally, so each watcher is compared with a recomputation.
 func TestWatchersEqualARecomputation(t *testing.T) {
 	seenStates := map[string]bool{}

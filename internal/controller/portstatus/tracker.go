@@ -64,7 +64,11 @@ func (t *Tracker) TakeRequests(masters []string) map[string]*peerapi.ListSwitchS
 			requests[name].ProcessId, requests[name].Sequence = master.processID, master.sequence
 		}
 	}
-	maps.DeleteFunc(t.masters, func(name string, _ *trackedMaster) bool { return requests[name] == nil })
+	for name, master := range t.masters {
+		if requests[name] == nil {
+			t.forgetMaster(name, master)
+		}
+	}
 	t.awaited, t.awaitedVersion = nil, 0
 	return requests
 }
@@ -86,9 +90,7 @@ func (t *Tracker) RecordResponse(now time.Time, name string, request *peerapi.Li
 			return // These changes are relative to a state that has been replaced.
 		}
 		if master != nil {
-			for hypervisor := range master.switches {
-				t.recordDeparture(master, hypervisor, now)
-			}
+			t.forgetMaster(name, master)
 		}
 		master = &trackedMaster{processID: response.ProcessId, switches: map[string]trackedSwitch{}}
 		t.masters[name] = master
@@ -110,6 +112,14 @@ func (t *Tracker) RecordResponse(now time.Time, name string, request *peerapi.Li
 	}
 	master.sequence, master.lastResponse = response.Sequence, now
 	maps.DeleteFunc(t.departed, func(_ string, tracked trackedSwitch) bool { return now.Sub(tracked.lastReportAt) >= reportLifetime })
+}
+
+// forgetMaster keeps the reports of a removed or restarted master until they expire, because its agents are moving.
+func (t *Tracker) forgetMaster(name string, master *trackedMaster) {
+	for hypervisor := range master.switches {
+		t.recordDeparture(master, hypervisor, master.lastResponse)
+	}
+	delete(t.masters, name)
 }
 
 // recordDeparture dates the tracked report to lastReport, or to the master's last response if that is earlier.
