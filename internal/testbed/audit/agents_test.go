@@ -65,6 +65,11 @@ func (r *run) startAgents() {
 func (r *run) restartAgent(group *agentGroup) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
+	r.replaceProcess(group)
+}
+
+// replaceProcess requires group.mutex.
+func (r *run) replaceProcess(group *agentGroup) {
 	if group.process != nil {
 		group.process.Kill()
 	}

@@ -58,7 +58,13 @@ func checkThatEachCheckCanFail(t *testing.T, original *record) {
 		})]
 	}
 	findActiveStatus := func(r *record) *statusRecord {
-		return &r.statuses[slices.IndexFunc(r.statuses, func(s statusRecord) bool { return s.state == "active" && s.knownVersion > 0 })]
+		latest := &statusRecord{}
+		for index, status := range r.statuses {
+			if status.state == "active" && status.portVersion > latest.portVersion {
+				latest = &r.statuses[index]
+			}
+		}
+		return latest
 	}
 	for check, corrupt := range map[string]func(*record){
 		"P1 valid write is resolved":   func(r *record) { r.writes[0].attempts = []call{{}} },

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -38,17 +39,23 @@ func restoreSwitchWithoutControllers(r *run) {
 	expected, err := dumpFlows(group)
 	r.expectSuccess(err)
 
+	// No sample is taken while the table is empty because of this fault.
 	group.mutex.Lock()
+	defer group.mutex.Unlock()
 	group.process.Kill()
 	group.host.KillSwitch()
 	r.expectSuccess(group.host.StartSwitch())
 	group.bootCount++
-	group.mutex.Unlock()
 	if flows, _ := dumpFlows(group); flows == expected { // The bridge may not exist yet.
 		r.expectSuccess(errors.New("the restart of Open vSwitch kept its flows"))
 	}
-	r.restartAgent(group)
-	r.waitUntil(func(context.Context) error {
+	r.replaceProcess(group)
+	r.waitUntil(func(ctx context.Context) error {
+		var states []switchState
+		body, _ := group.fetchPath(ctx, "/switches")
+		if json.Unmarshal(body, &states) != nil || len(states) == 0 || states[0].FlowCount == 0 {
+			return fmt.Errorf("%s reports no flows: %s", group.name, body)
+		}
 		actual, err := dumpFlows(group)
 		if err == nil && actual != expected {
 			return fmt.Errorf("%s has %d flows that differ from the %d before its restart", group.name, strings.Count(actual, "\n"), strings.Count(expected, "\n"))

@@ -126,7 +126,7 @@ func (r *run) listAcrossControllers(tick int) {
 	defer r.gate.RUnlock()
 	ctx, cancel := context.WithTimeout(r.ctx, attemptTimeout)
 	defer cancel()
-	list, sent := listRecord{filter: busyFilter}, r.getTime()
+	list, sent, isRaised := listRecord{filter: busyFilter}, r.getTime(), r.hasWatches.Load()
 	request := &holdfastv1.ListRequest{Kind: "port", PageSize: 2}
 	if tick%8 == 0 {
 		list.filter, request.PageSize = bulkFilter, 200
@@ -141,7 +141,7 @@ func (r *run) listAcrossControllers(tick int) {
 		if index > tick && page.Msg.GetVersion() != list.pageVersions[0] {
 			// A later version is correct only if that controller no longer has the first, or before the raise.
 			request.Version = list.pageVersions[0]
-			if _, err := stub.List(ctx, connect.NewRequest(request)); err != nil || !r.hasWatches.Load() {
+			if _, err := stub.List(ctx, connect.NewRequest(request)); err != nil || !isRaised {
 				return
 			}
 		}
