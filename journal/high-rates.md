@@ -41,7 +41,7 @@ Times are p50 / p99 in ms.
 | 4 | Pipelined, with the change feed and a hold of 14 ms (one with CPU profiles) | 545 / 5,148; 147 / 2,418 | 312; 69 | 24.5; 26.7 |
 | 4 | The same with 40 ms | 340 / 3,880; 63 / 371 | 164; 19 | 26.0; 26.2 |
 
-The first runs of the last two rows lost 12% and 8% to the host.
+The first runs of the last two rows lost 12% and 8% to the host. The change feed took 0.17 cores per controller in that series, and has since stopped exporting without a reader. With that and the adaptive hold, one run lost 3 to 4 cores to the host, and had a p99 of 5.1 s at 13,200/s. **The regression is therefore not shown to be fixed.**
 
 - **Owner lookups** took the state machine's mutex once per call, inside a gate that admits two streams. A message now takes it once, and its admission takes 0.4 to 0.7 ms. That also removed a cache. Its own gain was not isolated.
 - **Pipelining** began at 16 KiB, or about 100 entries. Below that, one goroutine did all three stages, 35 to 40 µs of every 50. A batch now takes 2.7 ms instead of 5.1, for 0.15 cores more per controller. At 2,000/s a batch has 2.4 entries, and is unaffected.
