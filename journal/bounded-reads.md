@@ -57,7 +57,7 @@ All runs shared 32 cores with other work, at load averages of 40 to 180. **No ru
 - Memory stayed at or below 1,287 MiB, and 1,127 MiB once compiled views were reserved. The first release reached 5,376 MiB.
 - On the first release, 101 of the other tenant's changes failed during `stalled-uploads`, and one each in two other floods. None failed in runs A to E.
 - No flood of reads caused an election. Some took a change past 1 s in one run and not in the next.
-- **Floods of writes and large bodies are not settled.** Run C, at a load average of about 44, had no election and at most 514 ms. B, D and E had elections. In D the load average was 150 to 180 during those floods, and in E the host had 155 to 228 runnable threads. The host is the likely cause, but that is not proved: `small-empty-operations` had an election in three of five runs. Repeat these on a quiet machine. The suspects are the wake-up of thousands of unary handlers after one commit, and the TLS and HTTP/2 reading of bodies, which no gate covers.
+- **Floods of writes and large bodies were inconclusive on this machine.** Run C, at a load average of about 44, had no election and at most 514 ms. B, D and E had elections. In D the load average was 150 to 180 during those floods, and in E the host had 155 to 228 runnable threads. The host is the likely cause, but that is not proved: `small-empty-operations` had an election in three of five runs. Repeat these on a quiet machine. The suspects are the wake-up of thousands of unary handlers after one commit, and the TLS and HTTP/2 reading of bodies, which no gate covers.
 
 ### On a quiet machine
 

@@ -9,7 +9,7 @@ The client is on the measured path. A killed leader closes its connections, but 
 - Calls go to the leader, so a follower's fault delays no call. Probes and the `Holdfast-Leader` header name it.
 - Requests use `http.ClientConn` directly. `http.Transport` dials and retries by itself, which hides whether a request was sent; "refused" needs that fact.
 - An endpoint is silent when it has completed no call for four times the mean latency (25 to 200 ms). Only then are its calls hedged; on an endpoint that is merely slow, after 1 s.
-- There is evidence for a hedge if another endpoint served a whole call during that silence. Such hedges first spent credit: one per ten calls, 512 at the start, at most 4,096. Other hedges shared 100 per second. The last section has today's budget.
+- There is evidence for a hedge if another endpoint served a whole call during that silence. Such hedges first spent credit: one per ten calls, 512 at the start, at most 4,096. Other hedges shared 100 per second. The last section has the current budget.
 - With evidence, or after 150 ms of silence, the endpoint receives no new calls until a probe succeeds.
 
 ## Hedging under overload
@@ -77,7 +77,7 @@ A client alone cannot tell a degraded controller from an overloaded cluster, whi
 - A wait may take minutes, so its own duration is no evidence. A read that has taken 25 ms triggers a probe, and only a late or lagging probe causes a hedge, within the speculative budget.
 - A controller's call to a suspected master ends when one of its hypervisors has moved. A plain timeout would never confirm a switch whose degraded master is the only one that it reaches.
 
-`go test -v -run TestCallsDoNotWaitForAStuckController ./internal/controller` logs the slowest call of each kind, with three controllers and nine agents. One run each, in ms, at a load average above 100, at which the detector probably used its longest timeout of 220 ms. The figures in parentheses are with the controllers and the command of `263e271`, and today's Go client.
+`go test -v -run TestCallsDoNotWaitForAStuckController ./internal/controller` logs the slowest call of each kind, with three controllers and nine agents. One run each, in ms, at a load average above 100, at which the detector probably used its longest timeout of 220 ms. The figures in parentheses are with the controllers and the command of `263e271`, and the Go client of this change.
 
 | Fault | Write | Read | Status | `apply --wait` |
 |---|---|---|---|---|

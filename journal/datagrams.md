@@ -1,5 +1,7 @@
 # Datagrams and pacing
 
+[egress-budget.md](egress-budget.md) has since replaced the fixed peak rate and the thresholds on this page. A "follow-up" is a tail loss probe in the code.
+
 ## Problem
 
 At `nalora`, 5fe6a7e sent 523,000 packets/s: 321,000 segments to agents and 166,000 acknowledgements from them. With 0.5% loss its steady p99 went from 23 to 222 ms, because a connection with one segment in flight waits for TCP's 200 ms timeout, and a change with 183 deliveries meets a loss 60% of the time.

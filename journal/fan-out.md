@@ -19,7 +19,7 @@ A frame is a type byte, a length and a protobuf message. Entries travel in frame
 
 A goroutine per session costs a wake-up per message, and 800 goroutines contending for the hub's lock. Up to four senders write to all sessions instead. That needs writes that never block, so a small `net.Conn` below TLS queues what the socket refuses. The goroutine-per-session design was not built, so the gain is an estimate; the measured cost is 13 µs per message, against the prototype's 16.
 
-Snapshots and deltas above 16 KiB go to their own goroutine behind an admission gate, so that one large transaction does not delay other sessions' heartbeats.
+Snapshots and deltas above 16 KiB go to their own goroutine, now under the [egress budget](egress-budget.md), so that one large transaction does not delay other sessions' heartbeats.
 
 ## Pacing
 

@@ -20,8 +20,9 @@ The [failure detector](failure-detection.md) has since shortened the 220 ms belo
   answered then.
 - Failure timers run on a clock that leaves out the process's own stalls, and a
   process that was stalled has 30 ms to read its sockets.
-- A leader steps down when a majority has synced a write that its own disk has
-  held for 250 ms, plus 30 ns a byte. If nobody else has, it waits 2 s.
+- A leader steps down when its own disk has held a write for 2 s, plus 30 ns a
+  byte. The first design waited only 250 ms if a majority had synced that write, so
+  one slow sync caused an election. A slow disk now gets a verdict instead.
 
 `--disable-fast-election` restores the randomized timeout.
 
@@ -73,7 +74,7 @@ the child frees the memory. At 500 MB, three runs of five kills each
 
 It costs a second process in `ps` and a few lines of assembly, needs Linux 5.9 on
 amd64, and does not help when both processes are killed together, as the OOM killer
-does. Huge pages would shorten the teardown instead; they were not tried.
+does. Huge pages also shorten the teardown: [huge-pages.md](huge-pages.md#beside-fastexit) measures both.
 
 ## Wrong guess: any voter with a complete log is a good leader
 

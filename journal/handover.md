@@ -1,4 +1,4 @@
-# Verdicts, rare heartbeats and the time of doubt
+# Verdicts, rare heartbeats and early handover
 
 ## Problem
 

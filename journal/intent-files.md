@@ -35,6 +35,6 @@ One run: `holdfast dev` with 4,000 agents and no change load, while other jobs h
 | `import --wait` into an empty cluster, until all switches are programmed | 34 s |
 | `import` of unchanged intent, from YAML and from JSON | 16 s, 14 s |
 
-A top-level JSON array was still parsed serially then. On the idle machine, at `7d7fa15`, `import --wait` took 11.3 s and an import of unchanged intent 5.5 s; docs/performance.md has that run.
+A top-level JSON array was still parsed serially then. On the idle machine, at `7d7fa15`, `import --wait` took 11.3 s and an import of unchanged intent 5.5 s.
 
 A fifth of the intent, with two agents on 12 busy cores, imports in 1.9 to 4.6 s. Of that, 0.93 s is the controllers' serial apply loop, which suggests a floor near 5 s at full size. At full size the client reads and validates JSON Lines for 3 s on those cores before it sends anything; that cannot overlap with sending, because a bad value must apply nothing. Transactions of 5,000 operations (3.0 s, 3.6 s) were not clearly faster than those of 1,000 (4.6 s, 3.2 s), and they block other writes for longer, so the default is 1,000.

@@ -40,4 +40,4 @@ A heartbeat carries the master's version with an HMAC, if the version has change
 
 The first plan had every agent without a master present its receipt to every controller each second. That is 20,000 connections or handshakes a second at 4,000 agents, and 1.8 million connections with 45 controllers. Instead an agent puts it in the probes that it sends anyway, and a voter without a leader gathers the members' lists four times a second.
 
-Receipts are kept in memory. An agent that has restarted is no witness, which can only make a recovery wait.
+Receipts were first kept only in memory, so a power cut that included the hypervisors made a recovery wait. Agents now save them: see [recovery-evidence.md](recovery-evidence.md).
