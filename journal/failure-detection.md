@@ -190,7 +190,7 @@ show which mechanism acts, and their latencies mean little.
 
 | Observed | Cause | Change | Test |
 |---|---|---|---|
-| `--bulk-load both`: 63 moves as `stale`, and no verdict at all | The agent left a master that was 250 ms stale for any that had been current for 50 ms, which is the first to finish the transaction. | `Status.backlog_ms` tells execution from lost contact. Only the latter is left promptly. No `stale` in the next two runs. | `TestWideTransactionMovesNobody...` |
+| `--bulk-load both`: 63 moves as `stale`, and no verdict at all | The agent left a master that was 250 ms stale for any that had been current for 50 ms, which is the first to finish the transaction. | `Status.backlog_ms` tells execution from lost contact. Only the latter is left promptly. No `stale` in the next two runs. | `TestWideTransactionMovesNoAgent...` |
 | The same: 108, 184 and 213 moves as `silent` | The fleet was overloaded. In 17 of 19 sampled moves the master's bytes were in the socket, unread for up to 1.6 s, while timers were on time. | Unread bytes mean that the agent is busy. The next run had one false failover, as `late`. | `TestMasterWhoseBytesAreUnreadIsNotSilent` |
 | `soak`: 135 moves that ended long after their stall | The leader resumed as its verdict formed. Two followers had seen it, too few to elect, and ignored the leader for 250 ms. | A withdrawn verdict ends that. | `TestFollowerReturnsToALeader...` |
 | An election for `disk is stalled`, after one sync of 257 ms | A rule from before entries were applied ahead of the disk | It waits 2 s, behind the `slow_disk` verdict. | `TestOneSlowSyncKeepsTheLeader` |

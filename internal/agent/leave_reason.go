@@ -26,7 +26,7 @@ var (
 	errNoMaster = &leaveReason{message: "the agent has no master"}
 	errIsMaster = errors.New("the address leads to the master")
 	errNoAnswer = errors.New("the controller has not answered within " + contactTimeout.String())
-	errEvicted  = errors.New("the connection gives way to another")
+	errEvicted  = errors.New("the connection is closed to free a slot")
 )
 
 // getLeaveReasonName classifies the error that ended a session.

@@ -14,7 +14,7 @@ import (
 const (
 	// maxListingCount bounds the copies of the table that the agent keeps.
 	maxListingCount = 4
-	// A listing that is not read for listingIdleTimeout gives way to a new one. One that is not read for listingLifetime ends anyway.
+	// A listing that is not read for listingIdleTimeout is evicted for a new one. One that is not read for listingLifetime ends anyway.
 	listingIdleTimeout = 2 * time.Second
 	listingLifetime    = time.Minute
 )

@@ -328,7 +328,7 @@ func TestMasterThatBecomesIdleIsAskedOnce(t *testing.T) {
 	require.Equal(t, 1, m.statusRequestCount)
 }
 
-func TestWideTransactionMovesNobodyButAStuckStateMachineIsLeft(t *testing.T) {
+func TestWideTransactionMovesNoAgentButAStuckStateMachineIsLeft(t *testing.T) {
 	m := newSteadyModel(t, 1, 5)
 	m.executionStart = m.elapsed
 	m.setBehavior(0, 5, behaviorExecuting)

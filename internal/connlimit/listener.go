@@ -21,7 +21,7 @@ type Limits struct {
 	MaxUnprotected int
 	// MaxProtectedPerIdentity keeps one identity from filling the listener.
 	MaxProtectedPerIdentity int
-	// AcceptLimiter, if set, paces Accept, and so the TLS handshakes that anyone can cause.
+	// AcceptLimiter, if set, paces Accept, and so the TLS handshakes that any client can cause.
 	AcceptLimiter *rate.Limiter
 }
 

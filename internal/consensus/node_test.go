@@ -174,7 +174,7 @@ func TestOverloadIsRefused(t *testing.T) {
 	c := startTestCluster(t, 1, nil)
 	member := c.members[0]
 	member.machine.applyGate.Lock()
-	// Abandoned proposals still hold their place, so memory stays bounded.
+	// Abandoned proposals still hold their slots, so memory stays bounded.
 	abandonedContext := &lateCanceledContext{t.Context(), make(chan struct{})}
 	close(abandonedContext.done)
 	for range maxPendingCount {

@@ -199,7 +199,7 @@ func TestListPagesAndStalledReadersAreBounded(t *testing.T) {
 	require.Len(t, listed, routerCount)
 }
 
-func TestIdleConnectionsLockNobodyOut(t *testing.T) {
+func TestIdleConnectionsLockNoClientOut(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.Options{VoterCount: 3, ControllerArguments: []string{"--checkpoint-log-bytes=1"}})
 	_, followers := f.findRoles()
@@ -227,7 +227,7 @@ func TestIdleConnectionsLockNobodyOut(t *testing.T) {
 	}
 	dials.Wait()
 
-	// The restarted peer must connect anew, to the peer listener and to the API listener.
+	// The restarted peer must reconnect, to the peer listener and to the API listener.
 	other.Kill()
 	f.requireNoError(other.Start())
 	f.waitForStatus(other, func(status *holdfastv1.GetStatusResponse) bool {

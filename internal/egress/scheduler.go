@@ -26,7 +26,7 @@ const (
 	overtakingFactor = 8
 	// pollInterval is the time between two readings of the acknowledgements, which the kernel does not signal.
 	pollInterval = time.Millisecond
-	// After maxStallDuration a stalled transfer gets turns again, so that its write blocks or fails as the connection dictates.
+	// After maxStallDuration a stalled transfer gets turns again, so that its write blocks or fails by the connection's own timeouts.
 	maxStallDuration = 3 * time.Second
 )
 

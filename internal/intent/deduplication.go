@@ -111,7 +111,7 @@ func (s *State) executeOnce(request requestIdentity, execute func() *Error) *Res
 	}
 	if key, recorded, found := s.findRequest(request.digest); found {
 		result := s.repeatOutcome(request, recorded)
-		// If the client stamps each attempt anew, keep the record until this attempt is too old as well.
+		// If the client sets issued_at on each attempt, keep the record until this attempt is too old as well.
 		if record.hasIssuedAt && record.status == statusApplied && record.issuedAt > recorded.issuedAt {
 			recorded.hasIssuedAt, recorded.issuedAt = true, record.issuedAt
 			s.storeRequest(key, &recorded)

@@ -29,7 +29,7 @@ func New() (*Namespace, error) {
 // RunInProcessNamespace calls function in the namespace of the process with
 // processID. If that is the caller's own, it needs no capability.
 func RunInProcessNamespace(processID int, function func() error) error {
-	// Each namespace has its own inodes under net/, which anyone may read, unlike the links under ns/.
+	// Each namespace has its own inodes under net/, which any user may read, unlike the links under ns/.
 	target, err := os.Stat(fmt.Sprintf("/proc/%d/net/dev", processID))
 	if err != nil {
 		return err

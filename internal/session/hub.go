@@ -75,7 +75,7 @@ type Tuning struct {
 	// measure coalescing: see journal/fan-out.md.
 	DisableCoalescing bool
 	// DisableDatagrams opens no UDP socket. Sessions then need more packets, and repair a loss
-	// later. Turn it on only if the network mistreats UDP: see journal/datagrams.md.
+	// later. Turn it on only if the network drops or delays UDP: see journal/datagrams.md.
 	DisableDatagrams bool
 	// DisableAcquireBatching commits each Acquire as its own log entry. It only
 	// serves to measure batching: see journal/failover-levers.md.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPriorityCallerPassesTheQueueAndStarvesNobody(t *testing.T) {
+func TestPriorityCallerPassesTheQueueAndStarvesNoWaiter(t *testing.T) {
 	const waiterCount, roundCount = 200, 50
 	var mutex priorityMutex
 	var waiters sync.WaitGroup

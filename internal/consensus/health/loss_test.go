@@ -9,7 +9,7 @@ import (
 )
 
 // A follower sends few segments to the other followers, so its detection time has a long tail.
-func TestLossyFollowerIsDetectedPromptlyForMostSeeds(t *testing.T) {
+func TestLossyFollowerIsDetectedInTimeForMostSeeds(t *testing.T) {
 	t.Parallel()
 	var durations []time.Duration
 	for seed := range uint64(60) {

@@ -166,7 +166,7 @@ func TestStoreOfALaterReleaseIsNotCorrupt(t *testing.T) {
 }
 
 // The disk fills at each write of Open in turn, for a new store and for one with a WAL to flush.
-func TestFullDiskIsAPromptError(t *testing.T) {
+func TestFullDiskFailsWithoutBlocking(t *testing.T) {
 	for name, original := range map[string]string{"new": t.TempDir(), "existing": createFlushedStore(t)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -257,7 +257,7 @@ func (r *Replica) admitPreVote(from *peer, message *raftpb.Message, candidateEnd
 	if candidateEnd.IsBefore(r.recovery.voteFloor) || r.isBarredFromElection(from) {
 		return false
 	}
-	// With this, a majority has persisted term t before anyone campaigns for t+1.
+	// With this, a majority has persisted term t before any voter campaigns for t+1.
 	// Recovery depends on it to bound the terms of members that do not answer.
 	r.raiseTerm(message.GetTerm() - 1)
 

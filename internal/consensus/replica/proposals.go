@@ -46,7 +46,7 @@ type Proposal struct {
 	term uint64
 }
 
-// proposalState is the proposer's side. A proposal is in one of three places.
+// proposalState is the proposer's side. A proposal is in one of three collections.
 type proposalState struct {
 	// queued proposals have no attempt that can take effect, so refusing them is exact.
 	queued     []*Proposal

@@ -386,7 +386,7 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 	return true
 }
 
-// isSurplusResponse thins out the burst of heartbeat responses from a member that was paused.
+// isSurplusResponse downsamples the burst of heartbeat responses from a member that was paused.
 // Raft would answer each with an append of maxAppendBytes, which stalls the leader.
 func (r *Replica) isSurplusResponse(from *peer, message *raftpb.Message) bool {
 	if r.now-from.respondedAt > leaderSilenceTimeout {

@@ -143,7 +143,7 @@ func TestEntryIsNotAppliedBeforeAMajorityHasSyncedIt(t *testing.T) {
 	require.GreaterOrEqual(t, s.measureOutage(leader), 200*time.Millisecond)
 }
 
-func TestSuspectLeadsOnlyIfNobodyElseCan(t *testing.T) {
+func TestSuspectLeadsOnlyIfNoOtherVoterCan(t *testing.T) {
 	s, first, followers := startSteadySimulation(t, 1, nil)
 	first.pause(300 * time.Millisecond)
 	s.runFor(time.Second)

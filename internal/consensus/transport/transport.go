@@ -117,7 +117,7 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-// SetMembership sets the cluster ID and the peers' addresses. Members connect to everyone in
+// SetMembership sets the cluster ID and the peers' addresses. Members connect to all members in
 // advance, so that neither an election nor a change of upstream needs a handshake. Non-voters exchange no probes.
 func (t *Transport) SetMembership(clusterID string, membership *schema.Membership) {
 	t.mutex.Lock()

@@ -12,7 +12,7 @@ import (
 // maxQueueDuration is how long a request waits for its turn before it gets the status 503.
 const maxQueueDuration = 5 * time.Second
 
-// limitRequests bounds the CPU time of a handler that anyone who reaches the listener may call.
+// limitRequests bounds the CPU time of a handler that any client that reaches the listener may call.
 func limitRequests(next http.Handler, maxConcurrent, maxPerSecond int) http.Handler {
 	slots, limiter := semaphore.NewWeighted(int64(maxConcurrent)), rate.NewLimiter(rate.Limit(maxPerSecond), maxPerSecond)
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

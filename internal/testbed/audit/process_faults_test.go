@@ -150,7 +150,7 @@ func partitionLeaderWithOne(r *run) {
 	time.Sleep(longFault)
 }
 
-// cutLeaderFromMost leaves the leader one follower, which still reaches everyone.
+// cutLeaderFromMost leaves the leader one follower, which still reaches all members.
 func cutLeaderFromMost(r *run) {
 	c := r.drawControllers(0)
 	defer r.cutLinks(c[:1], c[2:])()

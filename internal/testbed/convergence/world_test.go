@@ -84,7 +84,7 @@ func (n *node) stop() {
 	n.process.Kill()
 }
 
-// kill closes the process's sockets at once, so that nobody sees its shutdown.
+// kill closes the process's sockets at once, so that no peer sees its shutdown.
 func (n *node) kill() {
 	n.process.Kill()
 	n.stop()

@@ -47,7 +47,7 @@ func newFabric(t *testing.T) *fabric {
 		f.hosts[hostIndex] = host
 		command := "ovs-vsctl add-br br-int -- set Bridge br-int fail_mode=secure datapath_type=" + host.GetDatapathType()
 		if f.isUserspace() {
-			// Rounds of revalidation are 500 ms apart by default. An emulated CPU cannot afford more.
+			// Rounds of revalidation are 500 ms apart by default. An emulated CPU is too slow for more.
 			command += " -- set Open_vSwitch . other_config:max-revalidator=100"
 		}
 		for index := range interfaceCount + 1 {

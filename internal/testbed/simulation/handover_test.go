@@ -205,7 +205,7 @@ func TestAgentLeavesUnhealthyMaster(t *testing.T) {
 	}
 }
 
-func TestStallsAndElectionsMoveNobody(t *testing.T) {
+func TestStallsAndElectionsMoveNoAgent(t *testing.T) {
 	runScenario(t, nil, func(w *world, h *hypervisor) {
 		master := h.getMaster()
 		for step := range 100 {
@@ -325,7 +325,7 @@ func TestChangesWhileAgentIsAway(t *testing.T) {
 	})
 }
 
-func TestBlockedAgentDelaysNobodyAndItsQueueIsBounded(t *testing.T) {
+func TestBlockedAgentDelaysNoOtherAndItsQueueIsBounded(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 1, func(w *world) {
 		w.createNetwork()

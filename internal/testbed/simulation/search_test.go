@@ -81,7 +81,7 @@ func TestStartingAgentPassesControllersThatArePoweredOff(t *testing.T) {
 	})
 }
 
-func TestAgentBoundsItsDialsDuringAPartitionAndReturnsPromptly(t *testing.T) {
+func TestAgentBoundsItsDialsDuringAPartitionAndReconnectsInTime(t *testing.T) {
 	for offset := range 8 {
 		duration := 20*time.Second + time.Duration(offset)*730*time.Millisecond
 		t.Run(fmt.Sprint(duration), func(t *testing.T) {

@@ -150,7 +150,7 @@ func TestWrongVerdictsNeverWithholdAChange(t *testing.T) {
 	}
 }
 
-func TestVerdictsAgainstAllMoveNobody(t *testing.T) {
+func TestVerdictsAgainstAllMoveNoAgent(t *testing.T) {
 	runMonitoredScenario(t, nil, func(w *world, h *hypervisor) {
 		w.distortVerdicts(suspectControllers(w.controllers...))
 		time.Sleep(30 * time.Second)
@@ -273,7 +273,7 @@ func TestStaleControllerSendsRareAndShortHeartbeats(t *testing.T) {
 	})
 }
 
-func TestWaitAndReceiptArePromptDespiteRareHeartbeats(t *testing.T) {
+func TestRareHeartbeatsDelayNeitherWaitNorReceipt(t *testing.T) {
 	runMonitoredScenario(t, nil, func(w *world, h *hypervisor) {
 		for step := range 10 {
 			time.Sleep(time.Duration(1000+50*step) * time.Millisecond)

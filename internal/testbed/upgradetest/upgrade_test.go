@@ -146,7 +146,7 @@ func (u *upgrade) raiseFeatureVersion() writeCounts {
 	require.Contains(u.t, u.runCommand(u.current, u.buildRaiseArguments()...), "already active")
 	u.waitForOutput(`cannot be lowered`, "feature-version", "raise", fmt.Sprint(u.initialFeatureVersion))
 
-	// A controller that derives its views anew, from a checkpoint, agrees with those that applied the raise.
+	// A controller that derives its views again, from a checkpoint, agrees with those that applied the raise.
 	u.runUnderLoad(func() { u.replaceDisk(1) }, func() { u.replaceController(0, u.current) })
 	u.waitForOutput(fmt.Sprintf(`feature version: %[1]d active, %[1]d supported`, targetFeatureVersion), "status", "--endpoints", u.Controllers[1].APIAddress)
 	require.Contains(u.t, u.runCommand(u.previous, "verify"), "switches match")
@@ -169,7 +169,7 @@ func requirePreviousReleaseCompiles(d *deployment, switches map[string]switchSta
 	}
 }
 
-// requirePreviousReleaseStops tries a downgrade after the raise, which must neither run nor harm the data.
+// requirePreviousReleaseStops tries a downgrade after the raise, which must neither run nor modify the data.
 func requirePreviousReleaseStops(d *deployment, controller *cluster.Controller) {
 	require.NoError(d.t, controller.Stop(d.ctx))
 	controller.Command[0] = d.previous

@@ -32,7 +32,7 @@ type filterContent struct {
 	skipsTunnelTracking bool
 	// devices, otherwise, are separated from the host's network stack. ovs-vswitchd reads
 	// them through packet sockets, which get a copy of each packet before the nftables hooks,
-	// so the stack would get it too. The tables match names, which covers a device that is created anew.
+	// so the stack would get it too. The tables match names, which covers a device that is recreated.
 	devices []string
 }
 

@@ -1,6 +1,6 @@
 // Package conntrack shares a conntrack table among tenants, like the dynamic
 // thresholds of a shared packet buffer (Choudhury and Hahne, 1998): a tenant may
-// grow while it holds less than a multiple of the free entries. So nobody is
+// grow while it holds less than a multiple of the free entries. So no tenant is
 // limited while the table has room, and the largest tenant is limited first.
 // journal/connection-limits.md compares the alternatives.
 package conntrack
