@@ -45,21 +45,15 @@ several times; its processes then get consecutive ports.`,
 	flags.StringSliceVar(&hosts.NonVoters, "non-voters", nil, "`hosts` of the non-voting controllers")
 	flags.StringSliceVar(&hosts.Fleets, "fleets", nil, "`hosts` of the fleet processes")
 	flags.IntVar(&hosts.FirstPort, "first-port", 7400, "first `port` on each host; a controller takes four and a fleet one")
-	requireBenchFlags(command, "directory", "controllers", "fleets")
+	requireFlags(command, "directory", "controllers", "fleets")
 	return command
-}
-
-func requireBenchFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
 }
 
 // addBenchRoleFlags adds --directory and --index, and sets RunE to call run with their values.
 func addBenchRoleFlags(command *cobra.Command, run func(cluster *topology.Topology, index int, arguments []string) error) {
 	directory := command.Flags().String("directory", "", "`directory` that bench prepare wrote")
 	index := command.Flags().Int("index", 0, "index of this process among those of its role")
-	requireBenchFlags(command, "directory", "index")
+	requireFlags(command, "directory", "index")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		cluster, err := topology.Load(*directory)
 		if err != nil {
@@ -90,7 +84,7 @@ func newBenchControllerCommand() *cobra.Command {
 	dataDirectory := flags.String("data-directory", "", "`directory` for the log and the checkpoints")
 	runtimeDirectory := flags.String("runtime-directory", "", "`directory` that a reboot empties (default /dev/shm/holdfast-CLUSTER_ID-NAME)")
 	create := flags.Bool("create", false, "create the data directory first; give it on the first start only")
-	requireBenchFlags(command, "data-directory")
+	requireFlags(command, "data-directory")
 	addBenchRoleFlags(command, func(cluster *topology.Topology, index int, controllerFlags []string) error {
 		if index < 0 || index >= len(cluster.Controllers) {
 			return newExitError(exitInvalid, "--index %d is out of range: the topology has %d controllers", index, len(cluster.Controllers))

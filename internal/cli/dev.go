@@ -67,7 +67,7 @@ DIR/cluster.json, which lists each controller's process ID and command.`,
 	command.Flags().StringVar(&options.Directory, "directory", "", "directory for certificates, data and logs")
 	command.Flags().IntVar(&options.VoterCount, "controllers", 5, "number of controllers")
 	command.Flags().IntVar(&hypervisorCount, "hypervisors", 20, "number of agents")
-	cobra.CheckErr(command.MarkFlagRequired("directory"))
+	requireFlags(command, "directory")
 	return command
 }
 

@@ -56,7 +56,7 @@ func addMemberAddressFlags(command *cobra.Command) *holdfastv1.Member {
 	member := new(holdfastv1.Member)
 	for name, address := range map[string]*string{"api": &member.ApiAddress, "peer": &member.PeerAddress, "agent": &member.AgentAddress} {
 		command.Flags().StringVar(address, name+"-address", "", "`host:port` at which others reach the new controller's "+name+" listener")
-		_ = command.MarkFlagRequired(name + "-address") // It fails only for a missing flag.
+		requireFlags(command, name+"-address")
 	}
 	return member
 }

@@ -8,6 +8,8 @@ package flow
 import (
 	"cmp"
 	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
 // Key identifies a flow's table, priority and match. It is never zero.
@@ -60,11 +62,6 @@ func (d *Digest) Add(f Flow) { *d += hashFlow(f) }
 // Remove excludes f, which must be in the set.
 func (d *Digest) Remove(f Flow) { *d -= hashFlow(f) }
 
-func hashFlow(f Flow) Digest { return Digest(mixBits(mixBits(mixBits(f.Key[0])^f.Key[1]) ^ f.Value)) }
-
-// mixBits is the SplitMix64 finalizer, a bijection with full avalanche.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
+func hashFlow(f Flow) Digest {
+	return Digest(entry.MixBits(entry.MixBits(entry.MixBits(f.Key[0])^f.Key[1]) ^ f.Value))
 }
