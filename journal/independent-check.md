@@ -239,3 +239,63 @@ These verdicts come from reading, except where they give figures.
 ### Not covered
 
 The limits of the third check apply. An agent's power cut is a SIGKILL, which keeps unsynced writes. The audit has no DNS faults and no connection limits.
+
+## Fifth check: watches, port status, relays and restarts
+
+Another model, which had written none of the product code, extended the audit for the changes since `d5ec27d`. It then fixed the three faults that it found, so those fixes have only the audit and two unit tests as their check.
+
+Every schedule now also has two watchers and a watcher of port status through the Go client. Five times a second it resumes a stream on one controller from an earlier position, and reads a `List` with each page from another controller. A tenth of the writes asks for its port's status.
+
+| Promise | Check | A planted defect that it catches |
+|---|---|---|
+| A watch has no gap and no repeat, on any controller and from any position that is not refused. | Each stream equals the replay of the acknowledged writes, with `enter` and `leave`. The Go client gives up only in an outage, and ends at the last version. | A stream that starts one version late: 53 gaps |
+| A watch never follows a fork. | The same, in `fork` | `history_id` is ignored: 87 writes that were never acknowledged |
+| A `List` is current, and has one version. | All pages together equal the replay at the first page's version. | Later pages read the current state: 65 wrong lists |
+| `active` is true. | The port has that version and hypervisor, the switch's next sample has that version, and no port without an interface is active. | The switch's version is ignored: 704 statuses |
+| A failover changes no status, and a silent agent's ports become `unknown`. | The idle ports stay active outside outages. `restarts` pauses their agent for 7 s. | Findings 2 and 3 |
+| An agent restores its table from the saved frames. | `restarts` kills a busy agent four times, then all controllers, then the agent and `ovs-vswitchd`. `ovs-ofctl dump-flows` must be the same as before. | Deltas are not appended: 276 wrong tables |
+| No member depends on its upstream, and one that is behind catches up. | `relays` has 14 non-voters. It fails a follower and four of them, or cuts them into halves. Every other member must answer reads within 5 s. | None. One run logged 48 late upstreams and 9 installed checkpoints. |
+| A checkpoint before a stop, or by direct I/O, loses nothing. | `restarts` requires such a checkpoint in the log, and cuts the power during the other stops. Checkpoints reach 1.1 to 1.8 MB on ext4, so their first MiB is direct. | None |
+
+The existing schedules cover the egress window (`limited-links`, `resumed-snapshots`), the client's retries (`saved-receipts`, and every write) and the upgrade from `abd0186` (`upgrade`, `mixed-releases`). The short run corrupts its record once for each of the 12 new checks.
+
+### Findings
+
+| | Finding | Fix |
+|---|---|---|
+| 1 | **A port without an interface was `active`,** for one round, 67 to 511 times in a run. The report was newer than the binding: the port had left the switch, so its bit was clear. | A port becomes active only if a linearizable read after the report shows that it has not changed. That costs one ReadIndex per call or round. |
+| 2 | **The ports of a paused agent were still `active` after 7 s.** Its report counted for 5 s on its master, and for 5 s more as a departure. | The departure carries the report's age. |
+| 3 | `member remove` made the ports of that member's agents `unknown` until they had reported again. Seen once, on an overloaded host. | Its reports expire like those of a restarted master. |
+
+For the first, the agent could instead keep the bit of a port that has left. That needs a retention time, is lost in a restart, and does not cover agents of `abd0186`.
+
+Errors of the new checks, all corrected, and not read by a third model:
+
+- Statuses had to survive a failover before the upgrade was complete, although a master of `abd0186` publishes no reports.
+- A `List` that began before the raise had to have one version.
+- The table was sampled after the harness itself had emptied it. Sampling now resumes once the table is restored.
+- The corruption for "active port is on its switch" could choose a status that stayed true.
+
+### Results
+
+The machine was shared. "Stalled" is the share of a schedule in which the harness itself did not run.
+
+| Commit | Run | Result |
+|---|---|---|
+| The fixes 1 and 2 | Six schedules, seed 201, load 360, stalled for up to 50% | No wrong answer. Two controllers were not ready within 30 s, and idle ports were once `unknown`. Those controllers got at most 0.2 cores. Those three schedules pass with the same seed on reserved cores. |
+| `6de7b31` | All 21, seed 301, load 190, stalled for up to 18% | Finding 3, and the last three errors above. Nine writes beside over-limit requests took up to 1.15 s; 0.27 s with the same seed on reserved cores. |
+| `098d4c3` | All 21, seed 302, six at a time | No violation. Slowest delivery 2.2 s, in `mixed-releases`; refusal 94 ms. |
+| `098d4c3` | Six schedules, seed 303, `-rate 1500`, which gave 800 to 1,000 writes/s | No violation. Slowest delivery 0.36 s. |
+
+The two default schedules take 65 s on two cores.
+
+### Not covered
+
+The limits of the third and fourth checks apply.
+
+- The load deletes nothing, so `delete`, `removed` and a deletion between two pages are unchecked, as are filters other than `hypervisor`, and JSON streams.
+- `out_of_range` comes from restarts and forks only. No watcher is slow, and the feed never fills its 64 MiB.
+- No port on Open vSwitch has an interface, so `active` is confirmed only on in-memory switches.
+- The saved frames are those of a table of about 400 flows, whose snapshot is one frame.
+- The number of copies per upstream, the rate of a catch-up and the size of the egress window are not measured. The power cut is simulated, so it says nothing about a device's cache.
+- Maintenance, certificate expiry, and everything in guest-networking.md.
