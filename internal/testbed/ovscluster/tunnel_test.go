@@ -63,15 +63,21 @@ func testTunnelAdmitsOnlyRegisteredAddresses(t *testing.T) {
 	require.NoError(t, err)
 	packet := encodeGeneve(t, uint32(vni), source, destination)
 
+	// The port cannot be closed and bound again: a child that another test forks holds the socket until its exec.
+	receiver := destination.openEndpoint(t, destination.ip, 5060)
+	receiveDatagram := func() bool {
+		require.NoError(t, receiver.SetReadDeadline(time.Now().Add(silenceDuration/2)))
+		_, err := receiver.Read(make([]byte, 1))
+		return err == nil
+	}
 	isDelivered := func(outerSource, outerDestination string, timeout time.Duration) bool {
-		receiver := destination.openEndpoint(t, destination.ip, 5060)
-		defer receiver.Close()
 		sender := (&machine{Namespace: s.hosts[0].Namespace}).listenUDP(t, netip.MustParseAddr(outerSource))
 		for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
 			_, err := sender.WriteToUDPAddrPort(packet, netip.AddrPortFrom(netip.MustParseAddr(outerDestination), 6081))
 			require.NoError(t, err)
-			require.NoError(t, receiver.SetReadDeadline(time.Now().Add(silenceDuration/2)))
-			if _, err := receiver.Read(make([]byte, 1)); err == nil {
+			if receiveDatagram() {
+				for receiveDatagram() { // Late copies must not count for the next call.
+				}
 				return true
 			}
 		}
