@@ -221,6 +221,7 @@ func TestTenantAboveItsQuotaCanShrink(t *testing.T) {
 }
 
 func TestUsageEqualsItsRecomputation(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, generator *intenttest.Generator) {
 		state := intent.NewState()
 		for range stepCount {

@@ -15,6 +15,7 @@ import (
 )
 
 func TestTargetsOfAnyAgeDoNotChangeTheOutcome(t *testing.T) {
+	t.Parallel()
 	for _, refreshInterval := range []uint64{1, 3, 50} {
 		state, reference, generator := intent.NewState(), intent.NewState(), intenttest.NewGenerator(refreshInterval)
 		var prepared [1]intent.Prepared
@@ -74,6 +75,7 @@ func generateUpdates(t *testing.T, snapshot *intent.Snapshot, random *rand.Rand)
 }
 
 func TestRetainedIndexKeysEqualRewrittenOnes(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, generator *intenttest.Generator) {
 		state, reference, random := intent.NewState(), intent.NewState(), rand.New(rand.NewPCG(1, 0))
 		appliedCount, rejectedCount := 0, 0

@@ -30,6 +30,7 @@ func runSeeds(t *testing.T, test func(t *testing.T, generator *intenttest.Genera
 }
 
 func TestValidationEqualsModel(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, generator *intenttest.Generator) {
 		state, expected, appliedCount := intent.NewState(), model{}, 0
 		for range stepCount {

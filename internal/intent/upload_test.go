@@ -94,6 +94,7 @@ func (l *uploadLog) requireEqualStates() {
 }
 
 func TestCommitOfAnUploadEqualsItsTransactionInAnySchedule(t *testing.T) {
+	t.Parallel()
 	var hitCount, concurrentHitCount, missCount atomic.Int64
 	t.Run("seeds", func(t *testing.T) {
 		for seed := range uint64(seedCount) {
@@ -210,6 +211,7 @@ func TestQuotaThatIsSetAfterTheSpeculationApplies(t *testing.T) {
 }
 
 func TestHypervisorThatFillsAfterTheSpeculationRejectsTheWholeTransaction(t *testing.T) {
+	t.Parallel()
 	log := newUploadLog(t)
 	uploader, filler := intenttest.Tenant{Name: "x", HypervisorCount: 2, GroupCount: 1}, intenttest.Tenant{Name: "y", HypervisorCount: 1, GroupCount: 1}
 	log.applyRequest(intenttest.NewRequest(slices.Concat(intenttest.PutHypervisors(2), uploader.PutTargets(), filler.PutTargets())...))

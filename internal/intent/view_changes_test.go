@@ -32,6 +32,7 @@ func computeSharedView(snapshot *intent.Snapshot, hypervisor string) map[[2]uint
 }
 
 func TestViewChangesCoverTheDifferenceOfAllViews(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, generator *intenttest.Generator) {
 		state, actualTotal, measuredTotal := intent.NewState(), 0, 0
 		for range 3 * stepCount {

@@ -28,6 +28,7 @@ func requireComputedView(t *testing.T, expected, actual []entry.Record) {
 }
 
 func TestDerivedUpdatesEqualCompute(t *testing.T) {
+	t.Parallel()
 	var allKinds sync.Map
 	t.Cleanup(func() {
 		require.Len(t, maps.Collect(allKinds.Range), entry.KindCount, "the histories produce every entry kind")

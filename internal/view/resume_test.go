@@ -122,6 +122,7 @@ func requireExactChange(t *testing.T, store *view.Store, before []entry.Record, 
 }
 
 func TestSnapshotsThatAreCutAtAnyFrameResumeOnAnyController(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -159,6 +159,7 @@ func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests 
 }
 
 func TestSubscribersReceiveTheComputedView(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -81,6 +81,7 @@ func TestFlushCountsEveryRedundantWrite(t *testing.T) {
 }
 
 func TestSwitchViolations(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		simulate func(s *simulation)
 		expected []Kind
@@ -169,6 +170,7 @@ func TestOnlyAnOutageOfTheAgentExemptsLateness(t *testing.T) {
 }
 
 func TestHistoryViolations(t *testing.T) {
+	t.Parallel()
 	appendCall := func(outcome history.Outcome) func(*history.Run) {
 		return func(run *history.Run) { run.Calls = append(run.Calls, history.Call{Outcome: outcome}) }
 	}

@@ -18,6 +18,7 @@ import (
 // networks change routers, and hypervisors change tunnel IPs or are deleted. The
 // feature version rises at another point for each seed, and never for the last.
 func TestFanOutMatchesRecompilation(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			generator := intenttest.NewGeneratorAt(seed, intent.FeatureVersion1)
@@ -48,6 +49,7 @@ func TestFanOutMatchesRecompilation(t *testing.T) {
 
 // The bulk tenant's partitions are above maxRecompiledResources.
 func TestLargePartitionsAreExact(t *testing.T) {
+	t.Parallel()
 	generated := generateWorkload(t, "nalora-0.01x", workload.Options{Rate: 1, Duration: 3 * time.Second, Fairness: true})
 	s := newSimulation(t, "hv-0")
 	s.applyWorkload(generated, func() { s.synchronizeAll() })
@@ -67,6 +69,7 @@ func TestLargePartitionsAreExact(t *testing.T) {
 
 // A batch that spans many transactions must write only their net difference.
 func TestCoalescedBatchesAreExact(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		generator, random := intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 0))
 		s := newSimulation(t, intenttest.ListHypervisors()...)
@@ -84,6 +87,7 @@ func TestCoalescedBatchesAreExact(t *testing.T) {
 }
 
 func TestFanOutIncludesHypervisorsWithoutAgents(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, "hv-0", "hv-1")
 	s.applyWorkload(generateWorkload(t, "small", workload.Options{Duration: time.Second}), func() { s.synchronizeAll() })
 	result := Check(s.buildRun(), Options{})
