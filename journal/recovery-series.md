@@ -1,6 +1,6 @@
 # Recovery at full size, against `abd0186`
 
-[docs/performance.md](../docs/performance.md) has the final figures and the method. This file has every run.
+[earlier-figures.md](earlier-figures.md) has the final figures and the method, and [window-series.md](window-series.md) the later runs. This file has every run.
 Latencies are p50 / p99 / max in ms.
 
 ## The first full-size runs

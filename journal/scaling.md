@@ -168,7 +168,7 @@ the agents on loopback the median is 25 ms. I could not test a faster network.
 ## A site loss with the egress budget
 
 Commit `3394536`, at an MTU of 1,500, with the leader in the lost site. **It missed the target:** writes went on,
-but 71,443 changes were late or undelivered. [docs/performance.md](../docs/performance.md#scaling) has the method,
+but 71,443 changes were late or undelivered. [earlier-figures.md](earlier-figures.md#scaling) has the method,
 and [recovery-series.md](recovery-series.md#why-the-first-10x-run-failed) the observations.
 
 By the metrics, the two surviving followers had to relay 3.2 MB/s to 12 non-voters each. That is 307 Mbit/s, near
