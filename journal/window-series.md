@@ -121,3 +121,4 @@ The 800,000 outstanding calls may have kept the cluster down afterwards.
 - Each signal's time was recorded on its own machine, and compared with the driver's dating. For the 43 crashes and pauses on sixteen
   machines, the difference was -74 to +4 ms without loss, and -288 to -6 with it; it includes the offset between the clocks. Each series had
   as many detected faults as injected ones, and the leader was always recognized.
+- Polls date a SIGTERM only when the process stops answering. In run 2 that took 10 s, so the 1,562 agents that it sent away count as false failovers.
