@@ -138,7 +138,8 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 	for {
 		previousHealth := e.getHealth()
 		status := e.probe(ctx, owner)
-		if owner.recordProbe(e, status); e.isProbeOverdue.Swap(false) || e.getHealth() != previousHealth {
+		owner.recordProbe(e, status)
+		if e.isProbeOverdue.Swap(false) || e.getHealth() != previousHealth {
 			owner.signalChange()
 		}
 		if status != nil && !e.lacksWatchRouting.Load() && !e.hasWatch.Swap(true) {
@@ -147,7 +148,8 @@ func (e *endpoint) maintain(ctx context.Context, owner *pool) {
 		if e.getHealth() == healthGood && owner.isStreaming() && !e.hasOpenStream() {
 			e.openStream(ctx, owner)
 		}
-		if interval = min(2*interval, maximumProbeInterval); e.getHealth() == healthGood {
+		interval = min(2*interval, maximumProbeInterval)
+		if e.getHealth() == healthGood {
 			interval = maximumProbeInterval
 		}
 		if wait.Sleep(ctx, minimumProbeInterval) != nil {

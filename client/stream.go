@@ -124,7 +124,8 @@ func (s *applyStream) enqueue(added *attempt) bool {
 	if s.isClosed || size > maxStreamedRequestBytes || s.queuedBytes+size > maxQueuedBytes {
 		return false
 	}
-	if s.queued, s.queuedBytes = append(s.queued, added), s.queuedBytes+size; len(s.queued) == 1 {
+	s.queued, s.queuedBytes = append(s.queued, added), s.queuedBytes+size
+	if len(s.queued) == 1 {
 		wait.Signal(s.sendSignal)
 	}
 	return true
@@ -178,7 +179,8 @@ func (s *applyStream) encodeDueMessage() (delay time.Duration, isClosed bool) {
 	}
 	remainingCount := copy(s.queued, s.queued[takenCount:])
 	clear(s.queued[remainingCount:])
-	if s.queued = s.queued[:remainingCount]; remainingCount == 0 {
+	s.queued = s.queued[:remainingCount]
+	if remainingCount == 0 {
 		s.nextSendTime = now + s.latency.getSendInterval()
 	}
 	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-envelopeHeaderBytes))
@@ -216,7 +218,8 @@ func (s *applyStream) takeSentAttempt(callID uint64) *attempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	taken := s.sent[callID]
-	if delete(s.sent, callID); len(s.sent) == 0 && len(s.queued) > 0 {
+	delete(s.sent, callID)
+	if len(s.sent) == 0 && len(s.queued) > 0 {
 		wait.Signal(s.sendSignal)
 	}
 	return taken

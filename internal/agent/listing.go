@@ -43,7 +43,8 @@ type listingCache struct {
 func (c *listingCache) listFlows(target vswitch.Switch, query *protocol.Query) *protocol.Reply {
 	reply := &protocol.Reply{Id: query.Id}
 	current, err := c.takeListing(query)
-	if reply.IsOverloaded = err != nil; err == nil && current == nil {
+	reply.IsOverloaded = err != nil
+	if err == nil && current == nil {
 		started := time.Now()
 		current = &listing{}
 		current.flows, current.version, err = target.ListFlowsWithVersion()

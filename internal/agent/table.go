@@ -53,7 +53,8 @@ func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logge
 		retained: retainedInput{directory: runtimeDirectory, logger: logger}, writeLock: make(chan struct{}, 1), changeSignal: make(chan struct{}, 1),
 	}
 	t.needsSynchronize.Store(true)
-	if t.host, _ = target.(vswitch.Host); t.host != nil {
+	t.host, _ = target.(vswitch.Host)
+	if t.host != nil {
 		defer t.host.SetViewReader(t.readView)
 	}
 	if runtimeDirectory == "" {

@@ -41,7 +41,8 @@ with attached interfaces that have no port. The exit code is then 7.`,
 				return o.printAdoption(preview, "would adopt")
 			}
 			previewError = findAdoptionError(preview)
-			if hypervisors, err = o.confirmAdoption(preview); err != nil {
+			hypervisors, err = o.confirmAdoption(preview)
+			if err != nil {
 				return err
 			}
 		}

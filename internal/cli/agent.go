@@ -101,10 +101,12 @@ func newAgentCommand() *cobra.Command {
 	options, switchOptions := addAgentFlags(flags), addSwitchFlags(flags)
 	addDaemonFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if config.Controllers, err = options.parseSeeds(); err != nil {
+		config.Controllers, err = options.parseSeeds()
+		if err != nil {
 			return err
 		}
-		if config.Credentials, err = pki.LoadCredentials(files); err != nil {
+		config.Credentials, err = pki.LoadCredentials(files)
+		if err != nil {
 			return err
 		}
 		config.StateDirectory = cmp.Or(config.StateDirectory, os.Getenv("STATE_DIRECTORY"), config.RuntimeDirectory)

@@ -40,7 +40,8 @@ func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory string)
 		}
 		config := o.ovs
 		config.RuntimeDirectory = runtimeDirectory
-		if config.BridgeMappings, err = ovs.ParseBridgeMappings(o.bridgeMappings, config.Bridge); err != nil {
+		config.BridgeMappings, err = ovs.ParseBridgeMappings(o.bridgeMappings, config.Bridge)
+		if err != nil {
 			return nil, nil, fmt.Errorf("--bridge-mappings: %w", err)
 		}
 		bridge, err := ovs.Open(ctx, config)

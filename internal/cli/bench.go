@@ -149,7 +149,8 @@ func (f *benchFlags) resolveOptions(flags *pflag.FlagSet) (err error) {
 		f.VoterWeight = &f.voterWeight
 	}
 	if f.topologyDirectory != "" {
-		if f.Topology, err = topology.Load(f.topologyDirectory); err != nil {
+		f.Topology, err = topology.Load(f.topologyDirectory)
+		if err != nil {
 			return err
 		}
 		if !flags.Changed("scenario") {
@@ -160,7 +161,8 @@ func (f *benchFlags) resolveOptions(flags *pflag.FlagSet) (err error) {
 		if f.Topology == nil {
 			return errors.New("--fault-log needs --topology")
 		}
-		if f.FaultLog, err = os.Open(f.faultLogFile); err != nil {
+		f.FaultLog, err = os.Open(f.faultLogFile)
+		if err != nil {
 			return err
 		}
 	}
@@ -171,7 +173,8 @@ func (f *benchFlags) resolveOptions(flags *pflag.FlagSet) (err error) {
 	if flags.Changed("scale") {
 		f.profile = "nalora-" + strconv.FormatFloat(f.scale, 'f', -1, 64) + "x"
 	}
-	if f.Profile, err = workload.ParseProfile(f.profile); err != nil {
+	f.Profile, err = workload.ParseProfile(f.profile)
+	if err != nil {
 		return err
 	}
 	f.Scenario, err = scenario.Find(f.scenario)

@@ -38,7 +38,8 @@ calls in progress and exits.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			defer logWriter.Close()
-			if config.Credentials, err = pki.LoadCredentials(files); err != nil {
+			config.Credentials, err = pki.LoadCredentials(files)
+			if err != nil {
 				return err
 			}
 			config.Name = cmp.Or(config.Name, config.Credentials.GetIdentity().Name)

@@ -36,7 +36,8 @@ Afterwards stop all others, start them with empty data directories, and run
 				return newExitError(exitInvalid, "forcing a quorum can lose acknowledged changes: confirm with --accept-data-loss")
 			}
 			if files != (pki.Files{}) {
-				if options.Credentials, err = loadControllerCredentials(files); err != nil {
+				options.Credentials, err = loadControllerCredentials(files)
+				if err != nil {
 					return exitError{exitInvalid, err}
 				}
 			}

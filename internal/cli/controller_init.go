@@ -62,7 +62,8 @@ func parseFoundingMember(text string) (member consensus.Member, err error) {
 		*fields[key] = value
 		delete(fields, key)
 	}
-	if member.Voter, err = strconv.ParseBool(voter); err != nil {
+	member.Voter, err = strconv.ParseBool(voter)
+	if err != nil {
 		return member, fmt.Errorf("voter is %q, expected true or false", voter)
 	}
 	return member, controller.ValidateMember(member)

@@ -27,7 +27,8 @@ func newDeleteCommand() *cobra.Command {
 		var content intentfile.Content
 		switch {
 		case len(*paths) > 0 && len(arguments) == 0:
-			if content, err = o.readIntentFiles(*paths); err != nil {
+			content, err = o.readIntentFiles(*paths)
+			if err != nil {
 				return err
 			}
 			if !options.isForced {

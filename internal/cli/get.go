@@ -50,7 +50,8 @@ JSON output has one port per line.`,
 			return newExitError(exitInvalid, "--limit is 0: give it a positive value, or omit it to list all")
 		}
 		var err error
-		if filter.Labels, err = parseLabelFlags(*labels); err != nil {
+		filter.Labels, err = parseLabelFlags(*labels)
+		if err != nil {
 			return err
 		}
 		kinds, ids := intentfile.Kinds, arguments[1:]

@@ -81,9 +81,11 @@ func newAPIClient(warnings io.Writer, configFile string, endpoints []string, fil
 		return nil, errors.New("$" + configVariable + " is empty: give it a value or unset it")
 	}
 	var config client.FileConfig
-	if configFile = cmp.Or(configFile, os.Getenv(configVariable), findDefaultConfig()); configFile != "" {
+	configFile = cmp.Or(configFile, os.Getenv(configVariable), findDefaultConfig())
+	if configFile != "" {
 		var err error
-		if config, err = client.ReadFileConfig(configFile); err != nil {
+		config, err = client.ReadFileConfig(configFile)
+		if err != nil {
 			return nil, err
 		}
 	}

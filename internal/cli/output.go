@@ -97,7 +97,8 @@ func (t table) addRow(cells ...any) {
 		default:
 			texts[index] = fmt.Sprint(value)
 		}
-		if texts[index] = escapeText(texts[index]); texts[index] == "" {
+		texts[index] = escapeText(texts[index])
+		if texts[index] == "" {
 			texts[index] = "-"
 		}
 	}

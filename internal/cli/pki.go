@@ -83,7 +83,8 @@ member name, and an agent's NAME is its hypervisor ID.`,
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		identities := make([]pki.Identity, len(arguments))
 		for index, text := range arguments {
-			if identities[index], err = pki.ParseIdentity(text); err != nil {
+			identities[index], err = pki.ParseIdentity(text)
+			if err != nil {
 				return exitError{exitInvalid, err}
 			}
 		}

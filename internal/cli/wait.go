@@ -100,7 +100,8 @@ func (o *operator) waitForVersion(version uint64, timeout time.Duration, request
 	for _, problem := range response.Msg.GetProblems() {
 		result.Problems = append(result.Problems, problem.GetHypervisor()+": "+describeProblem(problem))
 	}
-	if result.DuplicateHypervisors = response.Msg.GetDuplicateHypervisors(); len(result.DuplicateHypervisors) > 0 {
+	result.DuplicateHypervisors = response.Msg.GetDuplicateHypervisors()
+	if len(result.DuplicateHypervisors) > 0 {
 		return result, newExitError(exitCheckFailed, "version %d is committed, but is not confirmed on %d of %s: %s; duplicate identity, each used by two agents: %s",
 			version, len(lagging), formatCount(result.AffectedCount, "switch"), summarizeNames(lagging, len(lagging)),
 			summarizeNames(result.DuplicateHypervisors, len(result.DuplicateHypervisors)))

@@ -80,7 +80,8 @@ func (l *Listener) addConnection(added *conn) (dropped *conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	added.element = l.unprotected.PushBack(added)
-	if l.openCount++; l.openCount > l.limits.MaxConnections || l.unprotected.Len() > l.limits.MaxUnprotected {
+	l.openCount++
+	if l.openCount > l.limits.MaxConnections || l.unprotected.Len() > l.limits.MaxUnprotected {
 		return l.unprotected.Front().Value.(*conn)
 	}
 	return nil
@@ -114,7 +115,8 @@ func (c *conn) Close() error {
 // unprotect requires Listener.mutex.
 func (c *conn) unprotect() {
 	if l := c.listener; c.element == nil && !c.isClosed {
-		if l.protectedCounts[c.identity]--; l.protectedCounts[c.identity] == 0 {
+		l.protectedCounts[c.identity]--
+		if l.protectedCounts[c.identity] == 0 {
 			delete(l.protectedCounts, c.identity)
 		}
 		c.element = l.unprotected.PushBack(c)

@@ -60,10 +60,12 @@ func openDataDirectory(path string, options logstore.Options, replaceCorrupt boo
 
 func (d *dataDirectory) load() (err error) {
 	fileSystem := d.options.FileSystem
-	if d.checkpoints, err = checkpoint.Open(fileSystem, fileSystem.PathJoin(d.path, checkpointDirectoryName)); err != nil {
+	d.checkpoints, err = checkpoint.Open(fileSystem, fileSystem.PathJoin(d.path, checkpointDirectoryName))
+	if err != nil {
 		return err
 	}
-	if d.log, d.disk, err = logstore.Open(fileSystem.PathJoin(d.path, logDirectoryName), d.options); err != nil {
+	d.log, d.disk, err = logstore.Open(fileSystem.PathJoin(d.path, logDirectoryName), d.options)
+	if err != nil {
 		return err
 	}
 	if index := d.disk.State.CheckpointIndex; index > 0 {

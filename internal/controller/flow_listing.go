@@ -29,7 +29,8 @@ func (s switchService) ListFlows(ctx context.Context, call *connect.Request[hold
 	response, byteCount := &holdfastv1.ListFlowsResponse{}, 0
 	err := s.visitFlowPages(ctx, call.Msg, func(page *holdfastv1.ListFlowsResponse) error {
 		pageBytes := page.SizeVT()
-		if byteCount += pageBytes; byteCount > maxListFlowsBytes {
+		byteCount += pageBytes
+		if byteCount > maxListFlowsBytes {
 			return newError(connect.CodeResourceExhausted, "the table of hypervisor %q has more than %d bytes: call StreamFlows", call.Msg.Hypervisor, maxListFlowsBytes)
 		}
 		response.Flows, response.Version = append(response.Flows, page.Flows...), page.Version
@@ -70,7 +71,8 @@ func (s switchService) visitFlowPages(ctx context.Context, request *holdfastv1.L
 			}
 			remaining = remaining[count:]
 		}
-		if query.Offset = part.NextOffset; query.Offset == 0 {
+		query.Offset = part.NextOffset
+		if query.Offset == 0 {
 			break
 		}
 	}

@@ -64,7 +64,8 @@ func newBoundedViewFunc(ctx context.Context) packettrace.ViewFunc {
 	entryCount := 0
 	return func(snapshot *intent.Snapshot, hypervisor string) ([]entry.Record, error) {
 		records := view.Compute(snapshot, hypervisor)
-		if entryCount += len(records); entryCount > maxEntryCount {
+		entryCount += len(records)
+		if entryCount > maxEntryCount {
 			return nil, newError(connect.CodeResourceExhausted, "with hypervisor %q the call would compile %d entries, but at most %d are allowed", hypervisor, entryCount, maxEntryCount)
 		}
 		return records, apiserver.ReserveResponse(ctx, len(records)*bytesPerEntry)

@@ -38,7 +38,8 @@ func parseFilter(request filteredRequest) (filter intent.Filter, err error) {
 		SecurityGroup: request.GetSecurityGroup(), Labels: request.GetLabels(),
 	}
 	if request.GetKind() != "" {
-		if filter.Kind, err = intent.ParseKind(request.GetKind()); err != nil {
+		filter.Kind, err = intent.ParseKind(request.GetKind())
+		if err != nil {
 			return filter, apiserver.ConvertError(err)
 		}
 	}
@@ -119,7 +120,8 @@ func convertWatchError(err error) error {
 // startWatch returns the filter of request, and the version after which the watch starts.
 func (c *controller) startWatch(ctx context.Context, request *holdfastv1.WatchRequest) (filter intent.Filter, version uint64, err error) {
 	apiserver.FinishDecoding(ctx)
-	if filter, err = parseFilter(request); err != nil {
+	filter, err = parseFilter(request)
+	if err != nil {
 		return filter, 0, err
 	}
 	if request.FromVersion == nil && request.HistoryId != 0 {
@@ -201,7 +203,8 @@ func serveWatch[Response any](
 		if err != nil {
 			return err
 		}
-		if isHeartbeat, err = c.waitForWatchEvent(ctx, changed, heartbeat.C); err != nil {
+		isHeartbeat, err = c.waitForWatchEvent(ctx, changed, heartbeat.C)
+		if err != nil {
 			return err
 		}
 	}

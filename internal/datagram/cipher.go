@@ -56,7 +56,8 @@ type sealer struct {
 
 // appendHeader starts the next packet. The caller appends the plaintext and calls sealPacket.
 func (s *sealer) appendHeader(buffer []byte) []byte {
-	if s.lastNumber++; s.key == nil || s.lastNumber%packetsPerKey == 0 {
+	s.lastNumber++
+	if s.key == nil || s.lastNumber%packetsPerKey == 0 {
 		s.key = deriveKey(s.secret, s.lastNumber/packetsPerKey)
 	}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.sessionID), s.lastNumber)

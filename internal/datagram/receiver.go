@@ -57,7 +57,8 @@ func (r *Receiver) ReadSegments(first protocol.Frame, reader *protocol.Reader) {
 	err := r.insertSegment(first, time.Now())
 	for err == nil {
 		var frame protocol.Frame
-		if frame, err = reader.ReadFrame(); err == nil {
+		frame, err = reader.ReadFrame()
+		if err == nil {
 			err = r.insertSegment(frame, time.Now())
 		}
 	}

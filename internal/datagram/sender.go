@@ -252,7 +252,8 @@ func (s *Sender) sendRange(now time.Time, start, end uint64, requestsAcknowledge
 	var flags byte
 	if requestsAcknowledgement {
 		flags = flagRequestsAcknowledgement
-		if s.request.count++; s.request.count == 1 {
+		s.request.count++
+		if s.request.count == 1 {
 			s.request.firstSent, s.request.offset = now, end
 		}
 		s.request.number, s.request.lastSent = s.sealer.lastNumber+1, now

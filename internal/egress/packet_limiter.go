@@ -126,7 +126,8 @@ func (l *PacketLimiter) AddFeedback(now time.Time, roundTrip time.Duration, lost
 	if roundTrip == 0 {
 		return
 	}
-	if l.roundTrips = append(l.roundTrips, roundTrip); len(l.roundTrips) >= minSampleCount && now.Sub(l.intervalStart) >= adjustmentInterval {
+	l.roundTrips = append(l.roundTrips, roundTrip)
+	if len(l.roundTrips) >= minSampleCount && now.Sub(l.intervalStart) >= adjustmentInterval {
 		l.adjustRate(now.Sub(l.intervalStart))
 		l.intervalStart, l.roundTrips, l.sentCount, l.lostCount, l.bulkDelay = now, l.roundTrips[:0], 0, 0, 0
 	}

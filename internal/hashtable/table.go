@@ -62,7 +62,8 @@ func (t *Table[K, V]) Find(key K) (index int, found bool) {
 		case key:
 			return index, true
 		}
-		if index++; index == len(t.slots) {
+		index++
+		if index == len(t.slots) {
 			index = 0
 		}
 	}
@@ -130,7 +131,8 @@ func (t *Table[K, V]) Delete(key K) (previous V, found bool) {
 	// that no tombstone is needed.
 	var empty K
 	for index := gap; ; {
-		if index++; index == len(t.slots) {
+		index++
+		if index == len(t.slots) {
 			index = 0
 		}
 		if t.slots[index].key == empty {

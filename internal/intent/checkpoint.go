@@ -71,7 +71,8 @@ func (s *Snapshot) WriteTo(destination io.Writer) (byteCount int64, err error) {
 			e.writeBytes(key)
 			e.writeBytes(value)
 			if len(e.buffer) >= targetBlockSize {
-				if w.writeBlock(e.buffer); w.err != nil {
+				w.writeBlock(e.buffer)
+				if w.err != nil {
 					return w.byteCount, w.err
 				}
 				e.reset()
@@ -179,7 +180,8 @@ func (r *checkpointReader) readBlock() (payload []byte, err error) {
 	if length > maxBlockSize {
 		return nil, fmt.Errorf("%w: block length %d exceeds %d", ErrCorruptCheckpoint, length, maxBlockSize)
 	}
-	if data, err = r.readRaw(int(length) + crc32.Size); err != nil {
+	data, err = r.readRaw(int(length) + crc32.Size)
+	if err != nil {
 		return nil, err
 	}
 	r.checksum = crc32.Update(r.checksum, checksumTable, data[:length])
@@ -201,14 +203,16 @@ func (r *checkpointReader) readHeader() error {
 	if version := binary.BigEndian.Uint32(data); version != checkpointFormatVersion {
 		return fmt.Errorf("checkpoint format version %d is %w, which reads version %d", version, ErrUnsupported, checkpointFormatVersion)
 	}
-	if data, err = r.readBlock(); err != nil {
+	data, err = r.readBlock()
+	if err != nil {
 		return err
 	}
 	var header CheckpointHeader
 	if header.UnmarshalVT(data) != nil || header.Settings == nil || len(header.EvictedRanges) > maxEvictedRanges {
 		return fmt.Errorf("%w: the header is malformed", ErrCorruptCheckpoint)
 	}
-	if r.state.history, err = loghistory.Decode(header.History); err != nil {
+	r.state.history, err = loghistory.Decode(header.History)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptCheckpoint, err)
 	}
 	r.state.version, r.state.settings = header.Version, header.Settings

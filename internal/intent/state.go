@@ -109,7 +109,8 @@ func (s *State) ShareSnapshot() *Snapshot {
 
 // ReleaseSnapshot ends the use of one result of ShareSnapshot.
 func (s *State) ReleaseSnapshot() {
-	if s.sharedCount--; s.sharedCount == 0 {
+	s.sharedCount--
+	if s.sharedCount == 0 {
 		for i := range s.current.tables {
 			s.current.tables[i].Unshare()
 		}

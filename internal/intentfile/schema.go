@@ -245,7 +245,8 @@ func (d *nodeDecoder) decodeMapping(node *yaml.Node, message protoreflect.Messag
 			if field.ContainingOneof() != resourceKinds {
 				return err.prependField("." + key.Value)
 			}
-			if err.resource = string(field.Name()); findValue(value, "id") != nil {
+			err.resource = string(field.Name())
+			if findValue(value, "id") != nil {
 				err.resource = Name{err.resource, fmt.Sprintf("%.255s", findValue(value, "id").Value)}.String()
 			}
 			return err
@@ -368,7 +369,8 @@ func (d *nodeDecoder) decodeValue(node *yaml.Node, field protoreflect.FieldDescr
 	var expected string
 	switch field.Kind() {
 	case protoreflect.StringKind:
-		if expected = "a string"; isScalar && utf8.ValidString(node.Value) {
+		expected = "a string"
+		if isScalar && utf8.ValidString(node.Value) {
 			return protoreflect.ValueOfString(node.Value), nil
 		}
 	case protoreflect.Uint32Kind:

@@ -95,7 +95,8 @@ func quoteErrorLine(err error, data []byte) string {
 	var lineNumber int
 	_, _ = fmt.Sscanf(err.Error(), "yaml: line %d:", &lineNumber) // An error without a line leaves 0.
 	for line := range bytes.Lines(data) {
-		if lineNumber--; lineNumber == 0 {
+		lineNumber--
+		if lineNumber == 0 {
 			return fmt.Sprintf(" (at or after %+.80q)", bytes.TrimRight(line, "\r\n"))
 		}
 	}

@@ -190,7 +190,8 @@ func (c *Conn) schedule(minDelay time.Duration) {
 }
 
 func (c *Conn) setTimer(deadline time.Time) {
-	if c.timerDeadline = deadline; c.timer == nil {
+	c.timerDeadline = deadline
+	if c.timer == nil {
 		c.timer = time.AfterFunc(time.Until(deadline), c.handleTimer)
 	} else {
 		c.timer.Reset(time.Until(deadline))

@@ -37,7 +37,8 @@ func checkObject(tokens *jsontext.Decoder, message protoreflect.Message) error {
 		if field == nil {
 			field = descriptors.ByJSONName(name.String())
 		}
-		if fields[field.Index()], err = checkValue(tokens, message, field); err != nil {
+		fields[field.Index()], err = checkValue(tokens, message, field)
+		if err != nil {
 			return err
 		}
 	}

@@ -45,7 +45,8 @@ func (b *Backlog) countRecords(removed, added []entry.Record) {
 
 func (b *Backlog) addCount(record entry.Record, difference int32) {
 	count, _ := b.counts.Insert(getRecordKey(record))
-	if *count += difference; *count == 0 {
+	*count += difference
+	if *count == 0 {
 		b.counts.Delete(getRecordKey(record))
 	}
 }

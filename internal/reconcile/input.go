@@ -190,7 +190,8 @@ func (in *Input) stageBlocks(chunk entry.Chunk) (entryCount int, err error) {
 		for len(chunk) > 0 && len(blocks) < cap(blocks) {
 			blocks = blocks[:len(blocks)+1]
 			block := &blocks[len(blocks)-1]
-			if *block, chunk, err = in.stage.decoder.DecodeBlock(chunk); err != nil {
+			*block, chunk, err = in.stage.decoder.DecodeBlock(chunk)
+			if err != nil {
 				return entryCount, err
 			}
 			in.partitions.Prefetch(key{uint64(block.Partition)})
@@ -208,7 +209,8 @@ func (in *Input) stageBlocks(chunk entry.Chunk) (entryCount int, err error) {
 		}
 		for index := range blocks {
 			count, err := in.stageBlock(&blocks[index])
-			if entryCount += count; err != nil {
+			entryCount += count
+			if err != nil {
 				return entryCount, err
 			}
 		}

@@ -178,7 +178,8 @@ func (c *connection) releaseWaiters() {
 		case c.state != stateEnded:
 			return false
 		}
-		if w.remaining--; w.remaining == 0 {
+		w.remaining--
+		if w.remaining == 0 {
 			close(w.done)
 		}
 		return true

@@ -70,7 +70,8 @@ func mergeRecords(runs [][]entry.Record) []entry.Record {
 				first = index
 			}
 		}
-		if merged, runs[first] = append(merged, runs[first][0]), runs[first][1:]; len(runs[first]) == 0 {
+		merged, runs[first] = append(merged, runs[first][0]), runs[first][1:]
+		if len(runs[first]) == 0 {
 			runs = slices.Delete(runs, first, first+1)
 		}
 	}
@@ -167,10 +168,12 @@ func (s *Store) publishEdges(edges []edge, difference int32) {
 			s.prefetchPartition(edges[position+lookahead].parent)
 		}
 		changed := edges[position]
-		if s.recordEdge(&changed, difference); s.partitions.get(changed.parent).subscribers.Len() == 0 {
+		s.recordEdge(&changed, difference)
+		if s.partitions.get(changed.parent).subscribers.Len() == 0 {
 			continue
 		}
-		if subscribed = append(subscribed, changed); subscribersByParent[changed.parent] == nil {
+		subscribed = append(subscribed, changed)
+		if subscribersByParent[changed.parent] == nil {
 			subscribersByParent[changed.parent] = s.appendSubscribers(nil, changed.parent)
 		}
 	}

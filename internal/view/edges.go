@@ -34,7 +34,8 @@ func (s *Store) addChild(added *edge) bool {
 func (s *Store) removeChild(removed *edge) bool {
 	children := &s.partitions.get(removed.parent).children
 	count := s.links.Find(*children, removed.child)
-	if *count--; *count > 0 {
+	*count--
+	if *count > 0 {
 		return false
 	}
 	s.links.Delete(children, removed.child)
@@ -84,7 +85,8 @@ func (s *Store) changeViews(subscriberIndexes []uint32, index partitionIndex, di
 	}
 	for _, subscriberIndex := range subscriberIndexes {
 		count, wasInView := s.links.Insert(&p.subscribers, subscriberIndex)
-		if *count += uint32(difference); *count == 0 || !wasInView {
+		*count += uint32(difference)
+		if *count == 0 || !wasInView {
 			s.crossedSubscribers = append(s.crossedSubscribers, subscriberIndex)
 		}
 	}

@@ -165,7 +165,8 @@ func (h *history) encodePatch(p *partition, digest, version, searchedVersion uin
 			break
 		}
 		isOverdue = isOverdue || change.version <= version
-		if remainingSize -= int(change.payloadSize); remainingSize < 0 {
+		remainingSize -= int(change.payloadSize)
+		if remainingSize < 0 {
 			outcome = patchUnsuitable
 			break
 		}

@@ -97,7 +97,8 @@ func DeriveState(snapshot *intent.Snapshot) iter.Seq[*Update] {
 			for _, derived := range parts {
 				records, dependencies = derived.records.takeBlocks(bucket, records), derived.dependencies.takeBlocks(bucket, dependencies)
 			}
-			if sorted = sortBucket(records, sorted[:0]); !yield(&Update{Added: sorted}) {
+			sorted = sortBucket(records, sorted[:0])
+			if !yield(&Update{Added: sorted}) {
 				return
 			}
 			for _, block := range dependencies {

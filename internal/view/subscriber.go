@@ -283,7 +283,8 @@ func (s *Store) changeReferences(subscriber *Subscriber, first partitionIndex, d
 		}
 		p := s.partitions.get(pending[position])
 		count, wasInView := s.links.Insert(&p.subscribers, subscriber.index)
-		if *count += uint32(difference); *count == 0 {
+		*count += uint32(difference)
+		if *count == 0 {
 			s.links.Delete(&p.subscribers, subscriber.index)
 		} else if wasInView {
 			continue

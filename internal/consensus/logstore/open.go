@@ -89,7 +89,8 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 	if damage == nil {
 		return disk, store.Close()
 	}
-	if damage = classifyError(damage); !errors.Is(damage, schema.ErrCorrupt) {
+	damage = classifyError(damage)
+	if !errors.Is(damage, schema.ErrCorrupt) {
 		return disk, errors.Join(damage, store.Close())
 	}
 	return disk, rebuild(store, disk, directory, options, damage)

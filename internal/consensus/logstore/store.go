@@ -50,7 +50,8 @@ func (s *Store) load() (replica.Disk, error) {
 		return disk, err
 	}
 	if membership != nil {
-		if disk.Membership, err = schema.DecodeMembership(membership); err != nil {
+		disk.Membership, err = schema.DecodeMembership(membership)
+		if err != nil {
 			return disk, classifyError(err)
 		}
 	}
@@ -109,7 +110,8 @@ func (s *Store) ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 		if err != nil || len(value) < entryValueHeaderSize {
 			return nil, errors.Join(fmt.Errorf("log entry %d is unreadable", index), err)
 		}
-		if size += uint64(len(value)); size > maxBytes && len(entries) > 0 {
+		size += uint64(len(value))
+		if size > maxBytes && len(entries) > 0 {
 			break
 		}
 		entries = append(entries, &raftpb.Entry{

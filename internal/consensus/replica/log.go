@@ -137,7 +137,8 @@ func (r *Replica) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, erro
 	entries := r.log.cache[low-firstCached : high-firstCached]
 	size := uint64(0)
 	for i, entry := range entries {
-		if size += uint64(len(entry.Data)); i > 0 && size > maxBytes {
+		size += uint64(len(entry.Data))
+		if i > 0 && size > maxBytes {
 			entries = entries[:i]
 			break
 		}

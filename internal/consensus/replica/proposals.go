@@ -89,7 +89,8 @@ func (r *Replica) dispatchRelay() {
 	relay := &schema.Relay{Term: r.term, Nonce: r.nonce}
 	size := 0
 	for _, proposal := range r.queued {
-		if size += len(proposal.Command); size > maxAppendBytes && len(relay.Proposals) > 0 {
+		size += len(proposal.Command)
+		if size > maxAppendBytes && len(relay.Proposals) > 0 {
 			break
 		}
 		sequence := r.firstSequence + uint64(len(r.inflight)+len(relay.Proposals))

@@ -127,7 +127,8 @@ func (t *Transport) requestReport(name, address string) (*schema.Report, error) 
 func (t *Transport) serveDiscovery(conn connection) error {
 	report := &schema.Report{}
 	if t.GetReport != nil {
-		if report = t.GetReport(); report == nil {
+		report = t.GetReport()
+		if report == nil {
 			return net.ErrClosed
 		}
 	}

@@ -63,7 +63,8 @@ func compressFrame(buffer []byte, start int, scratch *[]byte) []byte {
 func writeFrames(writer io.Writer, messages ...schema.Message) (err error) {
 	var buffer []byte
 	for _, message := range messages {
-		if buffer, err = appendFrame(buffer, message); err != nil {
+		buffer, err = appendFrame(buffer, message)
+		if err != nil {
 			return err
 		}
 	}
@@ -113,7 +114,8 @@ func (r *frameReader) readMessage() (message schema.Message, err error) {
 		return message, err
 	}
 	if kind == kindCompressedRaft {
-		if payload, err = r.decompress(payload); err != nil {
+		payload, err = r.decompress(payload)
+		if err != nil {
 			return message, fmt.Errorf("%w: %w", errMalformedFrame, err)
 		}
 	}

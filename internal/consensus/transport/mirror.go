@@ -39,7 +39,8 @@ type timedMessage struct {
 // recordWrite passes the messages to repeat to send. isStalled is the state of the stream after it has written messages.
 func (m *mirror) recordWrite(now time.Time, messages []schema.Message, isStalled bool, send func(schema.Message)) {
 	repeat := func(message schema.Message) {
-		if m.mirroredBytes += messageOverhead + message.GetPayloadSize(); m.mirroredBytes <= maxMirroredBytes {
+		m.mirroredBytes += messageOverhead + message.GetPayloadSize()
+		if m.mirroredBytes <= maxMirroredBytes {
 			send(message)
 		}
 	}

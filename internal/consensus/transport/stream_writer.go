@@ -39,7 +39,8 @@ func (w *streamWriter) writeMessages(messages ...schema.Message) (err error) {
 	}
 	for _, message := range messages {
 		start := len(w.buffer)
-		if w.buffer, err = appendFrame(w.buffer, message); err != nil {
+		w.buffer, err = appendFrame(w.buffer, message)
+		if err != nil {
 			return err
 		}
 		if w.compresses {

@@ -24,7 +24,8 @@ const (
 type elementCounter struct{ decodedBytes int }
 
 func (c *elementCounter) addElement(byteCount int) error {
-	if c.decodedBytes += byteCount; c.decodedBytes > maxDecodedBytes {
+	c.decodedBytes += byteCount
+	if c.decodedBytes > maxDecodedBytes {
 		return newLimitError("the request has too many elements: it would take more than %d bytes to decode", maxDecodedBytes)
 	}
 	return nil

@@ -68,7 +68,8 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		return 0, b.err
 	}
 	count := copy(buffer, b.unread)
-	if b.unread = b.unread[count:]; len(b.unread) == 0 {
+	b.unread = b.unread[count:]
+	if len(b.unread) == 0 {
 		b.unread = nil // The buffer may be collected while the call waits.
 	}
 	return count, nil
@@ -162,7 +163,8 @@ func (b *requestBody) admitMessage(share *Reservation, message []byte) (err erro
 	if gateIndex == 0 && !b.call.route.HoldsDecodeGate {
 		return nil
 	}
-	if b.call.leaveDecodeGate, err = b.call.server.decodeGates[gateIndex].Enter(b.ctx, 1); err != nil {
+	b.call.leaveDecodeGate, err = b.call.server.decodeGates[gateIndex].Enter(b.ctx, 1)
+	if err != nil {
 		return err
 	}
 	var counter elementCounter

@@ -69,7 +69,8 @@ func (w *responseWriter) Write(data []byte) (count int, err error) {
 			}
 			var written int
 			written, err = w.ResponseWriter.Write(chunk)
-			if count += written; err != nil {
+			count += written
+			if err != nil {
 				return
 			}
 			recordProgress(written)

@@ -120,7 +120,8 @@ func (c *committer) queueOutcome(outcome proposalOutcome) {
 // moveToOutcomes requires mutex.
 func (c *committer) moveToOutcomes(outcome proposalOutcome) {
 	delete(c.pending, outcome.transaction)
-	if c.outcomes = append(c.outcomes, outcome); len(c.outcomes) == 1 {
+	c.outcomes = append(c.outcomes, outcome)
+	if len(c.outcomes) == 1 {
 		wait.Signal(c.hasOutcomes)
 	}
 }

@@ -123,7 +123,8 @@ func (g *entryGroup) prepareEntries(entries []consensus.Entry, targets *intent.T
 		var command *intent.Command
 		if entry.Command != nil {
 			var err error
-			if command, err = decodeCommand(entry.Command); err != nil {
+			command, err = decodeCommand(entry.Command)
+			if err != nil {
 				g.entries, g.decodeErr = entries[:position], fmt.Errorf("log entry %d: %w", entry.Index, err)
 				break
 			}

@@ -85,7 +85,8 @@ func (l *messageLayout) findUnknownField(encoded []byte) (path string, number pr
 		if field.nested == nil || wireType != protowire.BytesType {
 			continue
 		}
-		if path, number = field.nested.findUnknownField(value); number != 0 {
+		path, number = field.nested.findUnknownField(value)
+		if number != 0 {
 			if field.descriptor.IsList() {
 				path = fmt.Sprintf("[%d]%s", index, path)
 			}

@@ -90,7 +90,8 @@ func (b *Batch) descendLevel(active []*lookup) []*lookup {
 	}
 	remaining := active[:0]
 	for _, current := range active {
-		if current.node.prefetchSlots(); current.node.children != nil {
+		current.node.prefetchSlots()
+		if current.node.children != nil {
 			remaining = append(remaining, current)
 		}
 	}

@@ -37,9 +37,11 @@ func (h *hintTable) findHinted(key []byte) (leaf *node, index int, found bool) {
 	if hint := &h.byKey[hash%uint64(len(h.byKey))]; hint.hash == hash {
 		h.last = hint.leaf
 	}
-	if leaf = h.last; leaf != nil && leaf.owner == h.owner {
+	leaf = h.last
+	if leaf != nil && leaf.owner == h.owner {
 		// A key before the first or after the last one may belong to a sibling.
-		if index, found = leaf.find(key); found || 0 < index && index < len(leaf.slots) {
+		index, found = leaf.find(key)
+		if found || 0 < index && index < len(leaf.slots) {
 			return leaf, index, found
 		}
 	}

@@ -169,7 +169,8 @@ func (t *Tree) Delete(key []byte) (previous []byte, found bool) {
 func (t *Tree) delete(current *node, key []byte) (found bool) {
 	if current.children == nil {
 		index, found := current.find(key)
-		if t.hints.last = current; found {
+		t.hints.last = current
+		if found {
 			t.deleteInLeaf(current, index)
 		}
 		return found

@@ -202,7 +202,8 @@ func (t *tracer) sendPacket(sender *holdfastv1.Port, packet trace.Packet) (resul
 	t.tracedCount++
 	hypervisor := sender.Hypervisor
 	path, err := trace.FollowPacket(t.getSwitch(hypervisor), uint32(port.Slot), packet, func(tunnelIP entry.IP) (*trace.Switch, error) {
-		if hypervisor = t.snapshot.GetHypervisorIDByTunnelIP(tunnelIP); hypervisor == "" {
+		hypervisor = t.snapshot.GetHypervisorIDByTunnelIP(tunnelIP)
+		if hypervisor == "" {
 			return nil, fmt.Errorf("no hypervisor has tunnel IP %v", tunnelIP)
 		}
 		return t.getSwitch(hypervisor), nil
@@ -210,10 +211,12 @@ func (t *tracer) sendPacket(sender *holdfastv1.Port, packet trace.Packet) (resul
 	if err != nil {
 		t.violations.addf(KindWrongForwarding, "%v from port %q: %v", packet, sender.Id, err)
 	}
-	if result = path.GetLast(); result.Verdict == trace.External {
+	result = path.GetLast()
+	if result.Verdict == trace.External {
 		// The physical network switches the frame to the other hypervisor that has its destination MAC.
 		target := findPort(t.expected.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool { return parseMAC(port.Mac) == result.Packet.DestinationMAC })
-		if hypervisor = target.GetHypervisor(); hypervisor != "" && hypervisor != sender.Hypervisor {
+		hypervisor = target.GetHypervisor()
+		if hypervisor != "" && hypervisor != sender.Hypervisor {
 			result = t.getSwitch(hypervisor).Receive(result.Port, result.Packet)
 		}
 	}

@@ -86,7 +86,8 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 	}
 	countReference := func(from, to *partition) {
 		reference := [2]*partition{from, to}
-		if m.references[reference] += event.getSign(); m.references[reference] == 0 {
+		m.references[reference] += event.getSign()
+		if m.references[reference] == 0 {
 			delete(m.references, reference)
 		}
 	}
@@ -106,7 +107,8 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 		router := touch(entry.PartitionRouter, resource.Number)
 		for _, attachment := range resource.Interfaces {
 			countReference(router, touch(entry.PartitionNetwork, attachment.Network))
-			if m.routers[attachment.Network] = resource; event.removed {
+			m.routers[attachment.Network] = resource
+			if event.removed {
 				delete(m.routers, attachment.Network)
 			}
 		}

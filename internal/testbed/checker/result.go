@@ -143,7 +143,8 @@ func (l *violationLog) addf(kind Kind, format string, arguments ...any) {
 	if l.counts == nil {
 		l.counts = map[Kind]int{}
 	}
-	if l.counts[kind]++; l.counts[kind] <= maxExamplesPerKind {
+	l.counts[kind]++
+	if l.counts[kind] <= maxExamplesPerKind {
 		l.examples = append(l.examples, Violation{promises[kind], kind, fmt.Sprintf(format, arguments...)})
 	}
 }

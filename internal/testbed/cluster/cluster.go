@@ -97,7 +97,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 func (c *Cluster) prepareControllers(ctx context.Context, options Options) (err error) {
-	if c.Binary, err = findBinary(options.Binary); err != nil {
+	c.Binary, err = findBinary(options.Binary)
+	if err != nil {
 		return err
 	}
 	c.Topology, err = topology.Load(options.Directory)
@@ -130,7 +131,8 @@ func (c *Cluster) prepareControllers(ctx context.Context, options Options) (err 
 		controller.configureDisk(options.Disk, options.InterceptSyncs)
 		c.Controllers = append(c.Controllers, controller)
 	}
-	if c.HTTPClient, err = c.Topology.NewAdminHTTPClient(); err != nil {
+	c.HTTPClient, err = c.Topology.NewAdminHTTPClient()
+	if err != nil {
 		return err
 	}
 	return c.writeClientConfig()
@@ -157,7 +159,8 @@ func (c *Cluster) getLogFile(name string) string {
 
 // createTopology writes topology.json last, so that a directory with that file is complete.
 func (c *Cluster) createTopology(ctx context.Context, options Options) (err error) {
-	if c.Topology, err = topology.New(options.Directory); err != nil {
+	c.Topology, err = topology.New(options.Directory)
+	if err != nil {
 		return err
 	}
 	voterCount := cmp.Or(options.VoterCount, 5)

@@ -39,7 +39,8 @@ func Main(m *testing.M) {
 }
 
 func runTests(m *testing.M) (err error) {
-	if binaryDirectory, err = os.MkdirTemp("", "holdfast-test-"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "holdfast-test-")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(binaryDirectory)

@@ -127,7 +127,8 @@ func findMajorityLoss(events []Event, voterCount int, getOutage func(Event) Inte
 			losses[len(losses)-1].End = boundary
 		}
 		wasLost := lost
-		if lost = voterCount-len(down) <= voterCount/2; lost && !wasLost {
+		lost = voterCount-len(down) <= voterCount/2
+		if lost && !wasLost {
 			losses = append(losses, Interval{Start: boundary})
 		}
 	}

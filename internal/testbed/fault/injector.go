@@ -86,7 +86,8 @@ func (i *Injector) ClaimController(ctx context.Context, target Target) (claimed 
 	err = cluster.WaitUntil(ctx, func() error {
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
-		if claimed = i.findController(target); claimed == nil {
+		claimed = i.findController(target)
+		if claimed == nil {
 			return fmt.Errorf("no controller without a fault matches target %q", target)
 		}
 		i.claimed[claimed] = true
@@ -130,7 +131,8 @@ func (i *Injector) IsLeader(controller *cluster.Controller) bool {
 func (i *Injector) InjectController(ctx context.Context, action Action, controller *cluster.Controller, duration time.Duration) (err error) {
 	start := func() (func() error, error) { return i.applyAction(ctx, action, controller) }
 	if action.IsDegradation() {
-		if start, err = prepareDegradation(ctx, action, controller); err != nil {
+		start, err = prepareDegradation(ctx, action, controller)
+		if err != nil {
 			return err
 		}
 	}

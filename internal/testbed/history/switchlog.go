@@ -99,7 +99,8 @@ func (l *SwitchLog) AppendBatches(batches []Batch) ([]Batch, error) {
 		if flags&hasWrites != 0 {
 			batch.Writes = vswitch.Difference{Adds: readUvarint(), Modifies: readUvarint(), Deletes: readUvarint()}
 			batch.IdenticalWrites = readUvarint()
-			if truncated = truncated || len(remaining) < 8; !truncated {
+			truncated = truncated || len(remaining) < 8
+			if !truncated {
 				batch.Digest, remaining = flow.Digest(binary.LittleEndian.Uint64(remaining)), remaining[8:]
 			}
 		}

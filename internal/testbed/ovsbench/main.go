@@ -70,7 +70,8 @@ func runBenchmark() error {
 
 func runInDirectory(ctx context.Context, directory string) (err error) {
 	b := &benchmark{random: rand.New(rand.NewPCG(*seed, 0)), lastMarker: markerBase}
-	if b.topology, err = loadTopology(); err != nil {
+	b.topology, err = loadTopology()
+	if err != nil {
 		return err
 	}
 	var hosts []*ovstest.Host
@@ -92,7 +93,8 @@ func runInDirectory(ctx context.Context, directory string) (err error) {
 		return err
 	}
 	defer running.Close()
-	if b.Deployment, err = ovscluster.New(running); err != nil {
+	b.Deployment, err = ovscluster.New(running)
+	if err != nil {
 		return err
 	}
 	defer b.Client.Close()

@@ -88,7 +88,8 @@ func (b *benchmark) submitChanges(ctx context.Context, changes []change, start t
 	for index := 0; index < len(changes); {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
 		end := min(int(time.Since(start)/interval)+1, len(changes), index+maxTransactionSize)
-		if version, err = b.Commit(ctx, buildOperations(changes[index:end])...); err != nil {
+		version, err = b.Commit(ctx, buildOperations(changes[index:end])...)
+		if err != nil {
 			return err
 		}
 		index = end

@@ -87,7 +87,8 @@ func (a *Agent) GetSwitch(ctx context.Context) (agent.SwitchReport, error) {
 func (d *Deployment) Commit(ctx context.Context, operations ...*holdfastv1.Operation) (version uint64, err error) {
 	request := client.NewApplyRequest(operations...)
 	for {
-		if version, err = d.Client.Apply(ctx, request); !errors.Is(err, client.ErrRefused) || ctx.Err() != nil {
+		version, err = d.Client.Apply(ctx, request)
+		if !errors.Is(err, client.ErrRefused) || ctx.Err() != nil {
 			return version, err
 		}
 	}
@@ -99,7 +100,8 @@ func (d *Deployment) ApplyAndWait(ctx context.Context, operations ...*holdfastv1
 	const transactionSize = 2000
 	var version uint64
 	for part := range slices.Chunk(operations, transactionSize) {
-		if version, err = d.Commit(ctx, part...); err != nil {
+		version, err = d.Commit(ctx, part...)
+		if err != nil {
 			return err
 		}
 	}

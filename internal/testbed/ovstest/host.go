@@ -99,7 +99,8 @@ func (h *Host) start() error {
 
 // StartDatabase starts ovsdb-server and waits until it listens.
 func (h *Host) StartDatabase() (err error) {
-	if h.database, err = h.startDaemon("ovsdb-server", "--remote=punix:db.sock"); err != nil {
+	h.database, err = h.startDaemon("ovsdb-server", "--remote=punix:db.sock")
+	if err != nil {
 		return err
 	}
 	return h.waitForSocket("db.sock")
@@ -111,7 +112,8 @@ func (h *Host) StartSwitch() (err error) {
 		DummyDatapath:     {"--disable-system", "--enable-dummy=system", "--disable-system-route"},
 		UserspaceDatapath: {"--disable-system"},
 	}[h.GetDatapathType()]
-	if h.vswitchd, err = h.startDaemon("ovs-vswitchd", arguments...); err != nil {
+	h.vswitchd, err = h.startDaemon("ovs-vswitchd", arguments...)
+	if err != nil {
 		return err
 	}
 	return h.waitForSocket(fmt.Sprintf("ovs-vswitchd.%d.ctl", h.vswitchd.Process.Pid))

@@ -11,7 +11,8 @@ import (
 // process, even after SIGKILL, because it is on a tmpfs and holds gigabytes of memory.
 // remove returns when the directory is gone.
 func CreateTemporaryDirectory(parent, pattern string) (directory string, remove func(), err error) {
-	if directory, err = os.MkdirTemp(parent, pattern); err != nil {
+	directory, err = os.MkdirTemp(parent, pattern)
+	if err != nil {
 		return "", nil, err
 	}
 	// The child's input ends when remove closes it, or when this process dies. Its

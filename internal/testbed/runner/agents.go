@@ -37,13 +37,15 @@ func (r *run) prepareAgents(ctx context.Context) (err error) {
 	if err := r.fleets.Configure(ctx, settings); err != nil {
 		return err
 	}
-	if r.clockOffsets, err = r.measureClockOffsets(ctx); err != nil {
+	r.clockOffsets, err = r.measureClockOffsets(ctx)
+	if err != nil {
 		return err
 	}
 	var late []string
 	if r.Scenario.SelectLate != nil {
 		late = r.Scenario.SelectLate(r.hypervisors)
-		if r.startLateAgents, err = r.fleets.InjectFault(ctx, fault.RestartAgent, late, nil); err != nil {
+		r.startLateAgents, err = r.fleets.InjectFault(ctx, fault.RestartAgent, late, nil)
+		if err != nil {
 			return err
 		}
 	}

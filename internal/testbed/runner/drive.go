@@ -107,7 +107,8 @@ func (r *run) driveLoad(ctx context.Context) error {
 	r.addFloodCalls(floodCalls)
 	stopWatchers()
 	r.recordUsage(before, after)
-	if r.report.DriverStallMs = report.ToMilliseconds(longestStall); longestStall > stallWarningLimit {
+	r.report.DriverStallMs = report.ToMilliseconds(longestStall)
+	if longestStall > stallWarningLimit {
 		r.addWarning(fmt.Sprintf("the driver itself did not run for %v: the machine is overloaded, and the latencies include that", longestStall.Round(time.Millisecond)))
 	}
 	if r.cluster == nil {
@@ -139,7 +140,8 @@ func (r *run) addExternalEvents() (err error) {
 		undeclared = append(undeclared, fault.DetectEvents(controller, r.monitor.GetTransitions(index), r.loadInterval)...)
 	}
 	if r.FaultLog != nil {
-		if declared, undeclared, err = fault.ReadDeclaredEvents(undeclared, r.FaultLog, r.topology.Controllers, r.monitor.GetLeaderAt); err != nil {
+		declared, undeclared, err = fault.ReadDeclaredEvents(undeclared, r.FaultLog, r.topology.Controllers, r.monitor.GetLeaderAt)
+		if err != nil {
 			return fmt.Errorf("read the fault log: %w", err)
 		}
 	}

@@ -48,7 +48,8 @@ func (r *run) collectEvidence(ctx context.Context) error {
 		r.clockOffsets[index] = r.clockOffsets[index].Merge(later)
 	}
 	r.startCheck()
-	if r.snapshots, err = r.fleets.FetchSnapshots(ctx, r.clockOffsets); err != nil {
+	r.snapshots, err = r.fleets.FetchSnapshots(ctx, r.clockOffsets)
+	if err != nil {
 		return err
 	}
 	var logs errgroup.Group
@@ -81,7 +82,8 @@ func (r *run) listResources(ctx context.Context) error {
 			return err
 		}
 		resources = append(resources, response.Msg.Resources...)
-		if request.PageToken = response.Msg.NextPageToken; request.PageToken == "" {
+		request.PageToken = response.Msg.NextPageToken
+		if request.PageToken == "" {
 			r.evidence.Resources = resources
 			return nil
 		}
@@ -153,7 +155,8 @@ func (r *run) checkEvidence() {
 	result.SwitchCount, result.FlowsPerSwitchMean = len(r.hypervisors), roundToHundredths(verdict.FlowsPerSwitchMean)
 	result.FanOutMean, result.FanOutP99 = roundToHundredths(verdict.FanOutMean), verdict.FanOutP99
 	err := r.Profile.ValidateShape(verdict.FlowsPerSwitchMean, verdict.FanOutMean, verdict.FanOutP99)
-	if result.ProfileValid = err == nil; err != nil && !r.Scenario.Idle {
+	result.ProfileValid = err == nil
+	if err != nil && !r.Scenario.Idle {
 		r.addWarning(err.Error())
 	}
 }
@@ -210,7 +213,8 @@ func (r *run) measureChanges(deliveries []checker.Delivery) (changes []report.Ch
 	}
 	result.BulkLatencyMs = report.NewDistribution(bulkLatencies)
 	result.DurationMs = report.ToMilliseconds(r.loadInterval.End.Sub(r.loadInterval.Start))
-	if result.ChangesAcknowledged = len(acknowledgements); result.ChangesAcknowledged > 0 {
+	result.ChangesAcknowledged = len(acknowledgements)
+	if result.ChangesAcknowledged > 0 {
 		result.ChangesPerSecond = roundToHundredths(float64(result.ChangesAcknowledged) / lastReturn.Sub(start).Seconds())
 	}
 	return changes

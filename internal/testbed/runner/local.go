@@ -32,7 +32,8 @@ func (r *run) createDirectory() (cleanUp func(failed bool), err error) {
 		}
 		return func(bool) {}, nil
 	}
-	if r.Local.Directory, err = os.MkdirTemp("", "holdfast-bench-"); err != nil {
+	r.Local.Directory, err = os.MkdirTemp("", "holdfast-bench-")
+	if err != nil {
 		return nil, err
 	}
 	return func(failed bool) {
@@ -66,7 +67,8 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	}
 	options.Disk.LosesUnsyncedWrites = r.Scenario.LosesUnsyncedWrites
 	if r.Local.Underlay != nil {
-		if options.Underlay, err = underlay.Build(options.VoterCount+options.NonVoterCount, *r.Local.Underlay); err != nil {
+		options.Underlay, err = underlay.Build(options.VoterCount+options.NonVoterCount, *r.Local.Underlay)
+		if err != nil {
 			return err
 		}
 		r.hosts = options.Underlay
@@ -76,7 +78,8 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	r.Logger.Info("starting the cluster", "controllers", options.VoterCount+options.NonVoterCount, "fleets", options.BenchmarkFleetCount)
 	startContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	if r.cluster, err = cluster.Start(startContext, options); err != nil {
+	r.cluster, err = cluster.Start(startContext, options)
+	if err != nil {
 		return err
 	}
 	defer r.cluster.Close()

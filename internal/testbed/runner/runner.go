@@ -81,7 +81,8 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 		err = r.gatherEvidence(ctx)
 	} else {
 		var cleanUp func(failed bool)
-		if cleanUp, err = r.createDirectory(); err != nil {
+		cleanUp, err = r.createDirectory()
+		if err != nil {
 			return nil, err
 		}
 		defer func() { cleanUp(err != nil || r.report.CountViolations() > 0 && r.Baseline == "") }()
@@ -105,7 +106,8 @@ func (r *run) generateWorkload(hasServices bool) {
 }
 
 func (r *run) prepareWorkload() error {
-	if r.workload = r.Replay; r.workload == nil {
+	r.workload = r.Replay
+	if r.workload == nil {
 		r.generateWorkload(true)
 	}
 	all := r.workload.ListHypervisors()
@@ -118,7 +120,8 @@ func (r *run) prepareWorkload() error {
 
 // gatherEvidence runs the phases that need the cluster.
 func (r *run) gatherEvidence(ctx context.Context) (err error) {
-	if r.httpClient, err = r.topology.NewAdminHTTPClient(); err != nil {
+	r.httpClient, err = r.topology.NewAdminHTTPClient()
+	if err != nil {
 		return err
 	}
 	defer r.httpClient.CloseIdleConnections()

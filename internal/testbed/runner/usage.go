@@ -42,7 +42,8 @@ func (r *run) measureUsage(ctx context.Context) (usage, error) {
 		return measured, err
 	}
 	measured.driverCPUSeconds = stat.CPUTime()
-	if measured.traffic, err = r.countTraffic(self); err != nil {
+	measured.traffic, err = r.countTraffic(self)
+	if err != nil {
 		return measured, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)

@@ -48,7 +48,8 @@ func (r *PortReservations) ReserveFreeAddress() (string, error) {
 	var err error
 	for range 1000 {
 		var port int
-		if port, err = selectPort(); err != nil {
+		port, err = selectPort()
+		if err != nil {
 			break
 		}
 		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))

@@ -60,7 +60,8 @@ func (t *Topology) AddController(voter bool, allocateAddress func() (string, err
 	controller := Controller{Name: fmt.Sprintf("controller-%d", len(t.Controllers)), Voter: voter}
 	for _, address := range []*string{&controller.APIAddress, &controller.PeerAddress, &controller.AgentAddress, &controller.MetricsAddress} {
 		var err error
-		if *address, err = allocateAddress(); err != nil {
+		*address, err = allocateAddress()
+		if err != nil {
 			return err
 		}
 	}

@@ -127,7 +127,8 @@ func openTunnel(namespace *netns.Namespace, name string) (*os.File, error) {
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 	var descriptor int
 	err = namespace.Enter(func() (err error) {
-		if descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+		descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		if err != nil {
 			return err
 		}
 		return unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)

@@ -119,7 +119,8 @@ func Build(hostCount int, conditions Conditions) (hosts []*Host, err error) {
 	for index := 0; index < hostCount && err == nil; index++ {
 		address = address.Next()
 		host := &Host{Address: address.String(), link: fmt.Sprintf("host%d", index)}
-		if host.Namespace, err = netns.New(); err == nil {
+		host.Namespace, err = netns.New()
+		if err == nil {
 			// The router has already had its chance to drop what another host sent.
 			err = errors.Join(host.connect(),
 				runNFT(host.Namespace, formatTable("loss", "ip saddr "+RouterAddress+" "+lossRule)))

@@ -102,7 +102,8 @@ func (a *Arena[T]) getHomeIndex(key T, slotCount int) int {
 func (a *Arena[T]) probe(slots []Slot[T], key T) int {
 	index := a.getHomeIndex(key, len(slots))
 	for slots[index].Key != key && slots[index].Key != 0 {
-		if index++; index == len(slots) {
+		index++
+		if index == len(slots) {
 			index = 0
 		}
 	}
@@ -213,7 +214,8 @@ func (a *Arena[T]) DeleteZeroValues(t *Table, keys []T) {
 // sequence crosses the gap, so that no tombstone is needed.
 func (a *Arena[T]) closeGap(slots []Slot[T], gap int) {
 	for index, gapDistance := gap, 0; ; {
-		if index++; index == len(slots) {
+		index++
+		if index == len(slots) {
 			index = 0
 		}
 		if slots[index].Key == 0 {
@@ -241,7 +243,8 @@ func (a *Arena[T]) resize(t *Table, count int) {
 		if moved.Key == 0 {
 			continue
 		}
-		if index++; t.isHashed() {
+		index++
+		if t.isHashed() {
 			index = a.probe(slots, moved.Key)
 		}
 		slots[index] = moved
@@ -274,7 +277,8 @@ func (a *Arena[T]) allocate(count int) Table {
 		t.location, a.hashTables = uint32(len(a.hashTables)), append(a.hashTables, nil)
 	default:
 		if length := len(a.pages[a.lastPage]); a.usedLength+capacity > length {
-			if a.lastPage++; a.lastPage == len(a.pages) {
+			a.lastPage++
+			if a.lastPage == len(a.pages) {
 				a.pages = append(a.pages, nil)
 			}
 			a.pages[a.lastPage], a.usedLength = make([]Slot[T], min(2*length, 1<<pageBits)), 0

@@ -80,7 +80,8 @@ func readKernelUsage() (conntrack.Usage, error) {
 
 func readUsage(read func(name string) (string, error), countName, capacityName string) (usage conntrack.Usage, err error) {
 	var count, capacity string
-	if count, err = read(countName); err == nil {
+	count, err = read(countName)
+	if err == nil {
 		capacity, err = read(capacityName)
 	}
 	if err == nil {

@@ -125,7 +125,8 @@ func (s *Switch) recountUnpinnedFlows() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if state := *s.state.Load(); !state.Fence.IsPinned() {
-		if state.FlowCount, err = s.link.CountFlows(); err == nil {
+		state.FlowCount, err = s.link.CountFlows()
+		if err == nil {
 			s.state.Store(&state)
 		}
 	}

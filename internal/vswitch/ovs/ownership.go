@@ -72,7 +72,8 @@ func (s *Switch) repairSettings(database *database, bridge *bridgeRow) error {
 	if err := s.applyChanges(database, changes); err != nil {
 		return err
 	}
-	if bridge = database.getBridge(); bridge == nil {
+	bridge = database.getBridge()
+	if bridge == nil {
 		return nil
 	}
 	interfaces := database.listInterfaces(bridge)

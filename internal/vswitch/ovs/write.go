@@ -186,7 +186,8 @@ func (s *Switch) claimRole(next *storedState, isTakeover bool) error {
 			return err
 		}
 		// Generations compare modulo 2^64.
-		if next.GenerationOffset = 0; isDefined && int64(current-next.Fence.Epoch) >= 0 {
+		next.GenerationOffset = 0
+		if isDefined && int64(current-next.Fence.Epoch) >= 0 {
 			next.GenerationOffset = current - next.Fence.Epoch + 1
 		}
 	}

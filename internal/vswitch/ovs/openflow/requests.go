@@ -191,7 +191,8 @@ func (c *Connection) DumpFlows(cookie, cookieMask uint64) ([]Flow, error) {
 	}
 	var flows []Flow
 	for _, body := range replies {
-		if flows, err = appendFlowStatistics(flows, body); err != nil {
+		flows, err = appendFlowStatistics(flows, body)
+		if err != nil {
 			return nil, err
 		}
 	}
