@@ -122,7 +122,10 @@ func (s *State) executeOnce(request requestIdentity, execute func() *Error) *Res
 	var result *Result
 	if record.status != statusApplied {
 		result = &Result{Error: retention.newIssuedAtError(record)}
-	} else if result = s.newResult(execute()); result.Error != nil {
+	} else {
+		result = s.newResult(execute())
+	}
+	if record.status == statusApplied && result.Error != nil {
 		record.status = statusFailed
 		record.failure, _ = result.Error.MarshalVT() // It fails only for a buffer that is too small.
 		if marker, isMarker := findMarkerInFailure(result.Error); isMarker {

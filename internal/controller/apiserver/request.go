@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -51,8 +52,9 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	if len(b.unread) == 0 && b.err == nil {
 		if b.call.route.Streaming {
 			b.unread, b.err = b.receiveStreamMessage()
-		} else if b.unread, b.err = b.receiveRequest(); b.err == nil {
-			b.err = io.EOF
+		} else {
+			b.unread, b.err = b.receiveRequest()
+			b.err = cmp.Or(b.err, io.EOF)
 		}
 		if failure, isRejected := errors.AsType[*connect.Error](b.err); isRejected {
 			b.call.server.config.OnRejected(b.call.caller, b.call.procedure, failure)

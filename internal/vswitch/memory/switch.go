@@ -82,8 +82,8 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 func (s *Switch) prefetchWrite(batch *vswitch.Batch, index int) {
 	if index < len(batch.Deletes) {
 		s.table.Prefetch(batch.Deletes[index])
-	} else if index -= len(batch.Deletes); index < len(batch.Puts) {
-		s.table.Prefetch(batch.Puts[index].Key)
+	} else if putIndex := index - len(batch.Deletes); putIndex < len(batch.Puts) {
+		s.table.Prefetch(batch.Puts[putIndex].Key)
 	}
 }
 
