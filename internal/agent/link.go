@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -46,7 +47,9 @@ func (a *Agent) dial(c *contact) {
 }
 
 func (a *Agent) sendProbe(c *contact, probe *protocol.Probe) {
-	a.background.Go(func() { c.link.sendProbe(nil, probe) })
+	// In a longer outage the next probe repairs a loss. Behind a queue, tail loss probes would double the packets.
+	isUrgent := a.selector.getOutageAge() < minBackoff
+	a.background.Go(func() { c.link.sendProbe(nil, probe, isUrgent) })
 }
 
 func (a *Agent) startSession(c *contact, probe *protocol.Probe, isLastResort bool) {
@@ -98,7 +101,7 @@ func (l *link) connect() (err error) {
 	}
 	// The TLS closure alert is skipped, because it could block on a stalled controller.
 	context.AfterFunc(l.ctx, func() { l.socket.Close() })
-	l.update(func(*selector) { l.contact.isConnected = true })
+	l.update(func(s *selector) { s.recordConnection(l.contact) })
 	l.tls = tls.Client(lossrepair.Wrap(l.socket), config.Credentials.NewClientConfig(l.controller.Name))
 	if err := l.tls.Handshake(); err != nil {
 		return err
@@ -151,6 +154,9 @@ func (l *link) handleWelcome(payload []byte) error {
 		return fmt.Errorf("the controller has protocol version %d, expected at least %d: upgrade it first", version, protocol.Version2)
 	}
 	l.processID.Store(l.pendingWelcome.ProcessId)
+	l.update(func(s *selector) {
+		s.hypervisorCount = cmp.Or(int(l.pendingWelcome.HypervisorCount), s.hypervisorCount)
+	})
 	return nil
 }
 
@@ -181,7 +187,7 @@ func (l *link) handleStatus(payload []byte, session *session) (err error) {
 
 // sendProbe completes probe and sends it after frames. It reads the switch's
 // state under writeLock, so that an older report never follows a newer one.
-func (l *link) sendProbe(frames []byte, probe *protocol.Probe) {
+func (l *link) sendProbe(frames []byte, probe *protocol.Probe, isUrgent bool) {
 	l.writeLock <- struct{}{}
 	defer func() { <-l.writeLock }()
 	isAwaited := true
@@ -190,7 +196,7 @@ func (l *link) sendProbe(frames []byte, probe *protocol.Probe) {
 	}
 	l.agent.versions.fillProbe(probe)
 	probe.WriteReport = l.agent.writeCounts.getReport(l.controller.Name, l.processID.Load())
-	l.write(protocol.AppendMessage(frames, probe), isAwaited)
+	l.write(protocol.AppendMessage(frames, probe), isAwaited && isUrgent)
 }
 
 func (l *link) sendMessage(message protocol.Message) {

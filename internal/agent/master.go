@@ -123,11 +123,10 @@ func (s *selector) findFault() *leaveReason {
 	case fault != nil && s.faultStart == 0:
 		s.faultStart, s.outageStart = s.now, cmp.Or(s.outageStart, s.now)
 		s.nextDial = s.now + s.addJitter(minBackoff) // The standby is asked first.
-	case fault == nil:
-		s.faultStart = 0
-		if s.master.isSwept() && s.now-s.master.sweepTime >= maxBackoff {
-			s.outageStart = 0
-		}
+	case fault == nil && s.faultStart != 0:
+		s.faultStart, s.faultEnd = 0, s.now
+	case fault == nil && s.master.isSwept() && s.now-max(s.master.sweepTime, s.faultEnd) >= maxBackoff:
+		s.outageStart = 0
 	}
 	return fault
 }
@@ -313,7 +312,7 @@ func (s *selector) probeMaster() {
 	}
 	probe := s.askMaster()
 	if requestsStatus {
-		probe.RequestsStatus, m.nextRequest = true, s.now+s.getBackoff(maxCheapBackoff)
+		probe.RequestsStatus, m.nextRequest = true, s.now+s.getProbeInterval()
 		s.scheduleWakeUp(m.nextRequest)
 	}
 	s.transport.sendProbe(m.contact, probe)

@@ -80,7 +80,7 @@ func (s *selector) canDial(c *candidate) bool {
 	leadsToCandidate := func(open *contact) bool {
 		return open != nil && (open.candidate == c || c.Name != "" && open.peerName == c.Name)
 	}
-	return !leadsToCandidate(s.master.contact) && !slices.ContainsFunc(s.contacts, leadsToCandidate) && s.isDue(c.retryTime)
+	return !leadsToCandidate(s.master.contact) && !slices.ContainsFunc(s.contacts, leadsToCandidate) && s.isDue(max(c.retryTime, s.getBudgetedDialTime(c)))
 }
 
 func (s *selector) dial(target *candidate) {

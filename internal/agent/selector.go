@@ -90,11 +90,12 @@ type selector struct {
 	contacts   []*contact
 	master     master
 	// outageStart is set from a fault until a session has been healthy for maxBackoff.
-	outageStart, faultStart                      instant
+	outageStart, faultStart, faultEnd            instant
 	nextDial, nextHello, nextReview, nextVerdict instant
 	// slowTransferCount grows with each transfer that was too slow, and falls with each
 	// sweep. helloCount counts the sessions since the last sweep.
 	slowTransferCount, helloCount int
+	searchBudget
 }
 
 func newSelector(config *Config, transport transport) *selector {
@@ -152,6 +153,12 @@ func (s *selector) getOutageAge() time.Duration { return s.now - cmp.Or(s.outage
 
 func (s *selector) getBackoff(limit time.Duration) time.Duration {
 	return min(max(s.getOutageAge()/backoffDivisor, minBackoff), limit)
+}
+
+// recordConnection follows the TCP handshake of c.
+func (s *selector) recordConnection(c *contact) {
+	c.isConnected = true
+	s.chargeConnection()
 }
 
 // recordHandshake takes the name in c's certificate.
@@ -224,7 +231,7 @@ func (s *selector) ask(c *contact, interval time.Duration) *protocol.Probe {
 }
 
 func (s *selector) probeStandby(c *contact) {
-	probe := s.ask(c, s.getBackoff(maxCheapBackoff))
+	probe := s.ask(c, s.getProbeInterval())
 	if s.master.contact != nil {
 		probe.Master = s.master.peerName
 		// A return waits until the hold-downs of the outage have ended, so that it goes straight to the best

@@ -129,7 +129,7 @@ func (m *model) serveConnection(c *modelConnection, current behavior) {
 		m.deliverEvent(func(s *selector) { s.close(c.contact, io.EOF, 0) })
 	case current == behaviorSilent:
 	case !c.isConnected:
-		m.deliverEvent(func(*selector) { c.isConnected = true })
+		m.deliverEvent(func(s *selector) { s.recordConnection(c.contact) })
 	case current == behaviorPaused, current == behaviorBlackHole && c.hasHello:
 	case c.openTime == 0:
 		m.deliverEvent(func(s *selector) { s.recordHandshake(c.contact, c.Name) })
@@ -218,10 +218,11 @@ func runWithSeeds(t *testing.T, seedCount uint64, test func(*testing.T, uint64))
 
 // The faults change at random for up to a minute. Then a majority is healthy, and the others keep any fault.
 func TestAgentFindsAHealthyMajorityAfterAnyFaults(t *testing.T) {
-	runWithSeeds(t, 300, func(t *testing.T, seed uint64) {
+	runWithSeeds(t, 600, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		controllerCount := []int{1, 3, 5, 9}[random.IntN(4)]
 		m := newSteadyModel(t, seed, controllerCount)
+		m.selector.hypervisorCount = int(seed/300) * 4000
 		for range random.IntN(6) {
 			for index := range controllerCount {
 				m.setBehavior(index, index+1, behaviorStopped+behavior(random.IntN(int(behaviorFull))))

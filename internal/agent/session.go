@@ -76,7 +76,7 @@ func (s *session) start(previous *session, probe *protocol.Probe) {
 		selector.recordBusy()
 		s.isStarting = false
 	})
-	s.sendProbe(hello, probe)
+	s.sendProbe(hello, probe, true)
 }
 
 func (s *session) newHello() *protocol.Hello {

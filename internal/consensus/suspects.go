@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
@@ -35,6 +36,11 @@ func (n *Node) GetHealthStatistics() replica.HealthStatistics {
 // bytes of bulk traffic, so that it does not take their queue for a fault of the link.
 func (n *Node) ReportTransfer(byteCount int) {
 	n.submit(func() { n.replica.ReportTransfer(byteCount) })
+}
+
+// ReportFullLink is ReportTransfer for the process's own traffic of unknown size, which queues on its link for duration.
+func (n *Node) ReportFullLink(duration time.Duration) {
+	n.submit(func() { n.replica.ReportFullLink(duration) })
 }
 
 // publishSuspects runs in the Raft loop.

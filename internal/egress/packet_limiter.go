@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -29,10 +30,11 @@ const (
 	minDrain     = time.Millisecond
 	rateDecrease = 0.9
 	rateIncrease = 1.02
-	// The rate is between one packet per session in MaxQueueTime, and one in minQueueTime.
-	// An agent takes a master for silent after 100 ms.
-	minQueueTime = 14 * time.Millisecond
-	MaxQueueTime = 80 * time.Millisecond
+	// The rate is between one packet per session in MaxQueueTime, and one in minQueueTime. A busy agent asks a
+	// silent master after 100 ms, and any other after 600 ms, which leaves OverloadQueueTime for an overloaded link.
+	minQueueTime      = 14 * time.Millisecond
+	MaxQueueTime      = 80 * time.Millisecond
+	OverloadQueueTime = 400 * time.Millisecond
 	// minPeakRate is one system call per millisecond.
 	minPeakRate = 64_000
 	// minPacketRate applies to few sessions. It is about 1 Mbit/s.
@@ -47,7 +49,8 @@ const (
 
 // PacketLimiter limits the packets per second of the deltas to all agents. It lowers the rate while nearly all
 // round trips show a queue, or many packets are lost. A signal that persists at the lowest rate is not caused by
-// the deltas, and becomes the new baseline. It reads no clock. The zero value is ready for use.
+// the deltas, and becomes the new baseline. Noise must cost little, so that rate is low only while
+// the link is overloaded: see overload.go. It reads no clock. The zero value is ready for use.
 type PacketLimiter struct {
 	mutex sync.Mutex
 	// packetRate is 0 at the peak rate.
@@ -55,6 +58,9 @@ type PacketLimiter struct {
 	sessionCount int
 	// congestedCount counts the congested intervals in a row, and floorCount those at the lowest rate since the rate was last twice that.
 	congestedCount, floorCount int
+	// floorStart is the time of floorCount's last increase.
+	floorStart, lastCongestion, lastHalving time.Time
+	overloadState
 
 	baseRoundTrip, lastRoundTrip time.Duration
 	// floorLoss and floorDelay are what the lowest rate did not end. They are tolerated for as long as the means show them.
@@ -65,6 +71,7 @@ type PacketLimiter struct {
 	roundTrips           []time.Duration
 	sentCount, lostCount int
 	bulkDelay            time.Duration
+	bulk                 Statistics
 
 	recentLossCount int
 	lastLoss        time.Time
@@ -72,11 +79,11 @@ type PacketLimiter struct {
 	hasQueue bool
 }
 
-// SetLoad sets the number of sessions, and the queue of bulk transfers, for which deltas do not slow down.
-func (l *PacketLimiter) SetLoad(sessionCount int, bulkDelay time.Duration) {
+// SetLoad sets the number of sessions, and the state of the bulk transfers, for whose own queue deltas do not slow down.
+func (l *PacketLimiter) SetLoad(sessionCount int, bulk Statistics) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.sessionCount, l.bulkDelay = sessionCount, max(l.bulkDelay, bulkDelay)
+	l.sessionCount, l.bulk, l.bulkDelay = sessionCount, bulk, max(l.bulkDelay, bulk.QueueDelay)
 }
 
 // AddSent records packetCount packets, and returns the current limit and whether datagrams should repeat earlier messages.
@@ -94,6 +101,9 @@ func (l *PacketLimiter) getPeakRate() float64 {
 }
 
 func (l *PacketLimiter) getFloorRate() float64 {
+	if l.isOverloaded { // A session whose transfer waits gets no deltas.
+		return max(minPacketRate, float64(l.sessionCount-l.bulk.WaitingCount)/OverloadQueueTime.Seconds())
+	}
 	return max(minPacketRate, float64(l.sessionCount)/MaxQueueTime.Seconds())
 }
 
@@ -127,45 +137,85 @@ func (l *PacketLimiter) AddFeedback(now time.Time, roundTrip time.Duration, lost
 		return
 	}
 	l.roundTrips = append(l.roundTrips, roundTrip)
-	if len(l.roundTrips) >= minSampleCount && now.Sub(l.intervalStart) >= adjustmentInterval {
-		l.adjustRate(now.Sub(l.intervalStart))
+	duration := adjustmentInterval
+	if l.isOverloaded && l.lostCount > 0 && l.sentCount < minPacketCount {
+		duration = OverloadQueueTime // Random loss would otherwise seem to fall with the rate.
+	}
+	if len(l.roundTrips) >= minSampleCount && now.Sub(l.intervalStart) >= duration {
+		l.adjustRate(now)
 		l.intervalStart, l.roundTrips, l.sentCount, l.lostCount, l.bulkDelay = now, l.roundTrips[:0], 0, 0, 0
 	}
 }
 
-func (l *PacketLimiter) adjustRate(elapsed time.Duration) {
+func (l *PacketLimiter) isLossExcessive(loss float64) bool {
+	return loss > 2*min(l.floorLoss, l.meanLoss)+maxExcessLoss
+}
+
+func (l *PacketLimiter) adjustRate(now time.Time) {
 	slices.Sort(l.roundTrips)
 	roundTrip, loss := l.roundTrips[len(l.roundTrips)/50], float64(l.lostCount)/float64(max(l.sentCount, minPacketCount))
-	if l.baseRoundTrip == 0 {
-		l.baseRoundTrip = roundTrip
+	sentRate := float64(l.sentCount) / now.Sub(l.intervalStart).Seconds()
+	queueTime := time.Duration(float64(l.sessionCount) / l.getRate() * float64(time.Second))
+	// An agent reports a loss when its next packet arrives, so these losses precede the halving.
+	if now.Sub(l.lastHalving) < queueTime {
+		loss = 0
 	}
-	isDraining := l.lastRoundTrip-roundTrip >= minDrain
-	l.baseRoundTrip, l.lastRoundTrip = min(l.baseRoundTrip+baseDrift, roundTrip), roundTrip
 	l.meanLoss += meanWeight * (loss - l.meanLoss)
+	showsOverload := l.detectOverload(now, roundTrip, loss, sentRate)
+	// Noise alone may be holding the rate down. The rate then stops rising, so that
+	// either the signals end, which confirms the overload, or they persist at the floor.
+	isConfirmed := now.Sub(l.lastOverload) < lossyDuration
+	isDraining := l.lastRoundTrip-roundTrip >= minDrain
+	l.baseRoundTrip, l.lastRoundTrip = min(cmp.Or(l.baseRoundTrip, roundTrip)+baseDrift, roundTrip), roundTrip
 	delay := roundTrip - l.baseRoundTrip
 	l.hasQueue = l.roundTrips[len(l.roundTrips)/2]-l.baseRoundTrip > targetDelay
 	l.meanDelay += time.Duration(meanWeight * float64(delay-l.meanDelay))
 	rate, floor := l.getRate(), l.getFloorRate()
-	sentRate := float64(l.sentCount) / elapsed.Seconds()
-	toleratedDelay := maxQueueingDelay + l.bulkDelay + time.Duration(float64(l.sessionCount)/rate*float64(time.Second))/queueTimeDivisor
-	l.congestedCount++
+	if l.isOverloaded { // Bulk takes the deltas' queue for part of its path, so each would tolerate more of the other's.
+		l.bulkDelay = min(l.bulkDelay, targetDelay)
+	}
+	toleratedDelay := maxQueueingDelay + l.bulkDelay + min(queueTime, MaxQueueTime)/queueTimeDivisor
+	if delay > 2*min(l.floorDelay, l.meanDelay)+toleratedDelay || l.isLossExcessive(loss) || showsOverload {
+		l.congestedCount, l.lastCongestion = l.congestedCount+1, now
+	} else {
+		l.congestedCount = 0
+	}
 	switch {
-	case delay <= 2*min(l.floorDelay, l.meanDelay)+toleratedDelay && loss <= 2*min(l.floorLoss, l.meanLoss)+maxExcessLoss:
-		l.packetRate, l.congestedCount = rate*rateIncrease, 0
+	case l.congestedCount == 0 && l.isOverloaded && !isConfirmed:
+		if now.Sub(l.lastCongestion) > 2*OverloadQueueTime {
+			l.lastOverload = now
+		}
+	case l.congestedCount == 0:
+		l.packetRate = rate * rateIncrease
+		if l.isOverloaded {
+			l.packetRate += floor * (1 - rateDecrease) // Growth by a factor alone would take seconds to leave that floor.
+		}
 		if rate > 2*floor {
 			l.floorCount = 0
 		}
-	case isDraining, l.packetRate == 0 && l.congestedCount < onsetCount:
 	case sentRate < floor/2: // An idle controller causes no congestion.
+	case rate > floor && showsOverload && l.isLossExcessive(loss):
+		l.packetRate, l.lastHalving = max(floor, min(rate, sentRate)/2), now
+	case isDraining, l.packetRate == 0 && l.congestedCount < onsetCount:
 	case rate > floor:
 		l.packetRate = max(floor, min(rate, max(sentRate, min(rate/2, 2*sentRate)))*rateDecrease)
 	case l.floorCount < floorAdjustmentCount:
-		l.floorCount++
+		l.floorCount, l.floorStart = l.floorCount+1, now
+	case showsOverload && now.Sub(l.floorStart) < lossyDuration: // Handshakes and retransmissions may fill the link for a while.
 	default:
 		l.baseRoundTrip, l.floorLoss, l.meanLoss, l.floorDelay, l.meanDelay = roundTrip, loss, loss, delay, delay
-		l.packetRate, l.congestedCount, l.floorCount = 0, 0, 0
+		l.congestedCount, l.floorCount = 0, 0
+		if showsOverload {
+			l.minRoundTrip = roundTrip
+		}
+		if !l.isOverloaded || !isConfirmed {
+			l.packetRate = 0
+		}
 	}
 	if l.packetRate >= l.getPeakRate() {
 		l.packetRate = 0
+	}
+	if l.packetRate == 0 {
+		l.isOverloaded, l.lastPeak = false, now
 	}
 }

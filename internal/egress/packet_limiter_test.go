@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -19,6 +20,10 @@ type bottleneck struct {
 	maxStall, stall time.Duration
 	// bulkDelay is the queue that a Scheduler has announced.
 	bulkDelay time.Duration
+	// waitingCount transfers get only the least window.
+	waitingCount int
+	// otherRate is the packets per second of handshakes and answers, which nothing limits.
+	otherRate float64
 
 	limiter     PacketLimiter
 	now         time.Time
@@ -33,12 +38,15 @@ func (b *bottleneck) run(duration time.Duration) (throughput float64, delay time
 	var sent, dropped, totalDelay, sentCount float64
 	for range int(stepCount) {
 		b.now = b.now.Add(time.Millisecond)
-		b.limiter.SetLoad(800, b.bulkDelay)
+		b.limiter.SetLoad(800, Statistics{QueueDelay: b.bulkDelay, WaitingCount: b.waitingCount, Rate: minWindow / (b.queueLength/b.packetRate + 0.001)})
 		rate, _ := b.limiter.AddSent(b.now, int(sentCount))
 		sentCount = float64(int(min(rate, offeredRate)/1000 + random.Float64()))
-		b.queueLength = max(0, b.queueLength+sentCount-b.packetRate/1000)
+		b.queueLength = max(0, b.queueLength+sentCount+(b.otherRate-b.packetRate)/1000)
 		overflow := max(0, b.queueLength-b.queueLimit)
 		b.queueLength -= overflow
+		if b.otherRate > 0 {
+			overflow *= sentCount / (sentCount + b.otherRate/1000)
+		}
 		for range int(overflow + sentCount*b.lossRatio + random.Float64()) {
 			b.limiter.AddFeedback(b.now, 0, 1)
 		}
@@ -78,6 +86,70 @@ func TestLimitedLinkKeepsAShortQueue(t *testing.T) {
 			b.run(4 * time.Second)
 			require.Equal(t, 1.0, b.limiter.GetSlowdown())
 		}
+	}
+}
+
+func TestLinkBelowTheUsualFloorDoesNotCollapse(t *testing.T) {
+	for _, queueLimit := range []float64{20, 500, 5000} {
+		for _, packetRate := range []float64{4000, 6000, 9000} {
+			b := newBottleneck()
+			b.packetRate, b.queueLimit = packetRate, queueLimit
+			b.run(5 * time.Second)
+			throughput, delay, dropRatio := b.run(time.Minute)
+			require.Greater(t, throughput, 0.8*packetRate, "queue limit %v", queueLimit)
+			require.Less(t, delay, 2*targetDelay, "queue limit %v, rate %v", queueLimit, packetRate)
+			require.Less(t, dropRatio, 0.05, "queue limit %v, rate %v", queueLimit, packetRate)
+
+			b.packetRate = 1e6
+			b.run(4 * time.Second)
+			require.False(t, b.limiter.IsOverloaded())
+		}
+	}
+}
+
+func TestOtherTrafficThatFillsTheLinkDoesNotBecomeTheBaseline(t *testing.T) {
+	b := newBottleneck()
+	b.packetRate, b.otherRate = 20_000, 25_000
+	b.run(100 * time.Millisecond)
+	require.False(t, b.limiter.IsFillingLink(b.now), "the start of an overload may be a fault of the link")
+	b.run(900 * time.Millisecond)
+	require.True(t, b.limiter.IsFillingLink(b.now))
+	throughput, _, _ := b.run(5 * time.Second)
+	require.Less(t, throughput, 800/OverloadQueueTime.Seconds())
+
+	b.otherRate = 0
+	b.run(2 * time.Second)
+	throughput, _, dropRatio := b.run(10 * time.Second)
+	require.Greater(t, throughput, 0.8*b.packetRate)
+	require.Less(t, dropRatio, 0.02)
+}
+
+func TestDeltasYieldToStarvedBulkTransfers(t *testing.T) {
+	b := newBottleneck()
+	b.packetRate, b.queueLimit, b.waitingCount, b.bulkDelay = 20_000, 5000, 100, maxDelay
+	b.run(2 * time.Second)
+	_, delay, _ := b.run(10 * time.Second)
+	require.Less(t, delay, targetDelay/2, "the window grows only below its target")
+}
+
+func TestNoiseAfterAnOverloadDoesNotHoldTheLowestRate(t *testing.T) {
+	for name, change := range map[string]func(*bottleneck){
+		"stalls":                  func(b *bottleneck) { b.maxStall = 20 * time.Millisecond },
+		"10% random loss":         func(b *bottleneck) { b.lossRatio = 0.1 },
+		"a longer path":           func(b *bottleneck) { b.baseRoundTrip = 80 * time.Millisecond },
+		"a longer path with loss": func(b *bottleneck) { b.baseRoundTrip, b.lossRatio = 80*time.Millisecond, 0.1 },
+		"stalls with loss":        func(b *bottleneck) { b.maxStall, b.lossRatio = 20*time.Millisecond, 0.005 },
+		"stalls with 5% loss":     func(b *bottleneck) { b.maxStall, b.lossRatio = 20*time.Millisecond, 0.05 },
+	} {
+		b := newBottleneck()
+		b.packetRate = 5000
+		b.run(2 * time.Second)
+		require.True(t, b.limiter.IsOverloaded())
+		b.packetRate = 1e6
+		change(b)
+		b.run(lossyDuration + 5*time.Second)
+		throughput, _, _ := b.run(time.Minute)
+		assert.Greater(t, throughput, 0.8*offeredRate, name)
 	}
 }
 

@@ -224,9 +224,11 @@ type Welcome struct {
 	ProtocolVersion uint32       `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	Controllers     []*Placement `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// Version 2. Random and not 0. It changes when the controller restarts, and with it its counters.
-	ProcessId     uint64 `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProcessId uint64 `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Version 3. The size of the fleet, by which agents pace their searches. It is 0 before the controller has a state.
+	HypervisorCount uint32 `protobuf:"varint,4,opt,name=hypervisor_count,json=hypervisorCount,proto3" json:"hypervisor_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -276,6 +278,13 @@ func (x *Welcome) GetControllers() []*Placement {
 func (x *Welcome) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Welcome) GetHypervisorCount() uint32 {
+	if x != nil {
+		return x.HypervisorCount
 	}
 	return 0
 }
@@ -1979,12 +1988,13 @@ var File_internal_protocol_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/protocol.proto\x12\x14holdfast.protocol.v1\"\x96\x01\n" +
+	" internal/protocol/protocol.proto\x12\x14holdfast.protocol.v1\"\xc1\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12A\n" +
 	"\vcontrollers\x18\x02 \x03(\v2\x1f.holdfast.protocol.v1.PlacementR\vcontrollers\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x03 \x01(\x06R\tprocessId\"Q\n" +
+	"process_id\x18\x03 \x01(\x06R\tprocessId\x12)\n" +
+	"\x10hypervisor_count\x18\x04 \x01(\rR\x0fhypervisorCount\"Q\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +

@@ -28,6 +28,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r := new(Welcome)
 	r.ProtocolVersion = m.ProtocolVersion
 	r.ProcessId = m.ProcessId
+	r.HypervisorCount = m.HypervisorCount
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]*Placement, len(rhs))
 		for k, v := range rhs {
@@ -564,6 +565,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		}
 	}
 	if this.ProcessId != that.ProcessId {
+		return false
+	}
+	if this.HypervisorCount != that.HypervisorCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1352,6 +1356,11 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HypervisorCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HypervisorCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ProcessId != 0 {
 		i -= 8
@@ -2866,6 +2875,9 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.ProcessId != 0 {
 		n += 9
 	}
+	if m.HypervisorCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HypervisorCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3548,6 +3560,25 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HypervisorCount", wireType)
+			}
+			m.HypervisorCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HypervisorCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

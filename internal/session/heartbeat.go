@@ -36,13 +36,16 @@ func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status) bool
 // isSilentTooLong reports whether a connection whose changes have waited for queueTime gets a heartbeat without them.
 // An agent that relies on its own timer counts from its last heartbeat, which may precede those changes.
 func isSilentTooLong(queueTime, heartbeatAge time.Duration, needsFrequentHeartbeats bool) bool {
-	return heartbeatAge >= egress.MaxQueueTime && (needsFrequentHeartbeats || queueTime >= egress.MaxQueueTime)
+	if needsFrequentHeartbeats {
+		return heartbeatAge >= egress.MaxQueueTime
+	}
+	return heartbeatAge >= protocol.RareHeartbeatInterval && queueTime >= egress.MaxQueueTime
 }
 
 // needsFrequentHeartbeats reports whether c's agent relies on its own timer, may be about to move, or expects a transfer
 // to begin. One that knows that its transfer is queued does not, so a long queue adds little to a full link.
 func (c *connection) needsFrequentHeartbeats(status *protocol.Status) bool {
-	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || c.state == stateAcquiring || c.transferring && !c.isKnownAsQueued || c.leaving ||
+	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || (c.state == stateAcquiring || c.transferring) && !c.isKnownAsQueued || c.leaving ||
 		c.hub.sender.announcesHealth
 }
 
@@ -53,7 +56,7 @@ func (s *sender) observeHealth(now time.Time, status *protocol.Status) {
 	if isUnhealthy != s.isUnhealthy {
 		s.isUnhealthy, s.lastHealthChange = isUnhealthy, now
 	}
-	s.announcesHealth = now.Sub(s.lastHealthChange) < protocol.RareHeartbeatInterval
+	s.announcesHealth = now.Sub(s.lastHealthChange) < protocol.RareHeartbeatInterval && !s.hub.packetLimiter.IsOverloaded()
 }
 
 func (c *connection) getHeartbeatInterval(status *protocol.Status) time.Duration {
@@ -69,9 +72,11 @@ func (c *connection) appendStatus(buffer []byte, status *protocol.Status, now ti
 	status.Nonce, status.Leaving, status.TransferProgress, status.IsTransferring = c.probe.Nonce, c.leaving, 0, false
 	if c.transferring {
 		status.TransferProgress, status.IsTransferring = c.hub.config.Egress.GetProgress(), c.hasTurn.Load()
+	} else if c.state == stateAcquiring && c.hub.packetLimiter.IsOverloaded() {
+		status.TransferProgress = 1 // The Acquire is queued too. The value is constant, so the agent's progress timeout runs.
 	}
-	c.hasReportedTransfer = c.transferring
-	c.isKnownAsQueued = c.transferring && !status.IsTransferring && c.release.ProtocolVersion >= protocol.Version3
+	c.hasReportedTransfer = status.TransferProgress != 0
+	c.isKnownAsQueued = c.hasReportedTransfer && !status.IsTransferring && c.release.ProtocolVersion >= protocol.Version3
 	// After a site's loss, the suspects would be nine tenths of each heartbeat.
 	suspects := status.Suspects
 	status.RepeatsSuspects = len(suspects) > 0 && c.release.ProtocolVersion >= protocol.Version3 && slices.EqualFunc(suspects, c.reportedSuspects, (*protocol.Suspect).EqualVT)

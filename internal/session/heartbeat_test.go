@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/egress"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
 func TestLongQueueKeepsTheHeartbeatGap(t *testing.T) {
@@ -19,4 +20,9 @@ func TestLongQueueKeepsTheHeartbeatGap(t *testing.T) {
 	}
 	require.False(t, isSilentTooLong(30*time.Millisecond, 30*time.Millisecond, true))
 	require.False(t, isSilentTooLong(30*time.Millisecond, 300*time.Millisecond, false))
+}
+
+func TestQueueOfAnOverloadedLinkAddsOnlyRareHeartbeats(t *testing.T) {
+	require.False(t, isSilentTooLong(time.Second, egress.OverloadQueueTime, false))
+	require.True(t, isSilentTooLong(egress.MaxQueueTime, protocol.RareHeartbeatInterval, false))
 }

@@ -54,6 +54,8 @@ type Config struct {
 	GetReplicaLag func() (staleness, currentFor time.Duration)
 	// GetBacklog, unless nil, returns protocol.Status.BacklogMs.
 	GetBacklog func() time.Duration
+	// ReportFullLink, unless nil, is told that deltas will fill the link for duration.
+	ReportFullLink func(duration time.Duration)
 	// ProposeAcquire commits the requests as one log entry. After an error it is called again.
 	ProposeAcquire func(ctx context.Context, requests []Acquire) error
 	// DatagramSocket has the port of the listener, and Serve closes it. If it is nil, sessions use only TCP.
@@ -259,6 +261,9 @@ func (h *Hub) isLeaving() bool { return h.drained.Load() || h.stopping.Load() }
 
 func (h *Hub) encodeWelcome() []byte {
 	welcome := &protocol.Welcome{ProcessId: h.processID, ProtocolVersion: protocol.Version}
+	if h.store != nil {
+		welcome.HypervisorCount = uint32(h.store.GetHypervisorCount())
+	}
 	for _, controller := range h.placement {
 		welcome.Controllers = append(welcome.Controllers,
 			&protocol.Placement{Name: controller.Name, Address: controller.Address, Weight: controller.Weight})

@@ -83,6 +83,9 @@ func (s *sender) run(ctx context.Context) {
 			return
 		}
 		now := time.Now()
+		if report := s.hub.config.ReportFullLink; report != nil && !now.Before(s.nextScan) && s.hub.packetLimiter.IsFillingLink(now) {
+			report(egress.MaxQueueTime)
+		}
 		hasBacklog := s.prepareRound(now)
 		s.writeRound()
 
@@ -150,7 +153,7 @@ func (s *sender) scanConnections(now time.Time, status *protocol.Status) {
 	h := s.hub
 	s.nextScan = now.Add(tickInterval)
 	h.holdDown.observe(now, status.GetStaleness(), status.IsFailing(h.config.Name))
-	h.packetLimiter.SetLoad(len(h.sessions), h.config.Egress.GetStatistics().QueueDelay)
+	h.packetLimiter.SetLoad(len(h.sessions), h.config.Egress.GetStatistics())
 	if !now.Before(s.nextBacklog) {
 		s.nextBacklog = now.Add(protocol.HeartbeatInterval)
 		s.measureBacklog(now)

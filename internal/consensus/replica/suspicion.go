@@ -132,6 +132,11 @@ func (r *Replica) ReportTransfer(byteCount int) {
 	r.transferringUntil = min(max(r.transferringUntil, r.now)+time.Duration(byteCount)*linkTimePerByte, r.now+transferGracePeriod)
 }
 
+// ReportFullLink tells the detector that the member's own traffic fills its link for duration.
+func (r *Replica) ReportFullLink(duration time.Duration) {
+	r.transferringUntil = max(r.transferringUntil, r.now+duration)
+}
+
 func (r *Replica) setSuspects(suspects []health.Suspect) {
 	for _, suspect := range suspects {
 		previous, wasSuspected := health.FindSuspect(r.suspects, suspect.Name)

@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each modeled agent stands for 200 of 40,000. All 40 non-voters lag, and the 5 voters have no weight.
+func TestFleetInSearchOfMastersSparesTheVoters(t *testing.T) {
+	t.Parallel()
+	const hypervisorCount, sampleCount, voterCount, nonVoterCount = 40_000, 200, 5, 40
+	const period, periodCount = 4 * time.Second, 10
+	var voterDialCounts, nonVoterDialCounts [periodCount]int
+	for seed := range uint64(sampleCount) {
+		m := newSteadyModel(t, seed, voterCount+nonVoterCount)
+		m.selector.hypervisorCount, m.heartbeatInterval = hypervisorCount, 50*time.Millisecond
+		voters := m.selector.candidates[nonVoterCount:]
+		for _, voter := range voters {
+			voter.Weight = 0
+		}
+		m.setBehavior(0, voterCount+nonVoterCount, behaviorLagging)
+		m.setBehavior(4, nonVoterCount, behaviorStopped)
+		for index := range periodCount {
+			m.dials = nil
+			m.runFor(period)
+			for _, name := range m.dials {
+				if slices.ContainsFunc(voters, func(voter *candidate) bool { return voter.Name == name }) {
+					voterDialCounts[index]++
+				} else if m.behaviors[name] != behaviorStopped {
+					nonVoterDialCounts[index]++
+				}
+			}
+		}
+	}
+	for index := range periodCount {
+		voterRate := float64(voterDialCounts[index]) * hypervisorCount / sampleCount / voterCount / period.Seconds()
+		require.Positive(t, voterRate, "period %d", index)
+		require.Less(t, voterRate, 1.5*fleetDialRate, "period %d", index)
+		require.LessOrEqual(t, voterDialCounts[index]+nonVoterDialCounts[index], sampleCount*(int(period/maxBackoff)+maxContactCount+1), "period %d", index)
+	}
+}
+
+func TestSearchInALargeFleetCostsOneConnectionPerSecond(t *testing.T) {
+	for hypervisorCount, isLimited := range map[int]bool{100: false, 40_000: true} {
+		m := newSteadyModel(t, 1, 40)
+		m.selector.hypervisorCount = hypervisorCount
+		m.setBehavior(0, 40, behaviorPaused)
+		m.runFor(4 * time.Second)
+		require.Equal(t, isLimited, len(m.dials) <= 4+maxContactCount+1, "%d dials with %d hypervisors", len(m.dials), hypervisorCount)
+	}
+}
+
+func TestControllersWithoutWeightAreReachedInTime(t *testing.T) {
+	runWithSeeds(t, 100, func(t *testing.T, seed uint64) {
+		m := newSteadyModel(t, seed, 9)
+		m.selector.hypervisorCount = 4000
+		for _, voter := range m.selector.candidates[4:] {
+			voter.Weight = 0
+		}
+		m.setBehavior(0, 6, behaviorStopped+behavior(seed%4))
+		m.waitUntil(5*time.Second, m.isServed)
+	})
+}

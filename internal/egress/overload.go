@@ -1,0 +1,66 @@
+package egress
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// maxRandomLoss is the loss ratio that shows an overload even without a queue, as behind a policer.
+	maxRandomLoss = 0.25
+	// bulkPacketSize is the payload of a full segment at an MTU of 1,500.
+	bulkPacketSize = 1448
+)
+
+// overloadState tells a link that is too slow for the deltas from noise. A stall or a longer path
+// causes delay without loss, and a bad cable loss without delay. See journal/congestion-collapse.md.
+type overloadState struct {
+	// isOverloaded lasts until the rate is at its peak again. It was last there at lastPeak.
+	isOverloaded                         bool
+	lastOverload, lastPeak, lastBulkIdle time.Time
+	// minRoundTrip is the base round trip without the baselines that may have included a queue.
+	minRoundTrip time.Duration
+	// growthCount counts the intervals in a row in which the queue has grown.
+	growthCount int
+}
+
+// IsOverloaded reports whether the rate is still lowered after an overload of the link.
+func (l *PacketLimiter) IsOverloaded() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isOverloaded
+}
+
+// IsFillingLink reports whether the link has a queue that the deltas have probably caused.
+// That excludes the start of an overload, which may follow a fault of the link.
+func (l *PacketLimiter) IsFillingLink(now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isCongested := (l.congestedCount > 0 || l.hasQueue) && now.Sub(l.intervalStart) < OverloadQueueTime
+	return l.isOverloaded && isCongested && now.Sub(l.lastPeak) > OverloadQueueTime
+}
+
+// detectOverload reports whether the link's queue overflows, grows even at the lowest rate, or has starved bulk
+// transfers for as long as a delta may wait. If so, it discards the baselines, which were not noise. It requires mutex.
+func (l *PacketLimiter) detectOverload(now time.Time, roundTrip time.Duration, loss, sentRate float64) bool {
+	l.minRoundTrip = min(cmp.Or(l.minRoundTrip, roundTrip)+baseDrift, roundTrip)
+	if l.bulk.WaitingCount == 0 || l.bulk.QueueDelay == 0 {
+		l.lastBulkIdle = now
+	}
+	// Deltas fill any link that limits them, so bulk, which takes what is spare, would get nothing. Its share is a third.
+	starvesBulk := now.Sub(l.lastBulkIdle) > OverloadQueueTime && l.bulk.Rate/bulkPacketSize < sentRate/2
+	l.growthCount++
+	if roundTrip-l.lastRoundTrip < minDrain {
+		l.growthCount = 0
+	}
+	switch {
+	case loss > maxRandomLoss:
+		l.floorLoss = 0
+	case roundTrip-l.minRoundTrip > maxQueueingDelay && (l.isLossExcessive(loss) || starvesBulk):
+	case l.floorCount == floorAdjustmentCount && l.growthCount > floorAdjustmentCount:
+	default:
+		return false
+	}
+	l.isOverloaded, l.lastOverload, l.baseRoundTrip, l.floorDelay = true, now, l.minRoundTrip, 0
+	return true
+}
