@@ -205,13 +205,24 @@ func TestHedgesStayWithinBudgetWhileNoControllerCompletesCalls(t *testing.T) {
 	start := time.Now()
 	var calls sync.WaitGroup
 	var unknownCount atomic.Int64
+	ctx, cancel := context.WithCancel(t.Context())
 	for range 1000 {
 		calls.Go(func() {
-			if errors.Is(applyWithTimeout(t, apiClient, time.Second), client.ErrOutcomeUnknown) {
+			if _, err := apiClient.Apply(ctx, &holdfastv1.ApplyRequest{}); errors.Is(err, client.ErrOutcomeUnknown) {
 				unknownCount.Add(1)
 			}
 		})
 	}
+	// A call that ends before its first attempt is refused, so the second starts once all have been sent.
+	assert.Eventually(t, func() bool {
+		var attemptCount int64
+		for _, controller := range cluster.controllers {
+			attemptCount += controller.attemptCount.Load()
+		}
+		statistics := apiClient.GetStatistics()
+		return attemptCount >= 1000+int64(statistics.Hedges)
+	}, 20*time.Second, time.Millisecond)
+	time.AfterFunc(time.Second, cancel)
 	calls.Wait()
 	assert.EqualValues(t, 1000, unknownCount.Load())
 	budget := client.HedgeBudgetBurst + client.HedgeBudgetPerSecond*time.Since(start).Seconds()
