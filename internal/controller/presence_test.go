@@ -31,6 +31,12 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 		{"IntentService/Apply", `{"operations": [{"delete": {"kind": "port", "id": "p"}, "expected_version": null}]}`, "field expected_version: is blank"},
 		{"IntentService/List", `{"kind": "port", "tenant": ""}`, "field tenant: is blank"},
 		{"SwitchService/Adopt", `{"preview": null}`, "field preview: is blank"},
+		{"ClusterService/RaiseFeatureVersion", `{"feature_version": 3, "dry_run": null}`, "field dry_run: is blank"},
+		{"ClusterService/SetWeight", `{"controller": "controller-0", "weight": null}`, "field weight: is blank"},
+		{"ClusterService/Revoke", `{"role": "reader", "name": "r", "undo": null}`, "field undo: is blank"},
+		{"ClusterService/Drain", `{"controller": "absent", "undo": null}`, "field undo: is blank"},
+		{"SwitchService/SetMaintenance", `{"hypervisors": ["h"], "undo": null}`, "field undo: is blank"},
+		{"QuotaService/SetQuota", `{"tenant": null, "name": "entries", "limit": 1000}`, "field tenant: is blank"},
 	} {
 		status, body := callMethod(tested.method, tested.body)
 		assert.Equal(t, http.StatusBadRequest, status, tested.body)
@@ -39,6 +45,8 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 
 	// An encoder may write every zero value, and a rule may be sent back as it was read.
 	status, body := callMethod("IntentService/Apply", putRule(`"port_min": 0, "port_max": 443, "remote_cidr": "", "remote_group": ""`))
+	require.Equal(t, http.StatusOK, status, body)
+	status, body = callMethod("IntentService/Apply", `{"operations": [{"put": {"network": {"id": "n", "tenant": "t", "dhcp": null, "provider": null}}}]}`)
 	require.Equal(t, http.StatusOK, status, body)
 	status, body = callMethod("IntentService/List", `{"kind": "security_rule", "tenant": "", "network": "", "hypervisor": "", "security_group": ""}`)
 	require.Equal(t, http.StatusOK, status, body)

@@ -24,6 +24,13 @@ func TestBlankFieldsThatWouldWidenAreRejected(t *testing.T) {
 		`{security_rule: {remote_group: ""}, version: 7}`:                      "field remote_group: is blank",
 		`security_rule: {<<: {remote_cidr: 10.0.0.0/8}, remote_cidr: }`:        "field remote_cidr: is blank",
 		`{delete: {kind: port, id: p}, expected_version: }`:                    "field expected_version: is blank",
+		"network:\n  id: n\n  dhcp:":                                           `f:3: network "n": field dhcp: is blank: write {}`,
+		`{network: {dhcp: }, version: 7}`:                                      "field dhcp: is blank",
+		`network: {provider: }`:                                                "field provider: is blank",
+		`port: {tenant: }`:                                                     "field tenant: is blank",
+		`port: {tenant: ""}`:                                                   "field tenant: is blank",
+		`{port: {tenant: }, version: 7}`:                                       "field tenant: is blank",
+		`floating_ip: {port: p, port_ip: }`:                                    "field port_ip: is blank",
 		`{port: {id: p}, version: }`:                                           "field version: is blank",
 		`{dry_run: , operations: [{delete: {kind: port, id: p}}]}`:             "field dry_run: is blank",
 		`operations: [{put: {security_rule: {protocol: tcp, remote_cidr: }}}]`: "field remote_cidr: is blank",
@@ -41,6 +48,10 @@ func TestBlankFieldsThatAdmitNothingMoreAreAccepted(t *testing.T) {
 		`security_rule: {remote_cidr: , remote_group: web}`,
 		`{"security_rule": {"remote_cidr": "", "remote_group": ""}, "version": "7"}`,
 		`port: {id: p, hypervisor: "", security_groups: }`,
+		`network: {dhcp: {}}`,
+		`floating_ip: {port: , port_ip: }`,
+		`{"port": {"tenant": ""}, "version": "7"}`,
+		`{"floating_ip": {"port": "p", "port_ip": ""}, "version": "7"}`,
 	} {
 		_, err := Decode("f", []byte(text))
 		assert.NoError(t, err, text)

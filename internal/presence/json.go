@@ -50,6 +50,9 @@ func checkObject(tokens *jsontext.Decoder, message protoreflect.Message) error {
 
 func checkValue(tokens *jsontext.Decoder, message protoreflect.Message, field protoreflect.FieldDescriptor) (State, error) {
 	switch kind := tokens.PeekKind(); {
+	case kind == 'n' && field.Message() != nil && field.Cardinality() != protoreflect.Repeated:
+		// An encoder that writes every field has no other value for an absent message.
+		return Absent, tokens.SkipValue()
 	case kind == 'n':
 		return Null, tokens.SkipValue()
 	case field.Message() == nil || field.IsMap():

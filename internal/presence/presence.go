@@ -75,6 +75,18 @@ func CheckMessage(message protoreflect.Message, fields *Fields, allowsZeroValues
 	switch typed := message.Interface().(type) {
 	case *holdfastv1.SecurityRule:
 		return checkRule(typed, written, allowsZeroValues)
+	case *holdfastv1.Network:
+		if written.getState("dhcp").isBlank() {
+			return &Error{"dhcp", "is blank: write {} to enable DHCP with its defaults, or omit it to disable DHCP"}
+		}
+		return written.rejectBlank("create an overlay network", "provider")
+	case *holdfastv1.Port:
+		// The network's tenant may disable port security in a shared network, and other tenants may not.
+		return written.rejectBlankSelection(allowsZeroValues, "use the network's tenant", "tenant")
+	case *holdfastv1.FloatingIP:
+		if typed.Port != "" {
+			return written.rejectBlankSelection(allowsZeroValues, "use the port's first IP", "port_ip")
+		}
 	case *holdfastv1.Provider:
 		return written.rejectBlank("use untagged frames", "vlan")
 	case *holdfastv1.Resource:
@@ -83,6 +95,15 @@ func CheckMessage(message protoreflect.Message, fields *Fields, allowsZeroValues
 		return written.rejectBlank("accept any version", "expected_version")
 	case *holdfastv1.ApplyRequest:
 		return written.rejectBlank("apply the transaction", "dry_run")
+	case *holdfastv1.RaiseFeatureVersionRequest:
+		return written.rejectBlank("raise the feature version", "dry_run")
+	case *holdfastv1.SetQuotaRequest:
+		// The service rejects an empty tenant in every encoding.
+		return written.rejectBlankSelection(true, "change the cluster's default", "tenant")
+	case *holdfastv1.SetWeightRequest:
+		return written.rejectBlank("give the controller no agents", "weight")
+	case *holdfastv1.DrainRequest, *holdfastv1.RevokeRequest, *holdfastv1.SetMaintenanceRequest:
+		return written.rejectBlank("use the default, false", "undo")
 	case *holdfastv1.AdoptRequest:
 		if err := written.rejectBlank("adopt the switches", "preview"); err != nil {
 			return err
