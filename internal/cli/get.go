@@ -10,6 +10,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
+	"github.com/nalora-cloud/holdfast/internal/presence"
 )
 
 // listPageSize is the API's largest page.
@@ -107,6 +108,9 @@ func parseLabelFlags(texts []string) (map[string]string, error) {
 // parseKind also accepts plurals, hyphens and any letter case.
 func parseKind(text string) (string, error) {
 	kind := strings.TrimSuffix(strings.ReplaceAll(strings.ToLower(text), "-", "_"), "s")
+	if feature := presence.GetUnsupportedFeature(text); feature != "" {
+		return "", newExitError(exitInvalid, "kind %q: Holdfast does not support %s", text, feature)
+	}
 	if !slices.Contains(intentfile.Kinds, kind) {
 		return "", newExitError(exitInvalid, "unknown kind %q: expected one of %s", text, strings.Join(intentfile.Kinds, ", "))
 	}

@@ -56,3 +56,21 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 	status, body = callMethod("IntentService/Apply", fmt.Sprintf(`{"operations": [{"put": %s}]}`, page.Resources[0]))
 	require.Equal(t, http.StatusOK, status, body)
 }
+
+func TestJSONRequestsNameUnknownFieldsAndUnsupportedFeatures(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: pki.RoleAdmin, Name: "caller"}).httpClient
+	for resource, expected := range map[string]string{
+		`"load_balancer": {"id": "a"}`:                       "does not support load balancers",
+		`"router": {"id": "a", "enableSnat": true}`:          "does not support source NAT gateways",
+		`"network": {"id": "a", "metadata_service": null}`:   "does not support a metadata service",
+		`"network": {"id": "a", "ipv6_ra_mode": "slaac"}`:    "does not support IPv6",
+		`"network": {"dhcp": {"routes": [{"nexthop": ""}]}}`: `operations[0]: put: network: dhcp: routes[0]: unknown field \"nexthop\": expected one of destination, next_hop`,
+	} {
+		status, body := f.postJSON(httpClient, f.Controllers[0], "/holdfast.v1.IntentService/Apply", `{"operations": [{"put": {`+resource+`}}]}`)
+		assert.Equal(t, http.StatusBadRequest, status, resource)
+		assert.Contains(t, body, expected)
+	}
+	_, body := f.postJSON(httpClient, f.Controllers[0], "/holdfast.v1.ClusterService/WatchRouting", `{"id": "a"}`)
+	assert.Contains(t, body, "expected no fields")
+}

@@ -227,9 +227,9 @@ func (d *nodeDecoder) decodeMapping(node *yaml.Node, message protoreflect.Messag
 		if key.Tag == mergeTag {
 			continue
 		}
-		field, err := d.findField(key, message.Descriptor())
+		field, err := presence.FindField(message.Descriptor().Fields(), key.Value)
 		if err != nil {
-			return err
+			return d.newError(key, "%s", err)
 		}
 		if seenFields&(1<<field.Index()) != 0 {
 			return d.newError(key, "field %q appears twice; separate resources with \"---\" or make them a list", key.Value)
@@ -263,31 +263,6 @@ func getPresence(node *yaml.Node) presence.State {
 		return presence.Empty
 	}
 	return presence.Set
-}
-
-// unsupportedFeatures is keyed by the field names of other network controllers, in lowercase and without underscores.
-var unsupportedFeatures = map[string]string{
-	"loadbalancer": "load balancers", "metadataservice": "a metadata service", "metadata": "a metadata service; for annotations use labels",
-	"snat": "source NAT gateways; use a floating_ip", "externalgateway": "source NAT gateways; use a floating_ip",
-}
-
-// findField accepts a field's protobuf name or its lowerCamelCase JSON name, as the API does.
-func (d *nodeDecoder) findField(key *yaml.Node, descriptor protoreflect.MessageDescriptor) (protoreflect.FieldDescriptor, *schemaError) {
-	fields := descriptor.Fields()
-	if field := fields.ByTextName(key.Value); field != nil {
-		return field, nil
-	}
-	if field := fields.ByJSONName(key.Value); field != nil {
-		return field, nil
-	}
-	if feature := unsupportedFeatures[strings.ReplaceAll(strings.ToLower(key.Value), "_", "")]; feature != "" {
-		return nil, d.newError(key, "field %q: Holdfast does not support %s", key.Value, feature)
-	}
-	names := make([]string, fields.Len())
-	for index := range names {
-		names[index] = fields.Get(index).TextName()
-	}
-	return nil, d.newError(key, "unknown field %.80q: expected one of %s", key.Value, strings.Join(names, ", "))
 }
 
 func (d *nodeDecoder) decodeField(node *yaml.Node, message protoreflect.Message, field protoreflect.FieldDescriptor) *schemaError {

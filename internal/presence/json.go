@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// CheckJSON runs CheckMessage on message and on each message in it. data is
-// the JSON from which message was decoded.
+// CheckJSON rejects unknown fields, and runs CheckMessage on message and on each
+// message in it. data is the JSON from which message was decoded.
 func CheckJSON(data []byte, message protoreflect.Message) error {
 	return checkObject(jsontext.NewDecoder(bytes.NewBuffer(data)), message)
 }
@@ -33,9 +33,9 @@ func checkObject(tokens *jsontext.Decoder, message protoreflect.Message) error {
 		if name.Kind() == '}' {
 			break
 		}
-		field := descriptors.ByTextName(name.String())
-		if field == nil {
-			field = descriptors.ByJSONName(name.String())
+		field, err := FindField(descriptors, name.String())
+		if err != nil {
+			return err
 		}
 		fields[field.Index()], err = checkValue(tokens, message, field)
 		if err != nil {

@@ -1,7 +1,7 @@
 // Package presence rejects requests in which a blank or missing field would
 // widen an operation, as an unset template variable does. Protobuf cannot tell
 // such a field from its zero value, so the checks take the fields as they were
-// written in an intent file or in a JSON request.
+// written in an intent file or in a JSON request. It also rejects unknown fields.
 package presence
 
 import (

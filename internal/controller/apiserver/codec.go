@@ -77,7 +77,8 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if len(data) == 0 {
 		return fmt.Errorf("request body is empty: expected a JSON object for %s", proto.MessageName(message.(proto.Message)))
 	}
-	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
+	// CheckJSON rejects unknown fields, with their path and the valid names.
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, message.(proto.Message)); err != nil {
 		return err
 	}
 	return presence.CheckJSON(data, message.(proto.Message).ProtoReflect())
