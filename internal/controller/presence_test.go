@@ -74,3 +74,10 @@ func TestJSONRequestsNameUnknownFieldsAndUnsupportedFeatures(t *testing.T) {
 	_, body := f.postJSON(httpClient, f.Controllers[0], "/holdfast.v1.ClusterService/WatchRouting", `{"id": "a"}`)
 	assert.Contains(t, body, "expected no fields")
 }
+
+func TestJSONRequestWithByteOrderMarkIsAccepted(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: pki.RoleReader, Name: "caller"}).httpClient
+	status, body := f.postJSON(httpClient, f.Controllers[0], "/holdfast.v1.IntentService/List", "\ufeff{\"kind\": \"port\"}\r\n")
+	assert.Equal(t, http.StatusOK, status, body)
+}

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"bytes"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -74,6 +75,7 @@ func (jsonCodec) Marshal(message any) ([]byte, error) {
 }
 
 func (jsonCodec) Unmarshal(data []byte, message any) error {
+	data = bytes.TrimPrefix(data, []byte("\ufeff")) // Windows editors start a file with a byte order mark.
 	if len(data) == 0 {
 		return fmt.Errorf("request body is empty: expected a JSON object for %s", proto.MessageName(message.(proto.Message)))
 	}
