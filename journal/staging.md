@@ -38,7 +38,7 @@ Its own gain, in `TestSnapshotCompletesAlthoughEachMasterDiesDuringIt`: every co
 
 ## Tables
 
-`internal/hashtable` is linear probing over pointer-free slots, with any slot count, a load of at most 3/4 and backward-shift deletion. Its seed changes at each resize: the stage copies tables in slot order, which is quadratic when two linear-probing tables share a hash function.
+`internal/hashtable` is linear probing over pointer-free slots, with any slot count, a load of at most 3/4 and backward-shift deletion. Each table has its own seed: the stage copies tables in slot order, which is quadratic when two linear-probing tables share a hash function.
 
 ## Retained input
 

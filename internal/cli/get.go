@@ -38,7 +38,7 @@ JSON output has one port per line.`,
 	flags := command.Flags()
 	flags.StringVar(&filter.Tenant, "tenant", "", "list only resources of this tenant")
 	flags.StringVar(&filter.Network, "network", "", "list only resources in this network")
-	flags.StringVar(&filter.Hypervisor, "hypervisor", "", "list only ports bound to this hypervisor")
+	flags.StringVar(&filter.Hypervisor, "hypervisor", "", "list only ports that are bound to this hypervisor or migrate to it")
 	flags.StringVar(&filter.SecurityGroup, "security-group", "", "list only ports or rules of this security group")
 	labels := flags.StringArray("label", nil, "list only resources with this `KEY=VALUE`; may be repeated")
 	flags.StringVar(&filter.PageToken, "page-token", "", "continue a listing that --limit ended")

@@ -331,7 +331,7 @@ type Port struct {
 	Ips     []string               `protobuf:"bytes,4,rep,name=ips,proto3" json:"ips,omitempty"`
 	// Empty for an unbound port.
 	Hypervisor string `protobuf:"bytes,5,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
-	// A port without groups may send and receive only ARP.
+	// A port without groups may send and receive only ARP and DHCP.
 	SecurityGroups []string `protobuf:"bytes,6,rep,name=security_groups,json=securityGroups,proto3" json:"security_groups,omitempty"`
 	// Further addresses that the port may use. From feature version 3.
 	AllowedAddressPairs []*AddressPair `protobuf:"bytes,7,rep,name=allowed_address_pairs,json=allowedAddressPairs,proto3" json:"allowed_address_pairs,omitempty"`
