@@ -43,3 +43,17 @@ Its own gain, in `TestSnapshotCompletesAlthoughEachMasterDiesDuringIt`: every co
 ## Retained input
 
 The file in the runtime directory is the wire format itself: one snapshot and the deltas after it. Loading is a replay through the same verifier, so there is no second decoder and no separate checksum. It is written before the switch, so it is never older than the table.
+
+## Sharing linear probing with the view's arena
+
+`internal/view/arena` has its own probe and deletion loops, about 35 lines, because its keys are plain integers and its tables share one seed. Two designs put those loops in `hashtable.Slots` for both packages. The first read any key as words through `unsafe`. The second took the home index from its caller, and is the commit "hashtable, arena: share linear probing".
+
+Each ran 16 times, in random order, on 4 cores of a busy machine. The cells give the minimum, the median and the maximum.
+
+| Design | `BenchmarkChurn`, 1 word (ns) | 2 words (ns) | `BenchmarkStore`, one change (µs) |
+|---|---|---|---|
+| Two copies (chosen) | 93; 118; 145 | 187; 218; 245 | 3.7; 4.9; 5.7 |
+| Shared, with `unsafe` | 99; 128; 155 | 183; 230; 258 | 3.9; 5.2; 5.9 |
+| Shared, with the caller's home index | 107; 136; 146 | 192; 253; 310 | 4.0; 5.0; 5.7 |
+
+The ranges overlap, but each median of both shared designs is worse, by 6 to 16% for the agents' table. The second design saves only 11 lines, so the two copies stay.

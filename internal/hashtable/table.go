@@ -6,6 +6,7 @@ package hashtable
 
 import (
 	"iter"
+	"math/bits"
 	"math/rand/v2"
 	"unsafe"
 
@@ -17,9 +18,14 @@ type Key interface {
 	~[1]uint64 | ~[2]uint64 | ~[3]uint64
 }
 
+type slot[K Key, V any] struct {
+	key   K
+	value V
+}
+
 // Table is an open-addressing hash table with linear probing. The zero value is empty.
 type Table[K Key, V any] struct {
-	slots Slots[K, V]
+	slots []slot[K, V]
 	count int
 	// seed differs between tables. Tenants choose addresses, so the hash must be
 	// unpredictable, and copying one table into another in slot order would take
@@ -36,9 +42,11 @@ func (t *Table[K, V]) SlotCount() int { return len(t.slots) }
 func (t *Table[K, V]) getHomeIndex(key K) int {
 	hash := t.seed
 	for i := 0; i < len(key); i++ { //nolint:intrange // The length of a type parameter cannot be ranged over.
-		hash = MixWord(hash, key[i])
+		high, low := bits.Mul64(hash^key[i], 0x9e3779b97f4a7c15)
+		hash = high ^ low
 	}
-	return GetHomeIndex(hash, len(t.slots))
+	index, _ := bits.Mul64(hash*0xd6e8feb86659fd93, uint64(len(t.slots)))
+	return int(index)
 }
 
 // Find returns the index of key's slot, which is valid until the table is modified.
@@ -46,7 +54,19 @@ func (t *Table[K, V]) Find(key K) (index int, found bool) {
 	if len(t.slots) == 0 {
 		return 0, false
 	}
-	return t.slots.Find(key, t.getHomeIndex(key))
+	var empty K
+	for index = t.getHomeIndex(key); ; {
+		switch t.slots[index].key {
+		case empty:
+			return index, false
+		case key:
+			return index, true
+		}
+		index++
+		if index == len(t.slots) {
+			index = 0
+		}
+	}
 }
 
 // Prefetch starts loading the slots that an operation on key is likely to read.
@@ -59,12 +79,12 @@ func (t *Table[K, V]) Prefetch(key K) {
 }
 
 // GetSlot returns the content of the slot at index. The key of an empty slot is zero.
-func (t *Table[K, V]) GetSlot(index int) (K, V) { return t.slots[index].Key, t.slots[index].Value }
+func (t *Table[K, V]) GetSlot(index int) (K, V) { return t.slots[index].key, t.slots[index].value }
 
 // Get returns the value of key.
 func (t *Table[K, V]) Get(key K) (value V, found bool) {
 	if index, found := t.Find(key); found {
-		return t.slots[index].Value, true
+		return t.slots[index].value, true
 	}
 	return value, false
 }
@@ -72,7 +92,7 @@ func (t *Table[K, V]) Get(key K) (value V, found bool) {
 // GetPointer returns a pointer to the value of key, or nil. It is valid until a key is added or deleted.
 func (t *Table[K, V]) GetPointer(key K) *V {
 	if index, found := t.Find(key); found {
-		return &t.slots[index].Value
+		return &t.slots[index].value
 	}
 	return nil
 }
@@ -86,10 +106,10 @@ func (t *Table[K, V]) Insert(key K) (value *V, found bool) {
 			t.Reserve(t.count + 1)
 			index, _ = t.Find(key)
 		}
-		t.slots[index].Key = key
+		t.slots[index].key = key
 		t.count++
 	}
-	return &t.slots[index].Value, found
+	return &t.slots[index].value, found
 }
 
 // Put sets the value of key and returns the previous one.
@@ -101,14 +121,36 @@ func (t *Table[K, V]) Put(key K, value V) (previous V, found bool) {
 
 // Delete removes key and returns its value.
 func (t *Table[K, V]) Delete(key K) (previous V, found bool) {
-	index, found := t.Find(key)
+	gap, found := t.Find(key)
 	if !found {
 		return previous, false
 	}
-	previous = t.slots[index].Value
+	previous = t.slots[gap].value
 	t.count--
-	t.slots.Remove(index, t.getHomeIndex)
+	// Move back each following key whose probe sequence crosses the gap, so
+	// that no tombstone is needed.
+	var empty K
+	for index := gap; ; {
+		index++
+		if index == len(t.slots) {
+			index = 0
+		}
+		if t.slots[index].key == empty {
+			break
+		}
+		if t.getDistance(t.getHomeIndex(t.slots[index].key), index) >= t.getDistance(gap, index) {
+			t.slots[gap], gap = t.slots[index], index
+		}
+	}
+	t.slots[gap] = slot[K, V]{}
 	return previous, true
+}
+
+func (t *Table[K, V]) getDistance(from, to int) int {
+	if to < from {
+		return to + len(t.slots) - from
+	}
+	return to - from
 }
 
 // Reserve makes room for count keys in all. The load stays at or below 3/4.
@@ -124,20 +166,20 @@ func (t *Table[K, V]) resize(slotCount int) {
 		t.seed = rand.Uint64()
 	}
 	// A small table that is cleared and refilled grows within the memory that it had before.
-	var saved [32]Slot[K, V]
+	var saved [32]slot[K, V]
 	if len(previous) <= len(saved) && slotCount <= cap(previous) {
 		previous = append(saved[:0], previous...)
 		clear(t.slots)
 		t.slots = t.slots[:slotCount]
 	} else {
-		t.slots = make(Slots[K, V], slotCount)
+		t.slots = make([]slot[K, V], slotCount)
 		// make does not touch fresh memory. One sequential pass spares each random insertion a cache miss.
 		clear(t.slots)
 	}
 	var empty K
 	for _, moved := range previous {
-		if moved.Key != empty {
-			index, _ := t.Find(moved.Key)
+		if moved.key != empty {
+			index, _ := t.Find(moved.key)
 			t.slots[index] = moved
 		}
 	}
@@ -155,7 +197,7 @@ func (t *Table[K, V]) All() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
 		var empty K
 		for _, current := range t.slots {
-			if current.Key != empty && !yield(current.Key, current.Value) {
+			if current.key != empty && !yield(current.key, current.value) {
 				return
 			}
 		}

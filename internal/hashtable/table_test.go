@@ -50,7 +50,7 @@ func TestSequentialKeysDoNotCluster(t *testing.T) {
 		probeCount := 0
 		for key := range table.All() {
 			index, _ := table.Find(key)
-			probeCount += 1 + (index-table.getHomeIndex(key)+table.SlotCount())%table.SlotCount()
+			probeCount += 1 + table.getDistance(table.getHomeIndex(key), index)
 		}
 		// Uniform hashing needs 2.5 probes at the highest load.
 		if mean := float64(probeCount) / float64(table.Len()); mean > 4 {

@@ -7,10 +7,10 @@
 package arena
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"sync"
 
-	"github.com/nalora-cloud/holdfast/internal/hashtable"
 	"github.com/nalora-cloud/holdfast/internal/prefetch"
 )
 
@@ -18,10 +18,7 @@ import (
 type Word interface{ uint32 | uint64 }
 
 // Slot is one key and its value. The key of an empty slot is zero.
-type Slot[T Word] = hashtable.Slot[T, T]
-
-// Slots has the slots of one table.
-type Slots[T Word] = hashtable.Slots[T, T]
+type Slot[T Word] struct{ Key, Value T }
 
 const (
 	maxArrayCapacity = 16
@@ -52,8 +49,8 @@ func (t Table) isHashed() bool { return t.getCapacity() == hashedCapacity }
 
 // Arena holds the slots of tables. Use New. Changing one table never moves the slots of another.
 type Arena[T Word] struct {
-	pages      []Slots[T]
-	hashTables []Slots[T]
+	pages      [][]Slot[T]
+	hashTables [][]Slot[T]
 	// seed makes the hash unpredictable, because tenants choose the addresses in keys.
 	seed uint64
 	// The padding keeps allocations from evicting the cache line that every lookup reads.
@@ -69,7 +66,7 @@ type Arena[T Word] struct {
 
 // New returns an empty arena.
 func New[T Word]() *Arena[T] {
-	return &Arena[T]{pages: []Slots[T]{make(Slots[T], firstPageLength)}, seed: rand.Uint64()}
+	return &Arena[T]{pages: [][]Slot[T]{make([]Slot[T], firstPageLength)}, seed: rand.Uint64()}
 }
 
 // ReserveConcurrentUse lets goroutines then use and change up to tableCount
@@ -83,12 +80,12 @@ func (a *Arena[T]) ReserveConcurrentUse(tableCount int) {
 	// A table leaves at most one free array of each capacity behind. The pages below the full length number less than pageBits.
 	const slotsPerTable = 4 * maxArrayCapacity
 	pageCount := a.lastPage + pageBits + 2*tableCount*slotsPerTable>>pageBits
-	a.pages = append(a.pages, make([]Slots[T], max(0, pageCount-len(a.pages)))...)
+	a.pages = append(a.pages, make([][]Slot[T], max(0, pageCount-len(a.pages)))...)
 }
 
 // GetSlots returns the keys and values of t, among empty slots and in no particular order.
 // The result is valid until a key is added to t or deleted from it.
-func (a *Arena[T]) GetSlots(t Table) Slots[T] {
+func (a *Arena[T]) GetSlots(t Table) []Slot[T] {
 	if t.isHashed() {
 		return a.hashTables[t.location]
 	}
@@ -96,13 +93,28 @@ func (a *Arena[T]) GetSlots(t Table) Slots[T] {
 }
 
 func (a *Arena[T]) getHomeIndex(key T, slotCount int) int {
-	return hashtable.GetHomeIndex(hashtable.MixWord(a.seed, uint64(key)), slotCount)
+	high, low := bits.Mul64(a.seed^uint64(key), 0x9e3779b97f4a7c15)
+	index, _ := bits.Mul64((high^low)*0xd6e8feb86659fd93, uint64(slotCount))
+	return int(index)
+}
+
+// probe returns the index of key in a hash table, or that of the empty slot where it belongs.
+func (a *Arena[T]) probe(slots []Slot[T], key T) int {
+	index := a.getHomeIndex(key, len(slots))
+	for slots[index].Key != key && slots[index].Key != 0 {
+		index++
+		if index == len(slots) {
+			index = 0
+		}
+	}
+	return index
 }
 
 // findIndex returns the index of key in slots, which are those of t.
-func (a *Arena[T]) findIndex(t Table, slots Slots[T], key T) (index int, found bool) {
+func (a *Arena[T]) findIndex(t Table, slots []Slot[T], key T) (index int, found bool) {
 	if t.isHashed() {
-		return slots.Find(key, a.getHomeIndex(key, len(slots)))
+		index = a.probe(slots, key)
+		return index, slots[index].Key != 0
 	}
 	for index := range slots {
 		if slots[index].Key == key {
@@ -168,7 +180,7 @@ func (a *Arena[T]) Delete(t *Table, key T) {
 	capacity := t.getCapacity()
 	if t.isHashed() {
 		capacity = len(slots)
-		slots.Remove(index, func(key T) int { return a.getHomeIndex(key, len(slots)) })
+		a.closeGap(slots, index)
 	} else {
 		slots[index] = slots[len(slots)-1]
 	}
@@ -198,6 +210,29 @@ func (a *Arena[T]) DeleteZeroValues(t *Table, keys []T) {
 	a.resize(t, t.Len())
 }
 
+// closeGap empties slots[gap] and moves back each following key whose probe
+// sequence crosses the gap, so that no tombstone is needed.
+func (a *Arena[T]) closeGap(slots []Slot[T], gap int) {
+	for index, gapDistance := gap, 0; ; {
+		index++
+		if index == len(slots) {
+			index = 0
+		}
+		if slots[index].Key == 0 {
+			slots[gap] = Slot[T]{}
+			return
+		}
+		gapDistance++
+		homeDistance := index - a.getHomeIndex(slots[index].Key, len(slots))
+		if homeDistance < 0 {
+			homeDistance += len(slots)
+		}
+		if homeDistance >= gapDistance {
+			slots[gap], gap, gapDistance = slots[index], index, 0
+		}
+	}
+}
+
 // resize moves t to new slots that can hold count keys.
 func (a *Arena[T]) resize(t *Table, count int) {
 	previous, previousSlots := *t, a.GetSlots(*t)
@@ -210,7 +245,7 @@ func (a *Arena[T]) resize(t *Table, count int) {
 		}
 		index++
 		if t.isHashed() {
-			index, _ = slots.Find(moved.Key, a.getHomeIndex(moved.Key, len(slots)))
+			index = a.probe(slots, moved.Key)
 		}
 		slots[index] = moved
 	}
@@ -246,14 +281,14 @@ func (a *Arena[T]) allocate(count int) Table {
 			if a.lastPage == len(a.pages) {
 				a.pages = append(a.pages, nil)
 			}
-			a.pages[a.lastPage], a.usedLength = make(Slots[T], min(2*length, 1<<pageBits)), 0
+			a.pages[a.lastPage], a.usedLength = make([]Slot[T], min(2*length, 1<<pageBits)), 0
 		}
 		t.location = uint32(a.lastPage<<pageBits | a.usedLength)
 		a.usedLength += capacity
 	}
 	a.mutex.Unlock()
 	if t.isHashed() {
-		a.hashTables[t.location] = make(Slots[T], count*5/3)
+		a.hashTables[t.location] = make([]Slot[T], count*5/3)
 	}
 	return t
 }

@@ -69,5 +69,5 @@ func TestEmptiedTablesReturnTheirMemory(t *testing.T) {
 		fillAndEmpty()
 	}
 	require.Len(t, a.pages, pageCount)
-	require.Equal(t, make([]Slots[uint64], hashTableCount), a.hashTables)
+	require.Equal(t, make([][]Slot[uint64], hashTableCount), a.hashTables)
 }
