@@ -10,6 +10,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
+	"github.com/nalora-cloud/holdfast/internal/presence"
 )
 
 // listPageSize is the API's largest page.
@@ -37,7 +38,7 @@ JSON output has one port per line.`,
 	flags := command.Flags()
 	flags.StringVar(&filter.Tenant, "tenant", "", "list only resources of this tenant")
 	flags.StringVar(&filter.Network, "network", "", "list only resources in this network")
-	flags.StringVar(&filter.Hypervisor, "hypervisor", "", "list only ports bound to this hypervisor")
+	flags.StringVar(&filter.Hypervisor, "hypervisor", "", "list only ports that are bound to this hypervisor or migrate to it")
 	flags.StringVar(&filter.SecurityGroup, "security-group", "", "list only ports or rules of this security group")
 	labels := flags.StringArray("label", nil, "list only resources with this `KEY=VALUE`; may be repeated")
 	flags.StringVar(&filter.PageToken, "page-token", "", "continue a listing that --limit ended")
@@ -107,6 +108,9 @@ func parseLabelFlags(texts []string) (map[string]string, error) {
 // parseKind also accepts plurals, hyphens and any letter case.
 func parseKind(text string) (string, error) {
 	kind := strings.TrimSuffix(strings.ReplaceAll(strings.ToLower(text), "-", "_"), "s")
+	if feature := presence.GetUnsupportedFeature(text); feature != "" {
+		return "", newExitError(exitInvalid, "kind %q: Holdfast does not support %s", text, feature)
+	}
 	if !slices.Contains(intentfile.Kinds, kind) {
 		return "", newExitError(exitInvalid, "unknown kind %q: expected one of %s", text, strings.Join(intentfile.Kinds, ", "))
 	}

@@ -31,6 +31,12 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 		{"IntentService/Apply", `{"operations": [{"delete": {"kind": "port", "id": "p"}, "expected_version": null}]}`, "field expected_version: is blank"},
 		{"IntentService/List", `{"kind": "port", "tenant": ""}`, "field tenant: is blank"},
 		{"SwitchService/Adopt", `{"preview": null}`, "field preview: is blank"},
+		{"ClusterService/RaiseFeatureVersion", `{"feature_version": 3, "dry_run": null}`, "field dry_run: is blank"},
+		{"ClusterService/SetWeight", `{"controller": "controller-0", "weight": null}`, "field weight: is blank"},
+		{"ClusterService/Revoke", `{"role": "reader", "name": "r", "undo": null}`, "field undo: is blank"},
+		{"ClusterService/Drain", `{"controller": "absent", "undo": null}`, "field undo: is blank"},
+		{"SwitchService/SetMaintenance", `{"hypervisors": ["h"], "undo": null}`, "field undo: is blank"},
+		{"QuotaService/SetQuota", `{"tenant": null, "name": "entries", "limit": 1000}`, "field tenant: is blank"},
 	} {
 		status, body := callMethod(tested.method, tested.body)
 		assert.Equal(t, http.StatusBadRequest, status, tested.body)
@@ -40,6 +46,8 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 	// An encoder may write every zero value, and a rule may be sent back as it was read.
 	status, body := callMethod("IntentService/Apply", putRule(`"port_min": 0, "port_max": 443, "remote_cidr": "", "remote_group": ""`))
 	require.Equal(t, http.StatusOK, status, body)
+	status, body = callMethod("IntentService/Apply", `{"operations": [{"put": {"network": {"id": "n", "tenant": "t", "dhcp": null, "provider": null}}}]}`)
+	require.Equal(t, http.StatusOK, status, body)
 	status, body = callMethod("IntentService/List", `{"kind": "security_rule", "tenant": "", "network": "", "hypervisor": "", "security_group": ""}`)
 	require.Equal(t, http.StatusOK, status, body)
 	var page struct{ Resources []json.RawMessage }
@@ -47,4 +55,29 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 	require.Len(t, page.Resources, 1)
 	status, body = callMethod("IntentService/Apply", fmt.Sprintf(`{"operations": [{"put": %s}]}`, page.Resources[0]))
 	require.Equal(t, http.StatusOK, status, body)
+}
+
+func TestJSONRequestsNameUnknownFieldsAndUnsupportedFeatures(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: pki.RoleAdmin, Name: "caller"}).httpClient
+	for resource, expected := range map[string]string{
+		`"load_balancer": {"id": "a"}`:                       "does not support load balancers",
+		`"router": {"id": "a", "enableSnat": true}`:          "does not support source NAT gateways",
+		`"network": {"id": "a", "metadata_service": null}`:   "does not support a metadata service",
+		`"network": {"id": "a", "ipv6_ra_mode": "slaac"}`:    "does not support IPv6",
+		`"network": {"dhcp": {"routes": [{"nexthop": ""}]}}`: `operations[0]: put: network: dhcp: routes[0]: unknown field \"nexthop\": expected one of destination, next_hop`,
+	} {
+		status, body := f.postJSON(httpClient, f.Controllers[0], "/holdfast.v1.IntentService/Apply", `{"operations": [{"put": {`+resource+`}}]}`)
+		assert.Equal(t, http.StatusBadRequest, status, resource)
+		assert.Contains(t, body, expected)
+	}
+	_, body := f.postJSON(httpClient, f.Controllers[0], "/holdfast.v1.ClusterService/WatchRouting", `{"id": "a"}`)
+	assert.Contains(t, body, "expected no fields")
+}
+
+func TestJSONRequestWithByteOrderMarkIsAccepted(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: pki.RoleReader, Name: "caller"}).httpClient
+	status, body := f.postJSON(httpClient, f.Controllers[0], "/holdfast.v1.IntentService/List", "\ufeff{\"kind\": \"port\"}\r\n")
+	assert.Equal(t, http.StatusOK, status, body)
 }

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// CheckJSON runs CheckMessage on message and on each message in it. data is
-// the JSON from which message was decoded.
+// CheckJSON rejects unknown fields, and runs CheckMessage on message and on each
+// message in it. data is the JSON from which message was decoded.
 func CheckJSON(data []byte, message protoreflect.Message) error {
 	return checkObject(jsontext.NewDecoder(bytes.NewBuffer(data)), message)
 }
@@ -33,9 +33,9 @@ func checkObject(tokens *jsontext.Decoder, message protoreflect.Message) error {
 		if name.Kind() == '}' {
 			break
 		}
-		field := descriptors.ByTextName(name.String())
-		if field == nil {
-			field = descriptors.ByJSONName(name.String())
+		field, err := FindField(descriptors, name.String())
+		if err != nil {
+			return err
 		}
 		fields[field.Index()], err = checkValue(tokens, message, field)
 		if err != nil {
@@ -50,6 +50,9 @@ func checkObject(tokens *jsontext.Decoder, message protoreflect.Message) error {
 
 func checkValue(tokens *jsontext.Decoder, message protoreflect.Message, field protoreflect.FieldDescriptor) (State, error) {
 	switch kind := tokens.PeekKind(); {
+	case kind == 'n' && field.Message() != nil && field.Cardinality() != protoreflect.Repeated:
+		// An encoder that writes every field has no other value for an absent message.
+		return Absent, tokens.SkipValue()
 	case kind == 'n':
 		return Null, tokens.SkipValue()
 	case field.Message() == nil || field.IsMap():
