@@ -194,17 +194,20 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 		if !c.hasSentHello {
 			return c.answerProbe(probe)
 		}
-		c.recordProbe(probe)
+		c.hub.mutex.Run(func() { c.recordProbe(probe) })
 	case protocol.TypeHello:
 		hello := &protocol.Hello{}
 		if err := hello.UnmarshalVT(frame.Payload); err != nil {
 			return err
 		}
+		inventory := view.NewInventory(hello.Partitions, hello.Digests, hello.AcceptsPatches)
 		c.hasSentHello = true
 		c.standby.mutex.Lock() // After this, SetSuspects writes to c no more.
 		c.standby.master = ""
 		c.standby.mutex.Unlock()
-		return c.hub.handleHello(c, hello)
+		var err error
+		c.hub.mutex.Run(func() { err = c.hub.handleHello(c, hello, inventory) })
+		return err
 	case protocol.TypeSketches:
 		return c.handleSketches(frame.Payload)
 	case protocol.TypeReply:

@@ -19,13 +19,14 @@ func (c *connection) openStream() error {
 
 // startDatagrams follows c's snapshot.
 func (h *Hub) startDatagrams(c *connection) {
-	h.mutex.Lock()
-	// Under this lock, the stream is not added after unregister has removed it.
-	usesDatagrams := h.config.DatagramSocket != nil && c.acceptsDatagrams && c.state == stateStreaming
-	if usesDatagrams {
-		h.streams.Store(c.stream.GetSessionID(), c.stream)
-	}
-	h.mutex.Unlock()
+	usesDatagrams := false
+	h.mutex.Run(func() {
+		// Under this lock, the stream is not added after unregister has removed it.
+		usesDatagrams = h.config.DatagramSocket != nil && c.acceptsDatagrams && c.state == stateStreaming
+		if usesDatagrams {
+			h.streams.Store(c.stream.GetSessionID(), c.stream)
+		}
+	})
 	if usesDatagrams {
 		c.stream.Start()
 	}

@@ -37,14 +37,11 @@ type Acquisition struct {
 	Epoch uint64
 }
 
-// handleHello queues an Acquire for c, or refuses at once and proposes nothing.
-func (h *Hub) handleHello(c *connection, hello *protocol.Hello) error {
-	inventory := view.NewInventory(hello.Partitions, hello.Digests, hello.AcceptsPatches)
+// handleHello queues an Acquire for c, or refuses at once and proposes nothing. The caller holds mutex.
+func (h *Hub) handleHello(c *connection, hello *protocol.Hello, inventory *view.Inventory) error {
 	if !hello.IsResumed {
 		inventory.Version = hello.SwitchVersion
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	if c.state != stateStandby {
 		return fmt.Errorf("received a Hello in state %d", c.state)
 	}

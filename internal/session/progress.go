@@ -95,11 +95,8 @@ func (h *Hub) GetStatistics() Statistics {
 	return statistics
 }
 
-// recordProbe stores a session's report; the next heartbeat echoes its nonce.
+// recordProbe stores a session's report; the next heartbeat echoes its nonce. The caller holds Hub.mutex.
 func (c *connection) recordProbe(probe *protocol.Probe) {
-	h := c.hub
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	c.probe, c.lastProbe = probe, time.Now()
 	if probe.RequestsStatus {
 		c.hasPendingStatus, c.needsReliableStatus = true, true

@@ -67,11 +67,11 @@ func (h *Hub) requestSketches(c *connection) (requested *view.Reconciliation, re
 
 // accessSnapshot calls access under Hub.mutex, unless c's session has ended.
 func (c *connection) accessSnapshot(access func()) {
-	c.hub.mutex.Lock()
-	defer c.hub.mutex.Unlock()
-	if c.state == stateSnapshot {
-		access()
-	}
+	c.hub.mutex.Run(func() {
+		if c.state == stateSnapshot {
+			access()
+		}
+	})
 }
 
 // handleSketches ignores an answer that is late or that was not requested.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
+	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 const (
@@ -35,14 +36,19 @@ func (h *Hub) sendSnapshot(c *connection, subscribed <-chan struct{}) {
 
 // takeLargeDelta returns all of c's queued changes, or nil if the session has ended.
 func (h *Hub) takeLargeDelta(c *connection) *transferContent {
-	h.mutex.Lock()
-	if c.state != stateStreaming {
-		h.mutex.Unlock()
+	var changes view.Changes
+	var baseVersion uint64
+	isStreaming := false
+	h.mutex.Run(func() {
+		isStreaming = c.state == stateStreaming
+		if isStreaming {
+			changes, baseVersion = h.store.TakeChanges(c.subscriber, nil), c.sentVersion
+			c.sentVersion = changes.Version
+		}
+	})
+	if !isStreaming {
 		return nil
 	}
-	changes, baseVersion := h.store.TakeChanges(c.subscriber, nil), c.sentVersion
-	c.sentVersion = changes.Version
-	h.mutex.Unlock()
 	return &transferContent{chunks: c.compactChanges(changes).Chunks, last: c.appendDeltaFrame(nil, baseVersion, changes)}
 }
 
@@ -75,12 +81,12 @@ func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(
 			return false
 		}
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	// A Status ends the agent's wait for progress.
-	c.transferring, c.hasPendingStatus = false, c.hasPendingStatus || c.hasReportedTransfer
-	c.hasTurn.Store(false)
-	c.scheduleUrgently()
+	h.mutex.Run(func() {
+		// A Status ends the agent's wait for progress.
+		c.transferring, c.hasPendingStatus = false, c.hasPendingStatus || c.hasReportedTransfer
+		c.hasTurn.Store(false)
+		c.scheduleUrgently()
+	})
 	return true
 }
 
