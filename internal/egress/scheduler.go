@@ -200,7 +200,7 @@ func (s *Scheduler) grantTurns(now time.Time) {
 		s.freeTurnCount--
 		if next.socket != nil {
 			next.pollSocket(now) // What was acknowledged during the wait is not of this slice.
-			next.reservedSize = sliceSize
+			next.reservedSize, next.expectedSize = min(sliceSize, cmp.Or(next.expectedSize, sliceSize)), 0
 			s.activate(next)
 		}
 		next.granted <- struct{}{}

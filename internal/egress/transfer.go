@@ -24,6 +24,8 @@ type Transfer struct {
 	isWaiting, isActive bool
 	// reservedSize stands for the slice of the current turn.
 	reservedSize int
+	// expectedSize bounds the first reservation, so that many short transfers can prepare their content at once.
+	expectedSize int
 	// acknowledgedOffset is the kernel's count, and endOffset its value once all turns are acknowledged.
 	acknowledgedOffset, endOffset uint64
 	segmentSize                   int
@@ -37,7 +39,7 @@ type Transfer struct {
 // NewTransfer returns a transfer of about size bytes to socket, which is ordered as if it had weight times as many.
 // socket is nil if the connection has none. The transfer then waits for room in the window, but takes none.
 func (s *Scheduler) NewTransfer(socket syscall.RawConn, size, weight int) *Transfer {
-	t := &Transfer{scheduler: s, number: s.transferCount.Add(1), granted: make(chan struct{}, 1)}
+	t := &Transfer{scheduler: s, expectedSize: size, number: s.transferCount.Add(1), granted: make(chan struct{}, 1)}
 	// A transfer as short as a delta, such as the patch of a failover, comes first and ignores the window.
 	if size <= minSliceSize {
 		return t
