@@ -203,6 +203,7 @@ func (l *PacketLimiter) adjustRate(now time.Time) {
 		l.floorCount, l.floorStart = l.floorCount+1, now
 	case showsOverload && now.Sub(l.floorStart) < lossyDuration: // Handshakes and retransmissions may fill the link for a while.
 	default:
+		delay = max(delay, l.meanDelay) // An interval with losses may fall between two stalls.
 		l.baseRoundTrip, l.floorLoss, l.meanLoss, l.floorDelay, l.meanDelay = roundTrip, loss, loss, delay, delay
 		l.congestedCount, l.floorCount = 0, 0
 		if showsOverload {
