@@ -14,6 +14,8 @@ type bottleneck struct {
 	packetRate, queueLimit float64
 	lossRatio              float64
 	baseRoundTrip          time.Duration
+	// lossProbability applies to each packet independently, whereas lossRatio has almost no variance.
+	lossProbability float64
 	// slowShare of the agents answer 30 ms late.
 	slowShare float64
 	// maxStall bounds a delay of all packets that changes every 30 ms, as on a host that lacks CPU time.
@@ -49,6 +51,11 @@ func (b *bottleneck) run(duration time.Duration) (throughput float64, delay time
 		}
 		for range int(overflow + sentCount*b.lossRatio + random.Float64()) {
 			b.limiter.AddFeedback(b.now, 0, 1)
+		}
+		for range int(sentCount) {
+			if b.lossProbability > 0 && random.Float64() < b.lossProbability {
+				b.limiter.AddFeedback(b.now, 0, 1)
+			}
 		}
 		if b.now.UnixMilli()%30 == 0 {
 			b.stall = time.Duration(random.Float64() * float64(b.maxStall))
@@ -150,6 +157,15 @@ func TestNoiseAfterAnOverloadDoesNotHoldTheLowestRate(t *testing.T) {
 		b.run(lossyDuration + 5*time.Second)
 		throughput, _, _ := b.run(time.Minute)
 		assert.Greater(t, throughput, 0.8*offeredRate, name)
+	}
+}
+
+func TestIndependentLossesDuringStallsAreNoOverload(t *testing.T) {
+	for _, lossProbability := range []float64{0.01, 0.02, 0.025, 0.03} {
+		b := newBottleneck()
+		b.maxStall, b.lossProbability = 20*time.Millisecond, lossProbability
+		b.run(time.Minute)
+		assert.Zero(t, b.limiter.lastOverload, "loss probability %v", lossProbability)
 	}
 }
 
