@@ -43,6 +43,9 @@ func (l *PacketLimiter) IsFillingLink(now time.Time) bool {
 // detectOverload reports whether the link's queue overflows, grows even at the lowest rate, or has starved bulk
 // transfers for as long as a delta may wait. If so, it discards the baselines, which were not noise. It requires mutex.
 func (l *PacketLimiter) detectOverload(now time.Time, roundTrip time.Duration, loss, sentRate float64) bool {
+	if l.packetRate == 0 && now.Sub(l.lastCongestion) > 2*OverloadQueueTime { // The peak rate adds no queue to this base.
+		l.minRoundTrip = l.baseRoundTrip
+	}
 	l.minRoundTrip = min(cmp.Or(l.minRoundTrip, roundTrip)+baseDrift, roundTrip)
 	if l.bulk.WaitingCount == 0 || l.bulk.QueueDelay == 0 {
 		l.lastBulkIdle = now

@@ -169,6 +169,20 @@ func TestIndependentLossesDuringStallsAreNoOverload(t *testing.T) {
 	}
 }
 
+func TestLongerPathIsNoQueueForLaterLossesOrTransfers(t *testing.T) {
+	for name, change := range map[string]func(*bottleneck){
+		"losses":    func(b *bottleneck) { b.lossRatio = 0.1 },
+		"transfers": func(b *bottleneck) { b.waitingCount, b.bulkDelay = 5, targetDelay },
+	} {
+		b := newBottleneck()
+		b.baseRoundTrip = 20 * time.Millisecond
+		b.run(5 * time.Second)
+		change(b)
+		b.run(time.Second)
+		assert.False(t, b.limiter.IsOverloaded(), name)
+	}
+}
+
 func TestJitterDoesNotHoldTheLowestRate(t *testing.T) {
 	for _, maxStall := range []time.Duration{4 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond} {
 		b := newBottleneck()
