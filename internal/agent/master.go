@@ -76,7 +76,8 @@ func (s *selector) recordSweep() {
 // recordMasterStatus counts the progress of the master's queue, until it is this session's turn.
 func (s *selector) recordMasterStatus() {
 	m := &s.master
-	if m.status.TransferProgress != m.transferProgress && !m.wasTransferring {
+	// An open Acquire reports 1 while the master is overloaded, and 0 otherwise.
+	if max(m.status.TransferProgress, 1) != max(m.transferProgress, 1) && !m.wasTransferring {
 		m.lastProgress = s.now
 	}
 	m.transferProgress, m.wasTransferring = m.status.TransferProgress, m.status.IsTransferring

@@ -32,6 +32,7 @@ const (
 	behaviorExecuting            // It reaches a leader, and has applied nothing since model.executionStart.
 	behaviorJustCurrent          // It has caught up for a moment.
 	behaviorBusy                 // It serves, but is never current.
+	behaviorAcquiring            // Its Acquire never commits, and its link is overloaded in every other second.
 )
 
 const (
@@ -157,6 +158,8 @@ func (m *model) sendStatus(s *selector, c *modelConnection, current behavior) {
 		c.status.CurrentMs = 500
 	case behaviorQueuing, behaviorStuck:
 		c.status.TransferProgress, c.status.IsTransferring = uint64(m.elapsed), current == behaviorStuck
+	case behaviorAcquiring:
+		c.status.TransferProgress = uint64(m.elapsed / time.Second % 2)
 	case behaviorSlowPath:
 		size = int(m.heartbeatInterval * (8 << 10) / time.Second)
 	default:
@@ -281,6 +284,13 @@ func TestAgentWaitsInAQueueThatAdvancesButNotForBytesThatNeverArrive(t *testing.
 	require.Len(t, m.dials, 1)
 	require.Empty(t, m.reasons)
 	m.setBehavior(0, 1, behaviorStuck)
+	m.waitUntil(progressTimeout+minBackoff, m.isServed)
+	require.Equal(t, []error{errStalled}, m.reasons)
+}
+
+func TestStartOrEndOfAnOverloadIsNoProgressOfAnAcquire(t *testing.T) {
+	m := newModel(t, 1, 5)
+	m.setBehavior(0, 1, behaviorAcquiring)
 	m.waitUntil(progressTimeout+minBackoff, m.isServed)
 	require.Equal(t, []error{errStalled}, m.reasons)
 }
