@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
 // Each modeled agent stands for 200 of 40,000. All 40 non-voters lag, and the 5 voters have no weight.
@@ -63,4 +65,39 @@ func TestControllersWithoutWeightAreReachedInTime(t *testing.T) {
 		m.setBehavior(0, 6, behaviorStopped+behavior(seed%4))
 		m.waitUntil(5*time.Second, m.isServed)
 	})
+}
+
+func TestWelcomeWithoutAHypervisorCountKeepsTheLastOne(t *testing.T) {
+	m := newSteadyModel(t, 1, 5)
+	a := &Agent{selector: m.selector, lifetime: t.Context(), timer: time.NewTimer(time.Hour), startTime: time.Now()}
+	masterLink := &link{agent: a, contact: m.selector.master.contact}
+	a.session = &session{link: masterLink}
+	for _, hypervisorCount := range []uint32{4000, 0} {
+		payload, err := (&protocol.Welcome{ProtocolVersion: protocol.Version, HypervisorCount: hypervisorCount}).MarshalVT()
+		require.NoError(t, err)
+		require.NoError(t, masterLink.handleWelcome(payload))
+		require.Equal(t, 4000, m.selector.hypervisorCount)
+	}
+}
+
+func TestRecurringFaultsAreOneOutage(t *testing.T) {
+	m := newSteadyModel(t, 1, 5)
+	for range 5 {
+		m.setBehavior(0, 1, behaviorSilent)
+		m.runFor(200 * time.Millisecond)
+		m.setBehavior(0, 1, behaviorHealthy)
+		m.runFor(700 * time.Millisecond)
+	}
+	require.Greater(t, m.selector.getOutageAge(), 4*time.Second)
+	m.runFor(maxBackoff / 2)
+	require.Zero(t, m.selector.getOutageAge())
+	require.Empty(t, m.reasons)
+}
+
+func TestLargeFleetAsksASilentMasterLessOftenAndLeavesItAsSoon(t *testing.T) {
+	m := newSteadyModel(t, 1, 5)
+	m.selector.hypervisorCount, m.statusRequestCount = 4000, 0
+	m.setBehavior(0, 1, behaviorSilent)
+	m.waitUntil(minBackoff+pathTimeout+m.heartbeatInterval, m.isServed)
+	require.Equal(t, 7, m.statusRequestCount)
 }
