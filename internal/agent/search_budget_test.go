@@ -101,3 +101,11 @@ func TestLargeFleetAsksASilentMasterLessOftenAndLeavesItAsSoon(t *testing.T) {
 	m.waitUntil(minBackoff+pathTimeout+m.heartbeatInterval, m.isServed)
 	require.Equal(t, 7, m.statusRequestCount)
 }
+
+func TestLargeFleetWithFewControllersKeepsSeveralAttemptsWithinFiveSeconds(t *testing.T) {
+	m := newSteadyModel(t, 1, 5)
+	m.selector.hypervisorCount = 40_000
+	m.setBehavior(0, 5, behaviorBlackHole)
+	m.runFor(30 * time.Second)
+	require.LessOrEqual(t, m.selector.nextConnection-m.selector.now, maxBackoff)
+}

@@ -230,3 +230,19 @@ func TestRedundancyFollowsOnlyRandomLoss(t *testing.T) {
 	b.baseRoundTrip, b.bulkDelay, b.packetRate = b.baseRoundTrip-2*targetDelay, 0, 20_000
 	require.False(t, runAndCheckRedundancy(), "the link is full")
 }
+
+func TestQueueThatGrowsAtTheUsualFloorIsAnOverload(t *testing.T) {
+	b := newBottleneck()
+	b.packetRate, b.queueLimit = 5000, 1e6
+	_, _, dropRatio := b.run(time.Second)
+	require.Zero(t, dropRatio)
+	require.True(t, b.limiter.IsOverloaded())
+}
+
+func TestLowestRateOmitsSessionsWhoseTransfersWait(t *testing.T) {
+	b := newBottleneck()
+	b.packetRate, b.otherRate, b.waitingCount = 20_000, 30_000, 400
+	b.run(3 * time.Second)
+	packetRate, _ := b.limiter.AddSent(b.now, 0)
+	require.InDelta(t, 400/OverloadQueueTime.Seconds(), packetRate, 1)
+}
