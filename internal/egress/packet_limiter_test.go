@@ -14,6 +14,8 @@ type bottleneck struct {
 	packetRate, queueLimit float64
 	lossRatio              float64
 	baseRoundTrip          time.Duration
+	// lossProbability applies to each packet independently, whereas lossRatio has almost no variance.
+	lossProbability float64
 	// slowShare of the agents answer 30 ms late.
 	slowShare float64
 	// maxStall bounds a delay of all packets that changes every 30 ms, as on a host that lacks CPU time.
@@ -49,6 +51,11 @@ func (b *bottleneck) run(duration time.Duration) (throughput float64, delay time
 		}
 		for range int(overflow + sentCount*b.lossRatio + random.Float64()) {
 			b.limiter.AddFeedback(b.now, 0, 1)
+		}
+		for range int(sentCount) {
+			if b.lossProbability > 0 && random.Float64() < b.lossProbability {
+				b.limiter.AddFeedback(b.now, 0, 1)
+			}
 		}
 		if b.now.UnixMilli()%30 == 0 {
 			b.stall = time.Duration(random.Float64() * float64(b.maxStall))
@@ -153,6 +160,29 @@ func TestNoiseAfterAnOverloadDoesNotHoldTheLowestRate(t *testing.T) {
 	}
 }
 
+func TestIndependentLossesDuringStallsAreNoOverload(t *testing.T) {
+	for _, lossProbability := range []float64{0.01, 0.02, 0.025, 0.03} {
+		b := newBottleneck()
+		b.maxStall, b.lossProbability = 20*time.Millisecond, lossProbability
+		b.run(time.Minute)
+		assert.Zero(t, b.limiter.lastOverload, "loss probability %v", lossProbability)
+	}
+}
+
+func TestLongerPathIsNoQueueForLaterLossesOrTransfers(t *testing.T) {
+	for name, change := range map[string]func(*bottleneck){
+		"losses":    func(b *bottleneck) { b.lossRatio = 0.1 },
+		"transfers": func(b *bottleneck) { b.waitingCount, b.bulkDelay = 5, targetDelay },
+	} {
+		b := newBottleneck()
+		b.baseRoundTrip = 20 * time.Millisecond
+		b.run(5 * time.Second)
+		change(b)
+		b.run(time.Second)
+		assert.False(t, b.limiter.IsOverloaded(), name)
+	}
+}
+
 func TestJitterDoesNotHoldTheLowestRate(t *testing.T) {
 	for _, maxStall := range []time.Duration{4 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond} {
 		b := newBottleneck()
@@ -199,4 +229,20 @@ func TestRedundancyFollowsOnlyRandomLoss(t *testing.T) {
 	require.False(t, runAndCheckRedundancy(), "bulk transfers fill the link")
 	b.baseRoundTrip, b.bulkDelay, b.packetRate = b.baseRoundTrip-2*targetDelay, 0, 20_000
 	require.False(t, runAndCheckRedundancy(), "the link is full")
+}
+
+func TestQueueThatGrowsAtTheUsualFloorIsAnOverload(t *testing.T) {
+	b := newBottleneck()
+	b.packetRate, b.queueLimit = 5000, 1e6
+	_, _, dropRatio := b.run(time.Second)
+	require.Zero(t, dropRatio)
+	require.True(t, b.limiter.IsOverloaded())
+}
+
+func TestLowestRateOmitsSessionsWhoseTransfersWait(t *testing.T) {
+	b := newBottleneck()
+	b.packetRate, b.otherRate, b.waitingCount = 20_000, 30_000, 400
+	b.run(3 * time.Second)
+	packetRate, _ := b.limiter.AddSent(b.now, 0)
+	require.InDelta(t, 400/OverloadQueueTime.Seconds(), packetRate, 1)
 }
