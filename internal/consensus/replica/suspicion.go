@@ -48,6 +48,7 @@ type suspicionState struct {
 	attempts [2]replacementAttempt
 
 	transferringUntil   time.Duration
+	fullLinkUntil       time.Duration
 	transferByteCount   uint64
 	checkpointSendCount int
 }
@@ -103,7 +104,7 @@ func (r *Replica) measureProgress() health.Progress {
 	r.sampleBacklog()
 	return health.Progress{
 		SyncDelay: r.getWriteAge(), ApplyDelay: r.getBacklogAge(), ReplicationDelay: r.getReplicationDelay(),
-		IsTransferring: r.now < r.transferringUntil || r.hasBulkTraffic(tickInterval),
+		IsTransferring: r.now < max(r.transferringUntil, r.fullLinkUntil) || r.hasBulkTraffic(tickInterval),
 		CanVote:        r.raft != nil && r.isVotingMember(),
 	}
 }
@@ -134,7 +135,7 @@ func (r *Replica) ReportTransfer(byteCount int) {
 
 // ReportFullLink tells the detector that the member's own traffic fills its link for duration.
 func (r *Replica) ReportFullLink(duration time.Duration) {
-	r.transferringUntil = max(r.transferringUntil, r.now+duration)
+	r.fullLinkUntil = r.now + duration
 }
 
 func (r *Replica) setSuspects(suspects []health.Suspect) {
