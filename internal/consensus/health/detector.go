@@ -206,6 +206,10 @@ func (d *Detector) sendProbes(isTick, hasNewVotes bool) {
 		if period == 0 {
 			continue
 		}
+		// Probes that a full link cannot carry would queue without limit, in front of the votes of an election.
+		if m.roundTrip-m.baseline > MaxFailureTimeout {
+			period *= int(MinFailureTimeout / probeInterval)
+		}
 		if !d.self.isVoter {
 			index = 0 // One burst of losses then shows in one sample.
 		}
