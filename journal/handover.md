@@ -70,3 +70,19 @@ At `small`, 30 s of `soak` had 57 moves on a verdict and none false. With `--mas
 An agent whose master and standby fall silent together asks the others 140 ms later under load, 640 ms when idle, and needs 100 ms more for each silent one. After the loss of a site, those agents follow the rest by 200 to 300 ms.
 
 In two cold starts of 4,000 agents on the busy machine, one agent each left a healthy master as silent, 3 to 4 s after its first snapshot and before the load began. The cause is not known.
+
+## Thousands of agents to one controller
+
+In `chaos --profile nalora --seed 4`, 2,000 agents moved to a controller that had 2,000 already. It served 520 a second, and was paused
+before it had finished: 606 changes were late. With that many sessions, publishing and the sender hold the hub's lock most of the time. Every other
+goroutine needed a turn of its own between them, and a handover needs about seven. A patch above 4 KiB also reserved a quarter of the bulk window while it waited.
+
+`--non-voters 2 --voter-weight 0 --scenario site-partition --outage 3s` has the same move. One run each:
+
+| Change | Last sweep, ms |
+|---|---|
+| None | 2,455 |
+| One goroutine runs the waiting calls under one acquisition, for up to 1 ms | 1,091 |
+| A short transfer also reserves only its own size | 959 |
+
+That seed of `chaos` then had no violation. It also had none on `a384edc`, where the agents spread differently, so it does not separate the builds.

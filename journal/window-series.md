@@ -95,7 +95,7 @@ All 24 surviving non-voters stopped being healthy between 19.5 and 22.4 s, and n
 being healthy between 29.2 and 29.9 s, before the heal, and polls of each timed out. No controller of the returned site took an agent.
 One non-voter had almost no agents even before the fault.
 
-The cause is not established. Two guesses fit the order of events:
+[congestion-collapse.md](congestion-collapse.md) reproduces such a collapse on one machine. These were the first two guesses:
 
 - Once every non-voter lags, all 40,000 agents try the three voters. Their handshakes then take the CPU or the link from Raft. The
   smaller runs could not show this: run 2 had 18,000 agents, and its voters took about 800 and went on.
