@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-These left [docs/performance.md](../docs/performance.md) when newer commits were measured. The first two sections are of `d6d0af3`
+These left [docs/performance.md](../docs/performance.md) when newer commits were measured. The first three sections are of `d6d0af3`
 and `3394536`, and [recovery-series.md](recovery-series.md) has their runs. Times are in ms, at `nalora` on default settings. Commas
 separate runs, and `a / b` is the median and the worst of ten faults.
 
@@ -47,6 +47,29 @@ The p99 of all other tenants, against a target of 30, which no row meets: `--dur
 | `transaction`: 10,000 migrations of small tenants in one transaction, every 5 s. One controller's host took 2.7 of its cores. | 1,086 | 796 |
 | `both`: all ports of the large tenant in one transaction. `abd0186` collapsed, with a p99 of 85 s. | 3,065 | 1,065 |
 | `large-flood`: 5,000 at a time from 16 callers | 2,221 | 2,219 |
+
+## One machine
+
+`holdfast bench --profile nalora --underlay --scenario NAME`, with `--binary` for `abd0186`. Controllers, agents and the load share one 32-core AMD EPYC virtual machine with 128 GiB, whose host has other tenants. The two commits ran on different machines of that kind, not alternately.
+
+| Figure | Target | Measured | `abd0186` | Met |
+|---|---|---|---|---|
+| `agent-partition --link-rate 400`: convergence | 3,000 | 3,817, 2,395, 2,274 | Not under load, 17,576 | In two of three runs |
+| Its elections | 0 | 0, 0, 0 | 3, 0 | Yes |
+| Its acknowledgement p99 | 100 | 407, 204, 149 | 8,058, 3,662 | **No** |
+| Its snapshot bytes; the wasted share | 10% wasted | 83 to 85 MB; under 0.01% | 2.3 GB, 1.9 GB | Yes |
+| Its violations | 0 | 0 | 4,002, 3,833 | Yes |
+| `cold-start --link-rate 1000`: convergence | 5,000 | 7,426 | 7,649 | **No** |
+| Its elections; acknowledgement p99 | 0; 100 | 0; 40 | 0; 54 | Yes |
+| Its snapshot bytes; the wasted share | 10% wasted | 391 MB; 4.4% | 2.0 GB | Yes |
+| `steady --duration 15s`: p99 | 20 | 22 | 28 | **No** |
+| Its Mbit/s per controller | 100 | 72 | 165 | Yes |
+| Its packets/s in all | 300,000 | 259,000 | 287,000 | Yes |
+| Its controller CPU, mean | 1.2 cores | 1.8 | 1.8 | **No** |
+| Its controller memory | 1,024 MiB | 763 | 769 | Yes |
+| Its cold start, before the load | 5,000 | 4,151 | 5,360 | Yes |
+
+Convergence after a 5-minute outage, whose target is 5,000, has not been measured at this size.
 
 ## Scaling
 
