@@ -27,6 +27,8 @@ const (
 	paddedProbeRatio = 3
 	// samplingInterval replaces probeInterval while a loss score is inconclusive.
 	samplingInterval = probeInterval / 5
+	// The interval is throttlingFactor times as long while the round trip exceeds its baseline by throttlingDelay.
+	throttlingFactor, throttlingDelay = 4, MaxFailureTimeout
 )
 
 // Host performs a detector's I/O. No method may block or call the detector.
@@ -207,8 +209,8 @@ func (d *Detector) sendProbes(isTick, hasNewVotes bool) {
 			continue
 		}
 		// Probes that a full link cannot carry would queue without limit, in front of the votes of an election.
-		if m.roundTrip-m.baseline > MaxFailureTimeout {
-			period *= int(MinFailureTimeout / probeInterval)
+		if m.roundTrip-m.baseline > throttlingDelay {
+			period *= throttlingFactor
 		}
 		if !d.self.isVoter {
 			index = 0 // One burst of losses then shows in one sample.

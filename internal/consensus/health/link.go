@@ -43,6 +43,8 @@ type link struct {
 	// baseline is the link's normal round trip: distance is not a fault. It is 0 until measured.
 	roundTrip, baseline time.Duration
 	jitter              peak
+	// A probe that arrives before mayThrottleUntil may be followed by a throttled interval.
+	mayThrottleUntil time.Duration
 
 	lossScore float32
 	// stalledAt is the last time at which either end had stalled.
@@ -132,6 +134,11 @@ func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 			m.baseline = m.roundTrip
 		}
 		m.baseline = updateAverage(m.baseline, m.roundTrip, min(gap, probeInterval), baselineTimeConstant)
+		// The member throttles by its own round trip, half of which has delayed this probe or the echoed one.
+		// The allowance lasts until the member has measured a short one and has sent a padded probe.
+		if interval := d.getProbeInterval(m); d.now-sentAt-m.baseline > max(throttlingDelay/2, 2*interval) {
+			m.mayThrottleUntil = d.now + 2*paddedProbeRatio*throttlingFactor*interval
+		}
 	}
 	if sentAt, isValid := d.decodeTime(probe.EchoedPaddedTimestamp); isValid {
 		if probe.EchoedPaddedTimestamp != m.report.GetEchoedPaddedTimestamp() {
@@ -139,6 +146,14 @@ func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 		}
 		m.paddedEchoedAt = max(m.paddedEchoedAt, sentAt)
 	}
+}
+
+// scaleForThrottling multiplies duration by throttlingFactor if the member may be throttling its probes.
+func (l *link) scaleForThrottling(duration time.Duration) time.Duration {
+	if l.receivedAt < l.mayThrottleUntil {
+		return throttlingFactor * duration
+	}
+	return duration
 }
 
 // countLosses ignores the retransmissions during and just after a stall of either host. A stalled
@@ -157,13 +172,13 @@ func (d *Detector) countLosses(m *member, counts SegmentCounts) {
 // getLinkDelay returns by how much the round trip to m exceeds its baseline. An
 // overdue echo counts at once, which covers a member that sends but does not receive.
 func (d *Detector) getLinkDelay(m *member) time.Duration {
-	return max(0, max(m.roundTrip, d.now-m.echoedAt-2*d.getProbeInterval(m))-m.baseline)
+	return max(0, max(m.roundTrip, d.now-m.echoedAt-2*m.scaleForThrottling(d.getProbeInterval(m)))-m.baseline)
 }
 
 // isReached reports whether full-size probes pass to and from m, however long their round trip is.
 func (d *Detector) isReached(m *member) bool {
 	age := d.now - min(m.paddedAnsweredAt, m.paddedReceivedAt)
-	return !d.isSilent(m) && (m.report == nil || age <= m.group.timeout+(paddedProbeRatio+1)*d.getProbeInterval(m))
+	return !d.isSilent(m) && (m.report == nil || age <= m.scaleForThrottling(m.group.timeout+(paddedProbeRatio+1)*d.getProbeInterval(m)))
 }
 
 // isReportCurrent is false for old probes, which a member reads after a pause or behind a delayed link.

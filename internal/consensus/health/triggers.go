@@ -131,13 +131,13 @@ func (d *Detector) reachesMajority(isReached func(*member) bool) bool {
 
 // isSilent allows a member with a longer probe interval to lose as many probes as a voter.
 func (d *Detector) isSilent(m *member) bool {
-	return m.isDisconnected || d.now-m.lastContactAt > m.group.timeout+2*(d.getProbeInterval(m)-probeInterval)
+	return m.isDisconnected || d.now-m.lastContactAt > m.group.timeout+2*(m.scaleForThrottling(d.getProbeInterval(m))-probeInterval)
 }
 
 // isBulkStalled reports whether the padded probes to or from m are later than the others by the timeout, less margin.
 func (d *Detector) isBulkStalled(m *member, margin time.Duration) bool {
-	delay := max(m.echoedAt-m.paddedEchoedAt, m.receivedAt-m.paddedReceivedAt) - paddedProbeRatio*d.getProbeInterval(m)
-	return delay > m.group.timeout+probeInterval-margin
+	delay := max(m.echoedAt-m.paddedEchoedAt, m.receivedAt-m.paddedReceivedAt)
+	return delay > m.scaleForThrottling(paddedProbeRatio*d.getProbeInterval(m)+m.group.timeout+probeInterval-margin)
 }
 
 // diagnoseMembers updates the observedFault of every member.
