@@ -38,7 +38,7 @@ func (n *Node) ReportTransfer(byteCount int) {
 	n.submit(func() { n.replica.ReportTransfer(byteCount) })
 }
 
-// ReportFullLink is ReportTransfer for the process's own traffic of unknown size, which queues on its link for duration.
+// ReportFullLink tells the failure detector that the process's own traffic of unknown size queues on its link for duration.
 func (n *Node) ReportFullLink(duration time.Duration) {
 	n.submit(func() { n.replica.ReportFullLink(duration) })
 }

@@ -99,3 +99,18 @@ func TestCanceledWriterLeavesTheQueue(t *testing.T) {
 		require.Equal(t, data, destination.Bytes())
 	})
 }
+
+func TestShortTransferReservesItsSizeOnlyInItsFirstTurn(t *testing.T) {
+	runOnLink(t, "beside snapshots", newLinkConfig(), func(t *testing.T, l *link) {
+		const size = minSliceSize + 1
+		l.measure(time.Second, nil)
+		transfer := l.scheduler.NewTransfer(&modelSocket{link: l, roundTrip: l.roundTrips[0]}, size, 1)
+		require.NoError(t, transfer.WaitForTurn(t.Context()))
+		require.Equal(t, size, transfer.GetSliceSize())
+		transfer.EndTurn(0)
+		// The content may have grown during the wait.
+		require.NoError(t, transfer.WaitForTurn(t.Context()))
+		require.Greater(t, transfer.GetSliceSize(), size)
+		transfer.EndTurn(0)
+	})
+}

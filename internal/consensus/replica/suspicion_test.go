@@ -254,3 +254,31 @@ func TestMembershipChangeFinishesOnlyOnceItIsInEffect(t *testing.T) {
 		s.runFor(time.Second)
 	}
 }
+
+func TestFullLinkDefersASlowLinkVerdictForItsDuration(t *testing.T) {
+	s, leader, followers := startSteadySimulation(t, 1, nil)
+	hasVerdict := func() bool { return len(followers[0].replica.GetSuspects()) > 0 }
+	leader.runStep(func() {
+		leader.replica.ReportFullLink(2 * time.Second)
+		leader.replica.ReportTransfer(1) // Its bound, transferGracePeriod, must not apply to the full link.
+	})
+	s.runFor(20 * time.Millisecond)
+	for _, n := range followers {
+		s.getLink(leader, n).extraDelay = 40 * time.Millisecond
+	}
+	require.False(t, s.runUntil(1900*time.Millisecond, hasVerdict))
+	require.True(t, s.runUntil(500*time.Millisecond, hasVerdict))
+	require.Equal(t, []health.Suspect{{Name: leader.name, Cause: health.CauseSlowLink}}, followers[0].replica.GetSuspects())
+}
+
+func TestReadRequestsFollowRelaysOnAFullLink(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	proposer := followers[0]
+	proposer.runStep(func() { proposer.replica.ReportFullLink(time.Second) })
+	s.getLink(proposer, leader).dropsLargePackets = true
+	s.propose(proposer, nil)
+	s.runFor(5 * time.Millisecond)
+	expected := proposer.replica.GetReplicaLag().RoundStartedAt
+	s.runFor(5 * tickInterval)
+	require.Equal(t, expected, proposer.replica.GetReplicaLag().RoundStartedAt, "a replica whose proposals are lost must not appear current")
+}
