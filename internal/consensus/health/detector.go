@@ -27,8 +27,10 @@ const (
 	paddedProbeRatio = 3
 	// samplingInterval replaces probeInterval while a loss score is inconclusive.
 	samplingInterval = probeInterval / 5
-	// The interval is throttlingFactor times as long while the round trip exceeds its baseline by throttlingDelay.
+	// The interval is throttlingFactor times as long once the round trip exceeds its baseline by throttlingDelay.
 	throttlingFactor, throttlingDelay = 4, MaxFailureTimeout
+	// Throttling continues for throttlingDuration. The queue would otherwise stay at throttlingDelay, too long for an election.
+	throttlingDuration = time.Second
 )
 
 // Host performs a detector's I/O. No method may block or call the detector.
@@ -210,13 +212,17 @@ func (d *Detector) sendProbes(isTick, hasNewVotes bool) {
 		}
 		// Probes that a full link cannot carry would queue without limit, in front of the votes of an election.
 		if m.roundTrip-m.baseline > throttlingDelay {
+			m.throttledUntil = d.now + throttlingDuration
+		}
+		isThrottled := d.now < m.throttledUntil
+		if isThrottled {
 			period *= throttlingFactor
 		}
 		if !d.self.isVoter {
 			index = 0 // One burst of losses then shows in one sample.
 		}
 		isDue := isTick && (d.tickCount+index)%period == 0
-		if isDue || hasNewVotes || (!isTick && m.isVoter) {
+		if isDue || hasNewVotes || (!isTick && m.isVoter && !isThrottled) {
 			d.Host.Send(m.name, schema.Message{Control: &schema.Control{Body: &schema.Control_HealthProbe{HealthProbe: d.buildProbe(m)}}})
 		}
 		if isDue {

@@ -45,6 +45,8 @@ type link struct {
 	jitter              peak
 	// A probe that arrives before mayThrottleUntil may be followed by a throttled interval.
 	mayThrottleUntil time.Duration
+	// This member throttles its own probes before throttledUntil.
+	throttledUntil time.Duration
 
 	lossScore float32
 	// stalledAt is the last time at which either end had stalled.
@@ -137,7 +139,7 @@ func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 		// The member throttles by its own round trip, half of which has delayed this probe or the echoed one.
 		// The allowance lasts until the member has measured a short one and has sent a padded probe.
 		if interval := d.getProbeInterval(m); d.now-sentAt-m.baseline > max(throttlingDelay/2, 2*interval) {
-			m.mayThrottleUntil = d.now + 2*paddedProbeRatio*throttlingFactor*interval
+			m.mayThrottleUntil = d.now + throttlingDuration + 2*paddedProbeRatio*throttlingFactor*interval
 		}
 	}
 	if sentAt, isValid := d.decodeTime(probe.EchoedPaddedTimestamp); isValid {

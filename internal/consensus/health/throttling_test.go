@@ -41,8 +41,25 @@ func TestProbesAreThrottledOnlyBehindALongQueue(t *testing.T) {
 	s.runFor(time.Second)
 	require.InEpsilon(t, normalCount/4, s.countProbes(time.Second), 0.02)
 	s.heal()
+	require.InEpsilon(t, normalCount/4, s.countProbes(throttlingDuration), 0.02)
 	s.runFor(500 * ms)
 	require.InEpsilon(t, normalCount, s.countProbes(time.Second), 0.02)
+}
+
+func TestLossSamplingDoesNotBypassThrottling(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 5, 0, nil)
+	normalCount := s.countProbes(time.Second)
+	s.growQueues(200*ms, isFromVoter)
+	s.runFor(time.Second)
+	s.packetCount = 0
+	for range time.Second / ms {
+		for _, n := range s.nodes {
+			n.detector.self.report.LossScore, n.deadline = maxLinkLossScore, 0 // This score is inconclusive.
+		}
+		s.runFor(ms)
+	}
+	require.InEpsilon(t, normalCount/4, s.packetCount, 0.02)
 }
 
 func TestThrottledProbesCauseNoVerdict(t *testing.T) {
