@@ -299,3 +299,31 @@ The limits of the third and fourth checks apply.
 - The saved frames are those of a table of about 400 flows, whose snapshot is one frame.
 - The number of copies per upstream, the rate of a catch-up and the size of the egress window are not measured. The power cut is simulated, so it says nothing about a device's cache.
 - Maintenance, certificate expiry, and everything in guest-networking.md.
+
+## Sixth check: overloaded links
+
+Another model read `6ee1432`, `f812ccf`, `316443a` and `c689e32`, none of which it had written. It found two faults in the last, the throttling of probes, and fixed them. Those fixes have only tests and the audit as their check.
+
+### Findings
+
+| | Finding | Fix |
+|---|---|---|
+| 1 | **Throttled probes caused false verdicts.** The receiver kept its limits, so a shared queue made up to 20 of 40 non-voters `silent`, or two of five voters `bulk_stalled`. Of 44 simulated cases, 23 had no verdict before throttling, and 4 with it. | A receiver that sees an old echo scales its limits. 22 cases have no verdict; the one more is a `slow_link` where 16 non-voters had 800 ms of delay. |
+| 2 | **Seed 20 of the convergence simulation still failed:** in one of two runs on `23f3d15`, and in both with only the first fix. Throttling ended with the first short round trip, and the probes that sample losses every 2 ms bypassed it. Round trips varied between 0.1 and 2 s. | Throttling lasts another second and includes those probes. Ten of ten runs converge, in 4.5 to 11.75 s of 58, and so do the seeds 1 to 8, in one run each. The added second alone gave 6.25 s in one run. |
+
+The old probes after a pause or a partition caused no verdict and extended none by more than 10 ms, with or without the fixes.
+
+The cost: behind round trips of 300 ms, a paused voter is suspected after 424 ms, and one of 40 non-voters after 793 ms. Without throttling those times are 364 and 483 ms. The longer limits also apply for over a second after a pause or a partition.
+
+### Results
+
+| Commit | Run | Result |
+|---|---|---|
+| `187efa8` | All 21 schedules, seed 601, once, ten at a time on 32 cores | No violation in 214,044 writes. Slowest delivery 1.15 s, refusal 0.11 s, write beside over-limit requests 0.78 s. The harness stalled for up to 10% of a schedule. |
+
+### Not covered
+
+The limits of the earlier checks apply. No schedule limits packets or is built to hold a queue of 250 ms, so throttling rests on the simulations.
+
+- **An election does not adapt to a long round trip.** By the code, a candidate starts again after about 150 ms, because its round-trip sample is limited to 20 ms and its backoff to 100 ms. One failed run of seed 20 reached term 176. Throttling helps only if probes cause the queue.
+- A controller of `abd0186` does not scale its limits, so finding 1 can recur during an upgrade. This was not run.
