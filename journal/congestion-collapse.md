@@ -56,7 +56,7 @@ Before the last two rows it converged in 9.8 s with 1,309. [docs/performance.md]
   rising after those 10 s. If the signals then end, they were the deltas'; if not, the rate reaches the floor and they become the baseline.
 - **The model's loss had no variance.** With independent losses of 2% beside stalls, the second reader measured 11% of the load. An overload now needs twice the excess loss.
 - **Health probes queued without limit.** Seed 20 of the [simulation](convergence.md) has links of 6.4 Mbit/s, of which probes take three quarters.
-  Votes waited 7 s behind them, and no leader was elected. With fewer probes behind such a queue, it converged in 17.5 s of the 58 allowed.
+  Votes waited 7 s behind them, and no leader was elected. I took one converging run with fewer probes for a fix. The [sixth check](independent-check.md#sixth-check-overloaded-links) showed that it was none, and completed it.
 
 ## Costs, and what is left
 

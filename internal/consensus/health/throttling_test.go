@@ -24,32 +24,32 @@ func (s *simulation) growQueues(finalDelay time.Duration, isSelected func(*path)
 
 func isFromVoter(p *path) bool { return p.from.detector.self.isVoter }
 
-func (s *simulation) countProbes(duration time.Duration) int {
+func (s *simulation) measureProbeRate() int {
 	s.packetCount = 0
-	s.runFor(duration)
+	s.runFor(time.Second)
 	return s.packetCount
 }
 
 func TestProbesAreThrottledOnlyBehindALongQueue(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(1, 5, 0, nil)
-	normalCount := s.countProbes(time.Second)
+	normalCount := s.measureProbeRate()
 	s.growQueues(100*ms, isFromVoter)
-	require.InEpsilon(t, normalCount, s.countProbes(time.Second), 0.02)
+	require.InEpsilon(t, normalCount, s.measureProbeRate(), 0.02)
 	s.heal()
 	s.growQueues(200*ms, isFromVoter)
 	s.runFor(time.Second)
-	require.InEpsilon(t, normalCount/4, s.countProbes(time.Second), 0.02)
+	require.InEpsilon(t, normalCount/4, s.measureProbeRate(), 0.02)
 	s.heal()
-	require.InEpsilon(t, normalCount/4, s.countProbes(throttlingDuration), 0.02)
+	require.InEpsilon(t, normalCount/4, s.measureProbeRate(), 0.02)
 	s.runFor(500 * ms)
-	require.InEpsilon(t, normalCount, s.countProbes(time.Second), 0.02)
+	require.InEpsilon(t, normalCount, s.measureProbeRate(), 0.02)
 }
 
 func TestLossSamplingDoesNotBypassThrottling(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(1, 5, 0, nil)
-	normalCount := s.countProbes(time.Second)
+	normalCount := s.measureProbeRate()
 	s.growQueues(200*ms, isFromVoter)
 	s.runFor(time.Second)
 	s.packetCount = 0
