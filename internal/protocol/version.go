@@ -17,7 +17,7 @@ const (
 
 // SupportedFeatureVersion is the highest feature version whose views this
 // release's agent compiles. It equals intent.SupportedFeatureVersion.
-const SupportedFeatureVersion uint32 = 3
+const SupportedFeatureVersion uint32 = 4
 
 // NewHello returns a Hello that announces the versions of this release.
 func NewHello(hypervisor string, expectedEpoch uint64) *Hello {

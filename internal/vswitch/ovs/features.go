@@ -16,6 +16,7 @@ var featureChecks = [][]hostCheck{
 	// Flows send from tunnel_ip, and accept only tunnel packets for it. That excludes NAT.
 	2: {(*Switch).checkTunnelSource},
 	3: {(*Switch).checkMeters},
+	4: {},
 }
 
 // checkRoutes leaves the source address to the host's routes.
