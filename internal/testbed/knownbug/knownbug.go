@@ -19,12 +19,16 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
 // testNameVariable names the test whose body this process runs.
 const testNameVariable = "HOLDFAST_KNOWN_BUG_TEST"
+
+// initialEnvironment precedes TestMain's changes, so the second process shares the first one's limit on loaded clusters.
+var initialEnvironment = os.Environ()
 
 // ExpectFailure passes if body fails with output that matches the regular expression reasonPattern.
 // It fails if body passes or fails for another reason, and skips if body skips. The test runs in parallel.
@@ -74,6 +78,6 @@ func buildCommand(t *testing.T) *exec.Cmd {
 	}
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+strings.Join(patterns, "/"),
 		fmt.Sprint("-test.short=", testing.Short()), "-test.timeout="+flag.Lookup("test.timeout").Value.String())
-	command.Env = append(os.Environ(), testNameVariable+"="+t.Name())
+	command.Env = append(slices.Clip(initialEnvironment), testNameVariable+"="+t.Name())
 	return command
 }
