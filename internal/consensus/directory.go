@@ -60,7 +60,8 @@ func openDataDirectory(path string, options logstore.Options, replaceCorrupt boo
 
 func (d *dataDirectory) load() (err error) {
 	fileSystem := d.options.FileSystem
-	d.checkpoints, err = checkpoint.Open(fileSystem, fileSystem.PathJoin(d.path, checkpointDirectoryName))
+	checkpointDirectory := fileSystem.PathJoin(d.path, checkpointDirectoryName)
+	d.checkpoints, err = checkpoint.Open(fileSystem, checkpointDirectory)
 	if err != nil {
 		return err
 	}
@@ -69,9 +70,12 @@ func (d *dataDirectory) load() (err error) {
 		return err
 	}
 	if index := d.disk.State.CheckpointIndex; index > 0 {
-		if _, err := d.checkpoints.Read(index, nil); err != nil {
-			return errors.Join(err, d.log.Close())
-		}
+		_, err = d.checkpoints.Read(index, nil)
+	} else if d.disk.State.Sequence == 0 {
+		err = logstore.CheckAbsence(fileSystem, checkpointDirectory, "the log", ".checkpoint")
+	}
+	if err != nil {
+		return errors.Join(err, d.log.Close())
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"unicode/utf8"
@@ -92,7 +93,12 @@ func rewriteDataDirectory(path, recordDirectory string, buildWrite func(*dataDir
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, directory.close()) }()
+	defer func() {
+		if err != nil && directory.disk.State.Sequence == 0 { // A checkpoint without a log would count as damage.
+			err = errors.Join(err, directory.checkpoints.Prune(context.Background(), math.MaxUint64))
+		}
+		err = errors.Join(err, directory.close())
+	}()
 	write, err := buildWrite(directory)
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -74,7 +76,8 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 	readOnly.OnFailure = func(error) {} // The read that meets the failure returns it.
 	store, err := openPebble(directory, readOnly, true)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return replica.NewEmptyDisk(), nil
+		// Pebble says so whenever the marker is absent. It creates the marker before any WAL or table.
+		return replica.NewEmptyDisk(), CheckAbsence(options.FileSystem, directory, "Pebble's empty file marker.manifest.*", ".log", ".sst")
 	} else if err != nil {
 		return replica.Disk{}, classifyError(err)
 	}
@@ -83,6 +86,9 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 	go func() { checked <- store.db.CheckLevels(nil) }()
 	disk, err := store.load()
 	damage := <-checked
+	if err == nil && disk.State.Sequence == 0 {
+		err = CheckAbsence(options.FileSystem, directory, "the member's state", ".sst")
+	}
 	if err != nil {
 		return disk, errors.Join(err, store.Close())
 	}
@@ -94,6 +100,18 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 		return disk, errors.Join(damage, store.Close())
 	}
 	return disk, rebuild(store, disk, directory, options, damage)
+}
+
+// CheckAbsence returns schema.ErrCorrupt if directory has a file with one of suffixes. Such a file
+// is only created after missingPart, so the directory is damaged and must not be used as a new one.
+func CheckAbsence(fileSystem vfs.FS, directory, missingPart string, suffixes ...string) error {
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		if slices.Contains(suffixes, filepath.Ext(name)) {
+			return fmt.Errorf("%w: %s exists, but %s is missing", schema.ErrCorrupt, fileSystem.PathJoin(directory, name), missingPart)
+		}
+	}
+	return err
 }
 
 func openForWriting(directory string, options Options, isNew bool) (*Store, error) {
