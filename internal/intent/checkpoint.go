@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
@@ -25,8 +24,6 @@ const (
 	checkpointMagic         = "holdfast-intent\n"
 	checkpointFormatVersion = 1
 	targetBlockSize         = 256 << 10
-	// maxBlockSize admits a header with MaxRevokedIdentities and MaxQuotaSettings.
-	maxBlockSize = 16 << 20
 )
 
 // ErrCorruptCheckpoint marks a checkpoint that is truncated or damaged.
@@ -161,10 +158,13 @@ func (r *checkpointReader) readTableBlocks() (blocks []*tableBlock, err error) {
 	}
 }
 
-// readRaw returns length bytes, which are valid until the next call.
+// readRaw returns length bytes, which are valid until the next call. The buffer
+// grows with the bytes that arrive, so a damaged length needs no limit that a written block could exceed.
 func (r *checkpointReader) readRaw(length int) ([]byte, error) {
-	r.buffer = slices.Grow(r.buffer[:0], length)[:length]
-	_, err := io.ReadFull(r.source, r.buffer)
+	buffer := bytes.NewBuffer(r.buffer[:0])
+	buffer.Grow(min(length, 2*targetBlockSize) + bytes.MinRead)
+	_, err := io.CopyN(buffer, r.source, int64(length))
+	r.buffer = buffer.Bytes()
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, fmt.Errorf("%w: it ends before its last block", ErrCorruptCheckpoint)
 	}
@@ -177,9 +177,6 @@ func (r *checkpointReader) readBlock() (payload []byte, err error) {
 		return nil, err
 	}
 	length := binary.BigEndian.Uint32(data)
-	if length > maxBlockSize {
-		return nil, fmt.Errorf("%w: block length %d exceeds %d", ErrCorruptCheckpoint, length, maxBlockSize)
-	}
 	data, err = r.readRaw(int(length) + crc32.Size)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
@@ -162,4 +163,18 @@ func FuzzCheckpoint(f *testing.F) {
 		view.Compute(snapshot, "hv-0")
 		intenttest.Apply(state, request)
 	})
+}
+
+func TestCheckpointWithSettingsAtTheirLimitsIsReadable(t *testing.T) {
+	state, change := intent.NewState(), &intent.SettingsChange{}
+	for index := range intent.MaxRevokedIdentities {
+		change.RevokeIdentities = append(change.RevokeIdentities, fmt.Sprintf("agent/%0*d", intent.MaxNameLength-len("agent/"), index))
+	}
+	for index := range intent.MaxHypervisorsInMaintenance {
+		change.StartMaintenance = append(change.StartMaintenance, fmt.Sprintf("%0*d", intent.MaxNameLength, index))
+	}
+	require.Nil(t, state.Apply(1, time.Time{}, intent.NewSettingsCommand(change)).Result.Error)
+	settings := state.Snapshot().GetSettings()
+	require.Greater(t, settings.SizeVT(), 24<<20)
+	require.True(t, settings.EqualVT(restoreCopy(t, state).Snapshot().GetSettings()))
 }
