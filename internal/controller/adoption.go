@@ -24,6 +24,7 @@ const maxNamedInterfaces = 10
 func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfastv1.AdoptRequest]) (*connect.Response[holdfastv1.AdoptResponse], error) {
 	snapshot, err := s.readSnapshotWithHypervisors(ctx, call.Msg.Hypervisors...)
 	if err != nil {
+		s.auditCall(ctx, "Adopt", err, slog.Int("hypervisor_count", len(call.Msg.Hypervisors)), slog.Bool("preview", call.Msg.Preview))
 		return nil, err
 	}
 	hypervisors := call.Msg.Hypervisors
@@ -41,7 +42,8 @@ func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfast
 		}
 		response.Switches = append(response.Switches, difference)
 	}
-	if call.Msg.Preview {
+	if call.Msg.Preview || len(response.Switches) == 0 {
+		s.auditCall(ctx, "Adopt", nil, slog.Int("hypervisor_count", len(response.Switches)), slog.Bool("preview", call.Msg.Preview))
 		return connect.NewResponse(response), nil
 	}
 	for _, reply := range s.peers.QuerySwitches(ctx, protocol.Query_KIND_ADOPT, 0, slices.Collect(maps.Keys(admitted))) {

@@ -47,6 +47,7 @@ type controller struct {
 	progress     progressTracker
 	ports        portStatusState
 	callers      callerRegistry
+	denials      denialLog
 
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}
@@ -82,6 +83,8 @@ func runOnce(ctx context.Context, config Config) error {
 	c := &controller{config: config, logger: config.Logger, startedAt: time.Now(), machine: statemachine.New()}
 	c.limits, c.sockets = newCallLimits(config.MaxConcurrentWrites), sockets
 	c.settingsChanged = make(chan struct{}, 1)
+	c.denials.handler = config.AuditLogger.Handler()
+	defer c.denials.endInterval(ctx)
 	c.metrics = monitor.NewMetrics(c.collectMetrics)
 	egressScheduler := egress.NewScheduler()
 	c.node, err = startNode(ctx, consensus.Config{
@@ -176,6 +179,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { runPeriodically(running, agentVersionsInterval, c.reportAgentVersions) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleCluster) })
+	tasks.Go(func() { runPeriodically(running, denialInterval, c.denials.endInterval) })
 	c.logger.Info("controller started", "name", c.config.Name, "api_address", sockets.api.Addr().String())
 	c.config.OnStarted()
 

@@ -134,6 +134,6 @@ func (c *controller) countCalls(next connect.UnaryFunc) connect.UnaryFunc {
 func (c *controller) recordRejection(caller *apiserver.Caller, procedure string, err error) {
 	c.metrics.CountCall(procedure, apiserver.GetOutcome(err))
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
-		c.config.AuditLogger.Warn("call denied", "caller", caller.Text, "address", caller.Address, "procedure", procedure)
+		c.denials.recordDenial(caller, procedure)
 	}
 }
