@@ -16,11 +16,13 @@ import (
 
 const (
 	// Commit is the previous release.
-	Commit = "abd01865eab25545570642788b3897f40c52e07c"
+	Commit = "7c167610a2d3ed904cb8b665ba8425ade08cdf28"
 	// BuildVersion is what its binary reports as its version.
-	BuildVersion = "abd0186"
+	BuildVersion = "7c16761"
 	// FeatureVersion is the highest feature version that it supports.
-	FeatureVersion uint32 = 2
+	FeatureVersion uint32 = 3
+	// SecondCommit is the second release, whose clients and agents may still be in use.
+	SecondCommit = "abd01865eab25545570642788b3897f40c52e07c"
 )
 
 // GetBinary returns the path of the previous release's holdfast, which must not
@@ -28,33 +30,43 @@ const (
 // directory. In a checkout that lacks Commit, the test is skipped, or fails if CI is set.
 func GetBinary(t testing.TB) string {
 	t.Helper()
-	if _, err := run(exec.Command("git", "cat-file", "-e", Commit)); err != nil {
+	return GetBinaryAt(t, Commit)
+}
+
+// GetBinaryAt is GetBinary for the release at commit.
+func GetBinaryAt(t testing.TB, commit string) string {
+	t.Helper()
+	if _, err := run(exec.Command("git", "cat-file", "-e", commit)); err != nil {
 		if os.Getenv("CI") == "" {
-			t.Skipf("the checkout lacks commit %s: %v", Commit, err)
+			t.Skipf("the checkout lacks commit %s: %v", commit, err)
 		}
-		t.Fatalf("the checkout lacks commit %s: %v", Commit, err)
+		t.Fatalf("the checkout lacks commit %s: %v", commit, err)
 	}
-	path, err := getCachedBinary()
+	path, err := getCachedBinary(commit)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-var getCachedBinary = sync.OnceValues(func() (string, error) {
+var buildMutex sync.Mutex
+
+func getCachedBinary(commit string) (string, error) {
+	buildMutex.Lock()
+	defer buildMutex.Unlock()
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(cache, "holdfast", Commit+"-"+runtime.Version(), "holdfast")
+	path := filepath.Join(cache, "holdfast", commit+"-"+runtime.Version(), "holdfast")
 	if _, err := os.Stat(path); err == nil {
 		return path, nil
 	}
-	return path, buildBinary(path)
-})
+	return path, buildBinary(commit, path)
+}
 
 // buildBinary creates path by a rename, so concurrent test processes never run a partial file.
-func buildBinary(path string) error {
+func buildBinary(commit, path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
@@ -69,10 +81,10 @@ func buildBinary(path string) error {
 	}
 	archive := filepath.Join(source, "source.tar")
 	for _, command := range []*exec.Cmd{
-		exec.Command("git", "-C", root, "archive", "--output", archive, Commit),
+		exec.Command("git", "-C", root, "archive", "--output", archive, commit),
 		exec.Command("tar", "-C", source, "-xf", archive),
 		exec.Command("go", "build", "-C", source, "-buildvcs=false", "-trimpath", "-o", "holdfast",
-			"-ldflags", "-X github.com/nalora-cloud/holdfast/internal/buildinfo.version="+BuildVersion, "./cmd/holdfast"),
+			"-ldflags", "-X github.com/nalora-cloud/holdfast/internal/buildinfo.version="+commit[:len(BuildVersion)], "./cmd/holdfast"),
 	} {
 		if _, err := run(command); err != nil {
 			return err

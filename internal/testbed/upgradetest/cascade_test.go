@@ -9,9 +9,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
-// In the previous release, non-voters choose a follower themselves, and no frame is compressed.
 func TestNonVotersReplicateDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	const voterCount, nonVoterCount = 3, 4
@@ -21,7 +21,7 @@ func TestNonVotersReplicateDuringAnUpgrade(t *testing.T) {
 			d := startDeployment(t, cluster.Options{
 				VoterCount: voterCount, NonVoterCount: nonVoterCount, ControllerArguments: []string{"--checkpoint-log-bytes=16384", "--hold-down=200ms"},
 			})
-			d.applyRandomHistory(400)
+			d.applyRandomHistory(release.FeatureVersion, 400)
 			waitUntilCurrent := func() {
 				d.waitForOutput(fmt.Sprintf(`(?s)(controller-\d +\S+ +current.*){%d}`, voterCount+nonVoterCount), "status")
 			}

@@ -25,7 +25,7 @@ type fixture struct {
 	featureVersion uint32
 }
 
-var fixtures = []fixture{{"263e271", 1}, {"abd0186", 2}}
+var fixtures = []fixture{{"263e271", 1}, {"abd0186", 2}, {"7c16761", 3}}
 
 var writeFixtures = flag.Bool("write-fixtures", false, "create testdata/"+release.BuildVersion+" with the previous release")
 
@@ -62,7 +62,7 @@ func TestWriteFixtures(t *testing.T) {
 	agent, err := d.AddAgent(ovstest.NewHost(t, ovstest.NewNamespace(t)))
 	require.NoError(t, err)
 	require.NoError(t, d.WaitForVersion(d.ctx, 1))
-	d.applyRandomHistory(300)
+	d.applyRandomHistory(f.featureVersion, 300)
 	d.replaceController(0, d.previous) // The restart flushes the WAL into a table.
 	d.runCommand(d.previous, "pki", "revoke", "operator/former")
 	require.NoError(t, d.WaitForVersion(d.ctx, 1))

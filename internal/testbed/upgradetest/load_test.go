@@ -18,9 +18,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
-// applyRandomHistory commits the valid transactions of a history with every kind of resource.
-func (d *deployment) applyRandomHistory(transactionCount int) {
-	generator, appliedCount := intenttest.NewGeneratorAt(1, 1), 0
+// applyRandomHistory commits the valid transactions of a history with every kind of resource of featureVersion.
+func (d *deployment) applyRandomHistory(featureVersion uint32, transactionCount int) {
+	generator, appliedCount := intenttest.NewGeneratorAt(1, featureVersion), 0
 	for range transactionCount {
 		_, err := d.Commit(d.ctx, generator.GenerateRequest().Operations...)
 		if err == nil {

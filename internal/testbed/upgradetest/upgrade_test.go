@@ -61,7 +61,7 @@ func startUpgrade(t *testing.T, featureVersion uint32) *upgrade {
 	d := startDeployment(t, cluster.Options{
 		VoterCount: 3, FeatureVersion: featureVersion, ControllerArguments: []string{"--checkpoint-log-bytes=16384", "--hold-down=200ms"},
 	})
-	d.applyRandomHistory(400)
+	d.applyRandomHistory(featureVersion, 400)
 	u := &upgrade{load: d.newLoad(intenttest.HypervisorCount, 2+currentAgentCount), initialFeatureVersion: featureVersion}
 	u.fleets = []*cluster.Fleet{d.startFleet(d.previous, 0, previousAgentCount), d.startFleet(d.current, previousAgentCount, currentAgentCount)}
 	return u
