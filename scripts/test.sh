@@ -21,7 +21,8 @@ mapfile -t socket_packages < <(list_packages "$socket" "$cluster|$no_socket")
 mapfile -t socket_race_packages < <(list_packages "$socket" "$cluster|$no_socket|$virtual_time")
 mapfile -t computation_packages < <(list_packages . "$cluster|$socket"; list_packages "$no_socket" "$cluster")
 mapfile -t computation_race_packages < <(list_packages . "$cluster|$socket|$virtual_time|$sequential"; list_packages "$no_socket" "$cluster|$virtual_time")
-mapfile -t virtual_time_packages < <(list_packages "$virtual_time" "$cluster")
+mapfile -t virtual_time_packages < <(list_packages "$virtual_time" "$cluster" | grep -Fxv -f <(printf '%s\n' "${socket_packages[@]}"))
+mapfile -t socket_virtual_time_packages < <(list_packages "$virtual_time" "$cluster" | grep -Fx -f <(printf '%s\n' "${socket_packages[@]}"))
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
@@ -55,6 +56,7 @@ run_main_stages() {
   wait
 
   start_in_background run_stage "the socket tests" "${socket_packages[@]}"
+  start_in_background run_race_stage "the socket tests with virtual time" -cpu 1 "${socket_virtual_time_packages[@]}"
   run_race_stage "the socket tests" "${socket_race_packages[@]}"
   wait
 
