@@ -26,9 +26,9 @@ type SwitchReport struct {
 }
 
 // NewInspectionHandler serves /switches, /switches/{hypervisor}/flows, /metrics and /healthz for the agents that getAgents returns.
-func NewInspectionHandler(getAgents func() []*Agent) http.Handler {
+func NewInspectionHandler(getAgents func() []*Agent, getDroppedLogCount func() uint64) http.Handler {
 	mux := http.NewServeMux()
-	addMonitoringHandlers(mux, getAgents)
+	addMonitoringHandlers(mux, getAgents, getDroppedLogCount)
 	mux.HandleFunc("GET /switches", func(writer http.ResponseWriter, _ *http.Request) {
 		reports := []SwitchReport{}
 		for _, agent := range getAgents() {

@@ -47,8 +47,11 @@ func (a *Agent) checkHealth() error {
 	return nil
 }
 
-func addMonitoringHandlers(mux *http.ServeMux, getAgents func() []*Agent) {
+func addMonitoringHandlers(mux *http.ServeMux, getAgents func() []*Agent, getDroppedLogCount func() uint64) {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "holdfast_log_records_dropped_total", Help: "Log records dropped because their sink was slow or failed."},
+		func() float64 { return float64(getDroppedLogCount()) }))
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), agentCollector(getAgents))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {

@@ -61,14 +61,14 @@ func (o *agentOptions) parseSeeds() ([]agent.Controller, error) {
 }
 
 // runAgents runs agents and their inspection endpoint until ctx ends.
-func (o *agentOptions) runAgents(ctx context.Context, agents []*agent.Agent) error {
+func (o *agentOptions) runAgents(ctx context.Context, agents []*agent.Agent, getDroppedLogCount func() uint64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	if o.listen != "" {
 		listener, err := net.Listen("tcp", o.listen)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
-		server := &http.Server{Handler: agent.NewInspectionHandler(func() []*agent.Agent { return agents }), ReadHeaderTimeout: 10 * time.Second}
+		server := &http.Server{Handler: agent.NewInspectionHandler(func() []*agent.Agent { return agents }, getDroppedLogCount), ReadHeaderTimeout: 10 * time.Second}
 		context.AfterFunc(ctx, func() { server.Close() })
 		group.Go(func() error {
 			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -99,7 +99,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&config.StateDirectory, "state-directory", "", "`directory` that keeps the learned controllers and the last receipt across reboots (default: $STATE_DIRECTORY, which systemd sets, or --runtime-directory)")
 	addCredentialFlags(flags, &files)
 	options, switchOptions := addAgentFlags(flags), addSwitchFlags(flags)
-	addDaemonFlags(command)
+	logWriter := addDaemonFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.Controllers, err = options.parseSeeds()
 		if err != nil {
@@ -123,7 +123,7 @@ func newAgentCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return options.runAgents(command.Context(), []*agent.Agent{created})
+		return options.runAgents(command.Context(), []*agent.Agent{created}, logWriter.GetDroppedCount)
 	}
 	return command
 }

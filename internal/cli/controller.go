@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -23,7 +22,7 @@ func newControllerCommand() *cobra.Command {
 	var files pki.Files
 	var auditFile string
 	var auditMebibytes uint32
-	logWriter := logbuffer.NewWriter(os.Stderr)
+	var logWriter *logbuffer.Writer
 	command := &cobra.Command{
 		Use:   "controller",
 		Short: "Run one controller",
@@ -37,7 +36,6 @@ On SIGTERM the controller hands over leadership and its agents, finishes the
 calls in progress and exits.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			defer logWriter.Close()
 			config.Credentials, err = pki.LoadCredentials(files)
 			if err != nil {
 				return err
@@ -76,7 +74,7 @@ calls in progress and exits.`,
 	flags.StringVar(&auditFile, "audit-log", "", "append audit records to this `file` as JSON, instead of to the log")
 	addTuningFlags(flags, &config)
 	addCredentialFlags(flags, &files)
-	addDaemonFlagsWithOutput(command, logWriter)
+	logWriter = addDaemonFlags(command)
 	requireFlags(command, "data-directory", "runtime-directory", "ca-file", "certificate-file", "key-file")
 	command.AddCommand(newControllerInitCommand(), newRestoreCommand(), newForceQuorumCommand())
 	return command

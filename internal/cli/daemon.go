@@ -5,33 +5,40 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
 // addDaemonFlags adds --config, --log-level and --log-format to command and
 // sets its PreRunE, which applies the configuration file and installs the
-// default slog logger. Required flags may come from the file.
-func addDaemonFlags(command *cobra.Command) { addDaemonFlagsWithOutput(command, os.Stderr) }
-
-// addDaemonFlagsWithOutput is addDaemonFlags with a logger that writes to logOutput.
-func addDaemonFlagsWithOutput(command *cobra.Command, logOutput io.Writer) {
+// default slog logger. Required flags may come from the file. The logger and the
+// command's error use the returned writer, which never blocks and which Main closes.
+func addDaemonFlags(command *cobra.Command) *logbuffer.Writer {
+	logWriter := logbuffer.NewWriter(os.Stderr)
+	command.SetErr(logWriter)
 	flags := command.Flags()
 	configFile := flags.String("config", "", "YAML `file` whose keys are flag names; flags on the command line take precedence")
 	logLevel := flags.String("log-level", "info", "minimum log `level`: debug, info, warn or error")
 	logFormat := flags.String("log-format", "text", "log `format`: text or json")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		// The default action of both ends the process, and the Go runtime raises SIGPIPE for
+		// a closed standard error. Unlike signal.Ignore, this does not affect child processes.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
 		if *configFile != "" {
 			if err := applyConfigFile(command.Flags(), *configFile); err != nil {
 				return err
 			}
 		}
-		return installLogger(logOutput, *logLevel, *logFormat)
+		return installLogger(logWriter, *logLevel, *logFormat)
 	}
+	return logWriter
 }
 
 func requireFlags(command *cobra.Command, names ...string) {

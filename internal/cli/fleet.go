@@ -26,7 +26,7 @@ func newFleetCommand() *cobra.Command {
 	firstIndex := flags.Uint("first-index", 0, "`index` in the first agent's name")
 	stateDirectory := flags.String("state-directory", "", "`directory` in which each agent gets a state directory (default: none)")
 	options := addAgentFlags(flags)
-	addDaemonFlags(command)
+	logWriter := addDaemonFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		controllers, err := options.parseSeeds()
 		if err != nil {
@@ -54,7 +54,7 @@ func newFleetCommand() *cobra.Command {
 			agents = append(agents, created)
 		}
 		agent.ConfigureFleetRuntime()
-		return options.runAgents(command.Context(), agents)
+		return options.runAgents(command.Context(), agents, logWriter.GetDroppedCount)
 	}
 	return command
 }

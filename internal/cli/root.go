@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora-cloud/holdfast/internal/buildinfo"
+	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
 )
 
 func newRootCommand() *cobra.Command {
@@ -89,14 +90,18 @@ func Main() int {
 	root, hasStarted := newRootCommand(), false
 	observeRun(root, func() { hasStarted = true })
 	command, err := root.ExecuteContextC(ctx)
+	errorOutput := command.ErrOrStderr()
+	if logWriter, isBuffered := errorOutput.(*logbuffer.Writer); isBuffered {
+		defer logWriter.Close()
+	}
 	if err == nil {
 		return 0
 	}
 	for line := range strings.Lines("holdfast: " + err.Error()) {
-		printLine(os.Stderr, "%s", strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  "))
+		printLine(errorOutput, "%s", strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  "))
 	}
 	if !hasStarted {
-		printLine(os.Stderr, "Run '%s --help' for usage.", command.CommandPath())
+		printLine(errorOutput, "Run '%s --help' for usage.", command.CommandPath())
 		return adaptExitCode(command, exitInvalid)
 	}
 	return adaptExitCode(command, getExitCode(err))

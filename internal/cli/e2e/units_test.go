@@ -28,6 +28,7 @@ func TestUnitsRestartAPanicButNoUsageError(t *testing.T) {
 		unit, err := os.ReadFile("../../../packaging/systemd/holdfast-" + daemon + ".service")
 		require.NoError(t, err)
 		require.Contains(t, string(unit), "\nType=notify\n")
+		require.Contains(t, string(unit), "\nRestart=always\n", "on-failure takes SIGHUP and SIGPIPE for a clean exit")
 		finalCodes := strings.Fields(string(regexp.MustCompile(`(?m)^RestartPreventExitStatus=(.*)$`).FindSubmatch(unit)[1]))
 		require.NotContains(t, finalCodes, panicExitCode)
 		require.Contains(t, finalCodes, getExitCode(socket, daemon, "--config", config))

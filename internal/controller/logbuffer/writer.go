@@ -64,7 +64,7 @@ func (w *Writer) Write(line []byte) (int, error) {
 
 // Flush waits until the sink has received the lines queued so far, which then
 // survive the end of the process. Concurrent calls share one write. A stalled
-// sink delays callers once, by at most twice stallTimeout.
+// sink delays callers once, until its write has lasted stallTimeout.
 func (w *Writer) Flush() {
 	w.mutex.Lock()
 	isWriting := !w.writeStart.IsZero()
@@ -78,10 +78,23 @@ func (w *Writer) Flush() {
 	written := w.bufferWritten
 	w.mutex.Unlock()
 	wait.Signal(w.flushSignal)
-	select {
-	case <-written:
-	case <-time.After(2 * stallTimeout):
+	for remaining := w.getTimeUntilStall(); remaining > 0; remaining = w.getTimeUntilStall() {
+		select {
+		case <-written:
+			return
+		case <-time.After(remaining):
+		}
 	}
+}
+
+// getTimeUntilStall returns what is left of stallTimeout for the write in progress, or for the next one.
+func (w *Writer) getTimeUntilStall() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.writeStart.IsZero() {
+		return stallTimeout
+	}
+	return stallTimeout - time.Since(w.writeStart)
 }
 
 func (w *Writer) flushUntilEmpty() {

@@ -82,9 +82,24 @@ func TestStalledSinkDelaysFlushOnce(t *testing.T) {
 			fmt.Fprintln(writer, "x")
 			writer.Flush()
 		}
-		if elapsed := time.Since(started); elapsed != 2*stallTimeout {
-			t.Errorf("10 calls of Flush took %s, expected %s", elapsed, 2*stallTimeout)
+		if elapsed := time.Since(started); elapsed != stallTimeout {
+			t.Errorf("10 calls of Flush took %s, expected %s", elapsed, stallTimeout)
 		}
 		time.Sleep(time.Hour) // The flush goroutine must exit.
+	})
+}
+
+func TestFlushWaitsForTwoWritesThatEachStayBelowTheStallTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sink := &slowSink{delay: stallTimeout - time.Millisecond}
+		writer := NewWriter(sink)
+		defer writer.Close()
+		fmt.Fprintln(writer, "x")
+		synctest.Wait()
+		fmt.Fprintln(writer, "y")
+		writer.Flush()
+		if count := sink.byteCount.Load(); count != 4 {
+			t.Errorf("the sink has %d bytes, expected 4", count)
+		}
 	})
 }

@@ -1,0 +1,130 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+)
+
+// openFailedSink returns a pipe whose reader has closed it or, if isBlocked is set, has let it fill up.
+func openFailedSink(t *testing.T, isBlocked bool) *os.File {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	t.Cleanup(func() { reader.Close(); writer.Close() })
+	if !isBlocked {
+		require.NoError(t, reader.Close())
+		return writer
+	}
+	descriptor := int(writer.Fd())
+	require.NoError(t, syscall.SetNonblock(descriptor, true))
+	for err == nil {
+		_, err = syscall.Write(descriptor, make([]byte, os.Getpagesize()))
+	}
+	require.ErrorIs(t, err, syscall.EAGAIN)
+	require.NoError(t, syscall.SetNonblock(descriptor, false))
+	return writer
+}
+
+// startWithSink starts a process that is killed when ctx ends.
+func startWithSink(ctx context.Context, t *testing.T, sink *os.File, arguments []string) *exec.Cmd {
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Stderr = sink
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Process.Kill(); _ = command.Wait() })
+	return command
+}
+
+func waitForDroppedRecords(ctx context.Context, t *testing.T, address string) {
+	require.NoError(t, cluster.WaitUntil(ctx, func() error {
+		response, err := http.Get("http://" + address + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		metrics, err := io.ReadAll(response.Body)
+		if !regexp.MustCompile(`(?m)^holdfast_log_records_dropped_total [1-9]`).Match(metrics) {
+			return errors.Join(err, fmt.Errorf("%s counts no dropped log record", address))
+		}
+		return nil
+	}))
+}
+
+func TestDaemonsSurviveAFailedLogSinkAndSIGHUP(t *testing.T) {
+	for name, isBlocked := range map[string]bool{"closed": false, "blocked": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+			ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+			defer cancel()
+			authority, err := pki.LoadAuthority(running.Topology.GetAuthorityFiles())
+			require.NoError(t, err)
+			credentials, err := authority.Issue(pki.Identity{Role: pki.RoleAgent, Name: "hv-0"})
+			require.NoError(t, err)
+			files, err := credentials.Save(t.TempDir())
+			require.NoError(t, err)
+			agentAddress, err := running.ReserveAddress()
+			require.NoError(t, err)
+			controller, sink := running.Controllers[0], openFailedSink(t, isBlocked)
+			require.NoError(t, controller.Stop(ctx))
+			daemons := []*exec.Cmd{
+				startWithSink(ctx, t, sink, slices.Concat(controller.Command, []string{"--log-level=debug"})),
+				startWithSink(ctx, t, sink, []string{
+					running.Binary, "agent", "--switch=memory", "--log-level=debug", "--controllers", controller.AgentAddress, "--listen", agentAddress,
+					"--ca-file", files.CAFile, "--certificate-file", files.CertificateFile, "--key-file", files.KeyFile,
+				}),
+			}
+			waitUntilLive := func(tunnelIP string) {
+				require.NoError(t, cluster.WaitUntil(ctx, func() error {
+					command := exec.CommandContext(ctx, running.Binary, "import", "-f", "-", "--wait", "--config", running.ClientConfigFile)
+					command.Stdin = strings.NewReader("hypervisor: {id: hv-0, tunnel_ip: " + tunnelIP + "}")
+					if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "live on 1 ") {
+						time.Sleep(100 * time.Millisecond)
+						return errors.Join(err, fmt.Errorf("the change is not live: %s", output))
+					}
+					return nil
+				}))
+			}
+			waitUntilLive("192.0.2.1")
+			for _, daemon := range daemons {
+				require.NoError(t, daemon.Process.Signal(syscall.SIGHUP))
+			}
+			waitUntilLive("192.0.2.2")
+			if !isBlocked {
+				waitForDroppedRecords(ctx, t, controller.MetricsAddress)
+				waitForDroppedRecords(ctx, t, agentAddress)
+			}
+			for _, daemon := range daemons {
+				require.NoError(t, daemon.Process.Signal(syscall.SIGTERM))
+				require.NoError(t, daemon.Wait())
+			}
+		})
+	}
+}
+
+func TestFailedDaemonExitsDespiteABlockedLogSink(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	defer cancel()
+	missing := filepath.Join(t.TempDir(), "missing")
+	daemon := startWithSink(ctx, t, openFailedSink(t, true), []string{
+		clustertest.GetBinary(t), "agent", "--switch=memory", "--controllers=127.0.0.1:1", "--ca-file", missing, "--certificate-file", missing, "--key-file", missing,
+	})
+	require.EqualError(t, daemon.Wait(), "exit status 1")
+}
