@@ -8,7 +8,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
@@ -27,6 +30,10 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 		{"IntentService/Apply", putRule(`"port_max": 443`), "operations[1]: put: security_rule: field port_min: is required"},
 		{"IntentService/Apply", putRule(`"port_min": null, "port_max": null`), "field port_min: is blank"},
 		{"IntentService/Apply", putRule(`"remote_cidr": ""`), "field remote_cidr: is blank"},
+		{"IntentService/Apply", putRule(`"remote_cidr": "", "remote_group": ""`), "field remote_cidr: is blank"},
+		{"IntentService/Apply", `{"operations": [{"put": {"version": "0", "security_rule": {"id": "r", "remote_cidr": "", "remote_group": ""}}}]}`, "field remote_cidr: is blank"},
+		{"IntentService/Apply", `{"operations": [{"put": {"port": {"id": "p", "tenant": ""}}}]}`, "field tenant: is blank"},
+		{"IntentService/Apply", `{"operations": [{"put": {"floating_ip": {"id": "f", "network": "n", "ip": "192.0.2.1", "port": "p", "port_ip": ""}}}]}`, "field port_ip: is blank"},
 		{"IntentService/Apply", putRule(`"remoteGroup": null`), "field remote_group: is blank"},
 		{"IntentService/Apply", `{"operations": [{"delete": {"kind": "port", "id": "p"}, "expected_version": null}]}`, "field expected_version: is blank"},
 		{"IntentService/List", `{"kind": "port", "tenant": ""}`, "field tenant: is blank"},
@@ -44,9 +51,15 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 	}
 
 	// An encoder may write every zero value, and a rule may be sent back as it was read.
-	status, body := callMethod("IntentService/Apply", putRule(`"port_min": 0, "port_max": 443, "remote_cidr": "", "remote_group": ""`))
+	status, body := callMethod("IntentService/Apply", putRule(`"port_min": 0, "port_max": 443, "remote_cidr": "10.0.0.0/8", "remote_group": ""`))
+	require.Equal(t, http.StatusOK, status, body)
+	status, body = callMethod("IntentService/Apply", `{"operations": [{"put": {"security_rule": {"id": "r", "security_group": "g", "direction": "ingress",
+		"protocol": "tcp", "port_min": 0, "port_max": 443, "remote_cidr": "", "remote_group": ""}, "version": "7"}}]}`)
 	require.Equal(t, http.StatusOK, status, body)
 	status, body = callMethod("IntentService/Apply", `{"operations": [{"put": {"network": {"id": "n", "tenant": "t", "dhcp": null, "provider": null}}}]}`)
+	require.Equal(t, http.StatusOK, status, body)
+	status, body = callMethod("IntentService/Apply", protojson.MarshalOptions{EmitUnpopulated: true}.Format(
+		intenttest.NewRequest(intenttest.Put(&holdfastv1.Port{Id: "p", Network: "n", Mac: "02:00:00:00:00:01"}))))
 	require.Equal(t, http.StatusOK, status, body)
 	status, body = callMethod("IntentService/List", `{"kind": "security_rule", "tenant": "", "network": "", "hypervisor": "", "security_group": ""}`)
 	require.Equal(t, http.StatusOK, status, body)

@@ -5,18 +5,38 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
 
 // CheckJSON rejects unknown fields, and runs CheckMessage on message and on each
 // message in it. data is the JSON from which message was decoded.
 func CheckJSON(data []byte, message protoreflect.Message) error {
-	return checkObject(jsontext.NewDecoder(bytes.NewBuffer(data)), message)
+	return checkObject(jsontext.NewDecoder(bytes.NewBuffer(data)), message, false)
 }
 
-func checkObject(tokens *jsontext.Decoder, message protoreflect.Message) error {
+// allowsZeroValues reports whether an empty string in message stands for an omitted field. It does in a resource
+// that was read from the cluster. Otherwise a rule needs a remote, and a port or a floating IP must
+// come from an encoder that writes every field, because most of them have no other value there.
+func allowsZeroValues(message protoreflect.Message, fields *Fields, isExport bool) bool {
+	switch message.Interface().(type) {
+	case *holdfastv1.SecurityRule:
+		return isExport
+	case *holdfastv1.Port, *holdfastv1.FloatingIP:
+		return isExport || !slices.Contains(fields[:message.Descriptor().Fields().Len()], Absent)
+	}
+	return true
+}
+
+// checkObject takes isExport for a message in a resource that has a version.
+func checkObject(tokens *jsontext.Decoder, message protoreflect.Message, isExport bool) error {
+	if resource, isResource := message.Interface().(*holdfastv1.Resource); isResource {
+		isExport = resource.GetVersion() != 0
+	}
 	if tokens.PeekKind() != '{' {
 		return tokens.SkipValue() // A timestamp is a string.
 	}
@@ -37,18 +57,18 @@ func checkObject(tokens *jsontext.Decoder, message protoreflect.Message) error {
 		if err != nil {
 			return err
 		}
-		fields[field.Index()], err = checkValue(tokens, message, field)
+		fields[field.Index()], err = checkValue(tokens, message, field, isExport)
 		if err != nil {
 			return err
 		}
 	}
-	if err := CheckMessage(message, &fields, true); err != nil {
+	if err := CheckMessage(message, &fields, allowsZeroValues(message, &fields, isExport)); err != nil {
 		return err
 	}
 	return nil
 }
 
-func checkValue(tokens *jsontext.Decoder, message protoreflect.Message, field protoreflect.FieldDescriptor) (State, error) {
+func checkValue(tokens *jsontext.Decoder, message protoreflect.Message, field protoreflect.FieldDescriptor, isExport bool) (State, error) {
 	switch kind := tokens.PeekKind(); {
 	case kind == 'n' && field.Message() != nil && field.Cardinality() != protoreflect.Repeated:
 		// An encoder that writes every field has no other value for an absent message.
@@ -62,7 +82,7 @@ func checkValue(tokens *jsontext.Decoder, message protoreflect.Message, field pr
 		}
 		return Set, err
 	case !field.IsList():
-		if err := checkObject(tokens, message.Get(field).Message()); err != nil {
+		if err := checkObject(tokens, message.Get(field).Message(), isExport); err != nil {
 			return Set, fmt.Errorf("%s: %w", field.Name(), err)
 		}
 		return Set, nil
@@ -72,7 +92,7 @@ func checkValue(tokens *jsontext.Decoder, message protoreflect.Message, field pr
 	}
 	list := message.Get(field).List()
 	for index := range list.Len() {
-		if err := checkObject(tokens, list.Get(index).Message()); err != nil {
+		if err := checkObject(tokens, list.Get(index).Message(), isExport); err != nil {
 			return Set, fmt.Errorf("%s[%d]: %w", field.Name(), index, err)
 		}
 	}
