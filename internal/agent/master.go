@@ -44,6 +44,10 @@ type master struct {
 	gapTimeout                        time.Duration
 	transferProgress                  uint64
 	wasTransferring, isDiverged       bool
+	// failure is why the master delivers no change in time, since failureStart. It is nil
+	// for one that does, even if that is leaving or suspected.
+	failure      *leaveReason
+	failureStart instant
 	// queryCount counts the queries whose reply has not been sent.
 	queryCount int
 }
@@ -134,6 +138,23 @@ func (s *selector) findFault() *leaveReason {
 
 func (s *selector) diagnoseMaster() *leaveReason {
 	m := &s.master
+	if m.failure = s.findFailure(); m.failure == nil {
+		m.failureStart = 0
+	} else {
+		m.failureStart = cmp.Or(m.failureStart, s.now)
+	}
+	switch {
+	case m.status.Leaving && m.failure != errSilent:
+		return errLeaving
+	case m.failure == nil && s.hasVerdict():
+		return errSuspected
+	}
+	return m.failure
+}
+
+// findFailure returns the value of master.failure.
+func (s *selector) findFailure() *leaveReason {
+	m := &s.master
 	isTransferAwaited, timeout := !m.isSwept() || m.transferProgress != 0, s.scaleTimeout(progressTimeout)
 	if !isTransferAwaited && m.askTime == 0 {
 		m.lastProgress = s.now
@@ -145,16 +166,12 @@ func (s *selector) diagnoseMaster() *leaveReason {
 	switch {
 	case s.isDue(request) && s.isDue(request+answerTimeout):
 		return errSilent
-	case m.status.Leaving:
-		return errLeaving
 	case !hasProgress && isTransferAwaited:
 		return errStalled
 	case !hasProgress:
 		return errLate
 	case s.isMasterCutOff() || m.status.GetStaleness() > max(progressTimeout, s.getMasterTimeout()):
 		return errStale
-	case s.hasVerdict():
-		return errSuspected
 	}
 	return nil
 }
@@ -181,6 +198,9 @@ func (s *selector) isMasterBacklogged() bool {
 func (s *selector) changeMaster(fault *leaveReason) bool {
 	m := &s.master
 	successor, reason := s.findSuccessor(fault)
+	if successor == nil && m.contact != nil {
+		successor, reason = s.findLastChoice()
+	}
 	if successor != nil && !s.isDue(s.nextHello) {
 		return false
 	}
@@ -232,6 +252,34 @@ func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
 	return s.findContact(isBetter), fault
 }
 
+// findLastChoice is findSuccessor for the controllers that are current, but drained, without weight, full or busy.
+// Avoiding those is a preference, which ends when the master has not served for as long as a search for others takes.
+func (s *selector) findLastChoice() (*contact, *leaveReason) {
+	m := &s.master
+	if m.failure == nil {
+		return s.findContact(func(c *contact) bool {
+			return m.isDiverged && c.confirmedTime > m.helloTime && !c.status.Diverged && s.isCurrent(c) && !s.isSuspected(c.peerName)
+		}), errDiverged
+	}
+	searchStart := m.failureStart
+	if !m.isSwept() {
+		searchStart = s.outageStart
+	}
+	if !s.isDue(searchStart + maxBackoff) {
+		return nil, nil
+	}
+	isBetter := func(c *contact) bool {
+		// A busy or distant controller may never report that it is current without a gap.
+		isSteady := m.failure != errSilent && c.statusTime-max(c.nonLaggingSince, m.failureStart) >= progressTimeout
+		return c.confirmedTime >= m.failureStart && s.isCurrent(c) && (isSteady || s.outperformsMaster(c, m.failure))
+	}
+	found := s.findContact(func(c *contact) bool { return isBetter(c) && !c.status.IsOverloaded })
+	if found == nil && (m.failure == errSilent || s.isMasterCutOff()) {
+		found = s.findContact(isBetter)
+	}
+	return found, m.failure
+}
+
 func (s *selector) outperformsMaster(c *contact, fault *leaveReason) bool {
 	currentDuration := time.Duration(c.status.CurrentMs) * time.Millisecond
 	switch {
@@ -263,7 +311,10 @@ func (s *selector) findFirstMaster() *contact {
 	}
 	// A better answer may be just behind the first one.
 	isLastResort := func(c *contact) bool { return s.isResponsive(c) && s.isDue(c.openTime+minBackoff) }
-	return cmp.Or(s.findContact(func(c *contact) bool { return isLastResort(c) && s.canServe(c) }), s.findContact(isLastResort))
+	return cmp.Or(
+		s.findContact(func(c *contact) bool { return isLastResort(c) && s.canServe(c) }),
+		s.findContact(func(c *contact) bool { return isLastResort(c) && s.isCurrent(c) }),
+		s.findContact(isLastResort))
 }
 
 func (s *selector) leaveMaster(reason *leaveReason) {

@@ -18,24 +18,38 @@ func (s *selector) search(fault *leaveReason) {
 	if s.findContact(s.isUsable) != nil && !s.awaitsFirstChoice() {
 		return
 	}
-	isPending := slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.askTime != 0 })
-	if (isPending || len(s.contacts) == maxContactCount) && !s.isDue(s.getNextDialTime()) {
-		return
-	}
 	// Under a backlogged master, each dial waits three times as long as the fault had lasted at the one before.
 	if fault != errSilent && fault != errLeaving && s.isMasterBacklogged() && !s.isDue(s.nextDial+min(3*(s.nextDial-s.faultStart), 2*contactTimeout)) {
 		return
 	}
-	var next *candidate
-	for _, c := range s.candidates {
-		if s.canDial(c) && (fault != errSuspected || !s.isSuspected(c.Name)) && (next == nil || s.getDialOrder(c) < s.getDialOrder(next)) {
-			next = c
-		}
+	// One current controller without weight is enough, since the agent only needs it until one with a weight serves.
+	hasLastChoice := s.findContact(func(c *contact) bool { return s.isCurrent(c) && !c.status.IsOverloaded }) != nil
+	next := s.findNextDial(fault, func(c *candidate) bool { return c.Weight == 0 && !hasLastChoice && s.isUnweightedDialDue() })
+	isPending := slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.askTime != 0 })
+	if next == nil && (!isPending && len(s.contacts) < maxContactCount || s.isDue(s.getNextDialTime())) {
+		next = s.findNextDial(fault, func(c *candidate) bool { return c.Weight > 0 || !hasLastChoice || c.Name == "" })
 	}
 	if next != nil {
 		s.dial(next)
 		s.scheduleWakeUp(s.getNextDialTime())
 	}
+}
+
+// isUnweightedDialDue reports whether a controller without weight is dialed out of turn. The voters are
+// last in the order, and would otherwise wait for every non-voter that is cut off from them.
+// At most every other dial is such a one.
+func (s *selector) isUnweightedDialDue() bool {
+	return s.isLastDialWeighted && s.master.helloTime != 0 && s.isDue(s.outageStart+maxCheapBackoff)
+}
+
+// findNextDial returns the first candidate in the order of dials that satisfies isEligible and can be dialed, or nil.
+func (s *selector) findNextDial(fault *leaveReason, isEligible func(*candidate) bool) (next *candidate) {
+	for _, c := range s.candidates {
+		if isEligible(c) && s.canDial(c) && (fault != errSuspected || !s.isSuspected(c.Name)) && (next == nil || s.getDialOrder(c) < s.getDialOrder(next)) {
+			next = c
+		}
+	}
+	return next
 }
 
 // getDialOrder is lowest for the next dial. Every controller is tried in an outage
@@ -87,6 +101,9 @@ func (s *selector) dial(target *candidate) {
 	if len(s.contacts) == maxContactCount {
 		s.close(s.findEvictable(), errEvicted, 0)
 	}
+	if s.isLastDialWeighted = target.Weight > 0; !s.isLastDialWeighted {
+		s.chargeUnweightedDial(target)
+	}
 	c := &contact{candidate: target, askTime: s.now}
 	target.lastAttempt, s.nextDial = s.now, s.now+s.addJitter(s.getBackoff(maxCheapBackoff))
 	s.contacts = append(s.contacts, c)
@@ -100,6 +117,8 @@ func (s *selector) findEvictable() *contact {
 	getValue := func(c *contact) int {
 		switch {
 		case c == oldest || s.canServe(c):
+			return 4
+		case s.isCurrent(c):
 			return 3
 		case !c.isConnected:
 			return 0

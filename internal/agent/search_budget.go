@@ -17,6 +17,8 @@ type searchBudget struct {
 	hypervisorCount int
 	// nextConnection is the state of a token bucket that holds a master's connection and maxContactCount others.
 	nextConnection instant
+	// lastUnweightedCharge is the time of the last dial that counts against the budget of the controllers without weight.
+	lastUnweightedCharge instant
 }
 
 // getFleetDialDuration returns the time in which every agent can connect to one controller.
@@ -36,20 +38,40 @@ func (s *selector) getConnectionInterval() time.Duration {
 }
 
 // chargeConnection takes a token. A dial without an answer costs a controller nothing, and takes none.
-func (s *selector) chargeConnection() {
+func (s *selector) chargeConnection(c *candidate) {
+	if c.Weight == 0 {
+		s.lastUnweightedCharge = max(s.lastUnweightedCharge, c.lastDial)
+	}
 	interval := s.getConnectionInterval()
 	s.nextConnection = max(s.nextConnection, s.now-maxContactCount*interval) + interval
 }
 
-// getBudgetedDialTime returns when the budget allows a dial to c. A controller without weight is last in every
-// agent's order, and is often a voter that the commits depend on, so the agents reach it one after another.
+// chargeUnweightedDial precedes a dial to c, which has no weight. The first one of an outage counts only if it
+// connects, so a stopped voter delays no other. A later one always counts: a partition may end for all agents at once.
+func (s *selector) chargeUnweightedDial(c *candidate) {
+	if c.lastDial >= s.outageStart {
+		s.lastUnweightedCharge = s.now
+	}
+	c.lastDial = s.now
+}
+
+// getBudgetedDialTime returns when the budget allows a dial to c. A controller without weight is often a voter that
+// the commits depend on, so the agents reach those one after another. Each agent ranks them in another order, so they share the fleet.
 func (s *selector) getBudgetedDialTime(c *candidate) instant {
 	if c.Weight > 0 {
 		return s.nextConnection
 	}
+	// A candidate without a name is a seed, and may be another address of a member.
+	unweightedCount := 0
+	for _, other := range s.candidates {
+		if other.Weight == 0 && other.Name != "" {
+			unweightedCount++
+		}
+	}
 	period := s.getFleetDialDuration()
-	offset := time.Duration(xxh3.HashString(s.config.Hypervisor+c.Name) % uint64(period+1))
-	return max(s.nextConnection, s.outageStart+offset, c.lastAttempt+period)
+	interval := period / time.Duration(max(unweightedCount, 1))
+	offset := time.Duration(xxh3.HashString(s.config.Hypervisor) % uint64(interval+1))
+	return max(s.outageStart+offset, s.lastUnweightedCharge+interval, c.lastDial+period)
 }
 
 // getProbeInterval returns the time between two probes of a contact during a search.

@@ -40,6 +40,8 @@ type candidate struct {
 	// lastAttempt is the start of the last dial, or the last failure. It expires only under a healthy master.
 	lastAttempt instant
 	retryTime   instant
+	// lastDial is the start of the last dial while the controller had no weight.
+	lastDial instant
 	// stallCount counts the sessions whose frames stopped arriving, since one that outlasted the hold-down.
 	stallCount int
 }
@@ -58,7 +60,9 @@ type contact struct {
 
 	status     protocol.Status
 	statusTime instant
-	nonce      uint64
+	// nonLaggingSince is the first of the consecutive Status frames that have not lagged, or 0.
+	nonLaggingSince instant
+	nonce           uint64
 	// askTime is the start of the dial or of the nonce, until it is answered. confirmedTime is the last answered one.
 	askTime, confirmedTime instant
 	nextProbe              instant
@@ -95,6 +99,7 @@ type selector struct {
 	// slowTransferCount grows with each transfer that was too slow, and falls with each
 	// sweep. helloCount counts the sessions since the last sweep.
 	slowTransferCount, helloCount int
+	isLastDialWeighted            bool
 	searchBudget
 }
 
@@ -158,7 +163,7 @@ func (s *selector) getBackoff(limit time.Duration) time.Duration {
 // recordConnection follows the TCP handshake of c.
 func (s *selector) recordConnection(c *contact) {
 	c.isConnected = true
-	s.chargeConnection()
+	s.chargeConnection(c.candidate)
 }
 
 // recordHandshake takes the name in c's certificate.
@@ -173,7 +178,10 @@ func (s *selector) recordHandshake(c *contact, peerName string) {
 
 // recordStatus follows an update of c.status.
 func (s *selector) recordStatus(c *contact) {
-	c.statusTime = s.now
+	c.statusTime, c.nonLaggingSince = s.now, cmp.Or(c.nonLaggingSince, s.now)
+	if protocol.IsLagging(c.status.GetStaleness()) {
+		c.nonLaggingSince = 0
+	}
 	if c.askTime != 0 && c.status.Nonce == c.nonce {
 		c.confirmedTime, c.askTime = c.askTime, 0
 	}
@@ -259,9 +267,14 @@ func (s *selector) isResponsive(c *contact) bool {
 	return c.confirmedTime != 0 && (c.askTime == 0 || !s.isDue(c.askTime+minBackoff))
 }
 
-// canServe reports whether c would accept a Hello, as far as its last Status shows.
+// isCurrent reports whether c answers and does not lag.
+func (s *selector) isCurrent(c *contact) bool {
+	return s.isResponsive(c) && !protocol.IsLagging(c.status.GetStaleness())
+}
+
+// canServe reports whether c would accept a Hello and keep the agent, as far as its last Status shows.
 func (s *selector) canServe(c *contact) bool {
-	return s.isResponsive(c) && !protocol.IsLagging(c.status.GetStaleness()) && !c.status.Leaving && !c.status.IsFull
+	return s.isCurrent(c) && !c.status.Leaving && !c.status.IsFull
 }
 
 func (s *selector) isUsable(c *contact) bool { return s.canServe(c) && !s.isSuspected(c.peerName) }

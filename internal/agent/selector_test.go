@@ -19,20 +19,24 @@ import (
 type behavior int
 
 const (
-	behaviorHealthy     behavior = iota
-	behaviorStopped              // It resets connections.
-	behaviorSilent               // No packet arrives.
-	behaviorPaused               // Only its kernel answers.
-	behaviorLagging              // It cannot commit a Hello.
-	behaviorBlackHole            // It answers a standby, but no Hello.
-	behaviorFull                 // It refuses each Hello with modelRetryAfter.
-	behaviorQueuing              // The snapshot waits in a queue that advances.
-	behaviorStuck                // The queue advances, but this snapshot's bytes never arrive.
-	behaviorSlowPath             // The snapshot arrives at 8 KiB/s.
-	behaviorExecuting            // It reaches a leader, and has applied nothing since model.executionStart.
-	behaviorJustCurrent          // It has caught up for a moment.
-	behaviorBusy                 // It serves, but is never current.
-	behaviorAcquiring            // Its Acquire never commits, and its link is overloaded in every other second.
+	behaviorHealthy        behavior = iota
+	behaviorStopped                 // It resets connections.
+	behaviorSilent                  // No packet arrives.
+	behaviorPaused                  // Only its kernel answers.
+	behaviorLagging                 // It cannot commit a Hello.
+	behaviorBlackHole               // It answers a standby, but no Hello.
+	behaviorFull                    // It refuses each Hello with modelRetryAfter.
+	behaviorQueuing                 // The snapshot waits in a queue that advances.
+	behaviorStuck                   // The queue advances, but this snapshot's bytes never arrive.
+	behaviorSlowPath                // The snapshot arrives at 8 KiB/s.
+	behaviorExecuting               // It reaches a leader, and has applied nothing since model.executionStart.
+	behaviorJustCurrent             // It has caught up for a moment.
+	behaviorBusy                    // It serves, but is never current.
+	behaviorAcquiring               // Its Acquire never commits, and its link is overloaded in every other second.
+	behaviorDrained                 // It serves, and reports Leaving.
+	behaviorAtLimit                 // It serves, and reports IsFull.
+	behaviorOverloaded              // It serves, and reports IsFull and IsOverloaded.
+	behaviorDrainedLagging          // It lags, and reports Leaving.
 )
 
 const (
@@ -146,8 +150,10 @@ func (m *model) sendStatus(s *selector, c *modelConnection, current behavior) {
 	c.status = protocol.Status{Nonce: c.nonce, DetectsFailures: true, CurrentMs: 10_000}
 	c.probe, c.lastHeartbeat = nil, m.elapsed
 	size := 0
+	c.status.Leaving = current == behaviorDrained || current == behaviorDrainedLagging
+	c.status.IsFull, c.status.IsOverloaded = current == behaviorAtLimit || current == behaviorOverloaded, current == behaviorOverloaded
 	switch current {
-	case behaviorLagging:
+	case behaviorLagging, behaviorDrainedLagging:
 		c.status.StalenessMs, c.status.CurrentMs = 10_000, 0
 	case behaviorExecuting:
 		backlogMs := uint32((m.elapsed - m.executionStart).Milliseconds())

@@ -156,6 +156,7 @@ func (m *Status) CloneVT() *Status {
 	r.TransferProgress = m.TransferProgress
 	r.IsTransferring = m.IsTransferring
 	r.IsFull = m.IsFull
+	r.IsOverloaded = m.IsOverloaded
 	r.SessionCount = m.SessionCount
 	r.RepeatsSuspects = m.RepeatsSuspects
 	r.BacklogMs = m.BacklogMs
@@ -782,6 +783,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsFull != that.IsFull {
+		return false
+	}
+	if this.IsOverloaded != that.IsOverloaded {
 		return false
 	}
 	if this.SessionCount != that.SessionCount {
@@ -1735,6 +1739,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsOverloaded {
+		i--
+		if m.IsOverloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IsFull {
 		i--
@@ -3059,6 +3075,9 @@ func (m *Status) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsFull {
+		n += 3
+	}
+	if m.IsOverloaded {
 		n += 3
 	}
 	if m.SessionCount != 0 {
@@ -4741,6 +4760,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFull = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverloaded = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionCount", wireType)

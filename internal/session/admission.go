@@ -39,14 +39,18 @@ func (h *Hub) hasRoom(status *protocol.Status) bool {
 	return len(h.sessions)+len(h.acquiring) < h.getSessionLimit(status)
 }
 
+// keepsUp reports whether the controller is current, and sends its present agents' changes in time.
+func (h *Hub) keepsUp() bool {
+	return !h.isLagging() && h.sender.unsentAge < protocol.LagLimit && h.config.Egress.GetStatistics().WaitingCount < spareSessionCount
+}
+
 // admitSession returns nil if the controller takes one more session. A full one still takes agents that have found no
-// other, at handoverRate, but only while it keeps up with Raft and with its present agents. The caller holds mutex.
+// other, one batch of Acquires at a time, but only while it keeps up. The caller holds mutex.
 func (h *Hub) admitSession(hello *protocol.Hello) *protocol.Refusal {
 	if h.hasRoom(h.verdicts.Load()) || h.sessions[hello.Hypervisor] != nil {
 		return nil
 	}
-	keepsUp := !h.isLagging() && h.GetBacklogAge() < protocol.LagLimit && h.config.Egress.GetStatistics().WaitingCount < spareSessionCount
-	if hello.LastResort && keepsUp && h.returnLimiter.Allow() {
+	if hello.LastResort && h.keepsUp() && len(h.acquiring) < maxAcquireBatchSize {
 		return nil
 	}
 	return &protocol.Refusal{

@@ -54,19 +54,27 @@ func (c *connection) getUnsentSince() time.Time {
 
 // measureBacklog requires Hub.mutex.
 func (s *sender) measureBacklog(now time.Time) {
-	ages := s.backlogAges[:0]
+	s.backlogAges, s.unsentAges = s.backlogAges[:0], s.unsentAges[:0]
 	for _, c := range s.connections {
 		if c.state != stateStreaming {
 			continue
 		}
 		c.lag.recordSentVersion(c.sentVersion, now)
-		age := c.lag.applyDelay
+		var unsentAge time.Duration
 		if since := c.getUnsentSince(); !since.IsZero() {
-			age = max(age, now.Sub(since))
+			unsentAge = now.Sub(since)
 		}
-		ages = append(ages, age)
+		s.backlogAges, s.unsentAges = append(s.backlogAges, max(unsentAge, c.lag.applyDelay)), append(s.unsentAges, unsentAge)
+	}
+	s.backlogAge.Store(int64(computeNinetiethPercentile(s.backlogAges)))
+	s.unsentAge = computeNinetiethPercentile(s.unsentAges)
+}
+
+// computeNinetiethPercentile sorts ages. It returns 0 if there are none.
+func computeNinetiethPercentile(ages []time.Duration) time.Duration {
+	if len(ages) == 0 {
+		return 0
 	}
 	slices.Sort(ages)
-	s.backlogAges = append(ages, 0) // Without sessions, the percentile is this element.
-	s.backlogAge.Store(int64(s.backlogAges[len(ages)*9/10]))
+	return ages[len(ages)*9/10]
 }

@@ -104,7 +104,7 @@ type Hub struct {
 	switchWrites writeCounter
 	// Standby connections read these without mutex. drained means that the
 	// placement gives this controller no weight.
-	hasState, drained, stopping, isFull atomic.Bool
+	hasState, drained, stopping, isFull, isOverloaded atomic.Bool
 	// verdicts holds the arguments of SetSuspects. It is nil before the first call.
 	verdicts atomic.Pointer[protocol.Status]
 	// subscriptionMutex admits one goroutine at a time to mutex for the longer

@@ -34,6 +34,8 @@ type sender struct {
 	connections []*connection
 	// scheduled has the connections with changes, and urgent those whose frames are not coalesced.
 	scheduled, urgent timedQueue
+	// unsentAge is backlogAge without the time that the switches take.
+	unsentAge time.Duration
 
 	// The remaining fields belong to the goroutine of run, apart from Pacer.RecordBatch.
 	pacer  egress.Pacer
@@ -43,7 +45,7 @@ type sender struct {
 	isUnhealthy, announcesHealth bool
 	lastHealthChange             time.Time
 	nextScan, nextBacklog        time.Time
-	backlogAges                  []time.Duration
+	backlogAges, unsentAges      []time.Duration
 	roundNumber                  uint64
 
 	// The output of one round.
@@ -158,6 +160,7 @@ func (s *sender) scanConnections(now time.Time, status *protocol.Status) {
 		s.nextBacklog = now.Add(protocol.HeartbeatInterval)
 		s.measureBacklog(now)
 		h.isFull.Store(!h.hasRoom(status))
+		h.isOverloaded.Store(h.isFull.Load() && (!h.keepsUp() || h.packetLimiter.IsOverloaded()))
 	}
 	for _, c := range s.connections {
 		switch {

@@ -68,6 +68,6 @@ func (h *Hub) encodeStandbyStatus(status *protocol.Status) []byte {
 
 func (h *Hub) getStandbyStatus() *protocol.Status {
 	status := h.getStatus()
-	status.Leaving, status.IsFull = h.isLeaving(), h.isFull.Load()
+	status.Leaving, status.IsFull, status.IsOverloaded = h.isLeaving(), h.isFull.Load(), h.isOverloaded.Load()
 	return status
 }

@@ -1163,7 +1163,7 @@ func (x *DrainResponse) GetVersion() uint64 {
 type SetWeightRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Controller string                 `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
-	// From 0 (no agents) to 10,000; the default is 100.
+	// From 0 (only agents that no other controller serves) to 10,000; the default is 100.
 	Weight        uint32 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
