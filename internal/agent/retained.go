@@ -64,6 +64,17 @@ func (r *retainedInput) close() {
 	}
 }
 
+// remove leaves no input for a restart.
+func (r *retainedInput) remove() {
+	r.close()
+	if r.directory == "" {
+		return
+	}
+	if err := os.RemoveAll(r.getPath()); err != nil {
+		r.logger.Error("cannot remove the retained input", "error", err)
+	}
+}
+
 // load returns the input as of the last whole delta. Without a file it is empty.
 func (r *retainedInput) load() (*reconcile.Input, error) {
 	input := &reconcile.Input{}

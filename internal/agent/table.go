@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -155,6 +156,20 @@ func (t *table) prepareSnapshot(begin *protocol.SnapshotBegin) (isFork bool) {
 	return isForkOf(t.getFence(), begin)
 }
 
+// holdForeignSwitch follows a first write that the switch has refused with reason: another
+// controller has shown itself since the snapshot began. The input becomes the preview. The caller holds writeLock.
+func (t *table) holdForeignSwitch(reason string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.logger.Error("holding the table until an operator runs adopt", "reason", reason)
+	t.preview, t.input, t.pending = cmp.Or(t.preview, t.input), &reconcile.Input{}, nil
+	t.retained.discardFrames()
+	t.retained.remove()
+	t.holdReason.Store(&reason)
+	t.switchError.Store(nil)
+	t.host.SetRequirements(vswitch.Requirements{})
+}
+
 // isForkOf reports whether begin comes from a log of the same cluster that does not extend the one up to fence.
 func isForkOf(fence vswitch.Fence, begin *protocol.SnapshotBegin) bool {
 	return fence.Cluster == begin.Cluster && fence.History != 0 &&
@@ -166,6 +181,8 @@ func (t *table) findHoldReason(begin *protocol.SnapshotBegin) string {
 	switch {
 	case !fence.IsPinned() && state.FlowCount > 0:
 		return fmt.Sprintf("the switch holds %d flows of another origin", state.FlowCount)
+	case !fence.IsPinned() && t.host != nil && t.host.GetForeignOrigin() != "":
+		return fmt.Sprintf("%v: %s", vswitch.ErrForeign, t.host.GetForeignOrigin())
 	case !fence.IsPinned():
 		return ""
 	case fence.Cluster != begin.Cluster:

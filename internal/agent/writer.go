@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -98,7 +99,11 @@ func (t *table) flush(isRetry bool) (difference vswitch.Difference) {
 		t.mutex.Lock()
 		next := t.takeWrite()
 		t.mutex.Unlock()
-		difference, _ = t.performWrite(next, vswitch.Fenced) // switchError reports a failure.
+		var err error
+		difference, err = t.performWrite(next, vswitch.Fenced) // switchError reports a failure.
+		if errors.Is(err, vswitch.ErrForeign) {
+			t.holdForeignSwitch(err.Error())
+		}
 	}
 	return difference
 }

@@ -96,7 +96,7 @@ func newAgentCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Hypervisor, "hypervisor", "", "`ID` of this hypervisor (default: the name in the certificate)")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", "", "`directory` that survives restarts but not reboots, such as /run/holdfast-agent")
-	flags.StringVar(&config.StateDirectory, "state-directory", "", "`directory` that keeps the learned controllers and the last receipt across reboots (default: $STATE_DIRECTORY, which systemd sets, or --runtime-directory)")
+	flags.StringVar(&config.StateDirectory, "state-directory", "", "`directory` that keeps the learned controllers, the last receipt and the hold of a foreign bridge across reboots (default: $STATE_DIRECTORY, which systemd sets, or --runtime-directory)")
 	addCredentialFlags(flags, &files)
 	options, switchOptions := addAgentFlags(flags), addSwitchFlags(flags)
 	logWriter := addDaemonFlags(command)
@@ -113,7 +113,7 @@ func newAgentCommand() *cobra.Command {
 		if config.Hypervisor == "" {
 			config.Hypervisor = config.Credentials.GetIdentity().Name
 		}
-		target, closeSwitch, err := switchOptions.openSwitch(command.Context(), config.RuntimeDirectory)
+		target, closeSwitch, err := switchOptions.openSwitch(command.Context(), config.RuntimeDirectory, config.StateDirectory)
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ func addSwitchFlags(flags *pflag.FlagSet) *switchOptions {
 }
 
 // openSwitch waits for Open vSwitch until ctx ends. closeSwitch leaves the flows in place.
-func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory string) (opened vswitch.Switch, closeSwitch func() error, err error) {
+func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory, stateDirectory string) (opened vswitch.Switch, closeSwitch func() error, err error) {
 	switch o.kind {
 	case "memory":
 		return memory.New(), func() error { return nil }, nil
@@ -39,7 +39,7 @@ func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory string)
 			return nil, nil, errors.New("--switch ovs needs --runtime-directory, which keeps the epoch and version across agent restarts")
 		}
 		config := o.ovs
-		config.RuntimeDirectory = runtimeDirectory
+		config.RuntimeDirectory, config.StateDirectory = runtimeDirectory, stateDirectory
 		config.BridgeMappings, err = ovs.ParseBridgeMappings(o.bridgeMappings, config.Bridge)
 		if err != nil {
 			return nil, nil, fmt.Errorf("--bridge-mappings: %w", err)

@@ -17,6 +17,8 @@ type Host interface {
 	SetViewReader(read ViewReader)
 	// GetHealth returns the latest findings without I/O. The pointer changes only with the content.
 	GetHealth() *Health
+	// GetForeignOrigin returns, without I/O, why only an adoption may write to a switch that is not pinned, or "".
+	GetForeignOrigin() string
 	// Inspect examines the host now, and evaluates it by requirements.
 	Inspect(requirements Requirements) Inspection
 	// CheckFeatureVersion examines the host now, and returns what would break at

@@ -88,6 +88,9 @@ type Fence struct {
 // ErrFenced reports a batch that the switch's fence rejected.
 var ErrFenced = errors.New("batch rejected by the fence")
 
+// ErrForeign reports a write, other than an adoption, to the switch of another controller.
+var ErrForeign = errors.New("the switch belongs to another controller")
+
 // IsPinned reports whether the switch has ever accepted a batch.
 func (f Fence) IsPinned() bool { return f.Cluster != "" }
 

@@ -116,3 +116,20 @@ func (s *site) dumpSettings(t *testing.T) string {
 	return ruleset + host.MustRun(t, "ovs-vsctl show") + host.MustRun(t, "ovs-vsctl list Bridge br-int") +
 		host.MustRun(t, "ovs-ofctl --no-stats dump-flows br-int") + host.MustRun(t, "ovs-appctl dpctl/ct-get-limits")
 }
+
+// The bridge is empty when the snapshot begins, as after a reboot, before its controller has written again.
+func TestHeldBridgeStaysHeldWhileItIsEmpty(t *testing.T) {
+	t.Parallel()
+	s := newSiteWithoutAgents(t)
+	s.addForeignBridge(t, 0)
+	s.startAgents(t)
+	s.waitForCommand(t, 0, "held (1): hv-0", "status")
+	s.Agents[0].Kill()
+	s.hosts[0].MustRun(t, "ovs-ofctl del-flows br-int")
+	before := s.dumpSettings(t)
+	require.NoError(t, s.Agents[0].Start())
+	s.waitForCommand(t, exitCheckFailed, "the switch belongs to another controller", "verify hv-0")
+	require.Equal(t, before, s.dumpSettings(t))
+	s.waitForCommand(t, 0, "adopted 1 switch", "adopt --yes")
+	s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
+}

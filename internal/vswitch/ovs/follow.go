@@ -128,6 +128,7 @@ func (s *Switch) recountUnpinnedFlows() (err error) {
 		state.FlowCount, err = s.link.CountFlows()
 		if err == nil {
 			s.state.Store(&state)
+			err = s.examineOrigin()
 		}
 	}
 	return err
@@ -150,6 +151,7 @@ func (s *Switch) attachConnection(connection *openflow.Connection, flowCount uin
 	}
 	state.FlowCount = flowCount
 	s.state.Store(&state)
+	_ = s.examineOrigin() // The first write repeats it.
 	if connection != nil {
 		s.logger.Info("connected to Open vSwitch", "flow_count", flowCount, "epoch", state.Fence.Epoch, "version", state.Fence.Version)
 	}

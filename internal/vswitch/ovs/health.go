@@ -155,6 +155,9 @@ func isSameUnderlay(a, b vswitch.Requirements) bool {
 // Inspect implements vswitch.Host. It runs the next maintenance pass early, so it reports only what that cannot repair.
 func (s *Switch) Inspect(requirements vswitch.Requirements) vswitch.Inspection {
 	observed := s.retraceTunnels(*s.maintainHost(true), requirements)
+	if !s.isOwned.Load() && !s.GetState().Fence.IsPinned() {
+		observed.setupChanges = slices.Concat(observed.setupChanges, s.previewDatapath(observed.datapathType, requirements.Ports))
+	}
 	s.healthMutex.Lock()
 	defer s.healthMutex.Unlock()
 	return vswitch.Inspection{

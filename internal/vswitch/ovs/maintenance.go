@@ -91,7 +91,7 @@ func (s *Switch) examineSettings(database *database, bridge *bridgeRow, isOwned 
 	observed.interfaces = database.listInterfaces(bridge)
 	observed.problems = append(observed.problems, listForeignSettingProblems(database, bridge)...)
 	flushing := planFlushingSettings(bridge)
-	for _, change := range slices.Concat(planProtocol(bridge), flushing, planSettings(bridge, observed.interfaces)) {
+	for _, change := range slices.Concat(planProtocol(bridge), flushing, planSettings(bridge, observed.interfaces), planMappings(database, bridge, s.config.BridgeMappings)) {
 		observed.setupChanges = append(observed.setupChanges, change.description)
 	}
 	for _, change := range flushing {

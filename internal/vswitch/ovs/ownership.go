@@ -36,6 +36,7 @@ func (s *Switch) updateOwnership(err error) {
 	switch {
 	case err == nil && !s.isOwned.Load():
 		s.isOwned.Store(true)
+		s.forgetOrigin()
 		s.maintainHost(true)
 	case err != nil && openflow.IsSuperseded(err):
 		s.isOwned.Store(false)
@@ -92,7 +93,7 @@ func (s *Switch) secureBridge(current []openflow.Flow, mode vswitch.SynchronizeM
 	if bridge == nil || mode == vswitch.DryRun || planFlushingSettings(bridge) == nil {
 		return current, nil
 	}
-	if mode != vswitch.Adopt && slices.ContainsFunc(current, func(f openflow.Flow) bool { return f.Cookie&^(shardCount-1) == cookiePrefix }) {
+	if mode != vswitch.Adopt && slices.ContainsFunc(current, hasOwnCookie) {
 		return current, nil
 	}
 	if err := s.applyChanges(database, planFlushingSettings(bridge)); err != nil {
@@ -110,6 +111,12 @@ func (s *Switch) isProtocolDisabled() bool {
 // enableProtocol prepares a write at fence to a bridge that refuses OpenFlow 1.4.
 func (s *Switch) enableProtocol(fence vswitch.Fence, mode vswitch.SynchronizeMode) error {
 	if err := s.GetState().Fence.Admit(fence); err != nil && mode == vswitch.Fenced {
+		return err
+	}
+	s.mutex.Lock()
+	err := s.checkOrigin(mode)
+	s.mutex.Unlock()
+	if err != nil {
 		return err
 	}
 	database := s.database.Load()

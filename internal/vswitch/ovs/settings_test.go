@@ -101,6 +101,8 @@ func TestNothingChangesBeforeAdoption(t *testing.T) {
 		"clear ofport_request=65000 of interface other",
 		"delete Geneve port ovn-a (remote_ip=192.0.2.1), which captures tunnel traffic",
 		"add Geneve port holdfast-geneve",
+		"take over the ports' conntrack zones, from 1 to 1, with their entries and limits",
+		"overwrite any meter that has a port's number, and set the fragment mode to normal",
 	}, inspection.SetupChanges)
 	require.Equal(t, before, dumpSettings())
 

@@ -40,6 +40,8 @@ type Config struct {
 	RunDirectory string
 	// RuntimeDirectory holds the fence and the counters across agent restarts.
 	RuntimeDirectory string
+	// StateDirectory keeps a foreign bridge held across reboots. Empty means RuntimeDirectory.
+	StateDirectory string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -58,6 +60,7 @@ type Switch struct {
 	database atomic.Pointer[database]
 	// bridgePin is the last known content of the bridge's external_ids.
 	bridgePin atomic.Pointer[pin]
+	origin    atomic.Pointer[foreignOrigin]
 
 	// liveLink is link while its connection lasts.
 	liveLink atomic.Pointer[link]
@@ -120,6 +123,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 		logger.Warn("discarding the switch state; the bridge's pin and role generation still fence writes", "error", err)
 	}
 	s.state.Store(&state)
+	s.loadOrigin()
 	s.zones, err = loadZoneOwnerFile(config)
 	if err != nil {
 		logger.Warn("discarding the owners of the conntrack zones; the entries of deleted ports stay until they expire", "error", err)

@@ -56,6 +56,8 @@ type tableChange struct {
 	deletes, puts   []openflow.Flow
 	difference      vswitch.Difference
 	identicalWrites uint64
+	// deletesByCookie extends each delete to its cookieGroup, even if that is the agent's.
+	deletesByCookie bool
 	// zones has the owners of all zones after the change. It is nil if they are known to stay.
 	zones zoneOwners
 	// neighbors has the puts that resolve an IP.

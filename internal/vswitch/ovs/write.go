@@ -27,6 +27,9 @@ func (s *Switch) Apply(batch *vswitch.Batch) (err error) {
 	if s.link.needsSynchronize {
 		return errNeedsSynchronize
 	}
+	if err := s.checkOrigin(vswitch.Fenced); err != nil {
+		return err
+	}
 	if s.link.installed == nil && len(batch.Puts)+len(batch.Deletes) > 0 {
 		if _, err := s.link.readTable(); err != nil {
 			return err
@@ -57,6 +60,9 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 	}
 	current, err := s.readTable()
 	if err == nil {
+		err = s.checkOrigin(mode)
+	}
+	if err == nil {
 		current, err = s.secureBridge(current, mode)
 	}
 	if err != nil {
@@ -66,6 +72,11 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 	if mode != vswitch.DryRun {
 		if err := s.countRejection(s.writeChange(fence, mode, &change)); err != nil {
 			return vswitch.Difference{}, err
+		}
+		if len(current) > 0 && (len(current) != len(desired) || !change.isEmpty()) {
+			if err := s.deleteLeftovers(fence, desired); err != nil {
+				return vswitch.Difference{}, err
+			}
 		}
 		s.link.needsSynchronize = false
 	}
@@ -150,7 +161,7 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 	if err := s.link.AddMeters(change.puts); err != nil {
 		return err
 	}
-	if err := s.link.StageBundle(change.deletes, change.puts); err != nil {
+	if err := s.link.StageBundle(change.listDeleteRequests(), change.puts); err != nil {
 		return err
 	}
 	next.FlowCount = uint64(len(s.link.installed)) + change.difference.Adds - change.difference.Deletes

@@ -1,6 +1,7 @@
 package openflow
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -9,6 +10,7 @@ import (
 
 const (
 	typeMeterMod           = 29
+	multipartMeterConfig   = 10
 	multipartMeterFeatures = 11
 
 	meterAdd    = 0
@@ -26,14 +28,12 @@ func (f Flow) GetMeter() (meter flow.Meter, found bool) {
 
 // AddMeters creates the meters that flows use, or corrects those that another controller has left. A bundle cannot contain that.
 func (c *Connection) AddMeters(flows []Flow) error {
-	const packetsWithBurst, dropBand, bandLength, meterModFailed, meterExists = 2 | 4, 1, 16, 12, 1
+	const meterModFailed, meterExists = 12, 1
 	request := c.newExchange()
 	for _, current := range flows {
 		if meter, found := current.GetMeter(); found {
-			rate, burst := meter.GetLimit()
-			for _, command := range [...]uint64{meterAdd, meterModify} {
-				body := wire.AppendUint64(nil, command<<48|packetsWithBurst<<32|uint64(meter.ID))
-				request.add(typeMeterMod, wire.AppendUint64(wire.AppendUint64(body, dropBand<<48|bandLength<<32|uint64(rate)), uint64(burst)<<32))
+			for _, command := range [...]uint16{meterAdd, meterModify} {
+				request.add(typeMeterMod, appendMeterConfig(wire.AppendUint16(nil, command), meter))
 			}
 		}
 	}
@@ -43,6 +43,34 @@ func (c *Connection) AddMeters(flows []Flow) error {
 		return nil
 	}
 	return fmt.Errorf("add meters: %w", err)
+}
+
+// appendMeterConfig appends what follows the command in struct ofp_meter_mod, and the length in struct ofp_meter_config.
+func appendMeterConfig(buffer []byte, meter flow.Meter) []byte {
+	const packetsWithBurst, dropBand, bandLength = 2 | 4, 1, 16
+	rate, burst := meter.GetLimit()
+	buffer = wire.AppendUint32(wire.AppendUint16(buffer, packetsWithBurst), meter.ID)
+	return wire.AppendUint64(wire.AppendUint64(buffer, dropBand<<48|bandLength<<32|uint64(rate)), uint64(burst)<<32)
+}
+
+// ListMeters returns all meters, and whether each has the configuration that AddMeters gives it.
+func (c *Connection) ListMeters() (isCorrect map[flow.Meter]bool, err error) {
+	const allMeters, minLength = 0xffffffff, 8
+	replies, err := c.call(typeMultipartRequest, wire.AppendUint64(newMultipartHeader(multipartMeterConfig), allMeters<<32))
+	isCorrect = map[flow.Meter]bool{}
+	for _, body := range replies {
+		for len(body) > 0 {
+			if len(body) < minLength {
+				return nil, errTruncated
+			}
+			length, meter := int(wire.Uint16(body)), flow.Meter{ID: wire.Uint32(body[4:])}
+			if length < minLength || length > len(body) {
+				return nil, errTruncated
+			}
+			isCorrect[meter], body = bytes.Equal(body[2:length], appendMeterConfig(nil, meter)), body[length:]
+		}
+	}
+	return isCorrect, err
 }
 
 // DeleteMeters also deletes the flows that use the meters. A meter need not exist.

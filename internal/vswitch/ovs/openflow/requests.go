@@ -20,6 +20,7 @@ const (
 	noBuffer       = 0xffffffff
 
 	commandAdd          = 0
+	commandDelete       = 3
 	commandDeleteStrict = 4
 
 	bundleCommit        = 4
@@ -42,6 +43,9 @@ type Flow struct {
 	Cookie                   uint64
 	IdleTimeout, HardTimeout uint16
 	Instructions             []byte
+
+	// SelectsByCookie makes a deletion remove every flow of Table that has Cookie.
+	SelectsByCookie bool
 }
 
 // FlowError reports the flow that made the switch reject a bundle.
@@ -98,7 +102,9 @@ func (c *Connection) StageBundle(deletes, puts []Flow) error {
 	var flowMod, body []byte
 	for index, flow := range flows {
 		command := uint8(commandAdd)
-		if index < len(deletes) {
+		if index < len(deletes) && flow.SelectsByCookie {
+			command, flow = commandDelete, Flow{Table: flow.Table, Cookie: flow.Cookie, SelectsByCookie: true}
+		} else if index < len(deletes) {
 			command, flow = commandDeleteStrict, Flow{Table: flow.Table, Priority: flow.Priority, Match: flow.Match}
 		}
 		flowMod = appendFlowMod(flowMod[:0], command, flow)
@@ -132,8 +138,11 @@ func (c *Connection) appendBundleHeader(buffer []byte, controlType uint16) []byt
 }
 
 func appendFlowMod(buffer []byte, command uint8, flow Flow) []byte {
-	buffer = wire.AppendUint64(buffer, flow.Cookie)
-	buffer = wire.AppendUint64(buffer, 0) // Cookie mask.
+	var cookieMask uint64
+	if flow.SelectsByCookie {
+		cookieMask = math.MaxUint64
+	}
+	buffer = wire.AppendUint64(wire.AppendUint64(buffer, flow.Cookie), cookieMask)
 	buffer = append(buffer, flow.Table, command)
 	buffer = wire.AppendUint16(buffer, flow.IdleTimeout)
 	buffer = wire.AppendUint16(buffer, flow.HardTimeout)

@@ -9,18 +9,28 @@ const (
 	fragmentModeNormal = 0
 )
 
-// ResetFragmentMode undoes `ovs-ofctl set-frags`, and reports whether that was necessary.
-func (c *Connection) ResetFragmentMode() (isChanged bool, err error) {
+func (c *Connection) readConfig() (config []byte, isFragmentModeNormal bool, err error) {
 	replies, err := c.call(typeGetConfigRequest, nil)
 	if err != nil {
+		return nil, false, err
+	}
+	if len(replies[0]) < 4 {
+		return nil, false, errTruncated
+	}
+	return replies[0], wire.Uint16(replies[0])&fragmentModeMask == fragmentModeNormal, nil
+}
+
+// IsFragmentModeNormal reports whether ResetFragmentMode would change nothing.
+func (c *Connection) IsFragmentModeNormal() (bool, error) {
+	_, isNormal, err := c.readConfig()
+	return isNormal, err
+}
+
+// ResetFragmentMode undoes `ovs-ofctl set-frags`, and reports whether that was necessary.
+func (c *Connection) ResetFragmentMode() (isChanged bool, err error) {
+	config, isNormal, err := c.readConfig()
+	if err != nil || isNormal {
 		return false, err
-	}
-	config := replies[0]
-	if len(config) < 4 {
-		return false, errTruncated
-	}
-	if wire.Uint16(config)&fragmentModeMask == fragmentModeNormal {
-		return false, nil
 	}
 	wire.PutUint16(config, fragmentModeNormal)
 	request := c.newExchange()
