@@ -20,6 +20,12 @@ type encodedMessage []byte
 // MarshalVT returns a copy, because Connect adds the result to its buffer pool and overwrites it later.
 func (m *encodedMessage) MarshalVT() ([]byte, error) { return bytes.Clone(*m), nil }
 
+// UnmarshalVT copies data, whose buffer Connect reuses.
+func (m *encodedMessage) UnmarshalVT(data []byte) error {
+	*m = bytes.Clone(data)
+	return nil
+}
+
 // generatedCodec is the protobuf codec without reflection.
 type generatedCodec struct{}
 

@@ -27,7 +27,8 @@ var (
 )
 
 // failoverTransport sends a request to one controller after another until one gives
-// a response other than "unavailable". A read also leaves a controller that is stuck.
+// a response other than "unavailable". A read also leaves a controller that is stuck, and a maintenance
+// call is sent again only after a refusal.
 type failoverTransport struct{ client *Client }
 
 // Do implements connect.HTTPClient.
@@ -46,7 +47,9 @@ func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
 	}
 	switch result := state.run(); {
 	case result != nil:
-		return result.stubResponse, nil
+		return result.stubResponse, result.err
+	case state.isUncertain && slices.Contains(maintenanceCalls, path):
+		return nil, newUnknownOutcomeError(state.getError())
 	case state.lastRefusal != nil:
 		return state.lastRefusal, nil
 	}
@@ -63,6 +66,11 @@ func (a *attempt) sendStubRequest(elapsed time.Duration) {
 	}
 	request.URL.Host, request.Host = a.target.address, a.target.address
 	request.Body, request.GetBody = io.NopCloser(bytes.NewReader(body)), nil
+	if slices.Contains(maintenanceCalls, request.URL.Path) {
+		defer cancel()
+		a.finish(a.exchangeMaintenanceCall(request))
+		return
+	}
 	switch response, err := a.exchange(request, cancel); { //nolint:bodyclose // Canceling the attempt releases the body.
 	case err != nil:
 		a.finish(attemptResult{outcome: classifyAttempt(err), err: err})

@@ -29,7 +29,7 @@ type outcome struct {
 // the command can never take effect; after any other error the outcome is
 // unknown. The caller must not modify command afterwards.
 func (n *Node) Propose(ctx context.Context, command []byte) (Result, error) {
-	return n.waitForOutcome(ctx, func(finish func(Result, error)) { n.StartProposals([]Proposal{{command, finish}}) })
+	return n.waitForOutcome(ctx, func(finish func(Result, error)) { n.StartProposals([]Proposal{{Command: command, Finish: finish}}) })
 }
 
 // Proposal is a command and the receiver of its outcome.
@@ -38,6 +38,8 @@ type Proposal struct {
 	// Finish receives what Propose would return. It must not block. It is called
 	// once, or not at all if the node stops.
 	Finish func(Result, error)
+	// Fence may be nil.
+	Fence *Fence
 }
 
 // StartProposals is Propose for several independent commands, in one step of
@@ -46,6 +48,7 @@ func (n *Node) StartProposals(proposals []Proposal) {
 	admitted := make([]*replica.Proposal, 0, len(proposals))
 	for _, proposal := range proposals {
 		if submitted := (&replica.Proposal{Command: proposal.Command}); n.admitProposal(submitted, proposal.Finish) {
+			proposal.Fence.attachTo(submitted)
 			admitted = append(admitted, submitted)
 		}
 	}
@@ -59,6 +62,7 @@ func (n *Node) StartProposals(proposals []Proposal) {
 func (n *Node) submitProposal(ctx context.Context, proposal *replica.Proposal) (Result, error) {
 	return n.waitForOutcome(ctx, func(finish func(Result, error)) {
 		if n.admitProposal(proposal, finish) {
+			GetFence(ctx).attachTo(proposal)
 			n.submit(func() { n.replica.Propose(proposal) })
 		}
 	})

@@ -46,6 +46,10 @@ func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfast
 		s.auditCall(ctx, "Adopt", nil, slog.Int("hypervisor_count", len(response.Switches)), slog.Bool("preview", call.Msg.Preview))
 		return connect.NewResponse(response), nil
 	}
+	if err := s.commitFence(ctx); err != nil {
+		s.auditCall(ctx, "Adopt", err, slog.Int("hypervisor_count", len(response.Switches)), slog.Bool("preview", false))
+		return nil, err
+	}
 	for _, reply := range s.peers.QuerySwitches(ctx, protocol.Query_KIND_ADOPT, 0, slices.Collect(maps.Keys(admitted))) {
 		difference, writes := admitted[reply.Hypervisor], reply.Writes
 		difference.Error, difference.Adds, difference.Modifies, difference.Deletes = reply.Error, writes.GetAdds(), writes.GetModifies(), writes.GetDeletes()

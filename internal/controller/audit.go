@@ -17,6 +17,9 @@ const maxAuditedOperations = 16
 // auditCall logs the outcome of a state-changing call with its caller. The record has
 // left the process when auditCall returns, so a crash cannot lose that of an answered call.
 func (c *controller) auditCall(ctx context.Context, method string, err error, details ...slog.Attr) {
+	if apiserver.GetOutcome(err) == apiserver.ReasonConflict {
+		return // The attempt is repeated.
+	}
 	c.queueAuditRecord(ctx, method, err, details...)
 	c.config.FlushAuditLog()
 }

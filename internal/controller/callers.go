@@ -71,6 +71,12 @@ func (c *controller) describeIdentity(ctx context.Context, identity pki.Identity
 		response.WasRevoked = replica.GetSettings().IsRevoked(identity.String())
 		response.Seen = identity.Role == pki.RoleAgent && replica.GetMastership(identity.Name).Epoch != 0
 	})
+	return response, nil
+}
+
+// findCaller completes response by the members' callers. It follows the commit,
+// because its wait for a silent member would make concurrent calls conflict.
+func (c *controller) findCaller(ctx context.Context, identity pki.Identity, response *holdfastv1.RevokeResponse) {
 	ctx, cancel := context.WithTimeout(ctx, peers.ReportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -89,5 +95,4 @@ func (c *controller) describeIdentity(ctx context.Context, identity pki.Identity
 	}
 	calls.Wait()
 	slices.Sort(response.UnreachableControllers)
-	return response, nil
 }

@@ -105,7 +105,7 @@ func runOnce(ctx context.Context, config Config) error {
 		ReportFullLink: c.node.ReportFullLink, GetBacklog: func() time.Duration { return c.node.GetReplicaLag().Backlog },
 	})
 	c.writes = commit.NewPipeline(commit.Config{
-		Machine: c.machine, StartProposals: c.node.StartProposals, WaitForRead: c.waitForRead,
+		Machine: c.machine, StartProposals: c.node.StartProposals, WaitForRead: c.waitForRead, GetReplicaLag: c.node.GetReplicaLag,
 		// The queued calls hold their shares of the write pool, and the rest of it is for the light tenants.
 		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4), GetBacklog: func() time.Duration { return c.hub.GetBacklogAge() },
 	})

@@ -125,9 +125,14 @@ func (s clusterService) Revoke(ctx context.Context, call *connect.Request[holdfa
 	if err == nil {
 		response.Version, err = s.commitSettings(ctx, change)
 	}
+	enforcedAt := time.Now().Add(s.writes.GetRevocationDelay())
 	s.auditCall(ctx, "Revoke", err, slog.String("identity", identity.String()), slog.Bool("undo", call.Msg.Undo))
 	if err != nil {
 		return nil, err
+	}
+	s.findCaller(ctx, identity, response)
+	if !call.Msg.Undo {
+		time.Sleep(time.Until(enforcedAt))
 	}
 	return connect.NewResponse(response), nil
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func (c *controller) newAPIServer() *apiserver.Server {
-	options := connect.WithHandlerOptions(connect.WithInterceptors(connect.UnaryInterceptorFunc(c.countCalls)), apiserver.HandlerOptions)
+	options := connect.WithHandlerOptions(connect.WithInterceptors(connect.UnaryInterceptorFunc(c.countCalls), connect.UnaryInterceptorFunc(c.fenceCalls)), apiserver.HandlerOptions)
 	mux := http.NewServeMux()
 	mux.Handle(api.NewIntentServiceHandler(intentService{c}, options))
 	mux.Handle(api.NewClusterServiceHandler(clusterService{c}, options))

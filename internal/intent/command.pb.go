@@ -32,6 +32,8 @@ const (
 	Code_UNSPECIFIED Code = 0
 	// The request is invalid in every state.
 	Code_INVALID_ARGUMENT Code = 3
+	// The caller is revoked. This says nothing about other attempts.
+	Code_PERMISSION_DENIED Code = 7
 	// The request exceeds a stated limit.
 	Code_RESOURCE_EXHAUSTED Code = 8
 	// The request conflicts with the current state.
@@ -45,6 +47,7 @@ var (
 	Code_name = map[int32]string{
 		0:  "UNSPECIFIED",
 		3:  "INVALID_ARGUMENT",
+		7:  "PERMISSION_DENIED",
 		8:  "RESOURCE_EXHAUSTED",
 		9:  "FAILED_PRECONDITION",
 		10: "ABORTED",
@@ -52,6 +55,7 @@ var (
 	Code_value = map[string]int32{
 		"UNSPECIFIED":         0,
 		"INVALID_ARGUMENT":    3,
+		"PERMISSION_DENIED":   7,
 		"RESOURCE_EXHAUSTED":  8,
 		"FAILED_PRECONDITION": 9,
 		"ABORTED":             10,
@@ -95,7 +99,9 @@ type Command struct {
 	//	*Command_SettingsChange
 	//	*Command_UploadSlice
 	//	*Command_CommitUpload
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// Feature version 4. The identity that has submitted the transaction, which fails if that is revoked.
+	Caller        string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +186,13 @@ func (x *Command) GetCommitUpload() *CommitUpload {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 type isCommand_Kind interface {
@@ -1183,13 +1196,14 @@ var File_internal_intent_command_proto protoreflect.FileDescriptor
 
 const file_internal_intent_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf7\x02\n" +
+	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\x03\n" +
 	"\aCommand\x12=\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.holdfast.v1.ApplyRequestH\x00R\vtransaction\x12G\n" +
 	"\racquire_batch\x18\x02 \x01(\v2 .holdfast.intent.v1.AcquireBatchH\x00R\facquireBatch\x12M\n" +
 	"\x0fsettings_change\x18\x03 \x01(\v2\".holdfast.intent.v1.SettingsChangeH\x00R\x0esettingsChange\x12D\n" +
 	"\fupload_slice\x18\x04 \x01(\v2\x1f.holdfast.intent.v1.UploadSliceH\x00R\vuploadSlice\x12G\n" +
-	"\rcommit_upload\x18\x05 \x01(\v2 .holdfast.intent.v1.CommitUploadH\x00R\fcommitUploadB\x06\n" +
+	"\rcommit_upload\x18\x05 \x01(\v2 .holdfast.intent.v1.CommitUploadH\x00R\fcommitUpload\x12\x16\n" +
+	"\x06caller\x18\x06 \x01(\tR\x06callerB\x06\n" +
 	"\x04kind\"\x88\x01\n" +
 	"\vUploadSlice\x12!\n" +
 	"\fupload_index\x18\x01 \x01(\x04R\vuploadIndex\x12!\n" +
@@ -1274,10 +1288,11 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x1d\n" +
 	"\n" +
-	"updated_at\x18\x03 \x01(\x03R\tupdatedAt*k\n" +
+	"updated_at\x18\x03 \x01(\x03R\tupdatedAt*\x82\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x14\n" +
-	"\x10INVALID_ARGUMENT\x10\x03\x12\x16\n" +
+	"\x10INVALID_ARGUMENT\x10\x03\x12\x15\n" +
+	"\x11PERMISSION_DENIED\x10\a\x12\x16\n" +
 	"\x12RESOURCE_EXHAUSTED\x10\b\x12\x17\n" +
 	"\x13FAILED_PRECONDITION\x10\t\x12\v\n" +
 	"\aABORTED\x10\n" +

@@ -12,6 +12,8 @@ type Prepared struct {
 	parser     parser
 	operations []operation
 	identity   requestIdentity
+	// caller is Command.caller.
+	caller string
 	// These copies spare ApplyPrepared the cache misses of reading command.
 	isTransaction, isDryRun bool
 	// writesTargets says that an operation names a resource of a target kind.
@@ -43,7 +45,7 @@ func (p *Prepared) Prepare(command *Command) {
 		return
 	}
 	request := transaction.Transaction
-	p.isTransaction, p.isDryRun = true, request.GetDryRun()
+	p.isTransaction, p.isDryRun, p.caller = true, request.GetDryRun(), command.Caller
 	p.operations = p.parser.parseRequest(request, p.operations)
 	if p.parser.err != nil {
 		return

@@ -215,6 +215,9 @@ func (s *State) applyTransaction(prepared *Prepared) (outcome Outcome) {
 		t.rollBack()
 		return Outcome{Result: s.newResult(err)}
 	}
+	if denial := s.checkCaller(prepared.caller, prepared.identity); denial != nil {
+		return Outcome{Result: &Result{Error: denial}}
+	}
 	outcome.Result = s.executeOnce(prepared.identity, func() (err *Error) {
 		outcome.Changes, err = s.executeTransaction()
 		return err

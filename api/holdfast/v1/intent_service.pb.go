@@ -354,10 +354,10 @@ func (x *ApplyError) GetRefused() *Refused {
 // Refused is an error detail: the attempt that received it can never take effect.
 type Refused struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of no_majority, overloaded, not_ready and shutting_down.
+	// One of no_majority, overloaded, not_ready, shutting_down and conflict.
 	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set if the transaction's tenant is above its share of the cluster. Other
-	// tenants are served, and another controller would refuse it too.
+	// tenants are served, and another controller would refuse it too. Also set for a conflict.
 	RetryAfterMs  uint32 `protobuf:"varint,2,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -30,6 +30,10 @@ type batchState struct {
 	// batchEndIndexes has the last index of the latest batches, oldest first.
 	batchEndIndexes [maxEagerBatches]uint64
 	lastBatchLength int
+	// minFence is at or after each entry that had a fence, or that an earlier leader appended.
+	minFence uint64
+	// hasFencedProposal is set from the admission of such a proposal until minFence covers it.
+	hasFencedProposal bool
 }
 
 type acceptedRelay struct {
@@ -49,12 +53,15 @@ func (r *Replica) receiveRelay(from *peer, relay *schema.Relay) {
 	commands := accepted
 	commands.proposals = make([]*schema.RelayedProposal, 0, len(relay.Proposals))
 	for i, proposal := range relay.Proposals {
-		if proposal.Change == nil {
-			commands.proposals = append(commands.proposals, proposal)
-			continue
-		}
 		accepted.proposals = relay.Proposals[i : i+1]
-		r.changes = append(r.changes, accepted)
+		switch {
+		case proposal.Fence != 0 && !r.admitFence(proposal.Fence):
+			r.refuseRelay(accepted, schema.Reason_REASON_STALE_FENCE, "")
+		case proposal.Change == nil:
+			commands.proposals = append(commands.proposals, proposal)
+		default:
+			r.changes = append(r.changes, accepted)
+		}
 	}
 	if len(commands.proposals) > 0 {
 		r.batch = append(r.batch, commands)
@@ -81,7 +88,7 @@ func (r *Replica) refuseBatch() {
 	for _, relay := range append(r.batch, r.changes...) {
 		r.refuseRelay(relay, schema.Reason_REASON_RETRY, "")
 	}
-	r.batchState = batchState{}
+	r.batchState = batchState{minFence: r.state.LastIndex}
 }
 
 // appendBatch appends the batch if it is due, and returns the next deadline of proposals.
@@ -93,6 +100,7 @@ func (r *Replica) appendBatch() time.Duration {
 	} else if len(r.batch) > 0 {
 		r.proposeBatch()
 	}
+	r.advanceFence()
 	if len(r.queued) > 0 && r.leader != nil {
 		wakeAt = min(wakeAt, r.dispatchAt)
 	}

@@ -35,6 +35,8 @@ func Refuse(cause error) error { return fmt.Errorf("%w: %w", ErrRefused, cause) 
 type Proposal struct {
 	Command []byte
 	Change  *schema.Change
+	// Fence is schema.RelayedProposal.Fence.
+	Fence uint64
 	// Finish is called exactly once: by the replica with an error, or by the host
 	// with the state machine's result. It must not block.
 	Finish func(result []byte, err error)
@@ -94,7 +96,7 @@ func (r *Replica) dispatchRelay() {
 			break
 		}
 		sequence := r.firstSequence + uint64(len(r.inflight)+len(relay.Proposals))
-		relay.Proposals = append(relay.Proposals, &schema.RelayedProposal{Sequence: sequence, Command: proposal.Command, Change: proposal.Change})
+		relay.Proposals = append(relay.Proposals, &schema.RelayedProposal{Sequence: sequence, Command: proposal.Command, Change: proposal.Change, Fence: proposal.Fence})
 	}
 	if r.leader != r.self && !r.sendControl(r.leader, &schema.Control{Body: &schema.Control_Relay{Relay: relay}}) {
 		r.dispatchAt = r.now + retryInterval
@@ -150,6 +152,8 @@ func (r *Replica) receiveRefusal(refusal *schema.Refusal) {
 			proposal.Finish(nil, Refuse(ErrOverloaded))
 		case refusal.Reason == schema.Reason_REASON_INVALID:
 			proposal.Finish(nil, Refuse(fmt.Errorf("%w: %s", ErrInvalidChange, refusal.Detail)))
+		case refusal.Reason == schema.Reason_REASON_STALE_FENCE:
+			proposal.Finish(nil, Refuse(ErrStaleFence))
 		case r.isQueueTimeoutExpired(proposal):
 			proposal.Finish(nil, Refuse(ErrNoMajority))
 		default:

@@ -132,6 +132,8 @@ const (
 	Reason_REASON_RETRY      Reason = 0
 	Reason_REASON_OVERLOADED Reason = 1
 	Reason_REASON_INVALID    Reason = 2
+	// Only for a proposal with a fence.
+	Reason_REASON_STALE_FENCE Reason = 3
 )
 
 // Enum value maps for Reason.
@@ -140,11 +142,13 @@ var (
 		0: "REASON_RETRY",
 		1: "REASON_OVERLOADED",
 		2: "REASON_INVALID",
+		3: "REASON_STALE_FENCE",
 	}
 	Reason_value = map[string]int32{
-		"REASON_RETRY":      0,
-		"REASON_OVERLOADED": 1,
-		"REASON_INVALID":    2,
+		"REASON_RETRY":       0,
+		"REASON_OVERLOADED":  1,
+		"REASON_INVALID":     2,
+		"REASON_STALE_FENCE": 3,
 	}
 )
 
@@ -1081,10 +1085,12 @@ func (*Change_Promote) isChange_Action() {}
 func (*Change_Remove) isChange_Action() {}
 
 type RelayedProposal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Command       []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	Change        *Change                `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Command  []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Change   *Change                `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	// If not 0, the proposal is appended only if no other proposal with a fence can follow that log index.
+	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1144,13 @@ func (x *RelayedProposal) GetChange() *Change {
 		return x.Change
 	}
 	return nil
+}
+
+func (x *RelayedProposal) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
 }
 
 // Relay carries proposals to the leader, which appends them only in term.
@@ -2442,11 +2455,12 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x03add\x18\x01 \x01(\v2\x1d.holdfast.consensus.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\x02 \x01(\tH\x00R\apromote\x12\x18\n" +
 	"\x06remove\x18\x03 \x01(\tH\x00R\x06removeB\b\n" +
-	"\x06action\"~\n" +
+	"\x06action\"\x94\x01\n" +
 	"\x0fRelayedProposal\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +
-	"\x06change\x18\x03 \x01(\v2\x1d.holdfast.consensus.v1.ChangeR\x06change\"w\n" +
+	"\x06change\x18\x03 \x01(\v2\x1d.holdfast.consensus.v1.ChangeR\x06change\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\"w\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12D\n" +
@@ -2569,11 +2583,12 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\aPurpose\x12\x12\n" +
 	"\x0ePURPOSE_STREAM\x10\x00\x12\x16\n" +
 	"\x12PURPOSE_CHECKPOINT\x10\x01\x12\x15\n" +
-	"\x11PURPOSE_DISCOVERY\x10\x02*E\n" +
+	"\x11PURPOSE_DISCOVERY\x10\x02*]\n" +
 	"\x06Reason\x12\x10\n" +
 	"\fREASON_RETRY\x10\x00\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\x01\x12\x12\n" +
-	"\x0eREASON_INVALID\x10\x02B<Z:github.com/nalora-cloud/holdfast/internal/consensus/schemab\x06proto3"
+	"\x0eREASON_INVALID\x10\x02\x12\x16\n" +
+	"\x12REASON_STALE_FENCE\x10\x03B<Z:github.com/nalora-cloud/holdfast/internal/consensus/schemab\x06proto3"
 
 var (
 	file_internal_consensus_schema_schema_proto_rawDescOnce sync.Once

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -12,6 +13,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
+
+// conflictRetryMilliseconds is about the duration of a commit.
+const conflictRetryMilliseconds = 5
 
 // ConvertError returns the API form of an error of package intent or consensus.
 func ConvertError(err error) error {
@@ -29,10 +33,17 @@ func ConvertError(err error) error {
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, consensus.ErrOverloaded):
 		return NewRefusal(ReasonOverloaded, err)
+	case errors.Is(err, consensus.ErrStaleFence):
+		return NewDetailedRefusal(connect.CodeUnavailable, err, &holdfastv1.Refused{Reason: ReasonConflict, RetryAfterMs: conflictRetryMilliseconds})
 	case errors.Is(err, consensus.ErrClosed):
 		return NewRefusal(ReasonShuttingDown, err)
 	}
 	return NewRefusal(ReasonNoMajority, err)
+}
+
+// NewRevocationError denies a call of identity.
+func NewRevocationError(identity string) error {
+	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("identity %s is revoked", identity))
 }
 
 // NewApplyError returns err as the result of a call in ApplyStream.

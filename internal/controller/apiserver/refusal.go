@@ -16,6 +16,7 @@ const (
 	ReasonOverloaded   = "overloaded"
 	ReasonNotReady     = "not_ready"
 	ReasonShuttingDown = "shutting_down"
+	ReasonConflict     = "conflict"
 )
 
 // NewRefusal returns the error of an attempt that can never take effect.

@@ -246,7 +246,7 @@ func (s *Server) Admit(caller *Caller, procedure string, byteCount int64) (*Rese
 func (s *Server) checkPolicy(caller *Caller, procedure string, policy Policy) error {
 	switch {
 	case (*s.revoked.Load())[caller.Text]:
-		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("identity %s is revoked", caller.Text))
+		return NewRevocationError(caller.Text)
 	case !slices.Contains(policy.Roles, caller.Role):
 		return connect.NewError(connect.CodePermissionDenied,
 			fmt.Errorf("identity %s may not call %s: expected a role in %v", caller.Text, procedure, policy.Roles))

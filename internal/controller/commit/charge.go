@@ -12,6 +12,8 @@ type Charge struct {
 	key     admission.Key
 	cost    admission.Cost
 	refusal *ThrottleError
+	// caller is the identity that has submitted the transaction.
+	caller string
 }
 
 // EstimateCharges returns the charge of each request. The requests are not validated yet, and may be nil.
@@ -22,6 +24,7 @@ func (p *Pipeline) EstimateCharges(caller string, requests ...*holdfastv1.ApplyR
 	for index, request := range requests {
 		charge := &charges[index]
 		*charge = attributeRequest(&reader, caller, request)
+		charge.caller = caller
 		charge.cost.EntryCount = charge.cost.SwitchCount * len(request.GetOperations())
 		for _, operation := range request.GetOperations() {
 			// Above that limit it has a window to itself, and its executed cost is charged before the next one starts.

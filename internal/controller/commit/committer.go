@@ -34,8 +34,12 @@ type Transaction struct {
 	// effect, and must not block. Its error is a *connect.Error, and is a refusal
 	// only if no proposal can ever take effect.
 	finish func(version uint64, err error)
+	// fence is nil unless the command belongs to a maintenance call.
+	fence *consensus.Fence
 	// charge is set for a transaction.
 	charge Charge
+	// needsAuthorization makes startTransactions call startAfterAuthorization.
+	needsAuthorization bool
 	// needsPreflight makes startTransactions call startAfterPreflight.
 	needsPreflight bool
 	// blocker, unless it is nil, makes startTransactions call startAfterBlocker.
@@ -82,7 +86,7 @@ func (c *committer) startCommits(commits ...*Transaction) {
 		if !started.isRepeated {
 			started.deadline = deadline
 		}
-		proposals[index] = consensus.Proposal{Command: started.command, Finish: func(result consensus.Result, err error) {
+		proposals[index] = consensus.Proposal{Command: started.command, Fence: started.fence, Finish: func(result consensus.Result, err error) {
 			c.queueOutcome(proposalOutcome{started, result, err})
 		}}
 	}
@@ -214,6 +218,9 @@ func (t *Transaction) newUnknownOutcome(cause error) error {
 	if errors.Is(cause, context.DeadlineExceeded) {
 		code = connect.CodeDeadlineExceeded
 	}
+	if t.fence != nil {
+		return connect.NewError(code, fmt.Errorf("the outcome is unknown; repeat the call: %w", cause))
+	}
 	return connect.NewError(code, fmt.Errorf("the outcome is unknown; retry with request_id %q: %w", t.requestID, cause))
 }
 
@@ -248,7 +255,7 @@ func (c *committer) commitCommand(ctx context.Context, command *intent.Command, 
 	if err != nil {
 		return 0, connect.NewError(connect.CodeInternal, err)
 	}
-	return (&Transaction{ctx: ctx, command: encoded, requestID: requestID}).waitForOutcome(c.startCommits)
+	return (&Transaction{ctx: ctx, command: encoded, requestID: requestID, fence: consensus.GetFence(ctx)}).waitForOutcome(c.startCommits)
 }
 
 func decodeResult(applied consensus.Result) (uint64, error) {

@@ -26,6 +26,8 @@ type Config struct {
 	StartProposals func([]consensus.Proposal)
 	// WaitForRead returns when Machine has every write that was acknowledged before the call.
 	WaitForRead func(context.Context) error
+	// GetReplicaLag is consensus.Node.GetReplicaLag.
+	GetReplicaLag func() consensus.ReplicaLag
 	// MaxQueuedCalls and GetBacklog are those of admission.Config.
 	MaxQueuedCalls int
 	GetBacklog     func() time.Duration
@@ -61,7 +63,8 @@ func (p *Pipeline) Run(ctx context.Context, nodeDone <-chan struct{}) {
 	tasks.Wait()
 }
 
-// CommitCommand replicates command, which must carry requestID, without admission. It returns the version at which it took effect.
+// CommitCommand replicates command, which must carry requestID, without admission and with the consensus.Fence of ctx.
+// It returns the version at which it took effect.
 func (p *Pipeline) CommitCommand(ctx context.Context, command *intent.Command, requestID string) (uint64, error) {
 	return p.committer.commitCommand(ctx, command, requestID)
 }
@@ -83,10 +86,11 @@ func (p *Pipeline) PrepareTransaction(ctx context.Context, request *holdfastv1.A
 		return nil, err
 	}
 	charge.cost.OperationCount += max(proposal.OperationCount, len(command)/admission.BytesPerOperation)
-	return &Transaction{
+	transaction := &Transaction{
 		ctx: ctx, command: command, requestID: request.RequestId, charge: charge, finish: finish, blocker: p.config.Machine.FindBlocker(request),
 		needsPreflight: proposal.ExceedsBudget || proposal.NeedsRaise || p.failsInlinePreflight(request),
-	}, nil
+	}
+	return transaction, p.authorizeTransaction(transaction)
 }
 
 // EncodeTransaction returns the command for request, unless request is invalid in every state.
@@ -156,6 +160,8 @@ func (p *Pipeline) startTransactions(transactions ...*Transaction) {
 	direct := transactions[:0]
 	for _, transaction := range transactions {
 		switch {
+		case transaction.needsAuthorization:
+			go p.startAfterAuthorization(transaction)
 		case transaction.blocker != nil:
 			go p.startAfterBlocker(transaction)
 		case transaction.needsPreflight:

@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
+)
+
+// Revoke follows the controller's applyBehavior.
+func (c *fakeController) Revoke(ctx context.Context, request *connect.Request[holdfastv1.RevokeRequest]) (*connect.Response[holdfastv1.RevokeResponse], error) {
+	if request.Header().Get("Holdfast-Fence") == "" {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the request has no fence"))
+	}
+	if err := (*c.behavior.Load())(ctx); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&holdfastv1.RevokeResponse{Version: 7}), nil
+}
+
+func TestMaintenanceCallIsRepeatedOnlyAfterARefusal(t *testing.T) {
+	newRefusal := func(refused *holdfastv1.Refused) error {
+		refusal := connect.NewError(connect.CodeUnavailable, errors.New("refused"))
+		detail, err := connect.NewErrorDetail(refused)
+		require.NoError(t, err)
+		refusal.AddDetail(detail)
+		return refusal
+	}
+	for name, test := range map[string]struct {
+		// failure ends the first failureCount attempts. If it is nil, the leader crashes instead.
+		failure                            error
+		failureCount, expectedAttemptCount int64
+		isUnknown                          bool
+	}{
+		"refusal":           {newRefusal(&holdfastv1.Refused{Reason: "not_ready"}), 2, 3, false},
+		"conflicts":         {newRefusal(&holdfastv1.Refused{Reason: "conflict", RetryAfterMs: 1}), 5, 6, false},
+		"unknown outcome":   {connect.NewError(connect.CodeUnavailable, errors.New("leader lost")), 1, 1, true},
+		"closed connection": {nil, 1, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startFakeCluster(t, 3)
+			var attemptCount atomic.Int64
+			for _, controller := range cluster.controllers {
+				controller.setBehavior(func(context.Context) error {
+					if attemptCount.Add(1) > test.failureCount {
+						return nil
+					}
+					if test.failure == nil {
+						controller.kill()
+					}
+					return test.failure
+				})
+			}
+			response, err := cluster.newUnaryClient(t, false).Cluster().Revoke(t.Context(), connect.NewRequest(&holdfastv1.RevokeRequest{}))
+			require.Equal(t, test.expectedAttemptCount, attemptCount.Load(), "%v", err)
+			if test.isUnknown {
+				require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+			} else {
+				require.NoError(t, err)
+				require.EqualValues(t, 7, response.Msg.Version)
+			}
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package controller
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"path"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/commit"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// A maintenance call is checked and proposed under one consensus.Fence. See journal/delayed-maintenance-call.md.
+
+const (
+	// maxRepeatedAttemptDuration is the longest attempt that a controller repeats by itself after a conflict.
+	// A longer one may have spanned a pause, during which its caller has left unnoticed.
+	maxRepeatedAttemptDuration = time.Second
+	// maxConflictBackoff bounds the random pause between attempts.
+	maxConflictBackoff = 20 * time.Millisecond
+)
+
+// needsFence reports whether request belongs to a maintenance call that changes state.
+func needsFence(request any) bool {
+	switch request := request.(type) {
+	case *holdfastv1.AdoptRequest:
+		return !request.Preview
+	case *holdfastv1.RaiseFeatureVersionRequest:
+		return !request.DryRun
+	case *holdfastv1.DrainRequest, *holdfastv1.SetWeightRequest, *holdfastv1.RevokeRequest, *holdfastv1.SetQuotaRequest, *holdfastv1.SetMaintenanceRequest,
+		*holdfastv1.AddMemberRequest, *holdfastv1.PromoteMemberRequest, *holdfastv1.RemoveMemberRequest, *holdfastv1.ReplaceMemberRequest:
+		return true
+	}
+	return false
+}
+
+// fenceCalls is an interceptor. After a conflict, a caller that has sent holdfastv1.FenceHeader
+// repeats the call itself, which proves that it is still waiting. For any other, the controller does.
+func (c *controller) fenceCalls(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if !needsFence(request.Any()) {
+			return next(ctx, request)
+		}
+		callerFence, err := parseFenceHeader(request.Header().Get(holdfastv1.FenceHeader))
+		if err != nil {
+			return nil, err
+		}
+		hasEffect := false
+		for deadline := time.Now().Add(commit.Timeout); ; {
+			startedAt := time.Now()
+			index, err := c.readFenceIndex(ctx)
+			if err != nil {
+				c.auditCall(ctx, path.Base(request.Spec().Procedure), err)
+				return nil, err
+			}
+			fenced, fence := consensus.WithFence(ctx, min(callerFence, index))
+			response, err := next(fenced, request)
+			if err == nil && !fence.IsAdvanced() {
+				err = c.commitFence(fenced) // A call that has found nothing to change must exclude earlier ones too.
+			}
+			if err == nil {
+				return response, nil
+			}
+			if fence.IsAdvanced() { // The handlers with several proposals continue where they ended.
+				hasEffect, callerFence = true, noCallerFence
+			}
+			isRepeatable := callerFence == noCallerFence && (fence.IsAdvanced() || time.Since(startedAt) < maxRepeatedAttemptDuration && time.Now().Before(deadline))
+			if apiserver.GetOutcome(err) == apiserver.ReasonConflict && isRepeatable && wait.Sleep(ctx, rand.N(maxConflictBackoff)) == nil {
+				continue
+			}
+			if hasEffect && holdfastv1.FindRefusal(err) != nil {
+				return nil, newError(connect.CodeUnavailable, "the call has taken effect in part; repeat it: %v", err)
+			}
+			return nil, err
+		}
+	}
+}
+
+// noCallerFence stands for an absent holdfastv1.FenceHeader.
+const noCallerFence = math.MaxUint64
+
+func parseFenceHeader(value string) (uint64, error) {
+	if value == "" {
+		return noCallerFence, nil
+	}
+	index, err := strconv.ParseUint(value, 10, 63)
+	if err != nil {
+		return 0, newError(connect.CodeInvalidArgument, "header %s is %q, expected a commit_index", holdfastv1.FenceHeader, value)
+	}
+	return index, nil
+}
+
+// readFenceIndex returns a current log index at which the caller of ctx is not revoked.
+func (c *controller) readFenceIndex(ctx context.Context) (uint64, error) {
+	snapshot, err := c.readHypervisorSnapshot(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if caller := apiserver.GetCaller(ctx).Text; snapshot.GetSettings().IsRevoked(caller) {
+		return 0, apiserver.NewRevocationError(caller)
+	}
+	return snapshot.GetVersion(), nil
+}
+
+// commitFence commits a change without an effect under the fence of ctx.
+func (c *controller) commitFence(ctx context.Context) error {
+	_, err := c.commitSettings(ctx, &intent.SettingsChange{})
+	return err
+}
