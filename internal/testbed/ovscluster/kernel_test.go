@@ -15,6 +15,7 @@ func TestKernelDatapath(t *testing.T) {
 		"VirtualIPs":                          testVirtualIPs,
 		"LiveMigration":                       testLiveMigration,
 		"GuestsBoot":                          testGuestsBoot,
+		"LargeDatagram":                       testLargeDatagramKeepsThePacketConnection,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

@@ -196,11 +196,17 @@ func (c *Connection) call(messageType uint8, body []byte) ([][]byte, error) {
 func (c *Connection) readMessages() error {
 	reader := bufio.NewReaderSize(c.socket, 1<<16)
 	var header [headerLength]byte
-	for {
+	for isFirst := true; ; isFirst = false {
 		if _, err := io.ReadFull(reader, header[:]); err != nil {
 			return err
 		}
 		messageType, length, xid := header[1], int(wire.Uint16(header[2:])), wire.Uint32(header[4:])
+		if header[0] == version && messageType == typePacketIn {
+			if err := c.readPacketIn(reader, length); err != nil {
+				return err
+			}
+			continue
+		}
 		if length < headerLength {
 			return fmt.Errorf("message length %d is below the header length", length)
 		}
@@ -209,7 +215,9 @@ func (c *Connection) readMessages() error {
 			return err
 		}
 		switch {
+		case messageType == typeHello && isFirst:
 		case messageType == typeHello:
+			return errors.New("the bridge sent a hello that is not its first message")
 		case header[0] != version:
 			return fmt.Errorf("the bridge uses protocol version %#x, expected %#x (OpenFlow 1.4)", header[0], version)
 		case messageType == typeError && len(body) < 4, messageType == typeMultipartReply && len(body) < multipartHeaderLength:
@@ -217,10 +225,6 @@ func (c *Connection) readMessages() error {
 		case messageType == typeEchoRequest:
 			// A net.Conn does not interleave concurrent writes, and readMessages notices a failure.
 			go func() { _, _ = c.socket.Write(append(appendHeader(nil, typeEchoReply, len(body), xid), body...)) }()
-		case messageType == typePacketIn && c.onPacket != nil:
-			if packet := decodePacketIn(body); packet != nil {
-				c.onPacket(packet)
-			}
 		case messageType == typeRoleStatus:
 			c.isMaster.Store(false)
 		case messageType == typeMultipartReply && xid == 0:

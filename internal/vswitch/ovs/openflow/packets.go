@@ -1,8 +1,10 @@
 package openflow
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -43,16 +45,32 @@ func DialForPackets(ctx context.Context, path string, timeout time.Duration, onP
 	return c, nil
 }
 
-// decodePacketIn parses struct ofp_packet_in, and returns nil if it is truncated.
-func decodePacketIn(body []byte) *PacketIn {
-	const matchOffset, framePadding = 16, 2
-	if len(body) < matchOffset+4 {
-		return nil
+// readPacketIn reads the rest of a struct ofp_packet_in whose header states statedLength.
+//
+// Open vSwitch always sends the whole frame, and lets the 16-bit length wrap if that does not fit. The length
+// therefore comes from the fields before the frame, which no guest controls. A frame that does not fit is discarded.
+func (c *Connection) readPacketIn(reader *bufio.Reader, statedLength int) error {
+	const frameLengthOffset, matchOffset, framePadding, ethernetHeaderLength, lengthModulus = 4, 16, 2, 14, 1 << 16
+	fixed, err := reader.Peek(matchOffset + 4)
+	if err != nil {
+		return err
 	}
-	matchLength := int(wire.Uint16(body[matchOffset+2:]))
+	frameLength, matchLength := int(wire.Uint16(fixed[frameLengthOffset:])), int(wire.Uint16(fixed[matchOffset+2:]))
+	if frameLength < ethernetHeaderLength {
+		frameLength += lengthModulus // The frame of the longest IPv4 packet wraps total_len too.
+	}
 	frameOffset := matchOffset + getPaddedLength(matchLength) + framePadding
-	if matchLength < 4 || frameOffset > len(body) {
-		return nil
+	length := headerLength + frameOffset + frameLength
+	if matchLength < 4 || length%lengthModulus != statedLength {
+		return fmt.Errorf("packet-in of %d bytes contradicts its match of %d bytes and its frame of %d bytes", statedLength, matchLength, frameLength)
+	}
+	if length != statedLength || c.onPacket == nil {
+		_, err := reader.Discard(length - headerLength)
+		return err
+	}
+	body := make([]byte, length-headerLength)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return err
 	}
 	packet := &PacketIn{Cookie: wire.Uint64(body[8:]), Frame: body[frameOffset:]}
 	for encoded := range splitFields(body[matchOffset+4 : matchOffset+matchLength]) {
@@ -61,7 +79,8 @@ func decodePacketIn(body []byte) *PacketIn {
 			packet.Fields[match.Field] = match.Value
 		}
 	}
-	return packet
+	c.onPacket(packet)
+	return nil
 }
 
 // SendPacket executes actions on frame, as if it had arrived at inPort.
