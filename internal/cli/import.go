@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -65,6 +66,9 @@ get writes into a file.`,
 		if err != nil {
 			return exitError{exitInvalid, err}
 		}
+		if err := o.deferReferencedDeletes(&stages); err != nil {
+			return err
+		}
 		progress := newProgressBar(o.command.ErrOrStderr(), len(content.Items))
 		result, err := o.importStages(stages, *batchSize, progress)
 		_ = progress.Clear() // Progress output is best effort.
@@ -75,8 +79,8 @@ get writes into a file.`,
 	})
 }
 
-// The stages of an import. Operations within one stage do not refer to each
-// other. Deletes of dependents come first, to free their addresses.
+// The stages of an import. Within one stage, an operation depends only on those of a lower
+// getImportRank. Deletes of dependents come first, to free their addresses.
 const (
 	stageDeleteDependents = iota
 	stagePutReferents
@@ -114,7 +118,54 @@ func planImport(content intentfile.Content) (stages [stageCount][]intentfile.Ite
 		}
 		stages[stage] = append(stages[stage], item)
 	}
+	for _, items := range stages {
+		slices.SortStableFunc(items, func(a, b intentfile.Item) int { return getImportRank(a) - getImportRank(b) })
+	}
 	return stages, nil
+}
+
+// getImportRank orders a stage. Rules and routers precede the ports, because after them a
+// single one can exceed a budget. A transaction may span ranks, so a small stage is atomic.
+func getImportRank(item intentfile.Item) int {
+	switch put, deleted := item.Operation.GetPut(), item.Operation.GetDelete(); {
+	case put.GetPort() != nil:
+		return 1
+	case put.GetFloatingIp() != nil:
+		return 2
+	case strings.EqualFold(deleted.GetKind(), "port"):
+		return 3
+	}
+	return 0
+}
+
+// deferReferencedDeletes moves the delete of a port behind the put of the floating IP that still refers to it.
+func (o *operator) deferReferencedDeletes(stages *[stageCount][]intentfile.Item) error {
+	isPortDelete := func(item intentfile.Item) bool { return intentfile.GetTargetName(item.Operation).Kind == "port" }
+	if !slices.ContainsFunc(stages[stageDeleteDependents], isPortDelete) {
+		return nil
+	}
+	floatingIPs := slices.DeleteFunc(slices.Clone(stages[stagePutDependents]), func(item intentfile.Item) bool { return item.Operation.GetPut().GetFloatingIp() == nil })
+	if len(floatingIPs) == 0 {
+		return nil
+	}
+	current, _, err := o.readTargets(floatingIPs)
+	if err != nil {
+		return err
+	}
+	isReferenced := map[intentfile.Name]bool{}
+	for _, resource := range current {
+		isReferenced[intentfile.Name{Kind: "port", ID: resource.GetFloatingIp().GetPort()}] = true
+	}
+	var retained []intentfile.Item
+	for _, item := range stages[stageDeleteDependents] {
+		if isReferenced[intentfile.GetTargetName(item.Operation)] {
+			stages[stagePutDependents] = append(stages[stagePutDependents], item)
+		} else {
+			retained = append(retained, item)
+		}
+	}
+	stages[stageDeleteDependents] = retained
+	return nil
 }
 
 // checkValues runs the controllers' stateless validation.
@@ -142,16 +193,30 @@ func (o *operator) importStages(stages [stageCount][]intentfile.Item, batchSize 
 		_ = progress.Add(operationCount) // Progress output is best effort.
 	}
 	for _, items := range stages {
-		transactions, ctx := errgroup.WithContext(o.command.Context())
-		transactions.SetLimit(importConcurrency)
-		for batch := range splitBatches(items, batchSize) {
-			transactions.Go(func() error { return o.importBatch(ctx, batch, recordBatch) })
-		}
-		if err := transactions.Wait(); err != nil {
-			return result, err
+		for _, batches := range groupIndependentBatches(splitBatches(items, batchSize)) {
+			transactions, ctx := errgroup.WithContext(o.command.Context())
+			transactions.SetLimit(importConcurrency)
+			for _, batch := range batches {
+				transactions.Go(func() error { return o.importBatch(ctx, batch, recordBatch) })
+			}
+			if err := transactions.Wait(); err != nil {
+				return result, err
+			}
 		}
 	}
 	return result, nil
+}
+
+// groupIndependentBatches puts consecutive batches into one group if all their items have the same rank.
+func groupIndependentBatches(batches iter.Seq[[]intentfile.Item]) (groups [][][]intentfile.Item) {
+	for batch := range batches {
+		if last := len(groups) - 1; last >= 0 && getImportRank(groups[last][0][0]) == getImportRank(batch[len(batch)-1]) {
+			groups[last] = append(groups[last], batch)
+		} else {
+			groups = append(groups, [][]intentfile.Item{batch})
+		}
+	}
+	return groups
 }
 
 // splitBatches limits each batch to batchSize items, maximumBatchBytes and intent.BatchWork.

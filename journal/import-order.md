@@ -1,0 +1,13 @@
+# The order of an import
+
+**Found** by an independent tester (a model). The budget was a lead from reading, which the test below confirmed.
+
+**Symptoms.** `import` rejected Holdfast's own export, half applied: a floating IP arrived before its port. A file that pointed a floating IP to a new port and deleted the old one failed too. A rule that followed its ports exceeded `transaction_view_changes` by itself, where no split helps.
+
+**Cause.** The stages predate floating IPs. Ports, floating IPs, rules and routers shared one, whose batches ran in file order, four at a time.
+
+**Fix.** Each stage is sorted by rank: rules and routers, ports, floating IPs, deletes of ports. Batches run concurrently only while their items have one rank. Separate stages would have been simpler, but a small file that changes a port's IP and its floating IP together needs them in one transaction, as before. If a file has both deletes of ports and puts of floating IPs, `import` reads those floating IPs, and deletes the ports that they refer to last.
+
+**Tests.** `TestAnyShuffledExportImportsIntoAnEmptyCluster` (20 seeded intents of all kinds, imported and deleted again), `TestImportMovesAFloatingIPBeforeItDeletesItsPort`, `TestImportPutsRulesBeforeTheirPorts`.
+
+**Cost.** A few more points at which an import waits for its transactions. It is still not atomic.
