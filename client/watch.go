@@ -19,7 +19,7 @@ import (
 var ErrCompacted = errors.New("the version is no longer available")
 
 // List returns all pages of request as one response, at one version, from which Watch can continue.
-// It starts again if that version is compacted before the last page, unless request sets the version.
+// It starts again if that version is compacted before the last page, unless request sets the version or a page token.
 func (c *Client) List(ctx context.Context, request *holdfastv1.ListRequest) (*holdfastv1.ListResponse, error) {
 	const largestPageSize = 10_000
 	all, next := new(holdfastv1.ListResponse), request.CloneVT()
@@ -27,42 +27,54 @@ func (c *Client) List(ctx context.Context, request *holdfastv1.ListRequest) (*ho
 		if next.PageSize == 0 {
 			next.PageSize = largestPageSize
 		}
-		page, err := c.listPage(ctx, next)
-		switch {
-		case connect.CodeOf(err) == connect.CodeOutOfRange && request.Version == 0:
+		page, err := c.ListPage(ctx, next, all.HistoryId)
+		if errors.Is(err, ErrCompacted) && request.Version == 0 && request.PageToken == "" {
 			all, next = new(holdfastv1.ListResponse), request.CloneVT()
 			continue
-		case connect.CodeOf(err) == connect.CodeOutOfRange:
-			return nil, fmt.Errorf("%w: %w", ErrCompacted, err)
-		case err != nil:
+		} else if err != nil {
 			return nil, err
-		case next.Version != 0 && page.Msg.Version != next.Version:
-			return nil, fmt.Errorf("a page has version %d, expected %d: the controller's release cannot list at one version", page.Msg.Version, next.Version)
 		}
-		all.PortStatuses = append(all.PortStatuses, page.Msg.PortStatuses...)
-		all.Resources, all.Version, all.HistoryId = append(all.Resources, page.Msg.Resources...), page.Msg.Version, page.Msg.HistoryId
-		next.PageToken, next.Version = page.Msg.NextPageToken, page.Msg.Version
+		all.PortStatuses = append(all.PortStatuses, page.PortStatuses...)
+		all.Resources, all.Version, all.HistoryId = append(all.Resources, page.Resources...), page.Version, page.HistoryId
+		next.PageToken, next.Version = page.NextPageToken, page.Version
 		if next.PageToken == "" {
 			return all, nil
 		}
 	}
 }
 
-// listPage fails with out_of_range only if no responsive controller has the version. One that has restarted has fewer than the others.
-func (c *Client) listPage(ctx context.Context, request *holdfastv1.ListRequest) (*connect.Response[holdfastv1.ListResponse], error) {
+// ListPage returns one page. historyID is that of the previous page, or 0. The error is ErrCompacted if the cluster has been
+// restored since, or if no responsive controller has the version. One that has restarted has fewer versions than the others.
+func (c *Client) ListPage(ctx context.Context, request *holdfastv1.ListRequest, historyID uint64) (*holdfastv1.ListResponse, error) {
 	page, err := c.Intent().List(ctx, connect.NewRequest(request))
-	if connect.CodeOf(err) != connect.CodeOutOfRange {
-		return page, err
-	}
 	for _, target := range c.pool.getEndpoints() {
-		if !target.isResponsive() {
-			continue
-		}
-		if page, err := newIntentStub(target).List(ctx, connect.NewRequest(request)); err == nil {
-			return page, nil
+		if connect.CodeOf(err) == connect.CodeOutOfRange && target.isResponsive() {
+			if other, otherError := newIntentStub(target).List(ctx, connect.NewRequest(request)); otherError == nil {
+				page, err = other, nil
+			}
 		}
 	}
-	return nil, err
+	lacksLabel := func(resource *holdfastv1.Resource) bool {
+		for key, expected := range request.Labels {
+			if value, found := resource.GetLabels()[key]; !found || value != expected {
+				return true
+			}
+		}
+		return false
+	}
+	switch {
+	case connect.CodeOf(err) == connect.CodeOutOfRange:
+		return nil, fmt.Errorf("%w: %w", ErrCompacted, err)
+	case err != nil:
+		return nil, err
+	case request.Version != 0 && page.Msg.Version != request.Version:
+		return nil, fmt.Errorf("a page has version %d, expected %d: the controller's release cannot list at one version", page.Msg.Version, request.Version)
+	case historyID != 0 && page.Msg.HistoryId != 0 && page.Msg.HistoryId != historyID:
+		return nil, fmt.Errorf("%w: a page has history_id %d, expected %d", ErrCompacted, page.Msg.HistoryId, historyID)
+	case slices.ContainsFunc(page.Msg.Resources, lacksLabel):
+		return nil, errors.New("a page has a resource without the requested labels: the controller's release cannot filter by labels")
+	}
+	return page.Msg, nil
 }
 
 func newIntentStub(target *endpoint) api.IntentServiceClient {

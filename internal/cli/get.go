@@ -1,20 +1,27 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 	"github.com/nalora-cloud/holdfast/internal/presence"
 )
 
-// listPageSize is the API's largest page.
-const listPageSize = 10_000
+const (
+	// listPageSize is the API's largest page.
+	listPageSize = 10_000
+	// maxListAttempts bounds the restarts of a listing whose version is compacted before its last page.
+	maxListAttempts = 3
+)
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -134,6 +141,9 @@ func (o *operator) getResources(kind string, ids []string) error {
 		}
 		resources, statuses = append(resources, response.GetResource()), append(statuses, response.GetPortStatus())
 	}
+	if err := o.checkKnownFields(resources...); err != nil {
+		return err
+	}
 	if len(ids) == 1 && o.format == formatJSON {
 		return printJSON(o.output, resources[0])
 	}
@@ -145,44 +155,79 @@ func (o *operator) getResources(kind string, ids []string) error {
 	return nil
 }
 
-// listResources prints at most limit resources of each kind; 0 means all.
+// listResources prints at most limit resources; 0 means all. It prints nothing unless it has them
+// all at one version, because the reader of a pipe would take a part of the output for the whole.
 func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest, limit uint32) error {
+	listed, err := o.readPages(filter, limit)
+	for attemptCount := 1; errors.Is(err, client.ErrCompacted) && filter.PageToken == "" && attemptCount < maxListAttempts; attemptCount++ {
+		listed, err = o.readPages(filter, limit)
+	}
+	if errors.Is(err, client.ErrCompacted) {
+		return newExitError(exitNotFound, "%w\nlist again from the first page", err)
+	} else if err != nil {
+		return err
+	}
+	if err := o.checkKnownFields(listed.Resources...); err != nil {
+		return err
+	}
+	resourcesByKind := map[string][]*holdfastv1.Resource{}
+	for _, resource := range listed.Resources {
+		kind := intentfile.GetResourceName(resource).Kind
+		resourcesByKind[kind] = append(resourcesByKind[kind], resource)
+	}
 	printer := resourcePrinter{output: o.output, format: o.format}
-	var nextPageToken string
-	// version is that of the first page, so that all kinds and pages are of one state.
-	var version uint64
+	statusesByKind := map[string][]*holdfastv1.PortStatus{"port": listed.PortStatuses}
 	for _, kind := range kinds {
-		request := filter.CloneVT()
-		request.Kind, request.PageSize, request.IncludeStatus = kind, listPageSize, o.format == formatTable
-		for {
-			if limit > 0 {
-				request.PageSize = min(listPageSize, limit-printer.resourceCount)
-			}
-			request.Version = version
-			page, err := callAPI(o, o.client.Intent().List, request)
-			if connect.CodeOf(err) == connect.CodeOutOfRange && version != 0 {
-				o.printNotice("version %d is compacted: the remaining resources are of a later version", version)
-				version = 0
-				continue
-			} else if err != nil {
-				return err
-			}
-			version = page.GetVersion()
-			if err := printer.printPage(page.GetResources(), page.GetPortStatuses()); err != nil {
-				return err
-			}
-			nextPageToken = page.GetNextPageToken()
-			if nextPageToken == "" || limit > 0 && printer.resourceCount >= limit {
-				break
-			}
-			request.PageToken = nextPageToken
+		if err := printer.printPage(resourcesByKind[kind], statusesByKind[kind]); err != nil {
+			return err
 		}
 	}
 	printer.finish()
-	if nextPageToken != "" {
-		o.printNotice("next page: --page-token %s", nextPageToken)
+	if listed.NextPageToken != "" {
+		o.printNotice("next page: --page-token %s", listed.NextPageToken)
 	} else if printer.resourceCount == 0 && o.format == formatTable {
 		o.printNotice("no resources found")
+	}
+	return nil
+}
+
+// readPages returns the pages of filter as one, with at most limit resources unless that is 0.
+func (o *operator) readPages(filter *holdfastv1.ListRequest, limit uint32) (*holdfastv1.ListResponse, error) {
+	listed, request := new(holdfastv1.ListResponse), filter.CloneVT()
+	request.PageSize, request.IncludeStatus = listPageSize, o.format == formatTable
+	// A controller of the previous release enforces only the version of the request, and not that of a token.
+	if prefix, _, _ := strings.Cut(request.PageToken, "/"); prefix != request.PageToken {
+		request.Version, _ = strconv.ParseUint(prefix, 10, 64) // It stays 0 for a token without a version.
+	}
+	for {
+		if limit > 0 {
+			request.PageSize = min(listPageSize, limit-uint32(len(listed.Resources)))
+		}
+		ctx, cancel := o.newCallContext()
+		page, err := o.client.ListPage(ctx, request, listed.HistoryId)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		listed.Resources, listed.PortStatuses = append(listed.Resources, page.Resources...), append(listed.PortStatuses, page.PortStatuses...)
+		listed.HistoryId, listed.NextPageToken = page.HistoryId, page.NextPageToken
+		if page.NextPageToken == "" || limit > 0 && uint32(len(listed.Resources)) >= limit {
+			return listed, nil
+		}
+		request.PageToken, request.Version = page.NextPageToken, page.Version
+	}
+}
+
+// checkKnownFields fails if the output would omit a resource, or a field that apply would then erase. nil is ignored.
+func (o *operator) checkKnownFields(resources ...*holdfastv1.Resource) error {
+	for _, resource := range resources {
+		switch {
+		case resource == nil:
+		case resource.Kind == nil:
+			return errors.New("the cluster has a kind of resource that this release does not know: upgrade holdfast, or name a KIND")
+		case o.format != formatTable && presence.HasUnknownField(resource.ProtoReflect()):
+			return fmt.Errorf("%s has a field that this release does not know and would omit: upgrade holdfast", intentfile.GetResourceName(resource))
+		}
 	}
 	return nil
 }

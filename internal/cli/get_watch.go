@@ -61,6 +61,11 @@ func (o *operator) explainWatchEnd(err error) error {
 func (o *operator) printTransactions(transactions ...*holdfastv1.WatchedTransaction) error {
 	rows := newTable(o.output)
 	for _, transaction := range transactions {
+		for _, change := range transaction.Changes {
+			if err := o.checkKnownFields(change.Resource); err != nil {
+				return err
+			}
+		}
 		if o.format == formatJSON {
 			if err := printJSONLine(o.output, transaction); err != nil {
 				return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
@@ -23,6 +24,7 @@ const watchHeartbeatInterval = time.Second
 
 // filteredRequest is a ListRequest or a WatchRequest.
 type filteredRequest interface {
+	protoreflect.ProtoMessage
 	GetKind() string
 	GetId() string
 	GetTenant() string
@@ -33,6 +35,9 @@ type filteredRequest interface {
 }
 
 func parseFilter(request filteredRequest) (filter intent.Filter, err error) {
+	if hasUnknownFields(request) {
+		return filter, newError(connect.CodeInvalidArgument, "the request has an unknown field, which may be a filter of a later release")
+	}
 	filter = intent.Filter{
 		ID: request.GetId(), Tenant: request.GetTenant(), Network: request.GetNetwork(), Hypervisor: request.GetHypervisor(),
 		SecurityGroup: request.GetSecurityGroup(), Labels: request.GetLabels(),
@@ -66,23 +71,14 @@ func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv
 	if err != nil {
 		return nil, err
 	}
-	if request.Version > snapshot.GetVersion() {
-		return nil, newError(connect.CodeOutOfRange, "version is %d, expected at most the current version %d", request.Version, snapshot.GetVersion())
-	}
 	tokenVersion, position := splitPageToken(request.PageToken)
-	response := &holdfastv1.ListResponse{Version: min(cmp.Or(request.Version, tokenVersion, snapshot.GetVersion()), snapshot.GetVersion())}
-	response.Resources, response.NextPageToken, err = feed.List(snapshot, response.Version, filter, position, int(request.PageSize))
-	// A token alone never expires, as in the first release.
-	if _, isCompacted := errors.AsType[*watch.CompactedError](err); isCompacted && request.Version == 0 {
-		response.Version = snapshot.GetVersion()
-		response.Resources, response.NextPageToken, err = snapshot.List(filter, position, int(request.PageSize))
+	response := &holdfastv1.ListResponse{Version: cmp.Or(request.Version, tokenVersion, snapshot.GetVersion())}
+	if response.Version > snapshot.GetVersion() {
+		return nil, newError(connect.CodeOutOfRange, "version is %d, expected at most the current version %d", response.Version, snapshot.GetVersion())
 	}
+	response.Resources, response.NextPageToken, err = feed.List(snapshot, response.Version, filter, position, int(request.PageSize))
 	if err != nil {
 		return nil, convertWatchError(err)
-	}
-	// The next page may come from a controller of an earlier release until the feature version is raised.
-	if response.NextPageToken != "" && s.machine.GetSettings().FeatureVersion >= intent.FeatureVersion3 {
-		response.NextPageToken = fmt.Sprintf("%d/%s", response.Version, response.NextPageToken)
 	}
 	response.HistoryId = s.getHistoryID(response.Version)
 	if request.IncludeStatus {
@@ -103,11 +99,39 @@ func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv
 			return nil, err
 		}
 	}
+	trimPage(response)
+	if response.NextPageToken != "" {
+		response.NextPageToken = fmt.Sprintf("%d/%s", response.Version, response.NextPageToken)
+	}
 	return connect.NewResponse(response), nil
 }
 
+// trimPage ends page before its encoding, with the statuses, exceeds intent.MaxPageBytes. One resource always stays.
+func trimPage(page *holdfastv1.ListResponse) {
+	// maxElementOverheadBytes is that of a tag and a length, and maxTrailerBytes that of the token and the numbers.
+	const maxElementOverheadBytes, maxTrailerBytes = 5, 512
+	byteCount, statusCount := maxTrailerBytes, 0
+	for index, resource := range page.Resources {
+		hasStatus := resource.GetPort() != nil && len(page.PortStatuses) > 0
+		byteCount += maxElementOverheadBytes + resource.SizeVT()
+		if hasStatus {
+			byteCount += maxElementOverheadBytes + page.PortStatuses[statusCount].SizeVT()
+		}
+		if index > 0 && byteCount > intent.MaxPageBytes {
+			kind, id := intent.IdentifyPut(resource)
+			page.Resources, page.PortStatuses, page.NextPageToken = page.Resources[:index], page.PortStatuses[:statusCount], intent.Position{Kind: kind, ID: id}.GetPageToken()
+			return
+		}
+		if hasStatus {
+			statusCount++
+		}
+	}
+}
+
+// getHistoryID never returns 0, which a request cannot tell from an omitted history_id.
 func (c *controller) getHistoryID(version uint64) uint64 {
-	return uint64(c.machine.GetHistory().GetID(version))
+	const unnamedHistoryID = 1
+	return cmp.Or(uint64(c.machine.GetHistory().GetID(version)), unnamedHistoryID)
 }
 
 func convertWatchError(err error) error {

@@ -44,3 +44,20 @@ func FindField(fields protoreflect.FieldDescriptors, name string) (protoreflect.
 	}
 	return nil, fmt.Errorf("unknown field %.80q: expected one of %s", name, strings.Join(names, ", "))
 }
+
+// HasUnknownField reports whether message, or a message in it, was decoded with a field that this release does not know.
+func HasUnknownField(message protoreflect.Message) bool {
+	found := len(message.GetUnknown()) > 0
+	for field, value := range message.Range {
+		switch {
+		case field.Message() == nil || field.IsMap():
+		case field.IsList():
+			for index := range value.List().Len() {
+				found = found || HasUnknownField(value.List().Get(index).Message())
+			}
+		default:
+			found = found || HasUnknownField(value.Message())
+		}
+	}
+	return found
+}

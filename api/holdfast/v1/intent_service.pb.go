@@ -735,8 +735,7 @@ type ListResponse struct {
 	Resources []*Resource            `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The intent version that was read. Unless the request sets version, it is later than the
-	// first page's if the controller no longer has that one, and below feature version 3.
+	// The intent version that was read, which is the same for all pages.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// As in WatchResponse.
 	HistoryId uint64 `protobuf:"fixed64,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -930,7 +929,7 @@ type WatchResponse struct {
 	Transactions []*WatchedTransaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// Every transaction up to this version has been sent whole. Resume from it.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// Identifies the log that led to version. 0 at feature version 1.
+	// Identifies the log that led to version. It is 1 at feature version 1.
 	HistoryId     uint64 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -44,7 +44,8 @@ func (w *Watcher) readFirstBatch(ctx context.Context, filter intent.Filter, from
 	}
 	changed := map[string]bool{}
 	if fromVersion != nil {
-		ids, err := t.source.Feed.ListChangedIDs(filter, *fromVersion)
+		// The table lacks the later changes, which follow as its events.
+		ids, err := t.source.Feed.ListChangedIDsThrough(filter, *fromVersion, t.version)
 		if err != nil {
 			return err
 		}

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// DefaultRetainedBytes holds about 200,000 changes of ports.
-	DefaultRetainedBytes = 64 << 20
+	// DefaultRetainedBytes holds a minute of 2,000 updates per second of ports that have UUIDs and two labels.
+	DefaultRetainedBytes = 96 << 20
 	// flushInterval is the time for which changes are collected before the watchers are woken. A message costs far more than its bytes.
 	flushInterval = 25 * time.Millisecond
 	// maxSegmentsPerRead bounds the time of a Read whose filter matches little.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"
+	"math"
 
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -133,9 +134,14 @@ func appendVarintField(buffer []byte, number protowire.Number, value uint64) []b
 // ListChangedIDs returns the IDs of the resources that changed after version and matched filter before or after
 // that change, possibly repeated, up to at least the last Append. The error is a *CompactedError.
 func (f *Feed) ListChangedIDs(filter intent.Filter, version uint64) (ids []string, err error) {
+	return f.ListChangedIDsThrough(filter, version, math.MaxUint64)
+}
+
+// ListChangedIDsThrough is ListChangedIDs without the changes after lastVersion.
+func (f *Feed) ListChangedIDsThrough(filter intent.Filter, version, lastVersion uint64) (ids []string, err error) {
 	terms := filter.GetTerms()
 	err = f.visitRecords(version, func(s *segment, r *record) {
-		if terms.Matches(s.getTerms(r.before)) || terms.Matches(s.getTerms(r.after)) {
+		if r.version <= lastVersion && (terms.Matches(s.getTerms(r.before)) || terms.Matches(s.getTerms(r.after))) {
 			ids = append(ids, string(s.getBytes(r.id)))
 		}
 	})

@@ -75,6 +75,7 @@ type IntentServiceClient interface {
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
 	// List reads one page of resources ordered by kind and id. The first page is
 	// linearizable, and the later ones are read at its version, on any controller.
+	// A later page fails with out_of_range if this controller no longer has that version.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 	// Watch streams the transactions after from_version, in order, each once. It fails with
 	// out_of_range if this controller no longer has them all: try another, and then list again.
@@ -223,6 +224,7 @@ type IntentServiceHandler interface {
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
 	// List reads one page of resources ordered by kind and id. The first page is
 	// linearizable, and the later ones are read at its version, on any controller.
+	// A later page fails with out_of_range if this controller no longer has that version.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 	// Watch streams the transactions after from_version, in order, each once. It fails with
 	// out_of_range if this controller no longer has them all: try another, and then list again.
