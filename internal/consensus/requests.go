@@ -144,10 +144,11 @@ func (n *Node) waitForOutcome(ctx context.Context, start func(finish func(Result
 func (n *Node) GetReplicaLag() ReplicaLag {
 	replicaLag, now := n.replicaLag.Load(), time.Since(n.startedAt)
 	if !replicaLag.IsValid {
-		return ReplicaLag{Staleness: neverCurrentStaleness}
+		return ReplicaLag{Staleness: neverCurrentStaleness, ExcessStaleness: neverCurrentStaleness}
 	}
 	result := ReplicaLag{Staleness: now - replicaLag.RoundStartedAt, Backlog: replicaLag.AnsweredRoundStartedAt - replicaLag.RoundStartedAt}
-	if result.Staleness <= replica.MaxStaleness {
+	result.ExcessStaleness = max(0, result.Staleness-replicaLag.DistanceAllowance)
+	if result.ExcessStaleness <= replica.MaxStaleness {
 		result.CurrentFor = max(1, now-replicaLag.CurrentSince)
 	}
 	return result

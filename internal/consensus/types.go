@@ -91,6 +91,8 @@ type ReplicaLag struct {
 	// Staleness is the time since the start of the last ReadIndex round that
 	// completed and was applied.
 	Staleness time.Duration
+	// ExcessStaleness is the part of Staleness that the distance to the voters does not explain.
+	ExcessStaleness time.Duration
 	// Backlog is the part of Staleness that only waits for entries to arrive and be applied.
 	Backlog time.Duration
 	// CurrentFor is how long rounds have been completing in time without a

@@ -28,7 +28,7 @@ func (s peerService) ListWitnesses(context.Context, *connect.Request[peerapi.Lis
 
 // reportAgentVersions tells a recovery how far the log went, according to the agents of all members.
 func (c *controller) reportAgentVersions(ctx context.Context) {
-	if !protocol.IsLagging(c.node.GetReplicaLag().Staleness) {
+	if !protocol.IsLagging(c.node.GetReplicaLag().ExcessStaleness) {
 		return
 	}
 	status := c.node.GetStatus()

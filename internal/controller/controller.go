@@ -145,7 +145,7 @@ func startNode(ctx context.Context, config consensus.Config) (*consensus.Node, e
 
 func (c *controller) getReplicaLag() (staleness, currentFor time.Duration) {
 	replicaLag := c.node.GetReplicaLag()
-	return replicaLag.Staleness, replicaLag.CurrentFor
+	return replicaLag.ExcessStaleness, replicaLag.CurrentFor
 }
 
 // serve runs the listeners and the background loops. They outlive ctx, because

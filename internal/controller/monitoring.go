@@ -38,7 +38,7 @@ func (c *controller) checkReady(status consensus.Status) error {
 		return errors.New("the controller is shutting down")
 	case status.State != consensus.StateProven:
 		return fmt.Errorf("the controller is %s: %s", status.State, status.Detail)
-	case !c.hasCaughtUp() || protocol.IsLagging(c.node.GetReplicaLag().Staleness):
+	case !c.hasCaughtUp() || protocol.IsLagging(c.node.GetReplicaLag().ExcessStaleness):
 		return errors.New("the replica is not current with a majority")
 	}
 	return nil

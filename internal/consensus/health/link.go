@@ -42,6 +42,7 @@ type link struct {
 	paddedAnsweredAt time.Duration
 	// baseline is the link's normal round trip: distance is not a fault. It is 0 until measured.
 	roundTrip, baseline time.Duration
+	distance            recentMinimum
 	jitter              peak
 	// A probe that arrives before mayThrottleUntil may be followed by a throttled interval.
 	mayThrottleUntil time.Duration
@@ -132,6 +133,7 @@ func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 
 	if sentAt, isValid := d.decodeTime(probe.EchoedTimestamp); isValid {
 		m.echoedAt, m.roundTrip = max(m.echoedAt, sentAt), max(1, d.now-sentAt-time.Duration(probe.EchoDelay))
+		m.distance.add(d.now, m.roundTrip)
 		if m.baseline == 0 || m.roundTrip < m.baseline {
 			m.baseline = m.roundTrip
 		}

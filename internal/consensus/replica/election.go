@@ -28,6 +28,9 @@ const (
 	maxSyncLatencySample = 100 * time.Millisecond
 	maxRoundTripSample   = 20 * time.Millisecond
 	heldPreVoteLifetime  = 2 * tickInterval
+	// Each term without a leader beyond toleratedTermCount doubles the time that is added to an attempt, up to maxTermBackoff.
+	toleratedTermCount = 3
+	maxTermBackoff     = 2 * time.Second
 )
 
 type electionState struct {
@@ -36,6 +39,11 @@ type electionState struct {
 	majoritySeenAt time.Duration
 	campaignAt     time.Duration
 	attemptCount   int
+	// failedTermCount is the number of term changes since the last leader. electedAt is when that leader became known.
+	failedTermCount int
+	electedAt       time.Duration
+	// distance is set by measureDistance.
+	distance time.Duration
 	// hasYielded abandons the current pre-campaign in favour of a better candidate.
 	hasYielded bool
 	// heldVotes wait until this candidate's own vote is durable.
@@ -68,6 +76,9 @@ func (r *Replica) refreshRole() {
 	}
 	r.setLeader(leader)
 	if leader == nil {
+		if r.term != previousTerm {
+			r.failedTermCount++
+		}
 		// A new term means that a vote is in progress; do not interrupt it.
 		r.scheduleCampaign(r.term != previousTerm)
 	}
@@ -84,7 +95,7 @@ func (r *Replica) setLeader(leader *peer) {
 	if leader == nil {
 		return
 	}
-	r.lastLeaderContactAt = r.now
+	r.lastLeaderContactAt, r.electedAt, r.failedTermCount = r.now, r.now, 0
 	r.dispatchAt, r.needsReadRound, r.hasPendingMembership = 0, true, false
 	if r.announcedTerm != r.term {
 		r.announcedTerm = r.term
@@ -174,12 +185,15 @@ func (r *Replica) scheduleCampaign(afterAttempt bool) {
 		}
 		return
 	}
-	r.campaignAt = r.now + time.Duration(r.getRank(r.self))*max(minRankInterval, r.roundTrip)
+	r.campaignAt = r.now + time.Duration(r.getRank(r.self))*max(minRankInterval, r.roundTrip, r.distance/2)
 	if r.getBacklogAge() > backlogThreshold {
 		r.campaignAt += maxAttemptBackoff
 	}
 	if afterAttempt {
-		attempt := minAttemptDuration + 2*r.roundTrip + 3*r.syncLatency
+		attempt := minAttemptDuration + 2*r.roundTrip + 3*r.distance + 3*r.syncLatency
+		if excess := r.failedTermCount - toleratedTermCount; excess > 0 {
+			attempt += min(maxTermBackoff, tickInterval<<min(excess, 8))
+		}
 		backoff := min(maxAttemptBackoff, minAttemptDuration*(1<<min(r.attemptCount, 5)-1))
 		r.campaignAt += attempt + backoff/2 + r.drawDuration(backoff/2)
 	}

@@ -30,7 +30,12 @@ func (r *Replica) tickLeader() {
 		r.majoritySeenAt = r.now
 	}
 	r.isTicking = true
-	r.raft.Tick()
+	if r.now < r.electedAt+r.distance {
+		// A tick would count towards Raft's quorum check, before the first answer can have arrived.
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+	} else {
+		r.raft.Tick()
+	}
 	r.processReady()
 	r.isTicking = false
 	r.checkDiskStall()

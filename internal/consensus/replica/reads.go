@@ -47,6 +47,8 @@ type ReplicaLag struct {
 	AnsweredRoundStartedAt time.Duration
 	// CurrentSince is the last time that staleness fell below MaxStaleness.
 	CurrentSince time.Duration
+	// DistanceAllowance is the staleness that the length of the paths explains. It does not count towards MaxStaleness.
+	DistanceAllowance time.Duration
 }
 
 // readState has both sides of reads. Members send their own ReadRequest instead
@@ -138,7 +140,7 @@ func (r *Replica) completeReadRounds() {
 	for len(r.readRounds) > 0 && r.readRounds[0].index != 0 && r.readRounds[0].index <= r.appliedIndex {
 		round := r.readRounds[0]
 		r.readRounds = r.readRounds[1:]
-		if !r.replicaLag.IsValid || r.realNow-r.replicaLag.RoundStartedAt > MaxStaleness {
+		if !r.replicaLag.IsValid || r.realNow-r.replicaLag.RoundStartedAt > MaxStaleness+r.replicaLag.DistanceAllowance {
 			r.replicaLag.CurrentSince = r.realNow
 		}
 		r.replicaLag.IsValid, r.replicaLag.RoundStartedAt = true, round.startedAt

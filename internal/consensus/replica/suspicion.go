@@ -102,6 +102,7 @@ func (r *Replica) measureProgress() health.Progress {
 	}
 	r.measuredAt = r.realNow
 	r.sampleBacklog()
+	r.measureDistance()
 	return health.Progress{
 		SyncDelay: r.getWriteAge(), ApplyDelay: r.getBacklogAge(), ReplicationDelay: r.getReplicationDelay(),
 		IsTransferring: r.now < max(r.transferringUntil, r.fullLinkUntil) || r.hasBulkTraffic(tickInterval),
@@ -109,7 +110,7 @@ func (r *Replica) measureProgress() health.Progress {
 	}
 }
 
-// getReplicationDelay is the staleness that this replica would have if it applied entries at once.
+// getReplicationDelay is the staleness that this replica would have if it were near and applied entries at once.
 func (r *Replica) getReplicationDelay() time.Duration {
 	confirmedAt := r.replicaLag.RoundStartedAt
 	for _, round := range r.readRounds {
@@ -117,7 +118,7 @@ func (r *Replica) getReplicationDelay() time.Duration {
 			confirmedAt = round.startedAt
 		}
 	}
-	return r.realNow - confirmedAt
+	return max(0, r.realNow-confirmedAt-r.replicaLag.DistanceAllowance)
 }
 
 // recordTransfer notes a message that was sent or received.

@@ -1,0 +1,35 @@
+package controller_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+)
+
+func TestDistantControllersServeClientsAndAgents(t *testing.T) {
+	clustertest.RunInParallel(t)
+	const roundTrip = 120 * time.Millisecond
+	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
+	for _, controller := range f.Controllers {
+		controller.Kill()
+		f.DelayInbound(controller, roundTrip/2)
+	}
+	f.startControllers(f.Controllers...)
+	for index, controller := range f.Controllers {
+		request := &holdfastv1.ApplyRequest{Operations: []*holdfastv1.Operation{putNetwork(fmt.Sprint("network-", index), "10.0.0.0/24")}}
+		f.waitUntil(func() error { return getCallError(f, f.dial(controller).Apply, request) })
+	}
+	f.startFleet(12)
+	f.waitForStatus(f.Controllers[0], func(status *holdfastv1.GetStatusResponse) bool {
+		for _, controller := range status.Controllers {
+			if !controller.Status.GetCurrent() || controller.Suspect != nil {
+				return false
+			}
+		}
+		return status.Agents.ConnectedCount == 12 && status.Agents.StaleCount == 0
+	})
+}
