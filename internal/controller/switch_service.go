@@ -65,6 +65,10 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 		source, destination := newTraceEndpoint(snapshot, call.Msg.SourcePort), newTraceEndpoint(snapshot, cmp.Or(response.DeliveredPort, call.Msg.SourcePort))
 		apiserver.ReleaseEarly(ctx)
 		s.correctTraceVerdict(ctx, response, source, destination)
+	} else if response.Verdict == "dropped" {
+		hypervisors := listTraceHypervisors(snapshot, call.Msg.SourcePort, response)
+		apiserver.ReleaseEarly(ctx)
+		s.confirmTraceDrop(ctx, response, hypervisors)
 	}
 	apiserver.ReleaseEarly(ctx)
 	response.PortStatuses, err = s.readPortStatuses(ctx, version, bindings...)

@@ -56,6 +56,8 @@ type Result struct {
 	Port uint32
 	Tunnel
 	Request flow.Request
+	// Network is the number of the network in which the packet was at its output.
+	Network uint32
 }
 
 // Tunnel is the outer header of a Geneve packet.
@@ -82,10 +84,14 @@ func (r Result) String() string {
 type Switch struct {
 	classifier  *classifier
 	connections conntrack
+	// ResolveNeighbor, unless nil, answers flow.RequestResolve in the agent's stead. It returns 0 if it does not know the MAC.
+	ResolveNeighbor func(network uint32, ip entry.IP) entry.MAC
 }
 
 // NewSwitch indexes a copy of flows.
-func NewSwitch(flows []flow.Flow) *Switch { return &Switch{newClassifier(flows), conntrack{}} }
+func NewSwitch(flows []flow.Flow) *Switch {
+	return &Switch{classifier: newClassifier(flows), connections: conntrack{}}
+}
 
 // SetFlows replaces the table and keeps the connections.
 func (s *Switch) SetFlows(flows []flow.Flow) { s.classifier = newClassifier(flows) }
@@ -123,12 +129,13 @@ func (e *execution) recordOutput(port uint32) {
 	case flow.PortIngress:
 		port = inPort
 	case flow.PortAgent:
-		if result.Verdict == Dropped {
+		if !e.resumeWithNeighbor() && result.Verdict == Dropped {
 			result.Verdict, result.Request, result.Packet = Requested, flow.Request(fields[flow.RegisterRequest]), e.packet
 		}
 		return
 	}
 	result.Verdict, result.Port, result.Packet = Delivered, port, e.packet.applyFields(fields)
+	result.Network = uint32(fields[flow.RegisterNetwork])
 	switch {
 	case port == flow.PortTunnel:
 		result.Verdict = Tunneled
@@ -138,6 +145,19 @@ func (e *execution) recordOutput(port uint32) {
 	case port > flow.PortTunnel:
 		result.Verdict = External
 	}
+}
+
+// resumeWithNeighbor continues as the learned flow would, and reports whether ResolveNeighbor knew the MAC.
+func (e *execution) resumeWithNeighbor() bool {
+	if e.ResolveNeighbor == nil || flow.Request(e.fields[flow.RegisterRequest]) != flow.RequestResolve {
+		return false
+	}
+	mac := e.ResolveNeighbor(uint32(e.fields[flow.RegisterNetwork]), entry.IP(e.fields[flow.RegisterNeighborIP]))
+	if mac != 0 {
+		e.fields[flow.FieldEthDestination], e.fields[flow.RegisterRequest] = uint64(mac), 0
+		e.executeTables(flow.TableResolved, false)
+	}
+	return mac != 0
 }
 
 // Path is a packet's passage through the source switch and, if it took a

@@ -51,9 +51,21 @@ func explainInactiveFloatingIP(snapshot *intent.Snapshot, source *intent.Port, d
 	return ""
 }
 
-// findPhysicalReceiver returns the other hypervisor, if any, to which the physical network switches a packet of source.
-func findPhysicalReceiver(snapshot *intent.Snapshot, source *intent.Port, packet trace.Packet) string {
-	receiver := snapshot.FindResource(snapshot.GetMACOwner(source.Network, packet.DestinationMAC))
+// findPhysicalReceiver returns the other hypervisor, if any, to which the physical network switches the packet that was sent.
+func findPhysicalReceiver(snapshot *intent.Snapshot, sent trace.Result) string {
+	return findHypervisorOfMAC(snapshot, sent.Network, sent.Packet.DestinationMAC)
+}
+
+// findFixedHolder returns the MAC of the bound port or floating IP that has ip in network, or 0. No address pair takes such an IP.
+func findFixedHolder(snapshot *intent.Snapshot, network uint32, ip entry.IP) entry.MAC {
+	if mac, found := findNeighborMAC(snapshot, network, ip); found && findHypervisorOfMAC(snapshot, network, mac) != "" {
+		return mac
+	}
+	return 0
+}
+
+func findHypervisorOfMAC(snapshot *intent.Snapshot, network uint32, mac entry.MAC) string {
+	receiver := snapshot.FindResource(snapshot.GetMACOwner(network, mac))
 	if floating, isFloating := receiver.(*intent.FloatingIP); isFloating {
 		receiver = snapshot.FindResource(intent.KindPort, floating.Port)
 	}

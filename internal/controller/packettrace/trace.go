@@ -70,7 +70,7 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	if sent := path.GetLast(); sent.Verdict == trace.External {
-		if hypervisor := findPhysicalReceiver(snapshot, source, sent.Packet); hypervisor != "" {
+		if hypervisor := findPhysicalReceiver(snapshot, sent); hypervisor != "" {
 			receiver, err := addHop(hypervisor)
 			if err != nil {
 				return nil, err
@@ -150,6 +150,7 @@ func newHop(snapshot *intent.Snapshot, hypervisor string, records iter.Seq[entry
 	h := &hop{snapshot: snapshot, hypervisor: snapshot.FindResource(intent.KindHypervisor, hypervisor).GetMetadata()}
 	compiler := pipeline.New()
 	h.table = trace.NewSwitch(compiler.Compile(records))
+	h.table.ResolveNeighbor = func(network uint32, ip entry.IP) entry.MAC { return findFixedHolder(snapshot, network, ip) }
 	h.explainer = trace.NewExplainer(compiler, records, h.lookUpName)
 	return h
 }

@@ -46,6 +46,13 @@ func newSnapshot(t *testing.T) *intent.Snapshot {
 		&holdfastv1.FloatingIP{Id: "stopped", Network: "public", Ip: "198.51.100.11", Port: "unbound"},
 		&holdfastv1.FloatingIP{Id: "unrouted", Network: "public", Ip: "198.51.100.12", Port: "alone"},
 		&holdfastv1.FloatingIP{Id: "active", Network: "public", Ip: "198.51.100.13", Port: "db-3"},
+		newPort("client", "front", "10.0.0.8", "hv-0", "web"),
+		&holdfastv1.FloatingIP{Id: "client", Network: "public", Ip: "198.51.100.14", Port: "client"},
+		&holdfastv1.SecurityRule{Id: "https", SecurityGroup: "web", Direction: "ingress", Protocol: "tcp", PortMin: 443, PortMax: 443},
+		&holdfastv1.Port{
+			Id: "pair", Network: "back", Mac: "02:00:00:00:02:00", Hypervisor: "hv-1",
+			AllowedAddressPairs: []*holdfastv1.AddressPair{{Cidr: "10.0.1.7/32"}, {Cidr: "10.0.1.99/32"}},
+		},
 	} {
 		request.Operations = append(request.Operations, intenttest.Put(resource))
 	}
@@ -107,6 +114,13 @@ func TestVerdictsAndErrors(t *testing.T) {
 		newRequest("db-3", "198.51.100.11", 80):                                 "dropped: Port unbound of floating IP stopped is not bound",
 		newRequest("direct", "198.51.100.12", 80):                               "dropped: Floating IP unrouted needs a router on network isolated",
 		newRequest("direct", "198.51.100.13", 80):                               "no ingress rule of port db-3",
+		newRequest("client", "198.51.100.13", 80):                               "dropped: Dropped on hv-1 in table 30 (security groups): no ingress rule of port db-3",
+		newRequest("client", "198.51.100.13", 443):                              "delivered: Port db-3 on hv-1",
+		newRequest("client", "198.51.100.2", 80):                                "no ingress rule of port direct",
+		newRequest("client", "198.51.100.2", 443):                               "delivered: Port direct on hv-1",
+		newRequest("client", "198.51.100.99", 443):                              "external: The packet leaves hv-0 for the physical network, from floating IP 198.51.100.14",
+		newRequest("web-1", "db-3", 443):                                        "delivered: Port db-3 on hv-1",
+		newRequest("web-1", "10.0.1.99", 443):                                   "unknown: The next hop is a virtual IP",
 		newRequest("absent", "db-1", 80):                                        "not_found",
 	} {
 		response, err := TracePacket(snapshot, request, computeView)
