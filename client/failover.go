@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
@@ -27,7 +30,7 @@ var (
 )
 
 // failoverTransport sends a request to one controller after another until one gives
-// a response other than "unavailable". A read also leaves a controller that is stuck, and a maintenance
+// a response other than "unavailable" or "unimplemented". A read also leaves a controller that is stuck, and a maintenance
 // call is sent again only after a refusal.
 type failoverTransport struct{ client *Client }
 
@@ -45,6 +48,10 @@ func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
 		client: t.client, ctx: request.Context(), stubRequest: request, payload: body, attemptTimeout: minimumHedgeDelay,
 		isRepeatable: slices.Contains(unaryReads, path) || slices.Contains(streamingReads, path),
 	}
+	if path == api.IntentServiceWaitForVersionProcedure {
+		_, timeout := decodeWait(body)
+		state.waitDeadline = getMonotonicTime() + timeout
+	}
 	switch result := state.run(); {
 	case result != nil:
 		return result.stubResponse, result.err
@@ -53,7 +60,17 @@ func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
 	case state.lastRefusal != nil:
 		return state.lastRefusal, nil
 	}
-	return nil, state.getError()
+	// Connect would give a reset connection the code "canceled", as if the caller had left.
+	err = state.getError()
+	if request.Context().Err() == nil && !errors.As(err, new(*connect.Error)) {
+		err = connect.NewError(connect.CodeUnavailable, err)
+	}
+	return nil, err
+}
+
+// isUnimplemented accepts nil.
+func isUnimplemented(response *http.Response) bool {
+	return response != nil && response.StatusCode == http.StatusNotImplemented
 }
 
 // sendStubRequest takes the time since the call's first attempt.
@@ -74,7 +91,7 @@ func (a *attempt) sendStubRequest(elapsed time.Duration) {
 	switch response, err := a.exchange(request, cancel); { //nolint:bodyclose // Canceling the attempt releases the body.
 	case err != nil:
 		a.finish(attemptResult{outcome: classifyAttempt(err), err: err})
-	case response.StatusCode == http.StatusServiceUnavailable:
+	case response.StatusCode == http.StatusServiceUnavailable || isUnimplemented(response):
 		a.finish(attemptResult{outcome: outcomeRefused, stubResponse: response})
 	default:
 		a.finish(attemptResult{stubResponse: response})
@@ -89,7 +106,7 @@ func (a *attempt) exchange(request *http.Request, cancel context.CancelFunc) (*h
 		cancel()
 		return nil, err
 	}
-	if response.StatusCode != http.StatusServiceUnavailable && !slices.Contains(unaryReads, request.URL.Path) {
+	if response.StatusCode != http.StatusServiceUnavailable && !isUnimplemented(response) && !slices.Contains(unaryReads, request.URL.Path) {
 		response.Body = cancelingBody{response.Body, cancel}
 		return response, nil
 	}
@@ -114,16 +131,26 @@ func (b cancelingBody) Close() error {
 // shortenWait subtracts elapsed from the timeout of an encoded WaitForVersionRequest, so that a repeated
 // call ends when the first one would have. It leaves the controller time for one round, and leaves an invalid request invalid.
 func shortenWait(body []byte, elapsed time.Duration) []byte {
-	const minTimeout, maxTimeout = 250 * time.Millisecond, 5 * time.Minute
-	request := &holdfastv1.WaitForVersionRequest{}
-	err := request.UnmarshalVT(body)
-	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultWaitTimeout)
-	if err != nil || timeout > maxTimeout {
+	const minTimeout = 250 * time.Millisecond
+	request, timeout := decodeWait(body)
+	if request == nil {
 		return body
 	}
 	request.TimeoutMs = uint32(max(timeout-elapsed, min(timeout, minTimeout)).Milliseconds())
 	shortened, _ := request.MarshalVT() // It has no field that can fail to marshal.
 	return shortened
+}
+
+// decodeWait returns an encoded WaitForVersionRequest and its timeout, or nil and 0 if it is invalid.
+func decodeWait(body []byte) (request *holdfastv1.WaitForVersionRequest, timeout time.Duration) {
+	const maxTimeout = 5 * time.Minute
+	request = &holdfastv1.WaitForVersionRequest{}
+	err := request.UnmarshalVT(body)
+	timeout = cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultWaitTimeout)
+	if err != nil || timeout > maxTimeout {
+		return nil, 0
+	}
+	return request, timeout
 }
 
 func readRequestBody(request *http.Request) ([]byte, error) {

@@ -54,13 +54,14 @@ func (c *Client) ListPage(ctx context.Context, request *holdfastv1.ListRequest, 
 			}
 		}
 	}
-	lacksLabel := func(resource *holdfastv1.Resource) bool {
+	// A controller of an earlier release ignores a filter that it does not know.
+	failsFilter := func(resource *holdfastv1.Resource) bool {
 		for key, expected := range request.Labels {
 			if value, found := resource.GetLabels()[key]; !found || value != expected {
 				return true
 			}
 		}
-		return false
+		return request.Id != "" && resource.GetID() != request.Id
 	}
 	switch {
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
@@ -71,8 +72,8 @@ func (c *Client) ListPage(ctx context.Context, request *holdfastv1.ListRequest, 
 		return nil, fmt.Errorf("a page has version %d, expected %d: the controller's release cannot list at one version", page.Msg.Version, request.Version)
 	case historyID != 0 && page.Msg.HistoryId != 0 && page.Msg.HistoryId != historyID:
 		return nil, fmt.Errorf("%w: a page has history_id %d, expected %d", ErrCompacted, page.Msg.HistoryId, historyID)
-	case slices.ContainsFunc(page.Msg.Resources, lacksLabel):
-		return nil, errors.New("a page has a resource without the requested labels: the controller's release cannot filter by labels")
+	case slices.ContainsFunc(page.Msg.Resources, failsFilter):
+		return nil, errors.New("a page has a resource that does not match: the controller's release cannot filter by labels or id")
 	}
 	return page.Msg, nil
 }
@@ -137,7 +138,8 @@ func followStream[Response any](ctx context.Context, owner *pool, open streamOpe
 			if connect.CodeOf(failure) == connect.CodeOutOfRange {
 				return fmt.Errorf("%w: %w", ErrCompacted, failure)
 			}
-			if connect.CodeOf(failure) == connect.CodeUnimplemented || time.Since(lastResponse) > DefaultTimeout {
+			// An endpoint that is still connecting may have a later release.
+			if connect.CodeOf(failure) == connect.CodeUnimplemented && !owner.hasCandidate(tried) || time.Since(lastResponse) > DefaultTimeout {
 				return failure
 			}
 			_ = wait.Sleep(ctx, pause) // The loop checks ctx.

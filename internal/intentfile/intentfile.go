@@ -85,7 +85,7 @@ func GetResourceName(resource *holdfastv1.Resource) Name {
 	if body == nil {
 		return Name{}
 	}
-	return Name{kind, body.Interface().(interface{ GetId() string }).GetId()}
+	return Name{kind, resource.GetID()}
 }
 
 // GetTargetName returns the name of the resource that operation writes,

@@ -1,5 +1,7 @@
 package holdfastv1
 
+import "cmp"
+
 // GetLabels returns the labels of the resource, whatever its kind.
 func (x *Resource) GetLabels() map[string]string {
 	switch kind := x.GetKind().(type) {
@@ -19,4 +21,10 @@ func (x *Resource) GetLabels() map[string]string {
 		return kind.FloatingIp.GetLabels()
 	}
 	return nil
+}
+
+// GetID returns the id of the resource, whatever its kind.
+func (x *Resource) GetID() string {
+	return cmp.Or(x.GetHypervisor().GetId(), x.GetNetwork().GetId(), x.GetPort().GetId(), x.GetSecurityGroup().GetId(),
+		x.GetSecurityRule().GetId(), x.GetRouter().GetId(), x.GetFloatingIp().GetId())
 }
