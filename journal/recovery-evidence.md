@@ -3,6 +3,8 @@
 This replaces the quorum rule of [disk-recovery.md](disk-recovery.md). The fence, the
 vote floor and the rejoin under a new ID are unchanged.
 
+Receipts no longer replace an absent voter by default: see [resumption-on-receipts.md](resumption-on-receipts.md).
+
 ## Problem
 
 The first rule resumed on n − majority + 2 intact disks, which outvotes one old disk.

@@ -90,6 +90,8 @@ func addTuningFlags(flags *pflag.FlagSet, config *controller.Config) {
 	flags.Int64Var(&config.CheckpointLogBytes, "checkpoint-log-bytes", 0, "least log growth between checkpoints, in `bytes` (default 32 MiB)")
 	flags.DurationVar(&config.FailureTimeout, "failure-timeout", health.DefaultFailureTimeout,
 		fmt.Sprintf("the least silence after which another controller is suspected, from %v to %v; the highest tolerates stalls of 150ms", health.MinFailureTimeout, health.MaxFailureTimeout))
+	flags.BoolVar(&config.ResumeOnReceipts, "resume-on-receipts", false,
+		"after a power cut, let most agents' receipts stand in for an absent voter; two disks that were restored from copies can then lose acknowledged changes")
 	flags.DurationVar(&config.Tuning.HoldDown, "hold-down", session.DefaultHoldDown, "how long the controller must be current before its agents return")
 	flags.IntVar(&config.Tuning.MessageRate, "message-rate", session.DefaultMessageRate, "`number` of deltas per second above which changes are coalesced")
 	flags.BoolVar(&config.DisableFastElection, "disable-fast-election", false, "for measurements: replace a lost leader only after Raft's election timeout")

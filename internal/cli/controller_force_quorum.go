@@ -49,7 +49,7 @@ Afterwards stop all others, start them with empty data directories, and run
 			switch {
 			case errors.Is(err, consensus.ErrWorseLog):
 				return newExitError(exitCheckFailed, "%w, or pass --lost if its disk no longer exists", err)
-			case errors.Is(err, consensus.ErrHasQuorum):
+			case errors.Is(err, consensus.ErrHasQuorum), errors.Is(err, consensus.ErrOtherIncarnation):
 				return exitError{exitCheckFailed, err}
 			case err != nil:
 				return err

@@ -16,7 +16,7 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
 		Short:   "Show the controllers, the leader and the agents",
-		Long:    "Show the controllers, the leader and the agents. The exit code is 4 if the cluster has no quorum.",
+		Long:    "Show the controllers, the leader and the agents. The exit code is 4 if the cluster has no quorum,\nand 7 if the endpoints belong to two clusters.",
 		Example: "  holdfast status\n  holdfast status --agents\n  holdfast status --safe-to-stop controller-2 && systemctl restart holdfast-controller",
 		Args:    cobra.NoArgs,
 	}
@@ -35,6 +35,9 @@ func newStatusCommand() *cobra.Command {
 		}
 		if err != nil {
 			return err
+		}
+		if err := o.client.CheckEndpoints(); err != nil {
+			return exitError{exitCheckFailed, err}
 		}
 		if !status.GetHasQuorum() {
 			return newExitError(exitUnavailable, "the cluster has no quorum: writes are refused")

@@ -35,6 +35,8 @@ const (
 	backlogFactor = 4
 	// minStopApplyDuration is the replay that justifies a checkpoint before a planned stop.
 	minStopApplyDuration = time.Second
+	// A leader hands over at each maxCheckpointReplacements-th replacement of an unusable checkpoint.
+	maxCheckpointReplacements = 3
 	// stopPollInterval is how often PrepareStop checks its checkpoint.
 	stopPollInterval = 10 * time.Millisecond
 )
@@ -46,6 +48,8 @@ type applier struct {
 	mutex     sync.Mutex
 	entries   []Entry
 	lastEntry *raftpb.Entry
+	// replacementCount counts the calls of replaceCheckpoint that started a checkpoint.
+	replacementCount int
 	// logBytes and applyDuration count from the last checkpoint.
 	logBytes      int64
 	applyDuration time.Duration
@@ -96,7 +100,13 @@ func (a *applier) runTask(task replica.Task) error {
 		a.logBytes, a.applyDuration = 0, 0
 		a.checkpointBytes.Store(size)
 	case task.PruneIndex != 0:
-		a.startWorker(func() error { return a.directory.checkpoints.Prune(a.ctx, task.PruneIndex) })
+		a.startWorker(func() error {
+			// An unreadable checkpoint that has been replaced may not be removable either. The next one tries again.
+			if err := a.directory.checkpoints.Prune(a.ctx, task.PruneIndex); err != nil {
+				a.config.Logger.Error("cannot remove an obsolete checkpoint", "error", err)
+			}
+			return nil
+		})
 	default:
 		return a.applyEntries(task)
 	}
@@ -170,6 +180,21 @@ func (a *applier) startFinalCheckpoint(ctx context.Context) (index uint64) {
 	return a.checkpointIndex.Load()
 }
 
+// replaceCheckpoint starts a checkpoint that supersedes the unusable one at index. If that has
+// not helped before, the disk is at fault, and a leader also hands over to a member that can serve one.
+func (a *applier) replaceCheckpoint(index uint64, cause error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.lastEntry == nil || a.ctx.Err() != nil || a.isWritingCheckpoint.Swap(true) {
+		return
+	}
+	a.config.Logger.Error("checkpoint is unusable; writing another", "index", index, "error", cause)
+	if a.replacementCount++; a.replacementCount%maxCheckpointReplacements == 0 {
+		a.submit(func() { a.replica.RequestTransfer("") })
+	}
+	a.startCheckpoint()
+}
+
 func (a *applier) startCheckpoint() {
 	header := checkpoint.Header{Index: a.lastEntry.GetIndex(), Term: a.lastEntry.GetTerm()}
 	a.checkpointIndex.Store(header.Index)
@@ -180,7 +205,9 @@ func (a *applier) startCheckpoint() {
 		startedAt := time.Now()
 		size, err := a.directory.checkpoints.Write(a.ctx, header, payload)
 		release()
-		if err != nil {
+		if isDiskFull(err) {
+			return fmt.Errorf("write checkpoint %d: %w", header.Index, err)
+		} else if err != nil {
 			// The log still holds every entry, and the next threshold tries again.
 			a.checkpointIndex.Store(0)
 			if a.ctx.Err() == nil {

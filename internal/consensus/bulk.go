@@ -1,13 +1,11 @@
 package consensus
 
 import (
-	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
-	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -36,9 +34,7 @@ func (h host) SendCheckpoint(name string, message *raftpb.Message) {
 		err := h.transferCheckpoint(name, message)
 		if err != nil && h.ctx.Err() == nil {
 			h.config.Logger.Warn("cannot send a checkpoint", "peer", name, "error", err)
-			if err := h.verifyCheckpoint(); err != nil {
-				return err
-			}
+			h.verifyCheckpoint()
 			_ = wait.Sleep(h.ctx, checkpointRetryDelay)
 		}
 		h.submit(func() { h.replica.ReportCheckpointSent(message.GetTo(), err == nil) })
@@ -61,13 +57,11 @@ func (n *Node) transferCheckpoint(name string, message *raftpb.Message) error {
 	return n.transport.SendCheckpoint(name, message, file, size)
 }
 
-// verifyCheckpoint returns an error if the current checkpoint was damaged since
-// the start. A leader must then stop, because no member can catch up from it.
-func (n *Node) verifyCheckpoint() error {
+// verifyCheckpoint replaces the current checkpoint if it was damaged or has become unreadable
+// since the start, because no member can catch up from it. The state machine and the log are intact.
+func (n *Node) verifyCheckpoint() {
 	index := n.GetStatus().CheckpointIndex
-	_, err := n.directory.checkpoints.Read(index, nil)
-	if errors.Is(err, schema.ErrCorrupt) && n.GetStatus().CheckpointIndex == index {
-		return err
+	if _, err := n.directory.checkpoints.Read(index, nil); err != nil && n.GetStatus().CheckpointIndex == index {
+		n.applier.replaceCheckpoint(index, err)
 	}
-	return nil
 }

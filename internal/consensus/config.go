@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,6 +34,10 @@ type Config struct {
 	// DisableFastElection leaves leader failures to Raft's randomized election
 	// timeout. It exists to measure fast election by itself; see journal/fast-election.md.
 	DisableFastElection bool
+	// ResumeOnReceipts lets most agents' receipts stand in for one absent voter of five, so that a power cut that
+	// loses a voter needs no operator. It is off because two old disks can then lose an acknowledged write. Turn
+	// it on only where disks are never restored from copies or snapshots; see journal/resumption-on-receipts.md.
+	ResumeOnReceipts bool
 	// DisableCascading makes this member, as a non-voter, replicate from the leader only.
 	// It exists to measure cascading by itself; see journal/cascading-replication.md.
 	DisableCascading bool
@@ -50,6 +55,8 @@ type Config struct {
 	Egress *egress.Scheduler
 	// ObserveSync, if set, receives the duration of each write and sync of the log.
 	ObserveSync func(time.Duration)
+	// CheckPromotion, if set, returns an error while the leader must not make member a voter. It may block until ctx ends.
+	CheckPromotion func(ctx context.Context, member Member) error
 	// GetWallTime stamps entries; nil means time.Now. No timer depends on it.
 	GetWallTime func() time.Time
 }

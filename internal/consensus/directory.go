@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/checkpoint"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
@@ -31,9 +32,13 @@ type dataDirectory struct {
 	disk        replica.Disk
 }
 
-// openDataDirectory opens or creates path. If its content is corrupt and
-// replaceCorrupt is set, the content moves to a subdirectory and the result is empty.
-func openDataDirectory(path string, options logstore.Options, replaceCorrupt bool) (*dataDirectory, error) {
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// openDataDirectory opens or creates path. If that fails with an error for which shouldReplace
+// holds, the content moves to a subdirectory and the result is empty. shouldReplace may be nil.
+func openDataDirectory(path string, options logstore.Options, shouldReplace func(error) bool) (*dataDirectory, error) {
 	fileSystem := options.FileSystem
 	if err := durable.CreateDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
@@ -44,10 +49,10 @@ func openDataDirectory(path string, options logstore.Options, replaceCorrupt boo
 	}
 	directory := &dataDirectory{path: path, options: options, lock: lock}
 	err = directory.load()
-	if err == nil && replaceCorrupt && directory.disk.State.IsDiverged {
+	if err == nil && shouldReplace != nil && directory.disk.State.IsDiverged {
 		err = errors.Join(fmt.Errorf("%w: the log has diverged from the cluster's", schema.ErrCorrupt), directory.log.Close())
 	}
-	if errors.Is(err, schema.ErrCorrupt) && replaceCorrupt {
+	if err != nil && shouldReplace != nil && shouldReplace(err) {
 		if err = directory.quarantine(err); err == nil {
 			err = directory.load()
 		}

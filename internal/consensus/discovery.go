@@ -1,9 +1,13 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -57,5 +61,18 @@ func (n *Node) ListSilentSeeds() []string {
 	return slices.DeleteFunc(slices.Clone(n.config.Seeds), func(seed string) bool {
 		_, isSilent := n.silentSeeds.Load(seed)
 		return !isSilent
+	})
+}
+
+// shouldReplaceDirectory reports whether the failure to load the data directory is best repaired by rejoining with an empty one.
+// A file system with checksums reports corruption as a read error, and so does a bad sector. But that
+// error may also be transient, or affect every member, so the content is given up only while others have a quorum.
+func (n *Node) shouldReplaceDirectory(err error) bool {
+	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.EBADMSG) {
+		return errors.Is(err, ErrCorrupt)
+	}
+	return slices.ContainsFunc(n.config.Seeds, func(seed string) bool {
+		report, _ := transport.QueryMember(n.config.Credentials, &schema.Member{PeerAddress: seed}, memberQueryTimeout)
+		return report.GetHasLeader() && report.Membership.FindMember(n.config.Name) != nil
 	})
 }

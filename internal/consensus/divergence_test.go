@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A former single voter that knows no seed, member or agent cannot tell that its disk is old.
+// A former single voter that knows no seed, member or agent cannot tell that its disk was rolled back to a snapshot.
 func TestForkWithdrawsAndRejoinsAfterARestart(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, nil)
@@ -27,6 +27,7 @@ func TestForkWithdrawsAndRejoinsAfterARestart(t *testing.T) {
 	stopMembers(c.members...)
 
 	restoreOldDisk()
+	first.hideCopy()
 	first.removeRuntimeDirectory()
 	first.start()
 	waitUntil(t, "the fork acknowledges a write", func() bool {

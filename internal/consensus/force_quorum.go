@@ -21,6 +21,8 @@ var (
 	ErrWorseLog = replica.ErrWorseLog
 	// ErrHasQuorum reports that ForceQuorum would split a cluster that works.
 	ErrHasQuorum = errors.New("the cluster has a quorum")
+	// ErrOtherIncarnation reports that ForceQuorum would compete with a quorum that was forced, or a backup that was restored, on another member.
+	ErrOtherIncarnation = errors.New("another incarnation exists")
 )
 
 // ForceOptions describes a forced quorum.
@@ -39,8 +41,8 @@ type ForceOptions struct {
 // of a new incarnation, and commits its whole log. The other members stay registered:
 // each rejoins, in its former role, once it is started with an empty data directory.
 //
-// It fails, and changes nothing, if a running member has a better log, or reported
-// one before this member stopped. It returns the members that did not answer now.
+// It fails, and changes nothing, if a running member leads or belongs to another incarnation, or if
+// one has a better log, or reported one before this member stopped. It returns the members that did not answer now.
 func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []string, err error) {
 	if err := validateClusterID(options.ClusterID); err != nil {
 		return nil, err
@@ -61,6 +63,10 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 		var reports []*schema.Report
 		reports, silentNames = queryMembers(options.Credentials, directory.disk.State, write.Membership)
 		for _, report := range reports {
+			if report.ClusterId != directory.disk.State.ClusterId || report.Membership.HasOtherOrigin(directory.disk.Membership.Origin) {
+				return nil, fmt.Errorf("%w: %s runs in cluster %q; start this controller with an empty data directory to join it, or stop %s if that cluster is obsolete",
+					ErrOtherIncarnation, report.Name, report.ClusterId, report.Name)
+			}
 			if report.IsLeader {
 				return nil, fmt.Errorf("%w: %s is its leader", ErrHasQuorum, report.Name)
 			}
@@ -70,7 +76,7 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 	return silentNames, err
 }
 
-// queryMembers returns the reports of the other members that run in the incarnation of state, and the names of the rest.
+// queryMembers returns the reports of the other members that run in any incarnation, and the names of the rest.
 func queryMembers(credentials *pki.Credentials, state *schema.DiskState, membership *schema.Membership) (reports []*schema.Report, silentNames []string) {
 	members := slices.DeleteFunc(slices.Clone(membership.Members), func(member *schema.Member) bool { return member.Name == state.Name })
 	answers := make([]*schema.Report, len(members))
@@ -84,7 +90,7 @@ func queryMembers(credentials *pki.Credentials, state *schema.DiskState, members
 	group.Wait()
 	for i, answer := range answers {
 		// The previous release answers without a name and without the end of its log.
-		if answer.GetName() == members[i].Name && answer.ClusterId == state.ClusterId {
+		if answer.GetName() == members[i].Name && answer.ClusterId != "" {
 			reports = append(reports, answer)
 		} else {
 			silentNames = append(silentNames, members[i].Name)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"io"
 	"time"
 
@@ -32,6 +33,7 @@ func (h host) ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 
 func (h host) SetMembership(clusterID string, membership *schema.Membership) {
 	h.clusterID.Store(&clusterID)
+	h.membership.Store(membership)
 	h.transport.SetMembership(clusterID, membership)
 	close(*h.membersChanged.Swap(new(make(chan struct{}))))
 }
@@ -45,7 +47,17 @@ func (h peerHandler) Receive(name string, message schema.Message) {
 
 func (h peerHandler) ReceiveCheckpoint(name string, message *raftpb.Message, content io.Reader) error {
 	metadata := message.Snapshot.GetMetadata()
-	if err := h.directory.checkpoints.Receive(h.ctx, metadata.GetIndex(), metadata.GetTerm(), content); err != nil {
+	err, isRunning := query(h.Node, func() error { return h.replica.CheckCheckpoint(name, message) })
+	if !isRunning {
+		return ErrClosed
+	}
+	if err == nil {
+		err = h.directory.checkpoints.Receive(h.ctx, metadata.GetIndex(), metadata.GetTerm(), content)
+	}
+	if isDiskFull(err) {
+		h.fail(fmt.Errorf("receive checkpoint %d: %w", metadata.GetIndex(), err))
+		return err
+	} else if err != nil {
 		h.config.Logger.Warn("cannot receive a checkpoint", "peer", name, "error", err)
 		return err
 	}

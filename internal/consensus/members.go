@@ -15,8 +15,6 @@ const (
 	transferTimeout      = 3 * time.Second
 	maxTransferElections = 2
 	transferPollInterval = 2 * time.Millisecond
-	jointPollInterval    = 5 * time.Millisecond
-	selfRemovalTimeout   = time.Second
 )
 
 func encodeMember(member Member) *schema.Member {
@@ -43,6 +41,9 @@ func (n *Node) GetLeader() (Member, bool) {
 // cut itself off from the leader that would tell it of a later reinstatement.
 func (n *Node) SetRevoked(names []string) { n.transport.SetRevoked(names) }
 
+// IsPeer reports whether the newest known membership has name as a member or an outgoing voter. It is lock-free.
+func (n *Node) IsPeer(name string) bool { return n.membership.Load().FindPeer(name) != nil }
+
 // GetClusterID returns the incarnation, or "" until a node with an empty disk has joined. It is lock-free.
 func (n *Node) GetClusterID() string { return *n.clusterID.Load() }
 
@@ -53,7 +54,7 @@ func (n *Node) GetStatus() Status {
 	}
 	last := n.lastStatus.Load()
 	status := Status{
-		Name: n.config.Name, ID: last.ID, ClusterID: last.ClusterID, State: StateProven, Detail: last.Detail,
+		Name: n.config.Name, ID: last.ID, ClusterID: last.ClusterID, MembersClusterID: last.MembershipClusterID, Origin: last.Membership.GetOrigin(), State: StateProven, Detail: last.Detail,
 		Leader: last.Leader, Upstream: last.Upstream, Term: last.Term, LeaderChanges: last.LeaderChangeCount,
 		FirstIndex: last.FirstIndex, LastIndex: last.LastIndex, CommitIndex: last.CommitIndex,
 		AppliedIndex: last.AppliedIndex, CheckpointIndex: last.CheckpointIndex,
@@ -65,6 +66,9 @@ func (n *Node) GetStatus() Status {
 	}
 	for _, member := range last.Membership.GetMembers() {
 		status.Members = append(status.Members, decodeMember(member))
+	}
+	for _, voter := range last.Membership.GetOutgoing() {
+		status.OutgoingVoters = append(status.OutgoingVoters, voter.Name)
 	}
 	for _, peer := range last.Peers {
 		status.Peers = append(status.Peers, PeerStatus{
@@ -99,25 +103,51 @@ func (n *Node) PromoteMember(ctx context.Context, name string) error {
 	return n.submitChange(ctx, &schema.Change{Action: &schema.Change_Promote{Promote: name}})
 }
 
-// RemoveMember removes the member name, unless the remaining voters would have no reachable majority.
+// RemoveMember removes the member name, unless the remaining voters would have no reachable
+// majority, and returns once it can be stopped. For an outgoing voter it only waits.
 func (n *Node) RemoveMember(ctx context.Context, name string) error {
-	err := n.submitChange(ctx, &schema.Change{Action: &schema.Change_Remove{Remove: name}})
-	// The quorum needs a removed voter until the joint membership has ended, so the
-	// caller must not stop it earlier. That voter itself may never learn of the end.
-	for startedAt := time.Now(); err == nil && (name != n.config.Name || time.Since(startedAt) < selfRemovalTimeout); {
-		if isJoint, _ := query(n, n.replica.IsJoint); !isJoint {
-			break
+	if membership := n.membership.Load(); membership.FindRemoved(name) != nil {
+		// The refusal below would tell the caller of a repeated call that the controller can be stopped.
+		if err := n.WaitUntilRemoved(ctx, name); err != nil || membership.FindPeer(name) != nil {
+			return err
 		}
-		err = wait.Sleep(ctx, jointPollInterval)
 	}
-	return err
+	if err := n.submitChange(ctx, &schema.Change{Action: &schema.Change_Remove{Remove: name}}); err != nil {
+		return err
+	}
+	return n.WaitUntilRemoved(ctx, name)
+}
+
+// Role is what a controller is, or was until a recent removal.
+type Role struct {
+	IsMember, IsRemoved bool
+	// HasVote is also set for a member that awaits its promotion.
+	HasVote bool
+	// MayBeRemoved is set for an unknown name if the last change of the membership kept no record of removals.
+	MayBeRemoved bool
+}
+
+// GetRole describes the controller called name. It is lock-free.
+func (n *Node) GetRole(name string) Role {
+	membership := n.membership.Load()
+	if member := membership.FindMember(name); member != nil {
+		return Role{IsMember: true, HasVote: member.Voter || member.Promote}
+	}
+	if removed := membership.FindRemoved(name); removed != nil {
+		return Role{IsRemoved: true, HasVote: removed.Voter}
+	}
+	return Role{MayBeRemoved: len(membership.GetAncestorDigests()) == 0 && membership.GetOrigin() == 0}
 }
 
 func (n *Node) submitChange(ctx context.Context, change *schema.Change) error {
-	if err := change.Validate(); err != nil {
+	err := change.Validate()
+	if added := change.GetAdd(); err == nil && added != nil {
+		err = n.membership.Load().CheckAddresses(added) // A leader of release 7c16761 compares only peer addresses.
+	}
+	if err != nil {
 		return replica.Refuse(fmt.Errorf("%w: %w", ErrInvalidChange, err))
 	}
-	_, err := n.submitProposal(ctx, &replica.Proposal{Change: change})
+	_, err = n.submitProposal(ctx, &replica.Proposal{Change: change})
 	return err
 }
 

@@ -53,6 +53,7 @@ type Node struct {
 	pendingCount, pendingBytes atomic.Int64
 	replicaLag                 atomic.Pointer[replica.ReplicaLag]
 	clusterID                  atomic.Pointer[string]
+	membership                 atomic.Pointer[schema.Membership]
 	leader                     atomic.Pointer[schema.Member]
 	lastStatus                 atomic.Pointer[replica.Status]
 	membersChanged             atomic.Pointer[chan struct{}]
@@ -112,6 +113,8 @@ func Start(config Config) (*Node, error) {
 		FailureTimeout:      config.FailureTimeout,
 		HoldDown:            config.HoldDown,
 		Seeds:               config.Seeds,
+		ResumeOnReceipts:    config.ResumeOnReceipts,
+		IsPromotable:        (&promotionChecker{Node: n, checks: map[string]*promotionCheck{}}).isPromotable,
 	}, n.directory.disk, record)
 	n.directory.disk = replica.Disk{}
 	n.lastStatus.Store(new(n.replica.GetStatus()))
@@ -131,7 +134,7 @@ func Start(config Config) (*Node, error) {
 
 func (n *Node) openStorage() (*replica.Record, error) {
 	options := logstore.Options{FileSystem: n.config.FileSystem, Logger: n.config.Logger, OnFailure: n.fail}
-	directory, err := openDataDirectory(n.config.DataDirectory, options, true)
+	directory, err := openDataDirectory(n.config.DataDirectory, options, n.shouldReplaceDirectory)
 	if err != nil {
 		return nil, err
 	}

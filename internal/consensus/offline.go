@@ -48,12 +48,16 @@ func Create(dataDirectoryPath string, options CreateOptions) error {
 	for _, member := range options.Members {
 		founder := encodeMember(member)
 		founder.Voter = member.Voter || !hasVoters
+		if err := membership.CheckAddresses(founder); err != nil {
+			return err
+		}
 		membership.Members = append(membership.Members, founder)
 	}
 	membership.SortMembers()
 	for i, member := range membership.Members {
 		member.Id = uint64(i + 1)
 	}
+	membership.SetOrigin()
 	if err := errors.Join(validateClusterID(options.ClusterID), membership.Validate()); err != nil {
 		return err
 	}
@@ -89,7 +93,7 @@ func rewriteDataDirectory(path, recordDirectory string, buildWrite func(*dataDir
 		FileSystem: vfs.Default,
 		Logger:     slog.Default(),
 		OnFailure:  func(err error) { slog.Error("log store failed", "error", err) },
-	}, false)
+	}, nil)
 	if err != nil {
 		return err
 	}

@@ -41,8 +41,14 @@ func (n *Node) Resume(ctx context.Context) error {
 
 // buildReport returns nil if the node has stopped.
 func (n *Node) buildReport() *schema.Report {
-	report, _ := query(n, n.replica.BuildReport)
-	return report
+	reports := make(chan *schema.Report, 1)
+	n.submit(func() { n.replica.RunWhenMembershipIsDurable(func() { reports <- n.replica.BuildReport() }) })
+	select {
+	case report := <-reports:
+		return report
+	case <-n.ctx.Done():
+		return nil
+	}
 }
 
 // openRecord opens the runtime record. An offline command may have left one in the

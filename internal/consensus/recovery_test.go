@@ -114,7 +114,7 @@ func TestTwoWipedAndThreeRebootedInTurn(t *testing.T) {
 
 func TestPowerLossNeedsFourOfFiveAndTheAgents(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, 5, nil)
+	c := startTestCluster(t, 5, func(config *Config) { config.ResumeOnReceipts = true })
 	c.propose(c.members[0], 10)
 	committedIndex := c.members[0].GetStatus().CommitIndex
 	for _, member := range c.members {

@@ -129,10 +129,16 @@ type Status struct {
 	ID   uint64
 	// ClusterID names the incarnation; it is empty until a node with an empty disk has joined.
 	ClusterID string
-	State     State
-	Detail    string
+	// MembersClusterID is the incarnation that Members belong to, which a node with an empty disk knows before it has joined.
+	MembersClusterID string
+	// Origin, unless 0, distinguishes incarnations that were given the same ClusterID.
+	Origin uint64
+	State  State
+	Detail string
 	// Members is sorted by name and has one element per name.
 	Members []Member
+	// OutgoingVoters has the voters before a change of voters, while a quorum still needs a majority of them.
+	OutgoingVoters []string
 	// Leader is the leader's name, or empty when none is known.
 	Leader string
 	// Upstream is the member that replicates to this non-voter, or "" if the leader does.

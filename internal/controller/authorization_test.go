@@ -28,7 +28,7 @@ func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 		pki.RoleAdmin:      slices.Concat(reads, strings.Fields("Apply ApplyStream Drain SetWeight AddMember PromoteMember RemoveMember ReplaceMember Backup Revoke RaiseFeatureVersion Resume Adopt SetQuota SetMaintenance")),
 	}
 	for role, expected := range expectedMethods {
-		httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: role, Name: "caller"}).httpClient
+		httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: role, Name: f.Controllers[0].Name}).httpClient
 		for _, file := range []protoreflect.FileDescriptor{
 			holdfastv1.File_api_holdfast_v1_intent_service_proto, holdfastv1.File_api_holdfast_v1_cluster_service_proto,
 			holdfastv1.File_api_holdfast_v1_switch_service_proto, holdfastv1.File_api_holdfast_v1_quota_service_proto,

@@ -40,7 +40,9 @@ type Config struct {
 	FailureTimeout      time.Duration
 	CheckpointLogBytes  int64
 	DisableFastElection bool
-	Tuning              session.Tuning
+	// ResumeOnReceipts is that of consensus.Config.
+	ResumeOnReceipts bool
+	Tuning           session.Tuning
 
 	// Logger and AuditLogger must not block: see package logbuffer.
 	Logger, AuditLogger *slog.Logger

@@ -87,13 +87,22 @@ func runOnce(ctx context.Context, config Config) error {
 	defer c.denials.endInterval(ctx)
 	c.metrics = monitor.NewMetrics(c.collectMetrics)
 	egressScheduler := egress.NewScheduler()
+	isAssembled := make(chan struct{})
 	c.node, err = startNode(ctx, consensus.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
 		Egress: egressScheduler, ObserveSync: c.metrics.ObserveSync,
 		StateMachine: c.machine, Logger: config.Logger, DialerAdapter: config.Network.DialerAdapter,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
-		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown,
+		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown, ResumeOnReceipts: config.ResumeOnReceipts,
+		CheckPromotion: func(ctx context.Context, member consensus.Member) error {
+			select {
+			case <-isAssembled:
+				return c.checkPromotion(ctx, member)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		},
 	})
 	if c.node == nil {
 		return err
@@ -116,6 +125,7 @@ func runOnce(ctx context.Context, config Config) error {
 	c.initializePortStatus()
 	c.api = c.newAPIServer()
 	c.machine.Attach(statemachine.Observers{Hub: c.hub, OnSettings: c.applySettings, OnExecutions: c.writes.Scheduler.RecordExecutions})
+	close(isAssembled)
 	return errors.Join(c.serve(ctx, sockets), c.node.Close())
 }
 

@@ -146,7 +146,7 @@ func (s clusterService) checkRevocable(ctx context.Context, identity pki.Identit
 	if err := s.waitForRead(ctx); err != nil {
 		return err
 	}
-	if _, found := peers.FindMember(s.node.GetStatus().Members, identity.Name); found && identity.Role == pki.RoleController {
+	if s.node.IsPeer(identity.Name) && identity.Role == pki.RoleController {
 		return newError(connect.CodeFailedPrecondition, "controller %q is a member: remove or replace it first", identity.Name)
 	}
 	return nil

@@ -23,6 +23,7 @@ func TestMemberHealthOfFiveVoters(t *testing.T) {
 		"two suspects":               {nil, map[string]*holdfastv1.Suspect{"b": failing, "c": failing}, false, false},
 		"a suspect and a hold-down":  {nil, map[string]*holdfastv1.Suspect{"b": failing, "c": recovering}, true, true},
 		"the candidate is a suspect": {nil, map[string]*holdfastv1.Suspect{"a": failing, "b": failing}, true, true},
+		"only a reaches the others":  {map[string][]string{"b": {"c", "d", "e"}, "c": {"d", "e"}, "d": {"e"}}, nil, false, false},
 		"a removal may be a repair":  {nil, map[string]*holdfastv1.Suspect{"a": failing, "b": failing, "c": failing}, false, true},
 	} {
 		health := memberHealth{unreachableVoters: test.unreachable}

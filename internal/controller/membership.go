@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,6 +17,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+const (
+	// memberProbeTimeout covers a handshake with a distant controller.
+	memberProbeTimeout = 2 * time.Second
+	memberPollInterval = 100 * time.Millisecond
 )
 
 type memberChangeResponse = connect.Response[holdfastv1.MemberChangeResponse]
@@ -53,6 +61,9 @@ func (s clusterService) prepareMember(ctx context.Context, requested *holdfastv1
 	settings := snapshot.GetSettings()
 	if identity := (pki.Identity{Role: pki.RoleController, Name: member.Name}); settings.IsRevoked(identity.String()) {
 		return member, newError(connect.CodeFailedPrecondition, "identity %s is revoked: choose another name", identity)
+	}
+	if _, err := s.probeMember(ctx, member); err != nil {
+		return member, err
 	}
 	if _, found := peers.FindMember(s.node.GetStatus().Members, member.Name); !found && getEffectiveWeight(settings, member.Name) != intent.DefaultWeight {
 		defaults := &intent.ControllerChange{Name: member.Name, Weight: new(uint32(intent.DefaultWeight)), Drained: new(false)}
@@ -115,21 +126,79 @@ func (s clusterService) ReplaceMember(ctx context.Context, call *connect.Request
 	return s.finishMemberChange(ctx, "ReplaceMember", err, slog.String("controller", call.Msg.Name), slog.String("replacement", member.Name))
 }
 
-// replaceMember continues where an earlier call with the same arguments ended.
+// replaceMember gives replacement the role of the controller oldName, and returns once that can be stopped.
+// It continues where an earlier call with the same arguments ended.
 func (s clusterService) replaceMember(ctx context.Context, oldName string, replacement consensus.Member) (err error) {
+	old, isAdded := s.node.GetRole(oldName), s.hasMember(replacement)
+	oldMember, _ := peers.FindMember(s.node.GetStatus().Members, oldName)
 	switch {
 	case oldName == replacement.Name:
 		return newError(connect.CodeInvalidArgument, "the replacement has the name %q of the old controller, expected a new name", oldName)
-	case s.hasMember(replacement):
+	case !old.IsMember && (!isAdded || (!old.IsRemoved && !old.MayBeRemoved)):
+		return newError(connect.CodeFailedPrecondition, "controller %q to replace is not a member", oldName)
+	case old.MayBeRemoved && !s.node.GetRole(replacement.Name).HasVote:
+		return newError(connect.CodeFailedPrecondition, "controller %q to replace is not a member", oldName)
+	case isAdded:
+	case oldMember.Voter:
+		err = s.node.ReplaceMember(ctx, oldName, replacement)
+	default:
+		added := replacement
+		added.Voter = old.HasVote
+		err = s.node.AddMember(ctx, added)
+	}
+	switch {
+	case err != nil:
+	case !old.HasVote:
+		err = s.waitUntilReady(ctx, replacement)
+	case isAdded:
 		err = s.promoteMember(ctx, replacement.Name)
 	default:
-		if err = s.node.ReplaceMember(ctx, oldName, replacement); err == nil {
-			err = s.waitUntilVoter(ctx, replacement.Name)
+		err = s.waitUntilVoter(ctx, replacement.Name)
+	}
+	if err != nil {
+		return err
+	}
+	// The promotion has removed a voter, unless AddMember registered the replacement.
+	if s.node.GetRole(oldName).IsMember {
+		return s.removeMember(ctx, oldName)
+	}
+	return s.node.WaitUntilRemoved(ctx, oldName)
+}
+
+// waitUntilReady returns when member has caught up.
+func (s clusterService) waitUntilReady(ctx context.Context, member consensus.Member) error {
+	for {
+		status, err := s.probeMember(ctx, member)
+		if err != nil || (status.GetReady() && status.ClusterId == s.node.GetClusterID()) {
+			return err
+		}
+		if err := wait.Sleep(ctx, memberPollInterval); err != nil {
+			return fmt.Errorf("controller %q has not caught up: %w", member.Name, err)
 		}
 	}
-	// The promotion has removed the old member, unless AddMember registered the replacement.
-	if _, remains := peers.FindMember(s.node.GetStatus().Members, oldName); err == nil && remains {
-		return s.removeMember(ctx, oldName)
+}
+
+// probeMember returns the status of member, or nil if it does not answer. It fails if member cannot run the active feature version.
+func (c *controller) probeMember(ctx context.Context, member consensus.Member) (*holdfastv1.LocalStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
+	defer cancel()
+	status, _ := c.requestLocalStatus(ctx, member)
+	supported, active := max(status.GetSupportedFeatureVersion(), intent.FeatureVersion1), c.machine.GetSettings().FeatureVersion
+	if status != nil && supported < active {
+		return nil, newError(connect.CodeFailedPrecondition, "controller %q supports feature versions up to %d, but %d is active: upgrade it", member.Name, supported, active)
+	}
+	return status, nil
+}
+
+// checkPromotion is consensus.Config.CheckPromotion. A member has caught up once it has stored the log,
+// so one of an earlier release could become a voter and then exit at the entry that raised the feature version.
+func (c *controller) checkPromotion(ctx context.Context, member consensus.Member) error {
+	if err := c.waitForRead(ctx); err != nil {
+		return err
+	}
+	status, err := c.probeMember(ctx, member)
+	if status == nil && err == nil {
+		return fmt.Errorf("controller %q does not answer at its API address %s", member.Name, member.APIAddress)
 	}
 	return err
 }
@@ -138,6 +207,11 @@ func (s clusterService) promoteMember(ctx context.Context, name string) error {
 	isVoter := func() bool {
 		member, _ := peers.FindMember(s.node.GetStatus().Members, name)
 		return member.Voter
+	}
+	if member, found := peers.FindMember(s.node.GetStatus().Members, name); found && !member.Voter {
+		if _, err := s.probeMember(ctx, member); err != nil {
+			return err
+		}
 	}
 	if !isVoter() {
 		// The leader may complete an earlier promotion meanwhile, and then rejects this one.
@@ -161,8 +235,12 @@ func (s clusterService) waitUntilVoter(ctx context.Context, name string) error {
 		}
 		select {
 		case <-changed:
+		case <-time.After(memberPollInterval):
+			if _, err := s.probeMember(ctx, member); err != nil {
+				return err
+			}
 		case <-ctx.Done():
-			return fmt.Errorf("controller %q has not caught up; it becomes a voter when it has: %w", name, ctx.Err())
+			return fmt.Errorf("controller %q has not caught up, or does not answer at its API address; it becomes a voter when it does: %w", name, ctx.Err())
 		}
 	}
 }

@@ -213,9 +213,27 @@ func TestResumeAfterARebootWithoutSpareVoters(t *testing.T) {
 	}
 }
 
-func TestPowerCutThatLosesOneControllerIsUnattended(t *testing.T) {
+func TestPowerCutThatLosesOneControllerWaitsForResume(t *testing.T) {
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{})
+	f.startFleet(fleetSize)
+	port, writeCount := f.writePort()
+	f.requireUnchangedSwitches(writeCount)
+	f.powerOff(f.Controllers...)
+	f.startControllers(f.Controllers[1:]...)
+	f.waitForWarning(f.Controllers[1], "waiting for controller-0, which may hold later writes; if no running controller's disk was restored from a copy, run `holdfast resume")
+	f.requireRefusals(f.Controllers[1:]...)
+	f.requireNoError(f.runResume())
+	f.requirePort(f.Controllers[1], port)
+	f.requireUnchangedSwitches(writeCount)
+}
+
+// receiptOptions lets the agents' receipts stand in for an absent voter.
+var receiptOptions = cluster.Options{ControllerArguments: []string{"--resume-on-receipts"}}
+
+func TestPowerCutThatLosesOneControllerIsUnattended(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, receiptOptions)
 	f.startFleet(fleetSize)
 	port, writeCount := f.writePort()
 	f.requireUnchangedSwitches(writeCount)
@@ -239,7 +257,7 @@ func (f *fixture) restartFleet(stateDirectory string) (waitForSwitches func()) {
 
 func TestPowerCutThatIncludesTheHypervisorsIsUnattended(t *testing.T) {
 	clustertest.RunInParallel(t)
-	f, stateDirectory := startFixture(t, cluster.Options{}), t.TempDir()
+	f, stateDirectory := startFixture(t, receiptOptions), t.TempDir()
 	f.startFleet(fleetSize, "--state-directory", stateDirectory)
 	port, _ := f.writePort()
 	f.waitForSavedVersions(stateDirectory, fleetSize, 1)
@@ -268,7 +286,7 @@ func (f *fixture) waitForSavedVersions(stateDirectory string, agentCount int, ve
 
 func TestSavedReceiptOfOneAgentRefutesOldDisks(t *testing.T) {
 	clustertest.RunInParallel(t)
-	f, stateDirectory := startFixture(t, cluster.Options{}), t.TempDir()
+	f, stateDirectory := startFixture(t, receiptOptions), t.TempDir()
 	f.startFleet(fleetSize, "--state-directory", stateDirectory)
 	f.waitForSavedVersions(stateDirectory, fleetSize, 1)
 	// Without a reboot, the controllers keep the member IDs that the copies have.

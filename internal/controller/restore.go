@@ -8,6 +8,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/backup"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
 // Restore creates a founding member of a new incarnation from the content of a
@@ -23,6 +24,11 @@ func Restore(dataDirectory string, options consensus.CreateOptions, file []byte)
 	state, err := intent.ReadCheckpoint(checkpoint)
 	if err != nil {
 		return "", header, err
+	}
+	for _, member := range options.Members {
+		if identity := (pki.Identity{Role: pki.RoleController, Name: member.Name}); state.Snapshot().GetSettings().IsRevoked(identity.String()) {
+			return "", header, fmt.Errorf("identity %s is revoked in the backup: choose another name for that member", identity)
+		}
 	}
 	state.BeginIncarnation()
 	var encoded bytes.Buffer

@@ -21,7 +21,7 @@ func (c *controller) newAPIServer() *apiserver.Server {
 	mux.Handle(api.NewClusterServiceHandler(clusterService{c}, options))
 	mux.Handle(api.NewSwitchServiceHandler(switchService{c}, options))
 	mux.Handle(api.NewQuotaServiceHandler(quotaService{c}, options))
-	mux.Handle(peerapiconnect.NewPeerServiceHandler(peerService{c}, apiserver.HandlerOptions))
+	mux.Handle(c.requireMember(peerapiconnect.NewPeerServiceHandler(peerService{c}, apiserver.HandlerOptions)))
 	reflector := grpcreflect.NewStaticReflector(api.IntentServiceName, api.ClusterServiceName, api.SwitchServiceName, api.QuotaServiceName)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, apiserver.HandlerOptions))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, apiserver.HandlerOptions))

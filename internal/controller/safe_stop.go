@@ -113,16 +113,41 @@ func (h memberHealth) explainUnsafeStop(candidate *holdfastv1.ControllerStatus) 
 }
 
 // explainUnsafeRemoval returns "" unless removing the member called name would end a working quorum.
-// Without such a quorum, a removal may be the repair, so the leader alone decides on it.
+// Without a majority that is healthy and fully connected, a removal may be the repair. It is then
+// refused only if the remaining voters could have no leader.
 func (h memberHealth) explainUnsafeRemoval(name string) string {
 	voterCount := h.countVoters()
 	isVoter := slices.ContainsFunc(h.controllers, func(controller *holdfastv1.ControllerStatus) bool {
 		return controller.Member.Name == name && controller.Member.Voter
 	})
-	if !isVoter || voterCount == 1 || h.explainMissingQuorum("", voterCount) != "" {
+	if !isVoter || voterCount == 1 {
 		return ""
 	}
-	return h.explainMissingQuorum(name, voterCount-1)
+	reason := h.explainMissingQuorum(name, voterCount-1)
+	if h.explainMissingQuorum("", voterCount) != "" && h.hasPossibleLeader(name, voterCount-1) {
+		return ""
+	}
+	return reason
+}
+
+// hasPossibleLeader reports whether a majority of voterCount voters, suspected or not, could commit without the one called
+// excluded. They must be connected to the leader, or to each other if they would have to elect one.
+func (h memberHealth) hasPossibleLeader(excluded string, voterCount int) bool {
+	var voters []string
+	leader := ""
+	for _, controller := range h.controllers {
+		if name := controller.Member.Name; controller.Member.Voter && name != excluded && controller.Status != nil && controller.Status.RecoveryState == "" {
+			voters = append(voters, name)
+			if controller.Status.Leader == name {
+				leader = name
+			}
+		}
+	}
+	majority := voterCount/2 + 1
+	if leader == "" {
+		return h.hasConnectedSet(voters, majority)
+	}
+	return len(slices.DeleteFunc(voters, func(voter string) bool { return !h.areConnected(leader, voter) })) >= majority
 }
 
 // checkRemovable complements the leader's check, which knows only its own links and only small packets.

@@ -37,7 +37,7 @@ func (s clusterService) GetStatus(_ context.Context, _ *connect.Request[holdfast
 func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
 	node, replicaLag := c.node.GetStatus(), c.node.GetReplicaLag()
 	status := &holdfastv1.LocalStatus{
-		Name: c.config.Name, ClusterId: node.ClusterID, Role: getRole(node), Leader: node.Leader, Term: node.Term,
+		Name: c.config.Name, ClusterId: node.ClusterID, Origin: node.Origin, Role: getRole(node), Leader: node.Leader, Term: node.Term,
 		CommitIndex: node.CommitIndex, AppliedIndex: node.AppliedIndex,
 		Current:      replicaLag.CurrentFor > 0,
 		StalenessMs:  convertToMilliseconds(min(replicaLag.Staleness, time.Since(c.startedAt))),
@@ -92,6 +92,9 @@ func exportMember(member consensus.Member) *holdfastv1.Member {
 
 // getClusterStatus needs no quorum: it reads the local replica and the members' own reports.
 func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *holdfastv1.GetStatusResponse {
+	if status := c.requestMemberStatus(ctx); status != nil {
+		return status
+	}
 	// The log position is read first, so that entries committed during the call do not count as lag.
 	local := c.getLocalStatus()
 	reports := c.peers.GatherReportsForListing(ctx)
@@ -101,6 +104,7 @@ func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *
 	c.describeFeatureVersions(status, reports, agents)
 	status.Agents = summarizeAgents(markMaintenance(agents, snapshot.GetSettings()), maxListedCount)
 	status.Warnings = append(listWarnings(local, status), listSeedWarnings(reports)...)
+	c.describeMembership(status, reports)
 	addExpiringCertificates(status, reports, maxListedCount)
 	return status
 }
@@ -119,7 +123,7 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []peers.MemberR
 			controller.Error = result.Err.Error()
 		}
 		status.Controllers = append(status.Controllers, controller)
-		status.Version = max(status.Version, own.GetAppliedIndex())
+		status.ClusterId, status.Version = cmp.Or(status.ClusterId, own.GetClusterId()), max(status.Version, own.GetAppliedIndex())
 		if !local.Current {
 			commitIndex = max(commitIndex, own.GetCommitIndex())
 		}
@@ -214,7 +218,7 @@ func listWarnings(local *holdfastv1.LocalStatus, status *holdfastv1.GetStatusRes
 		}
 		switch name, own := controller.Member.Name, controller.Status; {
 		case own == nil:
-			warnIf(true, "%s does not answer.", name)
+			warnings = append(warnings, describeSilence(name))
 		case own.RecoveryState != "":
 			warnIf(true, "%s is recovering (%s).", name, own.RecoveryState)
 		default:

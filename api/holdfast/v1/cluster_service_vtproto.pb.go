@@ -83,6 +83,7 @@ func (m *LocalStatus) CloneVT() *LocalStatus {
 	r.BuildVersion = m.BuildVersion
 	r.StartedAt = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.StartedAt).CloneVT())
 	r.SupportedFeatureVersion = m.SupportedFeatureVersion
+	r.Origin = m.Origin
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -808,6 +809,9 @@ func (this *LocalStatus) EqualVT(that *LocalStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.Origin != that.Origin {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1731,6 +1735,14 @@ func (m *LocalStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Origin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.Suspects) > 0 {
 		for iNdEx := len(m.Suspects) - 1; iNdEx >= 0; iNdEx-- {
@@ -3441,6 +3453,9 @@ func (m *LocalStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Origin != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4782,6 +4797,16 @@ func (m *LocalStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -78,6 +78,8 @@ type Downstream struct {
 	avoidedUntil   map[string]time.Duration
 	timeoutCount   uint32
 	fallbackEndsAt time.Duration
+	// disconnectionCount is the number of upstreams in a row to which there was no connection.
+	disconnectionCount uint32
 	// leaderSeenAt is 0 until there has been a leader.
 	leaderSeenAt time.Duration
 	needsReport  bool
@@ -219,6 +221,9 @@ func (d *Downstream) ReportDisconnected(now time.Duration, name string) {
 	if name == d.subscribedTo {
 		d.avoid(name, now+retryInterval)
 		d.upstream = ""
+		if d.disconnectionCount++; d.disconnectionCount >= FanOut {
+			d.timeoutCount, d.fallbackEndsAt = max(d.timeoutCount, d.disconnectionCount), now+retryInterval
+		}
 	}
 }
 
@@ -249,7 +254,7 @@ func (d *Downstream) ReportDelivery(now time.Duration, name string, commitIndex 
 	if hasMore {
 		d.awaitedIndex = commitIndex
 	}
-	d.timeoutCount = 0
+	d.timeoutCount, d.disconnectionCount = 0, 0
 	// A queue on the upstream's link is no reason to add to another's. But one whose link
 	// is slower than the log grows falls behind without reducing the backlog, and times out.
 	backlog, isRecent := d.confirmedIndex-min(d.confirmedIndex, commitIndex), d.GetLag(now, commitIndex) < CatchUpTimeout

@@ -19,7 +19,7 @@ import (
 const (
 	// FanOut is the number of copies of the log that a member sends, as the leader of five voters does.
 	FanOut = 4
-	// LeaderFanOut is the number of non-voters that the leader serves when other upstreams fail.
+	// LeaderFanOut is the number of non-voters that the leader serves when other upstreams fail. It also serves each that no other upstream does.
 	LeaderFanOut = 2
 	// catchUpWeight counts a member that is behind for more than one copy; see Window.
 	catchUpWeight = 2
@@ -88,6 +88,12 @@ func Plan(leaderName string, members []Member) {
 		nodes[i] = &node{Member: &members[i], isAttached: members[i].IsVoter, freeCapacity: FanOut}
 		nodesByName[members[i].Name] = nodes[i]
 	}
+	// A member that has failed with so many upstreams in a row may reach only the leader, or reject the others' entries.
+	for _, n := range nodes {
+		if !n.IsVoter && n.TimeoutCount >= FanOut && !slices.Contains(n.AvoidedUpstreams, leaderName) {
+			n.attachTo(leader)
+		}
+	}
 	attachLevels(selectNodes(nodes, func(n *node) bool { return n.IsVoter && n.isHealthy() }),
 		selectNodes(nodes, func(n *node) bool { return !n.IsVoter && n.isHealthy() && n.TimeoutCount == 0 }))
 	// What made one upstream late may affect every follower, so the rest form a tree under the leader.
@@ -149,11 +155,12 @@ func attachRemainder(leader *node, nodes []*node, nodesByName map[string]*node) 
 func chooseSpareParent(n, leader *node, nodes []*node) *node {
 	ahead := selectNodes(nodes, func(other *node) bool { return other.CommitIndex >= n.CommitIndex })
 	member, fallback := cmp.Or(n.findParent(selectNodes(nodes, (*node).isHealthy)), n.findParent(ahead)), n.findParent([]*node{leader})
-	switch {
-	case !n.IsBehind && n.TimeoutCount > 0:
+	isUntried := func(other *node) bool { return other.isAttached && !slices.Contains(n.AvoidedUpstreams, other.Name) }
+	if len(n.AvoidedUpstreams) > 0 && isUntried(leader) && !slices.ContainsFunc(nodes, isUntried) {
+		fallback = leader
+	}
+	if !n.IsBehind && n.TimeoutCount > 0 {
 		return cmp.Or(fallback, n.findParent(selectNodes(nodes, func(other *node) bool { return other.TimeoutCount > 0 && !other.IsBehind })), member)
-	case n.TimeoutCount >= FanOut: // Only the leader can repair a member that rejects every upstream's entries.
-		return cmp.Or(fallback, member)
 	}
 	return cmp.Or(member, fallback)
 }

@@ -34,7 +34,11 @@ func checkTree(t *testing.T, members []Member) (maxDepth, unservedCount int) {
 			continue
 		}
 		require.NotContains(t, member.AvoidedUpstreams, member.Upstream)
-		loads[member.Upstream] += (&node{Member: &member}).getWeight()
+		// The limit does not apply to a member for which the leader is the last resort.
+		hasOtherVoter := slices.ContainsFunc(members, func(other Member) bool { return other.IsVoter && !slices.Contains(member.AvoidedUpstreams, other.Name) })
+		if member.Upstream != leaderName || (member.TimeoutCount < FanOut && (hasOtherVoter || len(member.AvoidedUpstreams) == 0)) {
+			loads[member.Upstream] += (&node{Member: &member}).getWeight()
+		}
 		require.LessOrEqual(t, loads[member.Upstream], FanOut)
 		depth := 0
 		for ancestor := member; !ancestor.IsVoter; ancestor = membersByName[ancestor.Upstream] {
@@ -59,6 +63,16 @@ func TestPlanHasTheLeastDepth(t *testing.T) {
 		Plan(leaderName, members)
 		require.Equal(t, planned, members)
 	}
+}
+
+func TestLeaderServesMembersThatAvoidAllOthers(t *testing.T) {
+	members := newMembers(1, 3)
+	for index := range members[1:] {
+		members[index+1].AvoidedUpstreams, members[index+1].IsBehind = []string{"member-0", "member-1", "member-2", "member-3"}, true
+	}
+	Plan(leaderName, members)
+	_, unservedCount := checkTree(t, members)
+	require.Zero(t, unservedCount)
 }
 
 func TestLossOfOneNonVoterMovesFewMembers(t *testing.T) {

@@ -40,6 +40,10 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	if err := checkPebbleFormat(options.FileSystem, directory); err != nil {
 		return nil, replica.Disk{}, err
 	}
+	marker, err := readMarker(options.FileSystem, directory)
+	if err != nil {
+		return nil, replica.Disk{}, err
+	}
 	disk, err := inspect(directory, options)
 	if err != nil {
 		return nil, replica.Disk{}, err
@@ -48,6 +52,11 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	if err != nil {
 		return nil, replica.Disk{}, err
 	}
+	store.marker, err = openMarker(directory, options, marker, disk)
+	if err != nil {
+		return nil, replica.Disk{}, errors.Join(err, store.Close())
+	}
+	disk.SyncedSequence, disk.IsCopy = marker.sequence, marker.isCopy
 	store.compactedIndex, store.lastIndex = disk.State.CompactedIndex, disk.State.LastIndex
 	return store, disk, nil
 }

@@ -32,6 +32,8 @@ var (
 type Store struct {
 	db          *pebble.DB
 	fatalErrors <-chan error
+	// marker is nil unless Open has returned the store.
+	marker *syncMarker
 	// The stored entries are those in (compactedIndex, lastIndex].
 	compactedIndex, lastIndex uint64
 }
@@ -144,7 +146,10 @@ func (s *Store) Write(writes ...*replica.Write) error {
 	if err := batch.SyncWait(); err != nil {
 		return err
 	}
-	return batch.Close()
+	if s.marker == nil {
+		return batch.Close()
+	}
+	return errors.Join(s.marker.update(writes), batch.Close())
 }
 
 func (s *Store) addWrite(batch *pebble.Batch, write *replica.Write) error {
@@ -180,7 +185,11 @@ func (s *Store) Close() error {
 				closed <- fmt.Errorf("close the log store: %v", value)
 			}
 		}()
-		closed <- s.db.Close()
+		var err error
+		if s.marker != nil {
+			err = s.marker.close()
+		}
+		closed <- errors.Join(s.db.Close(), err)
 	}()
 	select {
 	case err := <-closed:

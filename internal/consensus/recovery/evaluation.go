@@ -24,6 +24,8 @@ type Evidence struct {
 	Membership *schema.Membership
 	// SilentSeeds are configured peer addresses, of no known member, that have not answered.
 	SilentSeeds []string
+	// UnverifiedPeers are controllers, of no known membership, that report a later one which no member or seed confirms.
+	UnverifiedPeers []string
 	// IsDiscoveryOver is set once members and agents that this disk does not list have had time to connect.
 	IsDiscoveryOver bool
 	// AgentVersions has no counts if they have expired.
@@ -85,10 +87,14 @@ func (e Evidence) Evaluate() (result Evaluation) {
 	}
 	voters := slices.Concat(result.VoterSets...)
 	result.BestLogEnd = FindBestReport(slices.DeleteFunc(slices.Clone(e.Reports), func(report *schema.Report) bool {
-		return schema.CountVoters(voters, func(id uint64) bool { return slices.Contains(report.CountedIds, id) }) == 0
+		return !countsForAny(report, voters)
 	})).GetLogEnd()
 	result.Shortfall = e.describeShortfall(requiredSets, members, result.BestLogEnd)
 	return result
+}
+
+func countsForAny(report *schema.Report, voters []*schema.Member) bool {
+	return schema.CountVoters(voters, func(id uint64) bool { return slices.Contains(report.CountedIds, id) }) > 0
 }
 
 // isCounted reports whether an intact disk, possibly an old copy, answered for id.
@@ -107,7 +113,7 @@ func (e Evidence) isTrusted(id uint64) bool {
 func (e Evidence) describeShortfall(voterSets [][]*schema.Member, members []*schema.Member, bestLogEnd schema.Position) string {
 	for _, voters := range voterSets {
 		if schema.CountVoters(voters, e.isCounted) < schema.GetMajoritySize(len(voters)) {
-			return e.describeMissingVoters(voters, schema.GetMajoritySize(len(voters))) + "; " + forceQuorumHint
+			return e.describeMissingVoters(voters, schema.GetMajoritySize(len(voters))) + e.describeBestLog() + "; " + forceQuorumHint
 		}
 	}
 	for _, report := range e.Reports {
@@ -128,11 +134,25 @@ func (e Evidence) describeShortfall(voterSets [][]*schema.Member, members []*sch
 		if unresponsive := e.listUnresponsivePeers(members); len(unresponsive) > 0 && !e.AgentVersions.supportsLog(bestLogEnd) {
 			return fmt.Sprintf("waiting for %s, which may hold later writes%s; %s", strings.Join(unresponsive, ", "), e.AgentVersions.describeShortfall(bestLogEnd), resumeHint)
 		}
+		// The cluster may have gone on with members that none of the copies lists.
+		if !slices.ContainsFunc(e.Reports, func(report *schema.Report) bool { return !report.IsCopy && countsForAny(report, voters) }) {
+			return "the data directory of every voter that answered is a copy: waiting for a controller that holds later writes; " +
+				"if the directories were only moved, run `holdfast resume --disks-not-restored`; " + forceQuorumHint
+		}
 		if !e.IsDiscoveryOver {
 			return "listening for later members and for agents' receipts"
 		}
 	}
 	return ""
+}
+
+// describeBestLog continues a sentence with the log on which a quorum would be forced.
+func (e Evidence) describeBestLog() string {
+	best := FindBestReport(e.Reports)
+	if best.GetLastIndex() == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %s has the best surviving log, which ends at version %d", best.Name, best.LastIndex)
 }
 
 func (e Evidence) describeMissingVoters(voters []*schema.Member, requiredCount int) string {
@@ -158,6 +178,9 @@ func (e Evidence) listUnresponsivePeers(members []*schema.Member) (unresponsive 
 	unresponsive = slices.Compact(unresponsive)
 	for _, seed := range e.SilentSeeds {
 		unresponsive = append(unresponsive, "peer address "+seed)
+	}
+	for _, name := range e.UnverifiedPeers {
+		unresponsive = append(unresponsive, "the address of "+name+" in `peers`")
 	}
 	return unresponsive
 }

@@ -33,6 +33,9 @@ func (r *diskRecovery) probeNonMembers() {
 // admitMembership handles a committed membership that a peer reported. It
 // returns false if the peer has another history, whose reports are not evidence.
 func (r *diskRecovery) admitMembership(clusterID string, reported *schema.Membership) bool {
+	if r.state.ClusterId != "" && reported.HasOtherOrigin(r.newestMembership.GetOrigin()) {
+		return false
+	}
 	if r.membership == nil || reported.GetIndex() <= r.membership.Index {
 		r.noteMembership(clusterID, reported)
 		return true
@@ -46,7 +49,11 @@ func (r *diskRecovery) admitMembership(clusterID string, reported *schema.Member
 	r.noteMembership(clusterID, reported)
 	if isContradiction {
 		r.markDiverged(fmt.Sprintf("a peer has committed a membership at index %d that this log lacks", reported.Index))
-	} else if r.raft != nil && listsID(r.membership, r.self.id) && !listsID(reported, r.self.id) {
+		return true
+	}
+	wasListed := listsID(r.membership, r.self.id)
+	r.finishJointMembership(reported)
+	if r.raft != nil && wasListed && !listsID(reported, r.self.id) {
 		r.withdraw(fmt.Sprintf("the membership at index %d no longer has member ID %x", reported.Index, r.self.id))
 	}
 	return true

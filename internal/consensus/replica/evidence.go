@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,8 +25,9 @@ func (r *Replica) BuildReport() *schema.Report {
 	}
 	end := r.log.getEnd()
 	report.Term, report.LastTerm, report.LastIndex = r.durableState.Term, end.Term, end.Index
-	report.KnownCommitIndex = max(r.committedIndex, r.recovery.agentVersions.HighestIndex)
+	report.KnownCommitIndex = max(r.committedIndex, r.membership.GetIndex(), r.recovery.agentVersions.HighestIndex)
 	report.CountedIds, report.IsUnverified, report.IsConfirmed = getCountedIDs(r.state), !r.isProven(), r.recovery.isConfirmed
+	report.IsCopy = r.recovery.isCopy
 	report.HasLeader, report.IsLeader = r.leader != nil, r.leader == r.self && r.hasResponsiveMajority()
 	report.Membership, report.PendingMemberships = r.membership, r.log.getMembershipsAfter(r.membership.GetIndex())
 	if r.raft != nil {
@@ -36,7 +38,7 @@ func (r *Replica) BuildReport() *schema.Report {
 }
 
 func (r *diskRecovery) hasFreshReport(p *peer) bool {
-	return p.report != nil && r.now-p.reportAt < reportLifetime && (p.report.ClusterId == r.state.ClusterId || p.report.ClusterId == "")
+	return p.report != nil && r.now-p.reportAt < reportLifetime && (p.report.ClusterId == cmp.Or(r.state.ClusterId, r.newestClusterID) || p.report.ClusterId == "")
 }
 
 // collectEvidence omits each disk that may still help a leader from before the fence.
@@ -44,16 +46,19 @@ func (r *diskRecovery) collectEvidence() recovery.Evidence {
 	result := recovery.Evidence{
 		Reports: []*schema.Report{r.BuildReport()}, Membership: r.newestMembership,
 		IsDiscoveryOver: r.now >= r.discoveryEndsAt, AgentVersions: r.getCurrentAgentVersions(),
+		UnverifiedPeers: r.listUnverifiedPeers(),
 	}
 	for _, p := range r.peers {
 		if r.hasFreshReport(p) && (p.report.Term >= r.fenceTerm || len(p.report.CountedIds) == 0) {
 			result.Reports = append(result.Reports, p.report)
 		}
 	}
-	// Receipts can miss the last write. That risk is taken for a power cut, but not
+	// Receipts can miss the last write. ResumeOnReceipts takes that risk for a power cut, but not
 	// when a voter was stopped and the others may have committed without it.
 	if slices.ContainsFunc(result.Reports, (*schema.Report).GetWasStopped) {
 		result.AgentVersions = recovery.AgentVersions{}
+	} else if !r.ResumeOnReceipts {
+		result.AgentVersions.ExpectedCount = 0
 	}
 	// A seed whose member this disk saw removed counts too: it may have been added again since.
 	for _, seed := range r.Seeds {
@@ -66,7 +71,7 @@ func (r *diskRecovery) collectEvidence() recovery.Evidence {
 
 // HasPeerAddress reports whether address is that of a member.
 func (r *Replica) HasPeerAddress(address string) bool {
-	return slices.ContainsFunc(r.newestMembership.GetMembers(), func(member *schema.Member) bool { return member.PeerAddress == address })
+	return slices.ContainsFunc(r.newestMembership.ListPeers(), func(member *schema.Member) bool { return member.PeerAddress == address })
 }
 
 // ConfirmDisks records an operator's assertion that the disks of this replica, and of

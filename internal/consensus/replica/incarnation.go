@@ -88,6 +88,7 @@ func ForceQuorum(disk Disk, clusterID string, id uint64) (*Write, error) {
 		return nil, fmt.Errorf("member %q was removed from the cluster", disk.State.Name)
 	}
 	self.Id, self.Voter, self.Promote = id, true, false
+	membership.SetOrigin()
 
 	state := disk.State.CloneVT()
 	state.ClusterId, state.MemberId, state.PreviousIds = clusterID, id, nil

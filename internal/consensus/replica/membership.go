@@ -33,11 +33,12 @@ func (r *Replica) setMembership(membership *schema.Membership) {
 
 // noteMembership passes the addresses in a committed membership to the host, if it is the newest seen.
 func (r *Replica) noteMembership(clusterID string, membership *schema.Membership) {
-	if membership == nil || (clusterID == r.newestClusterID && membership.Index <= r.newestMembership.GetIndex()) {
+	isSameCluster := clusterID == r.newestClusterID && !membership.HasOtherOrigin(r.newestMembership.GetOrigin())
+	if membership == nil || (isSameCluster && membership.Index <= r.newestMembership.GetIndex()) {
 		return
 	}
 	r.newestClusterID, r.newestMembership = clusterID, membership
-	for _, member := range membership.Members {
+	for _, member := range membership.ListPeers() {
 		r.getPeer(member.Name)
 	}
 	r.Host.SetMembership(r.state.ClusterId, membership)
@@ -49,12 +50,14 @@ func (r *Replica) isRemoved() bool {
 }
 
 func (r *Replica) applyMembership(next *schema.Membership) {
-	for _, change := range buildConfChanges(r.membership, next) {
-		r.raft.ApplyConfChange(change)
+	if r.raft != nil {
+		for _, change := range buildConfChanges(r.membership, next) {
+			r.raft.ApplyConfChange(change)
+		}
 	}
 	r.setMembership(next)
 	r.hasPendingMembership = false
-	if self := next.FindMember(r.Name); !next.IsJoint() && self.GetId() == r.self.id && self.JoiningId == raft.None {
+	if self := next.FindMember(r.Name); r.raft != nil && !next.IsJoint() && self.GetId() == r.self.id && self.JoiningId == raft.None {
 		r.state.PreviousIds = nil
 	}
 	r.isMembershipDirty = true
@@ -126,6 +129,7 @@ func (r *Replica) reconcileMembership() {
 }
 
 func (r *Replica) proposeMembership(header schema.EntryHeader, next *schema.Membership) bool {
+	next.SetParent(r.membership)
 	r.hasPendingMembership = r.proposeEntries(schema.NewMembershipEntry(header, next))
 	return r.hasPendingMembership
 }
@@ -159,7 +163,7 @@ func (r *Replica) planMemberStep(memberIndex int) *schema.Membership {
 	case member.JoiningId != raft.None && r.isCaughtUp(member.JoiningId):
 		member.Id, member.JoiningId = member.JoiningId, raft.None
 		next.Outgoing = r.membership.GetVoters()
-	case member.Promote && r.isCaughtUp(member.Id):
+	case member.Promote && r.isCaughtUp(member.Id) && (r.IsPromotable == nil || r.IsPromotable(current)):
 		replacedName := member.Replaces
 		member.Voter, member.Promote, member.Replaces = true, false, ""
 		removeMember(next, replacedName)
@@ -188,6 +192,9 @@ func (r *Replica) planChange(change *schema.Change) (*schema.Membership, error) 
 		added := action.Add.CloneVT()
 		if next.FindMember(added.GetName()) != nil {
 			return nil, fmt.Errorf("member %q already exists", added.Name)
+		}
+		if err := next.CheckAddresses(added); err != nil {
+			return nil, err
 		}
 		if added.Replaces != "" && !next.FindMember(added.Replaces).GetVoter() {
 			return nil, fmt.Errorf("member %q to replace is not a voter", added.Replaces)

@@ -73,6 +73,9 @@ type peer struct {
 	joinRequest *schema.JoinRequest
 	report      *schema.Report
 	reportAt    time.Duration
+	// unverifiedMembership was reported at unverifiedAt, while the peer was not listed.
+	unverifiedMembership *schema.Membership
+	unverifiedAt         time.Duration
 	// confirmedNonce names the peer's process whose disk an operator has confirmed.
 	confirmedNonce uint64
 	// hasOtherMembership is set by a message that suggests another membership, until the next probe.

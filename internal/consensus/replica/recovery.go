@@ -51,6 +51,8 @@ type diskRecovery struct {
 	answeredSeeds                                      []string
 	// isConfirmed is an operator's assertion that this process did not start on an old disk.
 	isConfirmed bool
+	// isCopy is Disk.IsCopy, until the disk is proven.
+	isCopy bool
 	// startedProven is set if the runtime record proved the disk.
 	startedProven bool
 	// fenceTerm is chosen once per process: all forgotten votes precede its start.
@@ -95,6 +97,7 @@ func (r *Replica) ReportDiscovery(seed, clusterID string, membership *schema.Mem
 }
 
 func (r *diskRecovery) tickRecovery() {
+	r.isCopy = r.isCopy && !r.isFullyProven()
 	if !r.IsSearching() {
 		r.recoveryDetail = ""
 		r.probeNonMembers()

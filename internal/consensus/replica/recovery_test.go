@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -160,6 +161,10 @@ func restoreTwoDisks(t *testing.T, rule wrongRule) (s *simulation) {
 
 func TestTwoOldDisksWaitForTheIntactCopy(t *testing.T) {
 	s := restoreTwoDisks(t, correctRules)
+	s.resumesOnReceipts = true
+	for _, n := range slices.Concat(s.nodes[:2], s.nodes[3:]) {
+		n.replica.ResumeOnReceipts = true
+	}
 	requireWaiting(t, s, s.nodes[0], "waiting for node-02, which may hold later writes")
 	// Stopped voters rule out receipts, which here have missed the write.
 	agentVersions := recovery.AgentVersions{ExpectedCount: 6, PresentedCount: 6}
@@ -206,6 +211,7 @@ func TestPowerCutIsUnattended(t *testing.T) {
 
 func TestReceiptsStandInForARemovedSeed(t *testing.T) {
 	s, leader, followers := startSimulation(t, 1, func(s *simulation) { s.addEmptyNodes(5) })
+	s.resumesOnReceipts = true
 	s.propose(leader, &schema.Change{Action: &schema.Change_Remove{Remove: followers[0].name}})
 	require.True(t, s.waitForVoters(4))
 	s.runFor(time.Second)
@@ -218,8 +224,21 @@ func TestReceiptsStandInForARemovedSeed(t *testing.T) {
 	requireResumed(t, s, leader)
 }
 
+func TestReceiptsThatMissAWriteDoNotResumeOldDisks(t *testing.T) {
+	s := restoreTwoDisks(t, correctRules)
+	for _, n := range s.nodes[3:] {
+		n.powerOff()
+		n.start()
+	}
+	s.presentAgentVersions(&recovery.AgentVersions{ExpectedCount: 6, PresentedCount: 6})
+	requireWaiting(t, s, s.nodes[0], "waiting for node-02, which may hold later writes; if no running controller's disk was restored from a copy, run `holdfast resume")
+	s.nodes[2].start()
+	requireResumed(t, s, s.nodes[0])
+}
+
 func TestReceiptsStandInForOneAbsentVoter(t *testing.T) {
 	s, leader, followers := startSimulation(t, 1, nil)
+	s.resumesOnReceipts = true
 	require.NoError(t, s.proposeAndWait(leader))
 	for _, n := range s.nodes {
 		n.powerOff()

@@ -72,6 +72,10 @@ type Config struct {
 	FailureTimeout, HoldDown time.Duration
 	// Seeds are the configured peer addresses. The host reports their answers with ReportDiscovery.
 	Seeds []string
+	// ResumeOnReceipts is that of consensus.Config.
+	ResumeOnReceipts bool
+	// IsPromotable, if set, must agree before this leader gives a vote to a member that has caught up. It must not block.
+	IsPromotable func(*schema.Member) bool
 }
 
 // Replica is one member's protocol state.
@@ -143,7 +147,8 @@ func New(config Config, disk Disk, record *Record) *Replica {
 		r.restoreCheckpoint(r.state.CheckpointIndex)
 	}
 	r.recovery.discoveryEndsAt = discoveryPeriod
-	r.recovery.classifyDisk(record)
+	r.recovery.isCopy = disk.IsCopy
+	r.recovery.classifyDisk(record, disk.SyncedSequence)
 	return r
 }
 
@@ -274,7 +279,6 @@ func (r *Replica) Receive(name string, message schema.Message) {
 		r.detector.Receive(r.realNow, name, message.Control)
 		return
 	}
-	r.recordTransfer(message)
 	from := r.getPeer(name)
 	if from == r.self {
 		return
@@ -282,6 +286,14 @@ func (r *Replica) Receive(name string, message schema.Message) {
 	from.lastContactAt, from.isDisconnected = r.now, false
 	if message.Control.GetReport() == nil && (!from.isMember || (message.Raft != nil && message.Raft.GetTo() != r.self.id)) {
 		from.hasOtherMembership = true
+	}
+	if !r.isListed(from) {
+		r.recovery.receiveUnlisted(from, message.Control)
+		return
+	}
+	r.recordTransfer(message)
+	if message.Raft.GetType() == raftpb.MsgSnap && r.CheckCheckpoint(name, message.Raft) != nil {
+		return
 	}
 	if message.IsCascaded() {
 		r.receiveCascaded(from, message.Raft)

@@ -106,7 +106,7 @@ func (n *simulatedNode) start() {
 	n.replica = New(Config{
 		Name: n.name, Host: n, Logger: n.logger.With("node", n.name), DisableFastElection: n.disableFastElection,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)),
-		Seeds:  n.seeds, FailureTimeout: n.failureTimeout,
+		Seeds:  n.seeds, FailureTimeout: n.failureTimeout, ResumeOnReceipts: n.resumesOnReceipts || n.hasStaleReceipts,
 	}, disk, n.record)
 	if n.getVerdicts != nil {
 		n.replica.overrideSuspects = func() []health.Suspect { return n.getVerdicts(n) }
@@ -199,7 +199,7 @@ func (n *simulatedNode) Send(name string, message schema.Message) bool {
 	err := message.Validate()
 	checkInvariant(err == nil, "%s sent an invalid message: %v", n.name, err)
 	to := n.findNode(name)
-	if to.replica == nil && n.replica.getPeer(name).isDisconnected {
+	if (to.replica == nil && n.replica.getPeer(name).isDisconnected) || n.getLink(n, to).hasNoConnection {
 		return false
 	}
 	if n.isPreviousRelease != nil && n.isPreviousRelease(n) {

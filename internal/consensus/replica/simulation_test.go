@@ -31,6 +31,8 @@ type simulation struct {
 	rule                      wrongRule
 	// hasStaleReceipts lets every recovery proceed at once on receipts that miss every write.
 	hasStaleReceipts bool
+	// resumesOnReceipts sets Config.ResumeOnReceipts, as hasStaleReceipts does.
+	resumesOnReceipts bool
 	// getVerdicts, if set, replaces the detector of every node.
 	getVerdicts func(*simulatedNode) []health.Suspect
 	// checkpointInterval is the number of entries between checkpoints.
@@ -59,8 +61,10 @@ type appliedEntry struct {
 
 // link is one direction between two nodes. It keeps messages in order.
 type link struct {
-	isBlocked          bool
-	dropsLargePackets  bool
+	isBlocked         bool
+	dropsLargePackets bool
+	// hasNoConnection makes Send fail, as it does once TCP has given up on a blocked link.
+	hasNoConnection    bool
 	extraDelay         time.Duration
 	lastArrivalAt      time.Duration
 	lastProbeArrivalAt time.Duration

@@ -28,7 +28,9 @@ type Status struct {
 	CheckpointIndex   uint64
 	LeaderChangeCount uint64
 	Membership        *schema.Membership
-	Peers             []PeerStatus
+	// MembershipClusterID differs from ClusterID only while that is empty.
+	MembershipClusterID string
+	Peers               []PeerStatus
 }
 
 // PeerStatus describes another member.
@@ -67,6 +69,8 @@ func (r *Replica) GetStatus() Status {
 		CheckpointIndex:   r.durableState.CheckpointIndex,
 		LeaderChangeCount: r.leaderChangeCount,
 		Membership:        r.newestMembership,
+
+		MembershipClusterID: r.newestClusterID,
 	}
 	if r.state.IsDiverged {
 		status.Detail = r.recovery.unprovenReason

@@ -16,6 +16,10 @@ type Disk struct {
 	// Membership is nil until a checkpoint has been installed.
 	Membership *schema.Membership
 	Log        *Log
+	// SyncedSequence is a State.Sequence that is known to have been synced, or 0.
+	SyncedSequence uint64
+	// IsCopy is set if the files are not those in which the disk was last proven.
+	IsCopy bool
 }
 
 // NewEmptyDisk returns the content of an empty data directory.

@@ -26,7 +26,7 @@ func NewRecord(state *schema.DiskState) (Record, bool) {
 }
 
 // classifyDisk compares the disk with the runtime record, and starts Raft if it is proven.
-func (r *diskRecovery) classifyDisk(record *Record) {
+func (r *diskRecovery) classifyDisk(record *Record, syncedSequence uint64) {
 	expected, _ := NewRecord(r.state)
 	switch {
 	case r.state.ClusterId == "":
@@ -35,6 +35,9 @@ func (r *diskRecovery) classifyDisk(record *Record) {
 		r.unprovenReason = divergedReason
 	case r.state.Condition == schema.Condition_CONDITION_LOST:
 		r.unprovenReason = "the data directory was found to be old"
+	case syncedSequence > r.state.Sequence:
+		r.markDiskLost(fmt.Sprintf("the end of its log is damaged or missing, because it is at write %d, and write %d was synced", r.state.Sequence, syncedSequence))
+		return
 	case record == nil || record.ClusterHash != expected.ClusterHash:
 		r.unprovenReason = "the runtime directory has no record of the data directory"
 		r.state.Condition, r.state.Lineage = schema.Condition_CONDITION_UNVERIFIED, r.drawID()

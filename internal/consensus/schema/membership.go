@@ -77,6 +77,24 @@ func (m *Member) validate() error {
 	return nil
 }
 
+// CheckAddresses returns an error if another member has one of the addresses of added.
+// It is no part of Validate, because stored memberships may have such duplicates.
+func (m *Membership) CheckAddresses(added *Member) error {
+	for _, member := range m.GetMembers() {
+		for _, address := range added.listAddresses() {
+			isEqual := func(other string) bool { return strings.EqualFold(other, address) }
+			if member.Name != added.Name && address != "" && slices.ContainsFunc(member.listAddresses(), isEqual) {
+				return fmt.Errorf("address %q of member %q is already in use by member %q", address, added.Name, member.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Member) listAddresses() []string {
+	return []string{m.PeerAddress, m.ApiAddress, m.AgentAddress}
+}
+
 // SortMembers restores the order by name.
 func (m *Membership) SortMembers() {
 	slices.SortFunc(m.Members, func(a, b *Member) int { return strings.Compare(a.Name, b.Name) })
@@ -90,6 +108,17 @@ func (m *Membership) FindMember(name string) *Member {
 		}
 	}
 	return nil
+}
+
+// ListPeers returns the members, followed by the outgoing voters. A name may occur in both parts.
+func (m *Membership) ListPeers() []*Member { return slices.Concat(m.GetMembers(), m.GetOutgoing()) }
+
+// FindPeer returns the member or else the outgoing voter called name, or nil.
+func (m *Membership) FindPeer(name string) *Member {
+	if member := m.FindMember(name); member != nil {
+		return member
+	}
+	return (&Membership{Members: m.GetOutgoing()}).FindMember(name)
 }
 
 // HasID reports whether id is the member's ID or its joining ID.

@@ -300,7 +300,13 @@ type Membership struct {
 	// Sorted by name.
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// The voters before the change, while the configuration is joint.
-	Outgoing      []*Member `protobuf:"bytes,3,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
+	Outgoing []*Member `protobuf:"bytes,3,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
+	// The digests of the preceding memberships, oldest first. A leader of release 7c16761 adds none, and may drop all.
+	AncestorDigests []uint64 `protobuf:"fixed64,4,rep,packed,name=ancestor_digests,json=ancestorDigests,proto3" json:"ancestor_digests,omitempty"`
+	// A digest of the incarnation's first members, or 0 if release 7c16761 wrote that or dropped the field.
+	Origin uint64 `protobuf:"fixed64,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The name and the voter flag of the latest removed members, oldest first. Like ancestor_digests, it may have gaps.
+	Removed       []*Member `protobuf:"bytes,6,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +358,27 @@ func (x *Membership) GetMembers() []*Member {
 func (x *Membership) GetOutgoing() []*Member {
 	if x != nil {
 		return x.Outgoing
+	}
+	return nil
+}
+
+func (x *Membership) GetAncestorDigests() []uint64 {
+	if x != nil {
+		return x.AncestorDigests
+	}
+	return nil
+}
+
+func (x *Membership) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Membership) GetRemoved() []*Member {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -902,8 +929,10 @@ type Hello struct {
 	AcceptsHealthProbes bool `protobuf:"varint,6,opt,name=accepts_health_probes,json=acceptsHealthProbes,proto3" json:"accepts_health_probes,omitempty"`
 	// Always true. Release abd0186 closes the connection at a compressed frame.
 	AcceptsCompression bool `protobuf:"varint,7,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The origin of the sender's membership.
+	Origin        uint64 `protobuf:"fixed64,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -983,6 +1012,13 @@ func (x *Hello) GetAcceptsCompression() bool {
 		return x.AcceptsCompression
 	}
 	return false
+}
+
+func (x *Hello) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 // Change is an operator's membership change.
@@ -1882,7 +1918,9 @@ type Report struct {
 	// The highest index that the sender's log or an agent's receipt proves committed.
 	KnownCommitIndex uint64 `protobuf:"varint,16,opt,name=known_commit_index,json=knownCommitIndex,proto3" json:"known_commit_index,omitempty"`
 	// The sender is a voter that restarted without a reboot and has seen no leader since.
-	WasStopped    bool `protobuf:"varint,17,opt,name=was_stopped,json=wasStopped,proto3" json:"was_stopped,omitempty"`
+	WasStopped bool `protobuf:"varint,17,opt,name=was_stopped,json=wasStopped,proto3" json:"was_stopped,omitempty"`
+	// The data directory was copied since it was last proven.
+	IsCopy        bool `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2032,6 +2070,13 @@ func (x *Report) GetKnownCommitIndex() uint64 {
 func (x *Report) GetWasStopped() bool {
 	if x != nil {
 		return x.WasStopped
+	}
+	return false
+}
+
+func (x *Report) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
 	}
 	return false
 }
@@ -2389,12 +2434,15 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\n" +
 	"joining_id\x18\a \x01(\x04R\tjoiningId\x12\x18\n" +
 	"\apromote\x18\b \x01(\bR\apromote\x12\x1a\n" +
-	"\breplaces\x18\t \x01(\tR\breplaces\"\x96\x01\n" +
+	"\breplaces\x18\t \x01(\tR\breplaces\"\x92\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x127\n" +
 	"\amembers\x18\x02 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\amembers\x129\n" +
-	"\boutgoing\x18\x03 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\boutgoing\"\xe3\x04\n" +
+	"\boutgoing\x18\x03 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\boutgoing\x12)\n" +
+	"\x10ancestor_digests\x18\x04 \x03(\x06R\x0fancestorDigests\x12\x16\n" +
+	"\x06origin\x18\x05 \x01(\x06R\x06origin\x127\n" +
+	"\aremoved\x18\x06 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\aremoved\"\xe3\x04\n" +
 	"\tDiskState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -2441,7 +2489,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x0f \x01(\v2!.holdfast.consensus.v1.AssignmentH\x00R\n" +
 	"assignmentB\x06\n" +
-	"\x04body\"\x96\x02\n" +
+	"\x04body\"\xae\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -2450,7 +2498,8 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04lane\x18\x05 \x01(\rR\x04lane\x122\n" +
 	"\x15accepts_health_probes\x18\x06 \x01(\bR\x13acceptsHealthProbes\x12/\n" +
-	"\x13accepts_compression\x18\a \x01(\bR\x12acceptsCompression\"{\n" +
+	"\x13accepts_compression\x18\a \x01(\bR\x12acceptsCompression\x12\x16\n" +
+	"\x06origin\x18\b \x01(\x06R\x06origin\"{\n" +
 	"\x06Change\x121\n" +
 	"\x03add\x18\x01 \x01(\v2\x1d.holdfast.consensus.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\x02 \x01(\tH\x00R\apromote\x12\x18\n" +
@@ -2513,7 +2562,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12'\n" +
-	"\x0fconfirmed_nonce\x18\x03 \x01(\x04R\x0econfirmedNonce\"\xf0\x04\n" +
+	"\x0fconfirmed_nonce\x18\x03 \x01(\x04R\x0econfirmedNonce\"\x89\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -2540,7 +2589,8 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\fis_confirmed\x18\x0f \x01(\bR\visConfirmed\x12,\n" +
 	"\x12known_commit_index\x18\x10 \x01(\x04R\x10knownCommitIndex\x12\x1f\n" +
 	"\vwas_stopped\x18\x11 \x01(\bR\n" +
-	"wasStopped\"n\n" +
+	"wasStopped\x12\x17\n" +
+	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\"n\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\x04R\n" +
@@ -2636,37 +2686,38 @@ var file_internal_consensus_schema_schema_proto_goTypes = []any{
 var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	3,  // 0: holdfast.consensus.v1.Membership.members:type_name -> holdfast.consensus.v1.Member
 	3,  // 1: holdfast.consensus.v1.Membership.outgoing:type_name -> holdfast.consensus.v1.Member
-	0,  // 2: holdfast.consensus.v1.DiskState.condition:type_name -> holdfast.consensus.v1.Condition
-	6,  // 3: holdfast.consensus.v1.DiskState.better_logs:type_name -> holdfast.consensus.v1.LogEnd
-	8,  // 4: holdfast.consensus.v1.Control.hello:type_name -> holdfast.consensus.v1.Hello
-	11, // 5: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
-	12, // 6: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
-	13, // 7: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
-	18, // 8: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
-	19, // 9: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
-	20, // 10: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
-	21, // 11: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
-	22, // 12: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
-	23, // 13: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
-	24, // 14: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
-	26, // 15: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
-	16, // 16: holdfast.consensus.v1.Control.subscription:type_name -> holdfast.consensus.v1.Subscription
-	17, // 17: holdfast.consensus.v1.Control.subscription_status:type_name -> holdfast.consensus.v1.SubscriptionStatus
-	15, // 18: holdfast.consensus.v1.Control.assignment:type_name -> holdfast.consensus.v1.Assignment
-	1,  // 19: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
-	3,  // 20: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
-	9,  // 21: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
-	10, // 22: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
-	2,  // 23: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
-	14, // 24: holdfast.consensus.v1.ReadRequest.downstream:type_name -> holdfast.consensus.v1.DownstreamStatus
-	4,  // 25: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
-	4,  // 26: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
-	25, // 27: holdfast.consensus.v1.HealthProbe.votes:type_name -> holdfast.consensus.v1.SuspicionVote
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	3,  // 2: holdfast.consensus.v1.Membership.removed:type_name -> holdfast.consensus.v1.Member
+	0,  // 3: holdfast.consensus.v1.DiskState.condition:type_name -> holdfast.consensus.v1.Condition
+	6,  // 4: holdfast.consensus.v1.DiskState.better_logs:type_name -> holdfast.consensus.v1.LogEnd
+	8,  // 5: holdfast.consensus.v1.Control.hello:type_name -> holdfast.consensus.v1.Hello
+	11, // 6: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
+	12, // 7: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
+	13, // 8: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
+	18, // 9: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
+	19, // 10: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
+	20, // 11: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
+	21, // 12: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
+	22, // 13: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
+	23, // 14: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
+	24, // 15: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
+	26, // 16: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
+	16, // 17: holdfast.consensus.v1.Control.subscription:type_name -> holdfast.consensus.v1.Subscription
+	17, // 18: holdfast.consensus.v1.Control.subscription_status:type_name -> holdfast.consensus.v1.SubscriptionStatus
+	15, // 19: holdfast.consensus.v1.Control.assignment:type_name -> holdfast.consensus.v1.Assignment
+	1,  // 20: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
+	3,  // 21: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
+	9,  // 22: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
+	10, // 23: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
+	2,  // 24: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
+	14, // 25: holdfast.consensus.v1.ReadRequest.downstream:type_name -> holdfast.consensus.v1.DownstreamStatus
+	4,  // 26: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
+	4,  // 27: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
+	25, // 28: holdfast.consensus.v1.HealthProbe.votes:type_name -> holdfast.consensus.v1.SuspicionVote
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_schema_schema_proto_init() }

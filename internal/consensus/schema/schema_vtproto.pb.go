@@ -52,6 +52,7 @@ func (m *Membership) CloneVT() *Membership {
 	}
 	r := new(Membership)
 	r.Index = m.Index
+	r.Origin = m.Origin
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -65,6 +66,18 @@ func (m *Membership) CloneVT() *Membership {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Outgoing = tmpContainer
+	}
+	if rhs := m.AncestorDigests; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AncestorDigests = tmpContainer
+	}
+	if rhs := m.Removed; rhs != nil {
+		tmpContainer := make([]*Member, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Removed = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -305,6 +318,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Lane = m.Lane
 	r.AcceptsHealthProbes = m.AcceptsHealthProbes
 	r.AcceptsCompression = m.AcceptsCompression
+	r.Origin = m.Origin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -631,6 +645,7 @@ func (m *Report) CloneVT() *Report {
 	r.IsConfirmed = m.IsConfirmed
 	r.KnownCommitIndex = m.KnownCommitIndex
 	r.WasStopped = m.WasStopped
+	r.IsCopy = m.IsCopy
 	if rhs := m.CountedIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -824,6 +839,35 @@ func (this *Membership) EqualVT(that *Membership) bool {
 	}
 	for i, vx := range this.Outgoing {
 		vy := that.Outgoing[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Member{}
+			}
+			if q == nil {
+				q = &Member{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.AncestorDigests) != len(that.AncestorDigests) {
+		return false
+	}
+	for i, vx := range this.AncestorDigests {
+		vy := that.AncestorDigests[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Origin != that.Origin {
+		return false
+	}
+	if len(this.Removed) != len(that.Removed) {
+		return false
+	}
+	for i, vx := range this.Removed {
+		vy := that.Removed[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Member{}
@@ -1386,6 +1430,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.AcceptsCompression != that.AcceptsCompression {
 		return false
 	}
+	if this.Origin != that.Origin {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1893,6 +1940,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.WasStopped != that.WasStopped {
 		return false
 	}
+	if this.IsCopy != that.IsCopy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2174,6 +2224,33 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Removed) > 0 {
+		for iNdEx := len(m.Removed) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Removed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.Origin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
+		i--
+		dAtA[i] = 0x29
+	}
+	if len(m.AncestorDigests) > 0 {
+		for iNdEx := len(m.AncestorDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AncestorDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AncestorDigests)*8))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Outgoing) > 0 {
 		for iNdEx := len(m.Outgoing) - 1; iNdEx >= 0; iNdEx-- {
@@ -2766,6 +2843,12 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Origin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.AcceptsCompression {
 		i--
@@ -3605,6 +3688,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.WasStopped {
 		i--
 		if m.WasStopped {
@@ -4092,6 +4187,18 @@ func (m *Membership) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.AncestorDigests) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AncestorDigests)*8)) + len(m.AncestorDigests)*8
+	}
+	if m.Origin != 0 {
+		n += 9
+	}
+	if len(m.Removed) > 0 {
+		for _, e := range m.Removed {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4407,6 +4514,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.AcceptsCompression {
 		n += 2
+	}
+	if m.Origin != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4776,6 +4886,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownCommitIndex))
 	}
 	if m.WasStopped {
+		n += 3
+	}
+	if m.IsCopy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5296,6 +5409,102 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Outgoing = append(m.Outgoing, &Member{})
 			if err := m.Outgoing[len(m.Outgoing)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AncestorDigests = append(m.AncestorDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AncestorDigests) == 0 {
+					m.AncestorDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AncestorDigests = append(m.AncestorDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorDigests", wireType)
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Removed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Removed = append(m.Removed, &Member{})
+			if err := m.Removed[len(m.Removed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6771,6 +6980,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsCompression = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8966,6 +9185,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasStopped = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

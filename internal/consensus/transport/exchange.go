@@ -69,7 +69,7 @@ func (t *Transport) SendCheckpoint(name string, message *raftpb.Message, content
 }
 
 func (t *Transport) serveCheckpoint(conn connection, reader *frameReader, name string, hello *schema.Hello) error {
-	if isSameCluster, err := t.compareClusterID(hello.ClusterId); !isSameCluster {
+	if isSameCluster, err := t.compareClusterID(hello); !isSameCluster {
 		return err
 	}
 	message, err := reader.readMessage()
@@ -94,6 +94,14 @@ func (t *Transport) serveCheckpoint(conn connection, reader *frameReader, name s
 // Discover asks the controller at address for its report, which has no cluster ID if its disk is empty.
 func (t *Transport) Discover(address string) (*schema.Report, error) {
 	return t.requestReport("", address)
+}
+
+// RequestMemberReport asks the member called name for its report.
+func (t *Transport) RequestMemberReport(name string) (*schema.Report, error) {
+	t.mutex.Lock()
+	address := t.findAddress(name)
+	t.mutex.Unlock()
+	return t.requestReport(name, address)
 }
 
 // QueryMember asks a member of any cluster for its report, from a process that runs no transport.

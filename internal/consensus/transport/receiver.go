@@ -78,7 +78,7 @@ func (t *Transport) servePeer(conn connection, name string) error {
 	if hello.GetVersion() != protocolVersion || hello.Lane >= laneCount {
 		return fmt.Errorf("%w: expected a hello of version %d, received version %d", errMalformedFrame, protocolVersion, hello.GetVersion())
 	}
-	if _, err := t.compareClusterID(hello.ClusterId); err != nil {
+	if _, err := t.compareClusterID(hello); err != nil {
 		return err
 	}
 	switch hello.Purpose {
@@ -95,13 +95,18 @@ func (t *Transport) servePeer(conn connection, name string) error {
 
 // compareClusterID reports whether a peer is in this member's cluster. It is not
 // an error if either has no cluster yet.
-func (t *Transport) compareClusterID(peerClusterID string) (isSameCluster bool, err error) {
-	clusterID := t.getClusterID()
+func (t *Transport) compareClusterID(hello *schema.Hello) (isSameCluster bool, err error) {
+	t.mutex.Lock()
+	clusterID, membership, peerClusterID := t.clusterID, t.membership, hello.ClusterId
+	t.mutex.Unlock()
 	if clusterID == "" || peerClusterID == "" {
 		return false, nil
 	}
 	if clusterID != peerClusterID {
 		return false, fmt.Errorf("%w: its cluster ID is %q, expected %q", errOtherCluster, peerClusterID, clusterID)
+	}
+	if membership.HasOtherOrigin(hello.Origin) {
+		return false, fmt.Errorf("%w: it has the cluster ID %q too, but was founded with other members", errOtherCluster, clusterID)
 	}
 	return true, nil
 }
@@ -135,7 +140,7 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 		if message.Raft.GetType() == raftpb.MsgSnap {
 			return fmt.Errorf("%w: snapshot message without its checkpoint", errMalformedFrame)
 		}
-		isSameCluster, err := t.compareClusterID(hello.ClusterId)
+		isSameCluster, err := t.compareClusterID(hello)
 		if err != nil {
 			return err
 		}

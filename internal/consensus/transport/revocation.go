@@ -8,7 +8,7 @@ import (
 
 var errRevoked = errors.New("peer identity is revoked")
 
-// SetRevoked closes and rejects the connections from the named controllers, unless they are members.
+// SetRevoked closes and rejects the connections from the named controllers, unless they are members or outgoing voters.
 func (t *Transport) SetRevoked(names []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -18,7 +18,7 @@ func (t *Transport) SetRevoked(names []string) {
 
 // isRevoked needs the mutex.
 func (t *Transport) isRevoked(name string) bool {
-	return slices.Contains(t.revokedNames, name) && t.membership.FindMember(name) == nil
+	return slices.Contains(t.revokedNames, name) && t.membership.FindPeer(name) == nil
 }
 
 // closeRevokedConnections needs the mutex.

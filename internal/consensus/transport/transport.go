@@ -124,8 +124,8 @@ func (t *Transport) SetMembership(clusterID string, membership *schema.Membershi
 	defer t.mutex.Unlock()
 	t.clusterID, t.membership = clusterID, membership
 	t.closeRevokedConnections()
-	isVoter := membership.FindMember(t.name).GetVoter()
-	for _, member := range membership.GetMembers() {
+	isVoter := membership.FindPeer(t.name).GetVoter()
+	for _, member := range membership.ListPeers() {
 		for lane := range uint32(laneCount) {
 			if member.Name != t.name && (lane != paddedLane || isVoter || member.Voter) {
 				t.getSender(streamKey{member.Name, lane})
@@ -134,11 +134,11 @@ func (t *Transport) SetMembership(clusterID string, membership *schema.Membershi
 	}
 }
 
-// findAddress returns the address of name, or "" if it is neither a member nor connected.
+// findAddress returns the address of name, or "" if it is no member or outgoing voter, and not connected.
 // The mutex must be held.
 func (t *Transport) findAddress(name string) string {
 	address := t.advertisedAddresses[name]
-	if member := t.membership.FindMember(name); member != nil {
+	if member := t.membership.FindPeer(name); member != nil {
 		address = member.PeerAddress
 	}
 	if route := t.Routes[name]; route != "" && address != "" {
@@ -161,7 +161,8 @@ func (t *Transport) buildHello(purpose schema.Purpose, lane uint32) schema.Messa
 		ClusterId:   t.clusterID,
 		Purpose:     purpose,
 		Lane:        lane,
-		PeerAddress: t.membership.FindMember(t.name).GetPeerAddress(),
+		PeerAddress: t.membership.FindPeer(t.name).GetPeerAddress(),
+		Origin:      t.membership.GetOrigin(),
 
 		AcceptsHealthProbes: true,
 		AcceptsCompression:  true,

@@ -2,6 +2,7 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -12,6 +13,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
@@ -58,6 +61,7 @@ type remotePeer struct {
 	address   string
 	transport *http.Transport
 	client    Client
+	public    api.ClusterServiceClient
 }
 
 // NewClients connects to a member at the first call to it.
@@ -70,6 +74,25 @@ func (p *Clients) GetClient(member consensus.Member) Client {
 	if member.Name == p.config.LocalName {
 		return p.config.Local
 	}
+	return p.getRemote(member).client
+}
+
+// GetPublicClient returns a client for the status methods of another controller, which admit a caller that is no member.
+func (p *Clients) GetPublicClient(member consensus.Member) api.ClusterServiceClient {
+	return p.getRemote(member).public
+}
+
+// requireMembership fails the calls of a controller that is no member, each of which would leave a denial in an audit log.
+func (p *Clients) requireMembership(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if !p.config.Node.IsPeer(p.config.LocalName) {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the calling controller %q is not a member", p.config.LocalName))
+		}
+		return next(ctx, request)
+	}
+}
+
+func (p *Clients) getRemote(member consensus.Member) remotePeer {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	remote := p.remotes[member.Name]
@@ -83,11 +106,15 @@ func (p *Clients) GetClient(member consensus.Member) Client {
 			IdleConnTimeout:     time.Minute,
 			HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
 		}
-		remote = remotePeer{member.APIAddress, transport, peerapiconnect.NewPeerServiceClient(
-			&http.Client{Transport: transport}, "https://"+member.APIAddress, connect.WithCodec(apiserver.BinaryCodec{}))}
+		httpClient, url := &http.Client{Transport: transport}, "https://"+member.APIAddress
+		remote = remotePeer{
+			address: member.APIAddress, transport: transport, public: api.NewClusterServiceClient(httpClient, url),
+			client: peerapiconnect.NewPeerServiceClient(httpClient, url,
+				connect.WithCodec(apiserver.BinaryCodec{}), connect.WithInterceptors(connect.UnaryInterceptorFunc(p.requireMembership))),
+		}
 		p.remotes[member.Name] = remote
 	}
-	return remote.client
+	return remote
 }
 
 // RetainMembers drops the clients of all controllers but members.
@@ -107,6 +134,19 @@ type MemberReport struct {
 	Member consensus.Member
 	Report *peerapi.Report
 	Err    error
+}
+
+// OtherClusterError is the MemberReport.Err of a member that runs in another incarnation.
+type OtherClusterError struct {
+	Status            *holdfastv1.LocalStatus
+	expectedClusterID string
+}
+
+func (e *OtherClusterError) Error() string {
+	if e.Status.ClusterId == e.expectedClusterID {
+		return fmt.Sprintf("it belongs to another cluster with the same ID %q", e.expectedClusterID)
+	}
+	return fmt.Sprintf("it belongs to cluster %q, expected %q", e.Status.ClusterId, e.expectedClusterID)
 }
 
 // GatherReports asks all members at once, and returns within ReportTimeout.
@@ -132,8 +172,10 @@ func (p *Clients) gatherReportsWithin(ctx context.Context, includeAgents bool, s
 		if err != nil {
 			return MemberReport{Member: member, Err: explainPeerError(ctx, err)}
 		}
-		if clusterID := response.Msg.GetStatus().GetClusterId(); clusterID != "" && clusterID != status.ClusterID {
-			return MemberReport{Member: member, Err: fmt.Errorf("it belongs to cluster %q, expected %q", clusterID, status.ClusterID)}
+		// A controller with an empty disk has no cluster of its own, only that in which it has found the members.
+		clusterID := cmp.Or(status.ClusterID, status.MembersClusterID)
+		if own := response.Msg.GetStatus(); own.IsInOtherCluster(clusterID, status.Origin) {
+			return MemberReport{Member: member, Err: &OtherClusterError{own, clusterID}}
 		}
 		return MemberReport{Member: member, Report: response.Msg}
 	})

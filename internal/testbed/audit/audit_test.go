@@ -78,6 +78,7 @@ var (
 	limitedLinks          = underlay.Conditions{LinkMbit: 40}
 	frequentCheckpoints   = []string{"--checkpoint-log-bytes", "200000"}
 	rareCheckpoints       = []string{"--checkpoint-log-bytes", "1000000000"}
+	resumptionOnReceipts  = []string{"--resume-on-receipts"}
 	unsyncedWritesAreLost = cluster.DiskOptions{LosesUnsyncedWrites: true}
 
 	longSchedules = []schedule{
@@ -91,7 +92,7 @@ var (
 			{"partition the leader with one", partitionLeaderWithOne}, {"cut the leader from most", cutLeaderFromMost}, {"cut the leader from two", cutLeaderFromTwo},
 			{"partition without a majority", partitionWithoutMajority}, {"kill the leader of a lagging follower", killLeaderOfLaggingFollower},
 		}},
-		{name: "disks", options: cluster.Options{Disk: unsyncedWritesAreLost}, faults: []faultStep{
+		{name: "disks", options: cluster.Options{Disk: unsyncedWritesAreLost, ControllerArguments: resumptionOnReceipts}, faults: []faultStep{
 			{"wipe a disk", wipeDisk}, {"corrupt a disk", corruptDisk}, {"restore a minority", restoreMinority},
 			{"cut the power", cutPower}, {"cut the power and lose one", cutPowerAndLoseOne}, {"restore all but one", restoreAllButOne},
 			{"two old disks without a reboot", hideIntactCopy(2, false, false)}, {"an old disk with its runtime directory", hideIntactCopy(1, false, true)},
@@ -139,7 +140,7 @@ var (
 			{"partition agents during a failover", mixReleases(partitionAgentsDuringFailover)}, {"interrupt transfers", mixReleases(interruptTransfers)},
 			{"pause successive leaders", mixReleases(pauseSuccessiveLeaders)}, {"wipe a disk", mixReleases(wipeDisk)},
 		}},
-		{name: "saved-receipts", options: cluster.Options{Disk: unsyncedWritesAreLost}, savesAgentState: true, faults: []faultStep{
+		{name: "saved-receipts", options: cluster.Options{Disk: unsyncedWritesAreLost, ControllerArguments: resumptionOnReceipts}, savesAgentState: true, faults: []faultStep{
 			{"cut the hypervisors' power too", cutPowerWithHypervisors}, {"cut the power beside two old disks", cutPowerWithOldDisks},
 			{"cut the hypervisors' power too", cutPowerWithHypervisors}, {"change limits between attempts", changeLimitsDuringFailovers},
 		}},

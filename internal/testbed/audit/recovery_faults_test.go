@@ -275,7 +275,7 @@ func forkHistory(r *run) {
 	}
 	r.powerOff(c...)
 	r.applyToEach(c, func(controller *cluster.Controller) error {
-		return errors.Join(os.Rename(controller.DataDirectory, controller.DataDirectory+".intact"), controller.RestoreDisk(), controller.Start())
+		return errors.Join(os.Rename(controller.DataDirectory, controller.DataDirectory+".intact"), controller.RestoreDisk(), controller.HideCopy(), controller.Start())
 	})
 	r.waitUntilReady()
 	var writers sync.WaitGroup

@@ -25,7 +25,7 @@ const baseIntent = `
 - port: {id: a, network: net, mac: "02:00:00:00:00:01", ips: [10.0.0.1], hypervisor: hv-0}
 `
 
-// With every disk and runtime record restored, the controllers cannot know that a write is missing.
+// With every disk rolled back to a snapshot, the controllers cannot know that a write is missing.
 func TestNoSwitchFollowsAClusterOfRestoredDisks(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -50,6 +50,7 @@ func TestNoSwitchFollowsAClusterOfRestoredDisks(t *testing.T) {
 				require.NoError(t, os.RemoveAll(directory))
 				require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(restored, controller.Name, kind))))
 			}
+			require.NoError(t, controller.HideCopy())
 			require.NoError(t, controller.Start())
 		}
 		require.NoError(t, c.WaitUntilReady(ctx, c.Controllers...))

@@ -89,7 +89,7 @@ type ClusterServiceClient interface {
 	AddMember(context.Context, *connect.Request[v1.AddMemberRequest]) (*connect.Response[v1.MemberChangeResponse], error)
 	// PromoteMember waits until a non-voting controller has caught up and makes it a voter.
 	PromoteMember(context.Context, *connect.Request[v1.PromoteMemberRequest]) (*connect.Response[v1.MemberChangeResponse], error)
-	// RemoveMember removes a controller from the cluster.
+	// RemoveMember removes a controller from the cluster, and returns once it can be stopped.
 	RemoveMember(context.Context, *connect.Request[v1.RemoveMemberRequest]) (*connect.Response[v1.MemberChangeResponse], error)
 	// ReplaceMember adds a controller, waits until it has caught up, gives it
 	// the role of another and removes that one. It can be repeated after a timeout.
@@ -301,7 +301,7 @@ type ClusterServiceHandler interface {
 	AddMember(context.Context, *connect.Request[v1.AddMemberRequest]) (*connect.Response[v1.MemberChangeResponse], error)
 	// PromoteMember waits until a non-voting controller has caught up and makes it a voter.
 	PromoteMember(context.Context, *connect.Request[v1.PromoteMemberRequest]) (*connect.Response[v1.MemberChangeResponse], error)
-	// RemoveMember removes a controller from the cluster.
+	// RemoveMember removes a controller from the cluster, and returns once it can be stopped.
 	RemoveMember(context.Context, *connect.Request[v1.RemoveMemberRequest]) (*connect.Response[v1.MemberChangeResponse], error)
 	// ReplaceMember adds a controller, waits until it has caught up, gives it
 	// the role of another and removes that one. It can be repeated after a timeout.

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+)
+
+// CheckEndpoints returns an error while two endpoints accept writes for different clusters, as after a quorum
+// was forced on two survivors. The client then sends no call but those for a status, because the writes to one of them would be lost.
+func (c *Client) CheckEndpoints() error {
+	if err := c.pool.conflict.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// updateConflict compares the clusters of the endpoints that have a majority. It requires p.mutex.
+func (p *pool) updateConflict() {
+	serving := slices.DeleteFunc(slices.Clone(p.getEndpoints()), func(e *endpoint) bool {
+		return !e.status.HasMajority() || e.getOpenConnection() == nil
+	})
+	for index, first := range serving {
+		for _, second := range serving[:index] {
+			if first.status.IsInOtherCluster(second.status.ClusterId, second.status.Origin) {
+				p.conflict.Store(new(fmt.Errorf("the endpoints belong to two clusters that both accept writes: %s (%s) to %q, and %s (%s) to %q; stop the obsolete one, or correct the endpoints",
+					second.status.Name, second.address, second.status.ClusterId, first.status.Name, first.address, first.status.ClusterId)))
+				return
+			}
+		}
+	}
+	p.conflict.Store(nil)
+}
+
+// isKnownVoter reports whether e lists other as a voter. Otherwise other may serve another cluster, and the first call awaits its answer.
+func (e *endpoint) isKnownVoter(other *endpoint) bool {
+	for _, member := range e.status.GetMembers() {
+		if member.Voter && member.ApiAddress == other.address {
+			return true
+		}
+	}
+	return false
+}
+
+// checkEndpoints is Client.CheckEndpoints, unless c asks for a status.
+func (c *call) checkEndpoints() error {
+	if !c.isApply() && (c.stubRequest.URL.Path == api.ClusterServiceGetStatusProcedure || c.stubRequest.URL.Path == api.ClusterServiceGetLocalStatusProcedure) {
+		return nil
+	}
+	return c.client.CheckEndpoints()
+}

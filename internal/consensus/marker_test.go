@@ -1,0 +1,128 @@
+package consensus
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
+)
+
+// hideCopy makes a restored data directory pass for a snapshot of its block device.
+func (m *testMember) hideCopy() {
+	require.NoError(m.t, os.Remove(filepath.Join(m.config.DataDirectory, logDirectoryName, logstore.MarkerFileName)))
+}
+
+func (m *testMember) waitForDetail(expected string) {
+	m.t.Helper()
+	waitUntil(m.t, m.config.Name+" reports "+expected, func() bool { return strings.Contains(m.GetStatus().Detail, expected) })
+}
+
+func (m *testMember) getWALPattern() string {
+	return filepath.Join(m.config.DataDirectory, logDirectoryName, "*.log")
+}
+
+func TestDamagedLogTailIsDetected(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, nil)
+	member := c.members[0]
+	c.propose(member, 20)
+	member.stop()
+	member.removeRuntimeDirectory()
+	flipBit(t, member.getWALPattern(), "command-19-")
+	member.start()
+	member.waitForDetail("the end of its log is damaged")
+	member.waitForDetail("force-quorum")
+	requireRefusals(t, member)
+
+	// The intact part remains for an operator who accepts the loss.
+	member.stop()
+	_, err := ForceQuorum(member.config.DataDirectory, ForceOptions{ClusterID: "forced"})
+	require.NoError(t, err)
+	member.start()
+	c.acknowledged = c.acknowledged[:19]
+	c.checkConvergence()
+}
+
+func TestDamagedLogTailDoesNotCountForResume(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	damaged, holder, lagging := c.members[0], c.members[1], c.members[2]
+	startMembers(damaged, holder)
+	c.propose(damaged, 20)
+	stopMembers(damaged, holder)
+	damaged.removeRuntimeDirectory()
+	flipBit(t, damaged.getWALPattern(), "command-19-")
+	startMembers(damaged, lagging)
+	damaged.waitForDetail("1 answered; missing: controller-0, controller-1")
+	holder.start()
+	c.checkConvergence()
+}
+
+func TestTornWriteRecoversUnaided(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, nil)
+	member := c.members[0]
+	c.propose(member, 20)
+	markerPath := filepath.Join(member.config.DataDirectory, logDirectoryName, logstore.MarkerFileName)
+	marker, err := os.ReadFile(markerPath)
+	require.NoError(t, err)
+	c.propose(member, 1)
+	member.stop()
+
+	// The last write is as a power cut before the end of its sync leaves it.
+	c.acknowledged = c.acknowledged[:20]
+	require.NoError(t, os.WriteFile(markerPath, marker, 0o600))
+	flipBit(t, member.getWALPattern(), "command-20-")
+	member.removeRuntimeDirectory()
+	member.start()
+	c.checkConvergence()
+}
+
+func TestCopyOfAFormerSingleVoterDoesNotFork(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, nil)
+	first := c.members[0]
+	restoreOldDisk := saveDirectory(t, first.config.DataDirectory)
+	others := []*testMember{c.newMember(), c.newMember()}
+	startMembers(c.members...)
+	c.propose(first, 1)
+	for _, member := range others {
+		require.NoError(t, first.AddMember(t.Context(), member.describe(true)))
+	}
+	c.waitForVoters(c.members...)
+	c.propose(first, 5)
+	c.checkConvergence()
+	stopMembers(c.members...)
+
+	restoreOldDisk()
+	for range 2 { // The second start shows that the first has not made the copy an original.
+		first.stop()
+		first.removeRuntimeDirectory()
+		first.start()
+		first.waitForDetail("is a copy")
+		requireRefusals(t, first)
+	}
+	startMembers(others...)
+	c.checkConvergence()
+}
+
+func TestMovedDirectoryNeedsResumeOnce(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, nil)
+	member := c.members[0]
+	c.propose(member, 5)
+	member.stop()
+	saveDirectory(t, member.config.DataDirectory)()
+	member.removeRuntimeDirectory()
+	member.start()
+	member.waitForDetail("holdfast resume")
+	require.NoError(t, member.Resume(t.Context()))
+	member.stop()
+	member.removeRuntimeDirectory()
+	member.start()
+	c.checkConvergence()
+}

@@ -1,0 +1,13 @@
+# A duplicate agent address hid a healthy member
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A member was added with another's agent address. The agents no longer used the owner, and `--safe-to-stop` counted on it.
+
+**Cause.** Only peer addresses had to be unique.
+
+**Fix.** `member add`, `member replace`, `controller init` and `restore` refuse any address that another member has, of whichever kind. Stored memberships are not checked, so that they still open. Two names of one host are not recognized.
+
+**Cost.** A replacement can no longer share an API or agent address with the member that it replaces.
+
+**Test.** `TestDuplicateAddressesAreRefused`.
