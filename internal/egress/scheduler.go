@@ -56,7 +56,7 @@ func NewScheduler() *Scheduler {
 
 // Statistics describe a Scheduler.
 type Statistics struct {
-	// WindowSize applies to paths with a short round trip.
+	// WindowSize applies to paths with a short round trip. WaitingCount omits silent receivers.
 	WindowSize, InFlightSize, WaitingCount int
 	// Rate is the highest recent rate of acknowledgements, in bytes per second.
 	Rate float64
@@ -72,8 +72,13 @@ func (s *Scheduler) GetStatistics() Statistics {
 	defer s.mutex.Unlock()
 	now, w := time.Now(), &s.window
 	statistics := Statistics{
-		WindowSize: w.getSize(), InFlightSize: s.getLoad(now).byteCount, WaitingCount: len(s.waiting),
+		WindowSize: w.getSize(), InFlightSize: s.getLoad(now).byteCount,
 		Rate: w.rate, BaseDelay: w.baseDelay, WaitTime: s.waitTime,
+	}
+	for _, t := range s.waiting {
+		if !t.isSilent(now) {
+			statistics.WaitingCount++
+		}
 	}
 	if now.Sub(s.lastLimitedTime) < w.getStallTimeout(0) {
 		statistics.QueueDelay = 2 * w.getFlightTime(0)
@@ -182,15 +187,9 @@ func (s *Scheduler) grantTurns(now time.Time) {
 			s.window.sample.isLimited, s.lastLimitedTime = true, now
 			return
 		}
-		// A transfer gets more than two slices in flight only if no other can use them.
-		index := slices.IndexFunc(s.waiting, func(t *Transfer) bool {
-			if t.isStalled(now) {
-				return now.Sub(t.lastProgress) > maxStallDuration
-			}
-			return t.getInFlightSize() < sliceSize
-		})
+		index := s.findNextTurn(now, sliceSize, false)
 		if index < 0 {
-			index = slices.IndexFunc(s.waiting, func(t *Transfer) bool { return !t.isStalled(now) })
+			index = s.findNextTurn(now, sliceSize, true)
 		}
 		if index < 0 {
 			return
@@ -205,6 +204,25 @@ func (s *Scheduler) grantTurns(now time.Time) {
 		}
 		next.granted <- struct{}{}
 	}
+}
+
+// findNextTurn returns an index of waiting, or -1. Each dead receiver would hold a part of the
+// window until it has stalled, so the silent ones are searched only if no other transfer can take the turn.
+func (s *Scheduler) findNextTurn(now time.Time, sliceSize int, isSilent bool) int {
+	// A transfer gets more than two slices in flight only if no other can use them.
+	index := slices.IndexFunc(s.waiting, func(t *Transfer) bool {
+		switch {
+		case t.isSilent(now) != isSilent:
+			return false
+		case t.isStalled(now):
+			return now.Sub(t.lastProgress) > maxStallDuration
+		}
+		return t.getInFlightSize() < sliceSize
+	})
+	if index >= 0 {
+		return index
+	}
+	return slices.IndexFunc(s.waiting, func(t *Transfer) bool { return t.isSilent(now) == isSilent && !t.isStalled(now) })
 }
 
 // pollSockets runs while a transfer is active. It locks mutex.

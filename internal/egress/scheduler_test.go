@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -112,5 +113,31 @@ func TestShortTransferReservesItsSizeOnlyInItsFirstTurn(t *testing.T) {
 		require.NoError(t, transfer.WaitForTurn(t.Context()))
 		require.Greater(t, transfer.GetSliceSize(), size)
 		transfer.EndTurn(0)
+	})
+}
+
+func TestSilentReceiversDelayNoOtherAndStillGetTheirTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const deadCount, size = 2000, 2 * SliceSize
+		l := newLink(t.Context(), newLinkConfig(), 0, 0)
+		silenceStart := time.Now().Add(500 * time.Millisecond)
+		var turnCount atomic.Int64
+		for range deadCount {
+			socket := &modelSocket{link: l, roundTrip: l.roundTrips[0], isDead: true}
+			transfer := l.scheduler.NewTransfer(socket, size, 1)
+			transfer.IsReceiverSilent = func(now time.Time) bool { return now.After(silenceStart) }
+			go func() {
+				if transfer.WaitForTurn(t.Context()) == nil {
+					socket.write(transfer.GetSliceSize())
+					transfer.EndTurn(transfer.GetSliceSize())
+					turnCount.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		require.Less(t, sendAll(t, l, size), time.Second)
+		require.Zero(t, l.scheduler.GetStatistics().WaitingCount)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, deadCount, turnCount.Load())
 	})
 }

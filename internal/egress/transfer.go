@@ -13,6 +13,10 @@ import (
 
 // Transfer is one snapshot, large delta or checkpoint. One goroutine alternates WaitForTurn and EndTurn.
 type Transfer struct {
+	// IsReceiverSilent, unless nil, reports whether the receiver is probably unreachable.
+	// It must not block, and is set before the first turn.
+	IsReceiverSilent func(now time.Time) bool
+
 	scheduler *Scheduler
 	// Transfers are ordered by position, and then by number.
 	position, number uint64
@@ -57,6 +61,11 @@ func (s *Scheduler) NewTransfer(socket syscall.RawConn, size, weight int) *Trans
 // getInFlightSize leaves out the last segment, whose acknowledgement the peer may delay by 40 ms.
 func (t *Transfer) getInFlightSize() int {
 	return max(0, int(t.endOffset-t.acknowledgedOffset)-t.segmentSize)
+}
+
+// isSilent is false for a short transfer, which takes nothing of the window.
+func (t *Transfer) isSilent(now time.Time) bool {
+	return t.position > 0 && t.IsReceiverSilent != nil && t.IsReceiverSilent(now)
 }
 
 func (t *Transfer) isStalled(now time.Time) bool {

@@ -6,7 +6,7 @@ import (
 )
 
 // GetBacklogAge returns how long the oldest change that a session has not been sent, or that its switch has not applied, has
-// waited, as of at most protocol.HeartbeatInterval ago. It is the 90th percentile over the sessions with a snapshot, so a few
+// waited, as of at most protocol.HeartbeatInterval ago. It is the 90th percentile over the live sessions with a snapshot, so a few
 // slow agents do not raise it. A switch's delay is that at its last report, which comes once a second. It takes no lock.
 func (h *Hub) GetBacklogAge() time.Duration { return time.Duration(h.sender.backlogAge.Load()) }
 
@@ -56,7 +56,7 @@ func (c *connection) getUnsentSince() time.Time {
 func (s *sender) measureBacklog(now time.Time) {
 	s.backlogAges, s.unsentAges = s.backlogAges[:0], s.unsentAges[:0]
 	for _, c := range s.connections {
-		if c.state != stateStreaming {
+		if c.state != stateStreaming || c.isSilent(now) {
 			continue
 		}
 		c.lag.recordSentVersion(c.sentVersion, now)

@@ -25,6 +25,9 @@ import (
 // agentTimeout limits a handshake, the time between two frames of an agent, and a blocked write.
 const agentTimeout = 15 * time.Second
 
+// silenceTimeout exceeds the longest time between two probes in a session, which is 1.25 s.
+const silenceTimeout = 1500 * time.Millisecond
+
 type state uint8
 
 const (
@@ -50,6 +53,8 @@ type connection struct {
 	querySlot *semaphore.Weighted
 	// hasTurn means that a transfer has begun, and does not wait for the budget.
 	hasTurn atomic.Bool
+	// lastFrame is the time of the agent's last frame, or nil before the first.
+	lastFrame atomic.Pointer[time.Time]
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
 	// These fields belong to the sender. roundNumber is that of the last output,
@@ -176,10 +181,18 @@ func (c *connection) readFrames() error {
 		if err != nil {
 			return err
 		}
+		c.lastFrame.Store(new(time.Now()))
 		if err := c.handleFrame(frame); err != nil {
 			return err
 		}
 	}
+}
+
+// isSilent reports whether the agent of a session has missed a probe. Such a session lasts until
+// agentTimeout, but must not delay the others meanwhile. It takes no lock.
+func (c *connection) isSilent(now time.Time) bool {
+	lastFrame := c.lastFrame.Load()
+	return lastFrame != nil && now.Sub(*lastFrame) > silenceTimeout
 }
 
 func (c *connection) handleFrame(frame protocol.Frame) error {

@@ -107,3 +107,14 @@ func TestWelcomeStatesTheHypervisorCount(t *testing.T) {
 	}}}))
 	require.EqualValues(t, 2, getHypervisorCount())
 }
+
+func TestSilentSessionsAreNoBacklog(t *testing.T) {
+	hub, now := newTestHub(), time.Now()
+	c := &connection{hub: hub, state: stateStreaming, transferring: true, lag: lagState{transferStart: now.Add(-time.Second)}}
+	hub.sender.connections = append(hub.sender.connections, c)
+	c.lastFrame.Store(&now)
+	hub.sender.measureBacklog(now)
+	require.Equal(t, time.Second, hub.GetBacklogAge())
+	hub.sender.measureBacklog(now.Add(2 * silenceTimeout))
+	require.Zero(t, hub.GetBacklogAge())
+}

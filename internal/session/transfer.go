@@ -56,6 +56,7 @@ func (h *Hub) takeLargeDelta(c *connection) *transferContent {
 // It calls take in its first turn, so that a wait costs no memory and sends nothing twice.
 func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(*connection) *transferContent) bool {
 	turns := h.config.Egress.NewTransfer(c.transport.socket, size, weight)
+	turns.IsReceiverSilent = c.isSilent
 	var content *transferContent
 	for isLast := false; !isLast; {
 		c.transport.waitUntilDrained()

@@ -1,0 +1,15 @@
+# Unreachable agents delayed the others
+
+**Found by** an independent tester, a model.
+
+**Symptom.** With 780 of 800 agents cut off, a large delta reached the other 20 after 5.6 to 6.1 s.
+
+**Cause.** Each dead session took its turn, and held a quarter of the minimum window for its stall timeout of 20 ms. Such sessions also
+counted in the length of the transfer queue and in the backlog's age, which throttle admissions and writes.
+
+**Fix.** An agent is silent once it has sent nothing for 1.5 s, which is longer than its probe interval. Its transfer gets a turn only if no other
+can take it, and it counts in neither figure. The delta then took 0.5 s, in one run, a second after the cut.
+
+**Tests.** `TestSilentReceiversDelayNoOtherAndStillGetTheirTurn` and `TestSilentSessionsAreNoBacklog`.
+
+**Cost.** In the first 1.5 s after a cut, dead sessions still take turns. An agent whose probes are late waits behind the others.
