@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -102,7 +103,7 @@ func (l *link) connect() (err error) {
 	// The TLS closure alert is skipped, because it could block on a stalled controller.
 	context.AfterFunc(l.ctx, func() { l.socket.Close() })
 	l.update(func(s *selector) { s.recordConnection(l.contact) })
-	l.tls = tls.Client(lossrepair.Wrap(l.socket), config.Credentials.NewClientConfig(l.controller.Name))
+	l.tls = tls.Client(lossrepair.Wrap(l.socket), config.Credentials.NewClientConfig(l.getRequiredName()))
 	if err := l.tls.Handshake(); err != nil {
 		return err
 	}
@@ -113,6 +114,15 @@ func (l *link) connect() (err error) {
 	l.controller.Name, l.reader = identity.Name, protocol.NewReader(l.tls, protocol.MaxControllerFrameSize)
 	l.update(func(s *selector) { s.recordHandshake(l.contact, identity.Name) })
 	return nil
+}
+
+// getRequiredName returns "", which admits any controller, unless the address is configured with a name. A learned
+// name is only a hint: another member may have taken over the address, and only a connection can tell the agent so.
+func (l *link) getRequiredName() string {
+	if slices.ContainsFunc(l.agent.config.Controllers, func(seed Controller) bool { return seed.Address == l.controller.Address && seed.Name != "" }) {
+		return l.controller.Name
+	}
+	return ""
 }
 
 // readFrames reads once, and handles the frames that are then complete.
