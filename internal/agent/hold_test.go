@@ -2,6 +2,8 @@ package agent
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +11,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
@@ -18,10 +21,13 @@ type refusingSwitch struct {
 	vswitch.Switch
 	vswitch.Host
 	refusal error
+	// installedCount counts the calls of SetInstalledBindings.
+	installedCount int
 }
 
-func (s *refusingSwitch) SetViewReader(vswitch.ViewReader)     {}
-func (s *refusingSwitch) SetRequirements(vswitch.Requirements) {}
+func (s *refusingSwitch) SetViewReader(vswitch.ViewReader)      {}
+func (s *refusingSwitch) SetInstalledBindings(vswitch.Bindings) { s.installedCount++ }
+func (s *refusingSwitch) SetRequirements(vswitch.Requirements)  {}
 
 func (s *refusingSwitch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
 	if mode == vswitch.Adopt {
@@ -63,4 +69,52 @@ func TestSwitchThatProvesForeignAtTheFirstWriteIsHeld(t *testing.T) {
 	held.repair()
 	require.Zero(t, target.GetState().FlowCount)
 	requireAdoption(t, held, source.version)
+}
+
+func TestAdoptionTakesTheSwitchBackFromAnotherWriter(t *testing.T) {
+	fenced, _, source := newRefusedTable(t, t.TempDir(), vswitch.ErrFenced)
+	requireAdoption(t, fenced, source.version)
+}
+
+func TestFencedAgentWritesAgainOnlyInASession(t *testing.T) {
+	directory := t.TempDir()
+	fenced, target, source := newRefusedTable(t, directory, vswitch.ErrFenced)
+	fenced.detach()
+	target.refusal = nil // The switch has restarted, and has forgotten the later agent.
+	fenced.repair()
+	require.Zero(t, target.GetState().FlowCount)
+	require.False(t, openTestTable(t, directory).input.GetFence().IsPinned())
+
+	require.NoError(t, receiveFrames(fenced, source.encodeSnapshot()))
+	fenced.flush(true)
+	require.Equal(t, source.version, target.GetState().Fence.Version)
+	require.Equal(t, source.version, openTestTable(t, directory).input.GetFence().Version)
+}
+
+func TestAdoptionDuringADeltaRetainsTheInput(t *testing.T) {
+	source, directory := &frameSource{records: map[uint64]entry.Record{}}, t.TempDir()
+	held := openTestTable(t, directory)
+	held.preview = &reconcile.Input{}
+	require.NoError(t, receiveFrames(held, source.encodeSnapshot()))
+	blocks, summary := source.encodeChange()
+	require.NoError(t, receiveFrames(held, blocks))
+	requireAdoption(t, held, source.version-1)
+	require.NoError(t, receiveFrames(held, protocol.AppendDelta(nil, source.version-1, source.version, 0, summary)))
+	require.Equal(t, source.version, openTestTable(t, directory).input.GetFence().Version)
+}
+
+func TestRemovedRuntimeDirectoryIsCreatedAgain(t *testing.T) {
+	source, directory := &frameSource{records: map[uint64]entry.Record{}}, filepath.Join(t.TempDir(), "runtime")
+	saving := openTestTable(t, directory)
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, receiveFrames(saving, source.encodeSnapshot()))
+	require.Equal(t, source.version, openTestTable(t, directory).input.GetFence().Version)
+}
+
+func TestBindingsCountAsInstalledOnlyAfterTheirWrite(t *testing.T) {
+	failed, target, _ := newRefusedTable(t, "", os.ErrClosed)
+	require.Zero(t, target.installedCount)
+	target.refusal = nil
+	failed.repair()
+	require.Equal(t, 1, target.installedCount)
 }

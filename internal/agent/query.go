@@ -75,7 +75,7 @@ func (t *table) compareTable(query *protocol.Query) *protocol.Reply {
 // The caller holds writeLock and mutex, so this one write does pause the reader.
 func (t *table) adopt(nonce uint64) (vswitch.Difference, error) {
 	if t.preview == nil {
-		return vswitch.Difference{}, nil
+		return t.reclaimSwitch(nonce)
 	}
 	held := t.input
 	t.input = t.preview
@@ -90,11 +90,26 @@ func (t *table) adopt(nonce uint64) (vswitch.Difference, error) {
 	}
 	t.preview, t.lastAdoption = nil, adoption{nonce, difference}
 	t.retained.save(t.input, &reconcile.Change{})
+	t.retained.close() // The first frames of the next delta may have gone to the preview, so that is saved as a whole input.
 	t.setRolledBack(false)
 	t.holdReason.Store(nil)
 	t.logger.Warn("adopted", "cluster", t.input.GetFence().Cluster,
 		"adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
 	return difference, nil
+}
+
+// reclaimSwitch is adopt for a table that is not held. It writes only if another writer has fenced the agent out.
+func (t *table) reclaimSwitch(nonce uint64) (vswitch.Difference, error) {
+	if !t.isFenced {
+		return vswitch.Difference{}, nil
+	}
+	t.needsSynchronize.Store(true)
+	difference, err := t.performWrite(t.takeWrite(), vswitch.Adopt)
+	if err == nil {
+		t.lastAdoption = adoption{nonce, difference}
+		t.logger.Warn("took the switch back from another writer", "adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
+	}
+	return difference, err
 }
 
 func convertWrites(writes vswitch.Difference) *protocol.Writes {

@@ -131,6 +131,9 @@ func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) {
 
 func (r *retainedInput) replaceFile(frames []byte) error {
 	r.close()
+	if err := os.MkdirAll(r.directory, 0o700); err != nil {
+		return err
+	}
 	file, err := os.OpenFile(r.getPath()+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

@@ -38,6 +38,8 @@ type table struct {
 	// rolledBack stays set until adoption: the cluster's index will pass the switch's
 	// version again, and before feature version 2 no history ID tells the logs apart.
 	rolledBack bool
+	// isFenced means that the switch's fence has rejected a write since the last accepted one. writeLock guards it.
+	isFenced bool
 	// lastAdoption lets a query whose reply was lost be repeated through the next master.
 	lastAdoption adoption
 	// changeSignal wakes writeContinuously.

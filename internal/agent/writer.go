@@ -68,6 +68,9 @@ func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (differe
 	defer writePool.Put(next)
 	if next.isWholeTable {
 		difference, err = t.target.Synchronize(next.batch.Fence, next.batch.Puts, mode)
+		if err == nil && t.host != nil {
+			t.host.SetInstalledBindings(t.bindings)
+		}
 	} else {
 		removed, added := next.backlog.GetDifference()
 		t.pipeline.Diff(removed, added, &next.batch)
@@ -78,6 +81,7 @@ func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (differe
 }
 
 func (t *table) recordResult(err error) {
+	t.isFenced = errors.Is(err, vswitch.ErrFenced) || t.isFenced && err != nil
 	if err == nil {
 		t.switchError.Store(nil)
 		return
@@ -97,7 +101,13 @@ func (t *table) flush(isRetry bool) (difference vswitch.Difference) {
 	defer func() { <-t.writeLock }()
 	if isRetry || t.switchError.Load() == nil {
 		t.mutex.Lock()
-		next := t.takeWrite()
+		var next *write
+		// A later agent may have written newer flows. A restart of the switch forgets that, so only a session shows that the input is current.
+		if t.isFenced && !t.input.IsStreaming() {
+			t.retained.remove()
+		} else {
+			next = t.takeWrite()
+		}
 		t.mutex.Unlock()
 		var err error
 		difference, err = t.performWrite(next, vswitch.Fenced) // switchError reports a failure.

@@ -15,6 +15,9 @@ type Host interface {
 	SetRequirements(requirements Requirements)
 	// SetViewReader gives the Host the view from which it answers guests. It is called once.
 	SetViewReader(read ViewReader)
+	// SetInstalledBindings follows each Synchronize, with the bindings of its flows. A
+	// port is among Health.UnusableSlots while its interface is another one. It performs no I/O.
+	SetInstalledBindings(bindings Bindings)
 	// GetHealth returns the latest findings without I/O. The pointer changes only with the content.
 	GetHealth() *Health
 	// GetForeignOrigin returns, without I/O, why only an adoption may write to a switch that is not pinned, or "".
@@ -85,8 +88,8 @@ type Problem struct {
 type Health struct {
 	// Problems is sorted by scope.
 	Problems []Problem
-	// UnusableSlots are the local ports whose interface is defective or absent. The
-	// latter is no Problem, because a port may be created before its virtual machine.
+	// UnusableSlots are the local ports whose interface is defective, has no flows yet, or is absent. The
+	// last is no Problem, because a port may be created before its virtual machine.
 	UnusableSlots []uint16
 	// LimitedSlots are the local ports that are at their connection limit.
 	LimitedSlots []uint16

@@ -66,6 +66,8 @@ type database struct {
 	changed    chan struct{}
 	// isClosed means that the replica is no longer updated.
 	isClosed atomic.Bool
+	// previousLinkStates is from the previous connection.
+	previousLinkStates map[string]*string
 }
 
 // connectDatabase returns once the replica is complete. The client does not
@@ -148,7 +150,7 @@ func (d *database) listInterfaces(bridge *bridgeRow) (interfaces []attachedInter
 		if port, found := ports[portID].(*portRow); found {
 			for _, interfaceID := range port.Interfaces {
 				if row, found := rows[interfaceID].(*interfaceRow); found {
-					interfaces = append(interfaces, attachedInterface{row, port})
+					interfaces = append(interfaces, d.attachInterface(row, port))
 				}
 			}
 		}

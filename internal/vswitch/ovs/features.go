@@ -33,7 +33,7 @@ func (s *Switch) checkTunnelSource(observed *observation, requirements vswitch.R
 	return problems
 }
 
-// checkMeters requires a meter for each port, because the switch would reject every write without them.
+// checkMeters requires a meter for each port, because one guest's flood would otherwise delay the requests of all.
 func (s *Switch) checkMeters(_ *observation, requirements vswitch.Requirements) []vswitch.Problem {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -24,8 +24,11 @@ type fixture struct {
 	config ovs.Config
 }
 
-func newClosedFixture(t testing.TB) *fixture {
-	host := ovstest.NewHost(t, nil)
+func newClosedFixture(t testing.TB) *fixture { return newClosedFixtureInNamespace(t, nil) }
+
+// newClosedFixtureInNamespace has a real datapath, unless namespace is nil.
+func newClosedFixtureInNamespace(t testing.TB, namespace *ovstest.Namespace) *fixture {
+	host := ovstest.NewHost(t, namespace)
 	return &fixture{t: t, host: host, config: ovs.Config{
 		Bridge: ovstest.Bridge, DatapathType: host.GetDatapathType(), RunDirectory: host.Directory,
 		RuntimeDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),

@@ -24,8 +24,14 @@ func (s *Switch) followDatabase(ctx context.Context, ready func(error)) error {
 		return fmt.Errorf("connect to ovsdb-server: %w", err)
 	}
 	defer database.client.Close()
+	database.previousLinkStates = s.database.Load().collectLinkStates()
 	s.database.Store(database)
 	defer wait.Signal(s.maintenanceSignal)
+	defer func() {
+		if ctx.Err() == nil {
+			s.reportDatabase(database, false)
+		}
+	}()
 	defer database.isClosed.Store(true)
 	probe := time.NewTicker(databaseProbeInterval)
 	defer probe.Stop()
@@ -40,7 +46,7 @@ func (s *Switch) followDatabase(ctx context.Context, ready func(error)) error {
 			case <-database.client.DisconnectNotify():
 				return errors.New("ovsdb-server closed the connection")
 			case <-probe.C:
-				if err := database.client.Echo(ctx); err != nil {
+				if err := s.probeDatabase(ctx, database); err != nil {
 					return fmt.Errorf("probe ovsdb-server: %w", err)
 				}
 			case <-database.changed:
@@ -58,6 +64,7 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 		return database.createBridge(ctx, s.config.DatapathType)
 	}
 	s.bridgePin.Store(new(parsePin(bridge.ExternalIDs)))
+	s.reportDatabase(database, true)
 	wait.Signal(s.maintenanceSignal)
 	if s.isOwned.Load() {
 		if err := s.applyChanges(database, planProtocol(bridge)); err != nil {
@@ -146,7 +153,10 @@ func (s *Switch) attachConnection(connection *openflow.Connection, flowCount uin
 		state.GenerationOffset = pinned.generationOffset
 	}
 	if connection != nil {
-		s.link = &link{Connection: connection, needsSynchronize: s.link != nil || flowCount != state.FlowCount}
+		s.link = &link{Connection: connection, needsSynchronize: s.link != nil || flowCount != state.FlowCount, meteredFlows: map[openflow.FlowID]openflow.Flow{}}
+		if flowCount != state.FlowCount {
+			s.forgetInstalledBindings()
+		}
 		s.liveLink.Store(s.link)
 	}
 	state.FlowCount = flowCount

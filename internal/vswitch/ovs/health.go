@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"reflect"
 	"slices"
@@ -31,6 +32,29 @@ type observation struct {
 	routes       routeFindings
 }
 
+// duty names work that accompanies a write, and whose failure is a problem but does not fail the write.
+type duty string
+
+const (
+	dutyStateFile duty = "save the switch's epoch and version"
+	dutyZoneFile  duty = "save the owners of the conntrack zones"
+	dutyMeters    duty = "limit the ports' requests to the agent"
+)
+
+// reportDuty takes the result of each attempt.
+func (s *Switch) reportDuty(attempted duty, err error) {
+	message := ""
+	if err != nil {
+		message = err.Error()
+	}
+	s.healthMutex.Lock()
+	isChanged := s.dutyErrors[attempted] != message
+	s.healthMutex.Unlock()
+	if isChanged {
+		s.updateHealth(func() { s.dutyErrors[attempted] = message })
+	}
+}
+
 func newProblem(scope vswitch.Scope, format string, arguments ...any) vswitch.Problem {
 	return vswitch.Problem{Scope: scope, Message: fmt.Sprintf(format, arguments...)}
 }
@@ -39,7 +63,7 @@ func (o *observation) addProblem(scope vswitch.Scope, format string, arguments .
 	o.problems = append(o.problems, newProblem(scope, format, arguments...))
 }
 
-func (o *observation) setAddresses(addresses map[entry.IP]net.Interface, database *database, datapathType string) {
+func (o *observation) setAddresses(addresses map[entry.IP]addressDevice, database *database, datapathType string) {
 	var bridgeDevices []string
 	for _, bridge := range database.listBridges() {
 		for _, row := range database.listInterfaces(bridge) {
@@ -55,6 +79,9 @@ func (o *observation) setAddresses(addresses map[entry.IP]net.Interface, databas
 			o.addressDefects[address] = fmt.Sprintf("is on device %s, which is down", device.Name)
 		case datapathType == userspaceDatapath && !slices.Contains(bridgeDevices, device.Name):
 			o.addressDefects[address] = fmt.Sprintf("is on device %s, but the netdev datapath needs it on one of its bridges", device.Name)
+		case datapathType == userspaceDatapath && device.label != device.Name:
+			// Open vSwitch finds a device's addresses by the name that getifaddrs(3) gives them, which is the label.
+			o.addressDefects[address] = fmt.Sprintf("has the label %s, which hides it from the netdev datapath; add it to %s without a label", device.label, device.Name)
 		default:
 			o.addressDefects[address] = ""
 		}
@@ -78,17 +105,25 @@ func (o *observation) listTunnelProblems(requirements vswitch.Requirements) (pro
 	return o.routes.problems, o.routes.unreachablePeers
 }
 
-// computeHealth returns the health of the observed host for requirements.
-func (o *observation) computeHealth(requirements vswitch.Requirements, limits limiterFindings) vswitch.Health {
+// computeHealth returns the health of the observed host for requirements. The caller holds healthMutex.
+func (s *Switch) computeHealth(o *observation, requirements vswitch.Requirements) vswitch.Health {
 	tunnelProblems, unreachablePeers := o.listTunnelProblems(requirements)
-	health := vswitch.Health{Problems: slices.Concat(o.problems, tunnelProblems, limits.problems, o.listProviderProblems(requirements)), LimitedSlots: limits.limitedSlots, UnreachablePeers: unreachablePeers}
+	health := vswitch.Health{
+		Problems:     slices.Concat(s.databaseProblems, o.problems, tunnelProblems, s.limiterFindings.problems, o.listProviderProblems(requirements)),
+		LimitedSlots: s.limiterFindings.limitedSlots, UnreachablePeers: unreachablePeers,
+	}
+	for _, failed := range slices.Sorted(maps.Keys(s.dutyErrors)) {
+		if message := s.dutyErrors[failed]; message != "" {
+			health.Problems = append(health.Problems, newProblem(vswitch.ScopeSetup, "cannot %s: %s", failed, message))
+		}
+	}
 	groups := groupByPort(o.interfaces)
 	for _, port := range requirements.Ports {
 		group := groups[port.Name]
 		if group != nil {
 			health.Problems = append(health.Problems, listPortProblems(group, o.blockedPorts)...)
 		}
-		if group == nil || group[0].explainDefect(o.blockedPorts) != "" {
+		if group == nil || group[0].explainDefect(o.blockedPorts) != "" || s.installedBindings != nil && s.installedBindings[port.Name] != group[0].getNumber() {
 			health.UnusableSlots = append(health.UnusableSlots, port.Slot)
 		}
 	}
@@ -101,7 +136,7 @@ func (s *Switch) updateHealth(update func()) {
 	s.healthMutex.Lock()
 	defer s.healthMutex.Unlock()
 	update()
-	previous, next := s.health.Load(), s.observation.computeHealth(s.requirements, s.limiterFindings)
+	previous, next := s.health.Load(), s.computeHealth(s.observation, s.requirements)
 	if reflect.DeepEqual(*previous, next) {
 		return
 	}
@@ -137,6 +172,20 @@ func (s *Switch) SetRequirements(requirements vswitch.Requirements) {
 	wait.Signal(s.maintenanceSignal)
 }
 
+// SetInstalledBindings implements vswitch.Host.
+func (s *Switch) SetInstalledBindings(bindings vswitch.Bindings) {
+	s.updateHealth(func() { s.installedBindings = bindings })
+}
+
+// forgetInstalledBindings makes every port unusable until the table has been written again.
+func (s *Switch) forgetInstalledBindings() {
+	s.updateHealth(func() {
+		if s.installedBindings != nil {
+			s.installedBindings = vswitch.Bindings{}
+		}
+	})
+}
+
 // GetHealth implements vswitch.Host.
 func (s *Switch) GetHealth() *vswitch.Health { return s.health.Load() }
 
@@ -161,7 +210,7 @@ func (s *Switch) Inspect(requirements vswitch.Requirements) vswitch.Inspection {
 	s.healthMutex.Lock()
 	defer s.healthMutex.Unlock()
 	return vswitch.Inspection{
-		Health: observed.computeHealth(requirements, s.limiterFindings), SetupChanges: observed.setupChanges,
+		Health: s.computeHealth(observed, requirements), SetupChanges: observed.setupChanges,
 		UnknownInterfaces: listUnknownInterfaces(s.config.Bridge, observed.interfaces, requirements.Ports),
 	}
 }

@@ -14,6 +14,8 @@ import (
 type attachedInterface struct {
 	*interfaceRow
 	port *portRow
+	// isLinkStateOld means that ovs-vswitchd has not written LinkState since ovsdb-server started.
+	isLinkStateOld bool
 }
 
 func (row *interfaceRow) getPortID() string { return row.ExternalIDs["iface-id"] }
@@ -31,6 +33,9 @@ func (row *interfaceRow) isBindable() bool {
 }
 
 func (row *interfaceRow) isDown() bool { return row.LinkState != nil && *row.LinkState == "down" }
+
+// lacksLinkState reports whether ovsdb-server has restarted, and ovs-vswitchd has not written the state again.
+func (row *interfaceRow) lacksLinkState() bool { return row.getNumber() > 0 && row.LinkState == nil }
 
 // isKernelDevice reports whether the host's network stack receives from the interface like from any other device.
 func (row *interfaceRow) isKernelDevice() bool { return row.Type == "" || row.Type == "system" }
@@ -84,7 +89,7 @@ func getBindings(interfaces []attachedInterface) (bindings vswitch.Bindings, isC
 		}
 	}
 	return bindings, !slices.ContainsFunc(interfaces, func(row attachedInterface) bool {
-		return row.Number == nil && row.getPortID()+row.getPhysicalNetwork() != ""
+		return (row.Number == nil || row.lacksLinkState()) && row.getPortID()+row.getPhysicalNetwork() != ""
 	})
 }
 
@@ -99,6 +104,8 @@ func (row attachedInterface) explainDefect(blockedPorts []uint32) string {
 		return fmt.Sprintf("interface %s has ofport %d, expected %d", row.Name, *row.Number, vswitch.TunnelPort)
 	case row.Name != tunnelName && !row.isBindable():
 		return fmt.Sprintf("interface %s has ofport %d, expected 1 to %d", row.Name, *row.Number, vswitch.TunnelPort-1)
+	case row.lacksLinkState():
+		return fmt.Sprintf("ovs-vswitchd has not reported the link state of interface %s", row.Name)
 	case row.isDown():
 		return fmt.Sprintf("interface %s is down", row.Name)
 	case slices.Contains(blockedPorts, row.getNumber()):

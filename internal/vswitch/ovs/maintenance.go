@@ -53,14 +53,16 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 	isOwned := s.isOwned.Load()
 	observed.datapathType = bridge.getDatapathType()
 	s.examineMappings(database, bridge, observed)
+	// reportDatabase names such an outage. An OpenFlow request would block until its timeout.
+	hasOutage := database.explainOutage(bridge) != ""
 	if link == nil && (isOwned || planProtocol(bridge) == nil) {
-		observed.addProblem(vswitch.ScopeSwitch, "not connected to ovs-vswitchd")
+		if !hasOutage || checkVersion(s.config.RunDirectory) != nil {
+			observed.addProblem(vswitch.ScopeSwitch, "not connected to ovs-vswitchd")
+		}
 		observed.interfaces = database.listInterfaces(bridge)
 		return observed
 	}
-	if database.isClosed.Load() {
-		observed.addProblem(vswitch.ScopeSetup, "not connected to ovsdb-server, so new interfaces are not bound")
-	} else if isOwned {
+	if isOwned && !hasOutage {
 		if err := errors.Join(s.repairSettings(database, bridge), s.applyChanges(database, planMappings(database, bridge, s.config.BridgeMappings))); err != nil {
 			observed.addProblem(vswitch.ScopeSetup, "%v", err)
 		}
@@ -69,7 +71,10 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 	// A pinned bridge has been adopted before. After a reboot its guests must not reach the host while no controller answers.
 	s.maintainNetworkStack(database, bridge, isOwned || s.GetState().Fence.IsPinned(), observed)
 	if isOwned {
-		findings := s.maintainDatapath(link, bridge, isComplete)
+		findings := s.maintenance.datapath
+		if !hasOutage {
+			findings = s.maintainDatapath(link, bridge, isComplete)
+		}
 		observed.problems, observed.blockedPorts = append(observed.problems, findings.problems...), findings.blockedPorts
 		tunnel, found := findTunnel(observed.interfaces)
 		if !found {
@@ -171,6 +176,9 @@ func (s *Switch) examineDatapath(link *link, target datapath, requirements vswit
 	}
 	if err == nil {
 		findings.blockedPorts, err = link.ListBlockedPorts()
+	}
+	if err == nil {
+		err = s.repairMeters(link)
 	}
 	if err != nil {
 		findings.addProblem(vswitch.ScopeSwitch, "cannot read the bridge's OpenFlow settings: %v", err)

@@ -1,11 +1,16 @@
 package ovs
 
 import (
+	"errors"
+	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // listForeignMeters returns the sorted IDs in the agent's range whose meters have another configuration than the agent's.
@@ -20,4 +25,87 @@ func (l *link) listForeignMeters() ([]uint32, error) {
 	}
 	slices.Sort(numbers)
 	return numbers, err
+}
+
+func listMeters(flows iter.Seq[openflow.Flow]) (meters []flow.Meter) {
+	for current := range flows {
+		if meter, found := current.GetMeter(); found {
+			meters = append(meters, meter)
+		}
+	}
+	return meters
+}
+
+func (s *Switch) reportRefusedMeters(refused []flow.Meter) {
+	var err error
+	if len(refused) > 0 {
+		err = errors.New("the datapath refuses meters; if ovs-vswitchd has logged a broken meter implementation, upgrade it or reboot")
+	}
+	s.reportDuty(dutyMeters, err)
+}
+
+// addMeters creates the meters of change. A flow whose meter the switch refuses is written without it, so that
+// its port still gets DHCP, and the rest of the table does not depend on it. The caller holds mutex.
+func (s *Switch) addMeters(change *tableChange) error {
+	refused, err := s.link.AddMeters(listMeters(slices.Values(change.puts)))
+	if len(refused) == 0 {
+		return err
+	}
+	s.reportRefusedMeters(refused)
+	isRefused := make(map[flow.Meter]bool, len(refused))
+	for _, meter := range refused {
+		isRefused[meter] = true
+	}
+	var puts []openflow.Flow
+	for _, put := range change.puts {
+		if meter, found := put.GetMeter(); found && isRefused[meter] {
+			put = put.RemoveMeter()
+			if !change.deletesByCookie && s.link.installed[put.ComputeID()] == hashContent(put) {
+				change.difference.Modifies--
+				continue
+			}
+		}
+		puts = append(puts, put)
+	}
+	change.puts = puts
+	return nil
+}
+
+// recordMeteredFlows follows the write of change.
+func (l *link) recordMeteredFlows(change *tableChange) {
+	if change.isWholeTable {
+		clear(l.meteredFlows)
+	}
+	for _, deleted := range change.deletes {
+		if flow.Table(deleted.Table) == flow.TableAgent && !change.deletesByCookie {
+			delete(l.meteredFlows, deleted.ComputeID())
+		}
+	}
+	for _, metered := range change.meteredFlows {
+		l.meteredFlows[metered.ComputeID()] = metered
+	}
+}
+
+// repairMeters corrects the meters that are changed or missing. If a flow can then have
+// its meter again, it has the table synchronized. The caller holds mutex.
+func (s *Switch) repairMeters(link *link) error {
+	if len(link.meteredFlows) == 0 || !link.IsMaster() {
+		return nil
+	}
+	isCorrect, err := link.ListMeters()
+	if err != nil {
+		return err
+	}
+	wrong := slices.DeleteFunc(listMeters(maps.Values(link.meteredFlows)), func(meter flow.Meter) bool { return isCorrect[meter] })
+	refused, err := link.AddMeters(wrong)
+	if err != nil {
+		return err
+	}
+	s.reportRefusedMeters(refused)
+	if len(refused) == len(wrong) {
+		return nil
+	}
+	s.logger.Info("changed a setting", "change", fmt.Sprintf("restore %d meters", len(wrong)-len(refused)))
+	wait.Signal(s.invalidated)
+	return nil
 }

@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -46,9 +47,15 @@ func getSwitchProcessID(runDirectory string) (int32, error) {
 	return credentials.Pid, nil
 }
 
+// addressDevice is the device of an address. label is the device's name unless the address is an alias.
+type addressDevice struct {
+	net.Interface
+	label string
+}
+
 // listAddresses maps each IPv4 address of the calling thread's namespace to its
 // device. net.Interface.Addrs would dump all addresses once for each device.
-func listAddresses() (map[entry.IP]net.Interface, error) {
+func listAddresses() (map[entry.IP]addressDevice, error) {
 	devices, err := net.Interfaces()
 	if err != nil {
 		return nil, err
@@ -61,7 +68,7 @@ func listAddresses() (map[entry.IP]net.Interface, error) {
 	if err != nil {
 		return nil, err
 	}
-	addresses := map[entry.IP]net.Interface{}
+	addresses := map[entry.IP]addressDevice{}
 	for _, message := range messages {
 		if message.Header.Type != syscall.RTM_NEWADDR {
 			continue
@@ -72,6 +79,10 @@ func listAddresses() (map[entry.IP]net.Interface, error) {
 		}
 		deviceIndex := int(binary.NativeEndian.Uint32(message.Data[4:])) // ifaddrmsg.ifa_index.
 		position := slices.IndexFunc(devices, func(device net.Interface) bool { return device.Index == deviceIndex })
+		label := ""
+		if index := slices.IndexFunc(attributes, func(attribute syscall.NetlinkRouteAttr) bool { return attribute.Attr.Type == syscall.IFA_LABEL }); index >= 0 {
+			label = unix.ByteSliceToString(attributes[index].Value)
+		}
 		for _, attribute := range attributes {
 			if attribute.Attr.Type != syscall.IFA_LOCAL || position < 0 {
 				continue
@@ -79,7 +90,7 @@ func listAddresses() (map[entry.IP]net.Interface, error) {
 			// Of two devices with one address, one that is up counts.
 			address := entry.IP(binary.BigEndian.Uint32(attribute.Value))
 			if addresses[address].Flags&net.FlagUp == 0 {
-				addresses[address] = devices[position]
+				addresses[address] = addressDevice{devices[position], cmp.Or(label, devices[position].Name)}
 			}
 		}
 	}

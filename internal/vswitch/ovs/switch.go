@@ -75,12 +75,17 @@ type Switch struct {
 
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
-	// healthMutex guards the next three fields, from which health is computed.
-	healthMutex     sync.Mutex
-	requirements    vswitch.Requirements
-	observation     *observation
-	limiterFindings limiterFindings
-	health          atomic.Pointer[vswitch.Health]
+	// healthMutex guards the next six fields, from which health is computed.
+	healthMutex      sync.Mutex
+	requirements     vswitch.Requirements
+	observation      *observation
+	limiterFindings  limiterFindings
+	databaseProblems []vswitch.Problem
+	// dutyErrors has the last failure of each duty that has not succeeded since.
+	dutyErrors map[duty]string
+	// installedBindings is nil until the first call of SetInstalledBindings.
+	installedBindings vswitch.Bindings
+	health            atomic.Pointer[vswitch.Health]
 
 	// mutex serializes the use of link and the changes of state.
 	mutex            sync.Mutex
@@ -97,6 +102,10 @@ type link struct {
 	installed tableDigest
 	// needsSynchronize is set when the table may have lost the flows that a batch builds on.
 	needsSynchronize bool
+	// meteredFlows has the desired flows that use a meter. installed has them without it if the meter is missing.
+	meteredFlows map[openflow.FlowID]openflow.Flow
+	// hasCountedZones follows datapath.startCounting for all zones.
+	hasCountedZones bool
 }
 
 var _ vswitch.Switch = (*Switch)(nil)
@@ -116,6 +125,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
 	s.maintenanceSignal, s.maintenance.filter.tableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
+	s.observation, s.dutyErrors = &observation{}, map[duty]string{}
 	s.migrationSignal = make(chan struct{}, 1)
 	s.changedNeighbors, s.localSignal = make(chan []responder.Neighbor, packetQueueLength), make(chan struct{}, 1)
 	state, err := file.loadState()
@@ -143,6 +153,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.maintainHost(false)
 	s.workers.Go(func() { s.maintainContinuously(lifetime) })
 	s.workers.Go(func() { s.limitConnections(lifetime) })
+	s.workers.Go(func() { s.flushContinuously(lifetime) })
 	s.workers.Go(func() { s.guardMegaflows(lifetime) })
 	s.workers.Go(func() { s.respondContinuously(lifetime) })
 	s.workers.Go(func() { s.transferContinuously(lifetime) })

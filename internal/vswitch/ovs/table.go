@@ -58,6 +58,9 @@ type tableChange struct {
 	identicalWrites uint64
 	// deletesByCookie extends each delete to its cookieGroup, even if that is the agent's.
 	deletesByCookie bool
+	// meteredFlows has the desired flows that use a meter, also those that need no write. It has all if isWholeTable.
+	meteredFlows []openflow.Flow
+	isWholeTable bool
 	// zones has the owners of all zones after the change. It is nil if they are known to stay.
 	zones zoneOwners
 	// neighbors has the puts that resolve an IP.
@@ -68,6 +71,9 @@ func (c *tableChange) isEmpty() bool { return len(c.deletes)+len(c.puts) == 0 }
 
 // addPut adds the write of encoded, unless installed already holds exactly that flow.
 func (c *tableChange) addPut(installed tableDigest, put flow.Flow, encoded openflow.Flow) (isIdentical bool) {
+	if _, isMetered := encoded.GetMeter(); isMetered {
+		c.meteredFlows = append(c.meteredFlows, encoded)
+	}
 	id := encoded.ComputeID()
 	content, found := installed[id]
 	switch {
@@ -113,7 +119,7 @@ func planBatch(installed tableDigest, batch *vswitch.Batch) (change tableChange)
 
 // planDifference returns the writes that turn current, whose digest is installed, into desired.
 func planDifference(installed tableDigest, current []openflow.Flow, desired []flow.Flow) (change tableChange) {
-	change.zones = collectZoneOwners(desired)
+	change.zones, change.isWholeTable = collectZoneOwners(desired), true
 	retained := make(map[openflow.FlowID]bool, len(desired))
 	for _, put := range desired {
 		encoded := encodeFlow(put)

@@ -114,20 +114,24 @@ func (s *Switch) checkWrite(fence vswitch.Fence, mode vswitch.SynchronizeMode) e
 // countRejection counts err if it is a refusal by the fence or by the switch.
 func (s *Switch) countRejection(err error) error {
 	if openflow.IsSuperseded(err) {
-		err = fmt.Errorf("%w: another agent has claimed the bridge with a later role generation: %w", vswitch.ErrFenced, err)
+		err = fmt.Errorf("%w: another agent or program has claimed the bridge with a later role generation; once that is stopped, `holdfast adopt` with this hypervisor's ID takes it back: %w", vswitch.ErrFenced, err)
 	}
 	if _, isRejection := errors.AsType[*openflow.Error](err); !isRejection && !errors.Is(err, vswitch.ErrFenced) {
 		return err
 	}
 	state := *s.state.Load()
 	state.RejectedBatches++
-	return errors.Join(err, s.storeState(state))
+	s.storeState(state)
+	return err
 }
 
-func (s *Switch) storeState(state storedState) error {
+func (s *Switch) storeState(state storedState) {
 	s.state.Store(&state)
-	return s.file.saveState(state)
+	s.saveState(state)
 }
+
+// saveState does not fail. Without the file, a restarted agent is fenced as after a reboot, and by the role generation.
+func (s *Switch) saveState(state storedState) { s.reportDuty(dutyStateFile, s.file.saveState(state)) }
 
 // writeChange flushes conntrack zones only as the master, so that a fenced write has no effect at all.
 func (s *Switch) writeChange(fence vswitch.Fence, mode vswitch.SynchronizeMode, change *tableChange) error {
@@ -152,14 +156,16 @@ func (s *Switch) writeChange(fence vswitch.Fence, mode vswitch.SynchronizeMode, 
 // commitChange saves the new fence before it commits, so that no crash leaves
 // the table ahead of its fence.
 func (s *Switch) commitChange(previous, next storedState, change *tableChange) error {
+	if err := s.addMeters(change); err != nil {
+		return err
+	}
 	if change.isEmpty() {
 		if err := s.pinBridge(next.getPin()); err != nil {
 			return err
 		}
-		return s.storeState(next)
-	}
-	if err := s.link.AddMeters(change.puts); err != nil {
-		return err
+		s.link.recordMeteredFlows(change)
+		s.storeState(next)
+		return nil
 	}
 	if err := s.link.StageBundle(change.listDeleteRequests(), change.puts); err != nil {
 		return err
@@ -169,21 +175,19 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 	next.Writes.Modifies += change.difference.Modifies
 	next.Writes.Deletes += change.difference.Deletes
 	next.IdenticalWrites += change.identicalWrites
-	err := s.pinBridge(next.getPin())
-	if err == nil {
-		err = s.file.saveState(next)
-	}
-	if err != nil {
+	if err := s.pinBridge(next.getPin()); err != nil {
 		s.link.DiscardBundle()
 		return err
 	}
-	err = s.link.CommitBundle()
+	s.saveState(next)
+	err := s.link.CommitBundle()
 	if _, isRejection := errors.AsType[*openflow.Error](err); isRejection {
 		return errors.Join(err, s.pinBridge(previous.getPin()))
 	}
 	// After a lost connection the commit may have taken effect, so the fence stays raised.
 	s.announceNeighbors(change)
 	s.link.installed.applyChange(change)
+	s.link.recordMeteredFlows(change)
 	s.state.Store(&next)
 	return err
 }

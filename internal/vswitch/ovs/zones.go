@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -16,7 +17,7 @@ import (
 // zoneOwners maps a conntrack zone to the network and tenant of its port, as a flow.Flow.Value.
 type zoneOwners map[uint16]uint64
 
-// foreignOwner is the owner of entries that Holdfast did not create. No port has network 0.
+// foreignOwner is the owner of entries that Holdfast did not create, or whose port has left. No port has network 0.
 const foreignOwner = 0
 
 // zoneOwnerFile says whose entries each conntrack zone may hold. It is a file of
@@ -26,6 +27,10 @@ type zoneOwnerFile struct {
 	path string
 	// owners is nil until the first write after a reboot or an upgrade.
 	owners zoneOwners
+	// used has the owners that the table assigns. It is nil until the agent's first write of them.
+	used zoneOwners
+	// isUnsaved means that the file is older than owners. After a restart, that only repeats flushes.
+	isUnsaved bool
 }
 
 func loadZoneOwnerFile(config Config) (zoneOwnerFile, error) {
@@ -44,20 +49,36 @@ func loadZoneOwnerFile(config Config) (zoneOwnerFile, error) {
 }
 
 func (f *zoneOwnerFile) saveOwners(owners zoneOwners) error {
-	if f.owners != nil && maps.Equal(f.owners, owners) {
+	if f.owners != nil && !f.isUnsaved && maps.Equal(f.owners, owners) {
 		return nil
 	}
 	content, err := json.Marshal(owners)
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(f.path), 0o700)
+	}
 	if err == nil {
 		err = os.WriteFile(f.path+".tmp", content, 0o600)
 	}
 	if err == nil {
 		err = os.Rename(f.path+".tmp", f.path)
 	}
-	if err == nil {
-		f.owners = owners
-	}
+	f.owners, f.isUnsaved = owners, err != nil
 	return err
+}
+
+// listReleased returns the zones that may hold entries, and that no port of used has.
+func (f *zoneOwnerFile) listReleased(used zoneOwners) (zones []uint16) {
+	for zone := range f.owners {
+		if _, isUsed := used[zone]; !isUsed {
+			zones = append(zones, zone)
+		}
+	}
+	return zones
+}
+
+// recordOwners does not fail: the table must not depend on free space in the runtime directory.
+func (s *Switch) recordOwners(owners zoneOwners) {
+	s.reportDuty(dutyZoneFile, s.zones.saveOwners(owners))
 }
 
 // collectZoneOwners returns the owners that flows assign.
@@ -84,7 +105,11 @@ func (f *zoneOwnerFile) planBatch(batch *vswitch.Batch) zoneOwners {
 		return nil
 	}
 	owners := zoneOwners{}
-	maps.Copy(owners, f.owners)
+	maps.Copy(owners, f.used)
+	if f.used == nil {
+		maps.Copy(owners, f.owners)
+		maps.DeleteFunc(owners, func(_ uint16, owner uint64) bool { return owner == foreignOwner })
+	}
 	maps.Copy(owners, assigned)
 	for _, zone := range released {
 		delete(owners, zone)
@@ -114,28 +139,63 @@ func (s *Switch) prepareZones(next zoneOwners, mode vswitch.SynchronizeMode) err
 			}
 		}
 	}
-	if err := s.link.FlushZones(listDifferingZones(next, current)); err != nil {
+	target, changed := s.getDatapath(), listDifferingZones(next, current)
+	var err error
+	if target.isFlushCheap(len(changed)) {
+		err = s.link.FlushZones(changed)
+	} else {
+		// A zone without a recorded owner has entries only if another program uses the agent's range, and those lack the ports' ct_mark.
+		err = s.flushLargeTable(target, slices.DeleteFunc(slices.Clone(changed), func(zone uint16) bool {
+			_, hasOwner := current[zone]
+			return !hasOwner
+		}))
+	}
+	if err != nil {
 		return err
 	}
+	// A new connection may follow a restart of the datapath, which loses its limits.
+	if !s.link.hasCountedZones {
+		changed, s.link.hasCountedZones = slices.Collect(maps.Keys(next)), true
+	}
+	_ = target.startCounting(changed) // The connectionLimiter reports a failure to set limits.
 	// A zone that is in use stays with its previous owner, who can create entries until the write.
 	prepared := maps.Clone(next)
 	maps.Copy(prepared, current)
-	return s.zones.saveOwners(prepared)
+	for zone, owner := range next {
+		if prepared[zone] == foreignOwner && s.zones.used != nil {
+			prepared[zone] = owner // No flow leads there.
+		}
+	}
+	s.recordOwners(prepared)
+	return nil
 }
 
 // releaseZones empties the zones whose owner the write of next has removed, and deletes the meters of free slots.
+// In a large table it leaves the free zones to flushContinuously.
 func (s *Switch) releaseZones(next zoneOwners) error {
+	s.zones.used = next
+	released := s.zones.listReleased(next)
 	var meters []flow.Meter
-	for zone := range s.zones.owners {
-		if _, isUsed := next[zone]; !isUsed {
+	for _, zone := range released {
+		if s.zones.owners[zone] != foreignOwner {
 			meters = append(meters, flow.Meter{ID: uint32(zone)})
 		}
 	}
 	if err := s.link.DeleteMeters(meters); err != nil {
 		return err
 	}
-	if err := s.link.FlushZones(listDifferingZones(s.zones.owners, next)); err != nil {
-		return err
+	target, changed, owners := s.getDatapath(), listDifferingZones(s.zones.owners, next), maps.Clone(next)
+	var err error
+	if target.isFlushCheap(len(changed)) {
+		err = s.link.FlushZones(changed)
+	} else {
+		err = s.flushLargeTable(target, listDifferingZones(next, s.zones.owners))
+		for _, zone := range released {
+			owners[zone] = foreignOwner
+		}
 	}
-	return s.zones.saveOwners(next)
+	if err == nil {
+		s.recordOwners(owners)
+	}
+	return err
 }

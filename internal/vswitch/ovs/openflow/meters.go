@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
@@ -26,23 +27,33 @@ func (f Flow) GetMeter() (meter flow.Meter, found bool) {
 	return flow.Meter{ID: wire.Uint32(f.Instructions[4:])}, true
 }
 
-// AddMeters creates the meters that flows use, or corrects those that another controller has left. A bundle cannot contain that.
-func (c *Connection) AddMeters(flows []Flow) error {
-	const meterModFailed, meterExists = 12, 1
+// RemoveMeter returns f without its meter, which it must have.
+func (f Flow) RemoveMeter() Flow {
+	f.Instructions = f.Instructions[8:]
+	return f
+}
+
+// AddMeters creates meters, or corrects those that another controller has left. A bundle cannot contain that.
+// It returns those that the switch has refused.
+func (c *Connection) AddMeters(meters []flow.Meter) (refused []flow.Meter, err error) {
+	const meterModFailed = 12
 	request := c.newExchange()
-	for _, current := range flows {
-		if meter, found := current.GetMeter(); found {
-			for _, command := range [...]uint16{meterAdd, meterModify} {
-				request.add(typeMeterMod, appendMeterConfig(wire.AppendUint16(nil, command), meter))
-			}
+	for _, meter := range meters {
+		for _, command := range [...]uint16{meterAdd, meterModify} {
+			request.add(typeMeterMod, appendMeterConfig(wire.AppendUint16(nil, command), meter))
 		}
 	}
-	// If that rejection hides another, the switch rejects the flow that lacks its meter.
-	err := c.runWithBarrier(request)
-	if rejection, ok := errors.AsType[*Error](err); err == nil || ok && rejection.Type == meterModFailed && rejection.Code == meterExists {
-		return nil
+	err = c.runWithBarrier(request)
+	// The addition of a meter that exists is rejected too, and may hide a later rejection.
+	if rejection, ok := errors.AsType[*Error](err); ok && rejection.Type == meterModFailed {
+		var isCorrect map[flow.Meter]bool
+		isCorrect, err = c.ListMeters()
+		refused = slices.DeleteFunc(slices.Clone(meters), func(meter flow.Meter) bool { return isCorrect[meter] })
 	}
-	return fmt.Errorf("add meters: %w", err)
+	if err != nil {
+		return nil, fmt.Errorf("add meters: %w", err)
+	}
+	return refused, nil
 }
 
 // appendMeterConfig appends what follows the command in struct ofp_meter_mod, and the length in struct ofp_meter_config.

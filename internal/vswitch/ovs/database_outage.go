@@ -1,0 +1,79 @@
+package ovs
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// This file reports an outage of ovsdb-server. Without its database lock, ovs-vswitchd skips its main loop
+// (bridge_run): it answers no OpenFlow request, and the userspace datapath forwards nothing.
+
+// collectLinkStates returns the known link states by the interface's UUID. d may be nil.
+func (d *database) collectLinkStates() map[string]*string {
+	states := map[string]*string{}
+	if d == nil {
+		return states
+	}
+	for _, bridge := range d.listBridges() {
+		for _, row := range d.listInterfaces(bridge) {
+			states[row.UUID] = row.LinkState
+		}
+	}
+	return states
+}
+
+// attachInterface completes row with its link state from before a restart of ovsdb-server, which forgets that column.
+func (d *database) attachInterface(row *interfaceRow, port *portRow) attachedInterface {
+	if !row.lacksLinkState() || d.previousLinkStates[row.UUID] == nil {
+		return attachedInterface{interfaceRow: row, port: port}
+	}
+	completed := *row
+	completed.LinkState = d.previousLinkStates[row.UUID]
+	return attachedInterface{interfaceRow: &completed, port: port, isLinkStateOld: true}
+}
+
+// explainOutage returns why ovs-vswitchd is without its database, or "".
+func (d *database) explainOutage(bridge *bridgeRow) string {
+	switch {
+	case d.isClosed.Load():
+		return "not connected to ovsdb-server"
+	case slices.ContainsFunc(d.listInterfaces(bridge), func(row attachedInterface) bool {
+		return row.Name == bridge.Name && (row.isLinkStateOld || row.lacksLinkState())
+	}):
+		return "ovs-vswitchd has not connected to ovsdb-server since that started"
+	}
+	return ""
+}
+
+// reportDatabase publishes the state of database. It does not wait for maintainHost, which an OpenFlow request may block.
+func (s *Switch) reportDatabase(database *database, isAnswering bool) {
+	bridge := database.getBridge()
+	if bridge == nil {
+		return
+	}
+	var problems []vswitch.Problem
+	switch outage := database.explainOutage(bridge); {
+	case outage != "" && bridge.getDatapathType() == userspaceDatapath:
+		problems = append(problems, newProblem(vswitch.ScopeSwitch, "%s, without which ovs-vswitchd forwards nothing", outage))
+	case outage != "":
+		problems = append(problems, newProblem(vswitch.ScopeSetup, "%s, without which ovs-vswitchd accepts no flow, interface or DHCP request", outage))
+	case !isAnswering:
+		problems = append(problems, newProblem(vswitch.ScopeSetup, "ovsdb-server does not answer, so new interfaces are not bound"))
+	}
+	s.updateHealth(func() { s.databaseProblems = problems })
+}
+
+// probeDatabase returns nil also for a paused ovsdb-server, whose lock ovs-vswitchd keeps.
+func (s *Switch) probeDatabase(ctx context.Context, database *database) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	err := database.client.Echo(ctx)
+	if err != nil && !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return err
+	}
+	s.reportDatabase(database, ctx.Err() == nil)
+	return nil
+}

@@ -1,0 +1,59 @@
+package ovs_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+func (f *fixture) addInterface(number int, portID, state string) {
+	f.host.MustRun(f.t, "ovs-vsctl add-port br-int vif%[1]d -- set Interface vif%[1]d type=dummy ofport_request=%[1]d external_ids:iface-id=%[2]s", number, portID)
+	f.host.MustRun(f.t, "ovs-appctl netdev-dummy/set-admin-state vif%d %s", number, state)
+	f.host.MustRun(f.t, "ovs-vsctl wait-until Interface vif%d link_state=%s", number, state)
+}
+
+func (f *fixture) waitForUnusableSlots(expected ...uint16) {
+	f.t.Helper()
+	ovstest.WaitUntil(f.t, "the unusable slots are as expected", func() bool { return slices.Equal(expected, f.GetHealth().UnusableSlots) })
+}
+
+func TestPortIsUnusableUntilItsInterfaceHasFlows(t *testing.T) {
+	t.Parallel()
+	f := newOwnedFixture(t, newRequirements(1))
+	f.SetInstalledBindings(f.GetBindings())
+	f.addInterface(4, "port-1", "up")
+	ovstest.WaitUntil(t, "the interface is bound", func() bool { return len(f.GetBindings()) == 1 })
+	require.Equal(t, []uint16{1}, f.Inspect(newRequirements(1)).UnusableSlots)
+	f.SetInstalledBindings(f.GetBindings())
+	f.waitForUnusableSlots()
+
+	f.host.KillSwitch()
+	f.waitForProblem(vswitch.ScopeSwitch, "not connected")
+	require.NoError(t, f.host.StartSwitch())
+	f.waitUntilHealthy()
+	require.Equal(t, []uint16{1}, f.GetHealth().UnusableSlots, "the table is empty")
+}
+
+func TestRestartOfTheDatabaseChangesNoBindingOrLinkState(t *testing.T) {
+	t.Parallel()
+	f := newOwnedFixture(t, newRequirements(1, 1))
+	f.addInterface(4, "port-1", "up")
+	f.addInterface(5, "port-1", "down")
+	f.addInterface(6, "port-2", "down")
+	f.waitForProblem(vswitch.ScopePort, "interface vif6 is down")
+
+	// While ovs-vswitchd is paused, it does not write the link states again.
+	require.NoError(t, syscall.Kill(f.host.GetSwitchPID(), syscall.SIGSTOP))
+	f.host.KillDatabase()
+	require.NoError(t, f.host.StartDatabase())
+	f.waitForProblem(vswitch.ScopeSetup, "ovs-vswitchd has not connected to ovsdb-server")
+	require.Equal(t, []uint16{2}, f.Inspect(newRequirements(1, 1)).UnusableSlots)
+	require.EqualValues(t, 4, f.GetBindings()[entry.HashPortName("port-1")])
+	require.NoError(t, syscall.Kill(f.host.GetSwitchPID(), syscall.SIGCONT))
+}
