@@ -59,7 +59,8 @@ groups:
           summary: "{{ $value }} hypervisors have no master and receive no changes."
 
       - alert: HoldfastSwitchesStale
-        expr: sum(holdfast_stale_agents) > 0
+        # One round of scrapes can miss an agent that keeps changing masters.
+        expr: max_over_time(sum(holdfast_stale_agents)[30s:5s]) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -69,7 +69,7 @@ func (c *controller) describeIdentity(ctx context.Context, identity pki.Identity
 	response := &holdfastv1.RevokeResponse{}
 	c.machine.Inspect(func(replica *intent.Snapshot) {
 		response.WasRevoked = replica.GetSettings().IsRevoked(identity.String())
-		response.Seen = identity.Role == pki.RoleAgent && replica.GetMastership(identity.Name).Epoch != 0
+		response.Seen = identity.Role == pki.RoleAgent && replica.MayHaveHadAgent(identity.Name)
 	})
 	return response, nil
 }

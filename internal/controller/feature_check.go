@@ -39,7 +39,7 @@ func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*ho
 	for _, agent := range agents {
 		switch {
 		// A hypervisor that is not registered, or has never had an agent, has no traffic to lose.
-		case !agent.Registered || agent.State == agentUnconnected && snapshot.GetMastership(agent.Hypervisor).Epoch == 0:
+		case !agent.Registered || agent.State == agentUnconnected && !snapshot.MayHaveHadAgent(agent.Hypervisor):
 		case agent.State == agentUnconnected:
 			check.unchecked = append(check.unchecked, describe(agent.Hypervisor, "no agent is connected"))
 		case agent.SupportedFeatureVersion < firstCheckingFeatureVersion:

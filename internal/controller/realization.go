@@ -64,14 +64,24 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	}
 	lagging, duplicates := s.findAffectedHypervisors(snapshot, request, holders), map[string]bool{}
 	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}}
+	// These only have to confirm the version, and count as affected until they do.
+	unexplained := map[string]bool{}
+	if len(request.Resources) > 0 {
+		for _, hypervisor := range s.findUnexplainedSwitches(snapshot) {
+			if !lagging[hypervisor] {
+				lagging[hypervisor], unexplained[hypervisor] = true, true
+			}
+		}
+	}
 	apiserver.ReleaseEarly(ctx)
 	skipped := removeInMaintenance(lagging, snapshot.GetSettings())
-	affectedCount := len(lagging)
-	if err := apiserver.ReserveMemory(ctx, affectedCount*waitBytesPerHypervisor); err != nil {
+	removeInMaintenance(unexplained, snapshot.GetSettings())
+	affectedCount := len(lagging) - len(unexplained)
+	if err := apiserver.ReserveMemory(ctx, len(lagging)*waitBytesPerHypervisor); err != nil {
 		return nil, err
 	}
 	for len(lagging) > 0 {
-		s.runWaitRound(ctx, request.Version, lagging, duplicates, health, max(min(time.Until(deadline), waitRoundTimeout), 0))
+		s.runWaitRound(ctx, request.Version, lagging, duplicates, unexplained, health, max(min(time.Until(deadline), waitRoundTimeout), 0))
 		if len(lagging) == 0 || !time.Now().Before(deadline) {
 			break
 		}
@@ -81,7 +91,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	}
 	maps.Copy(lagging, duplicates)
 	response := &holdfastv1.WaitForVersionResponse{
-		Reached: len(lagging) == 0, AffectedCount: uint32(affectedCount), LaggingHypervisors: slices.Sorted(maps.Keys(lagging)),
+		Reached: len(lagging) == 0, AffectedCount: uint32(affectedCount + len(unexplained)), LaggingHypervisors: slices.Sorted(maps.Keys(lagging)),
 		DuplicateHypervisors: slices.Sorted(maps.Keys(duplicates)), Problems: health.listProblems(), SkippedHypervisors: skipped,
 	}
 	s.addDownPorts(response, request, health, lagging)
@@ -109,8 +119,8 @@ func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, reques
 }
 
 // runWaitRound removes from lagging the hypervisors that reach version within timeout and can forward,
-// and moves those whose identity two agents use to duplicates.
-func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging, duplicates map[string]bool, health waitHealth, timeout time.Duration) {
+// and moves those whose identity two agents use to duplicates. One in unexplained only has to reach version, and then leaves that too.
+func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging, duplicates, unexplained map[string]bool, health waitHealth, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout+peers.ReportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -131,7 +141,12 @@ func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging
 			delete(lagging, hypervisor)
 		}
 		health.record(hypervisors, response.Msg.Conditions)
+		s.machine.Withdrawals.ConfirmVersion(version, response.Msg.Reached)
 		for _, hypervisor := range response.Msg.Reached {
+			if unexplained[hypervisor] {
+				delete(unexplained, hypervisor)
+				delete(health.switches, hypervisor)
+			}
 			if health.canForward(hypervisor) {
 				delete(lagging, hypervisor)
 			}

@@ -31,6 +31,7 @@ func Restore(dataDirectory string, options consensus.CreateOptions, file []byte)
 		}
 	}
 	state.BeginIncarnation()
+	state.AssumeEarlierAgents()
 	var encoded bytes.Buffer
 	if _, err := state.Snapshot().WriteTo(&encoded); err != nil {
 		return "", header, err

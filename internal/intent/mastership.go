@@ -32,7 +32,27 @@ func (s *Snapshot) GetMastership(hypervisor string) Mastership {
 	return Mastership{Epoch: d.readVarint(), Nonce: d.readVarint(), Controller: string(d.readBytes())}
 }
 
-// ScanMasteredHypervisors iterates over the hypervisors that have had a master, registered or not.
+// MayHaveHadAgent reports whether hypervisor has had a master, or was registered in the backup that this incarnation started from.
+func (s *Snapshot) MayHaveHadAgent(hypervisor string) bool {
+	_, found := s.tables[tableMasterships].Get([]byte(hypervisor))
+	return found
+}
+
+// AssumeEarlierAgents gives each registered hypervisor a zero Mastership, unless it has one. Call it on the state
+// of a backup, which has no masterships although its switches keep running.
+func (s *State) AssumeEarlierAgents() {
+	var zero encoder
+	zero.writeVarint(0)
+	zero.writeVarint(0)
+	zero.writeString("")
+	for resource := range s.current.ScanResources(KindHypervisor) {
+		if hypervisor := resource.GetMetadata().ID; !s.current.MayHaveHadAgent(hypervisor) {
+			s.current.tables[tableMasterships].Put([]byte(hypervisor), zero.buffer)
+		}
+	}
+}
+
+// ScanMasteredHypervisors iterates over the hypervisors that MayHaveHadAgent reports, registered or not.
 func (s *Snapshot) ScanMasteredHypervisors() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for hypervisor := range s.tables[tableMasterships].Ascend(nil) {

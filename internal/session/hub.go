@@ -123,6 +123,8 @@ type Hub struct {
 	outdated       map[string]OutdatedAgent
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
+	// epochs covers the hypervisors of all controllers.
+	epochs map[string]epochHistory
 	// acquiring holds the connections with an open Hello, by nonce.
 	acquiring map[uint64]*connection
 	// subscriptionQueue is empty unless a goroutine runs subscribeQueued.
@@ -151,6 +153,7 @@ func NewHub(config Config) *Hub {
 		outdated:         map[string]OutdatedAgent{},
 		sessions:         map[string]*connection{},
 		acquiring:        map[uint64]*connection{},
+		epochs:           map[string]epochHistory{},
 	}
 	hub.sender = newSender(hub)
 	return hub

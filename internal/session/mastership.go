@@ -144,6 +144,9 @@ func (h *Hub) proposeBatch(ctx context.Context, batch []Acquire) {
 // applyAcquisition is the only way into a session. The controller has then
 // applied the entry that granted the epoch, so its snapshot cannot be older.
 func (h *Hub) applyAcquisition(acquisition Acquisition) {
+	if acquisition.Granted {
+		h.epochs[acquisition.Hypervisor] = h.epochs[acquisition.Hypervisor].recordEpoch(acquisition.Epoch, time.Now())
+	}
 	if previous := h.sessions[acquisition.Hypervisor]; previous != nil && acquisition.Granted {
 		previous.end(&protocol.Refusal{
 			Reason: protocol.Refusal_REASON_SUPERSEDED,

@@ -19,6 +19,8 @@ type Info struct {
 	// SentVersion is the last version sent or queued; Version is the last that the switch is known to hold.
 	SentVersion uint64
 	Version     uint64
+	// UnreachedEpochAge is how long the switch has been below an epoch of its hypervisor, in this or an earlier session.
+	UnreachedEpochAge time.Duration
 	// ReportAge is the time since the agent's last report. A healthy agent reports about once a second.
 	ReportAge         time.Duration
 	FlowCount         uint64
@@ -69,7 +71,8 @@ func (h *Hub) ListSessions() []Info {
 		infos = append(infos, Info{
 			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release,
 			SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
-			FlowCount: c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
+			UnreachedEpochAge: h.epochs[c.hypervisor].getUnreachedAge(max(c.probe.Version, c.switchVersion), now),
+			FlowCount:         c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
 			DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health, CertificateExpiry: c.probe.CertificateExpiry,
 		})
 	}

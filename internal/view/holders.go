@@ -1,6 +1,7 @@
 package view
 
 import (
+	"iter"
 	"slices"
 	"sync"
 
@@ -10,28 +11,33 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-// ResourceKey is the hash of a resource's kind and ID. A collision only adds holders.
+// ResourceKey is the hash of a resource's kind and ID, or a partition's ID. A collision only adds holders.
 type ResourceKey uint64
+
+// resourceKeyFlag is set in the key of a resource, and in no PartitionID.
+const resourceKeyFlag = 1 << 63
 
 // NewResourceKey returns the key of a resource.
 func NewResourceKey(kind intent.Kind, id string) ResourceKey {
-	return ResourceKey(xxh3.HashStringSeed(id, uint64(kind)))
+	return ResourceKey(xxh3.HashStringSeed(id, uint64(kind))) | resourceKeyFlag
 }
 
-// Withdrawal says that a resource was deleted (Partition is 0), or that an
-// earlier form of it contributed to Partition.
-type Withdrawal struct {
-	Resource  ResourceKey
-	Partition entry.PartitionID
+// GetPartition returns 0 for the key of a resource.
+func (k ResourceKey) GetPartition() entry.PartitionID {
+	if k&resourceKeyFlag != 0 {
+		return 0
+	}
+	return entry.PartitionID(k)
 }
+
+// Withdrawal says that a switch with an earlier version may have Resource through Container: a partition that
+// it contributed to, the former parent of a partition, or the port of a floating IP. Container is 0 for a deletion.
+type Withdrawal struct{ Resource, Container ResourceKey }
 
 // appendWithdrawals takes what change removes from the views.
 func appendWithdrawals(withdrawals []Withdrawal, change intent.Change, records []entry.Record, dependencies []Dependency) []Withdrawal {
-	if change.Old == nil || change.New != nil && len(records)+len(dependencies) == 0 {
-		return withdrawals
-	}
-	// Its port withdraws its entries. Without a record, a search includes every switch.
-	if change.Old.GetKind() == intent.KindFloatingIP {
+	floating, isFloating := change.Old.(*intent.FloatingIP)
+	if change.Old == nil || change.New != nil && len(records)+len(dependencies) == 0 && !isFloating {
 		return withdrawals
 	}
 	key, start := NewResourceKey(change.Old.GetKind(), change.Old.GetMetadata().ID), len(withdrawals)
@@ -41,7 +47,7 @@ func appendWithdrawals(withdrawals []Withdrawal, change intent.Change, records [
 	// A port alternates between a few partitions, so a short window removes most repetitions.
 	const window = 4
 	add := func(partition entry.PartitionID) {
-		if added := (Withdrawal{key, partition}); !slices.Contains(withdrawals[max(start, len(withdrawals)-window):], added) {
+		if added := (Withdrawal{key, ResourceKey(partition)}); !slices.Contains(withdrawals[max(start, len(withdrawals)-window):], added) {
 			withdrawals = append(withdrawals, added)
 		}
 	}
@@ -51,12 +57,21 @@ func appendWithdrawals(withdrawals []Withdrawal, change intent.Change, records [
 	for _, removed := range dependencies {
 		add(removed.Parent)
 	}
+	if network, isNetwork := change.Old.(*intent.Network); isNetwork {
+		add(entry.NewPartitionID(entry.PartitionNetwork, network.Number))
+	}
+	if isFloating && floating.Port != "" { // Its port derives its entries.
+		withdrawals = append(withdrawals, Withdrawal{key, NewResourceKey(intent.KindPort, floating.Port)})
+	}
+	for _, removed := range dependencies {
+		withdrawals = append(withdrawals, Withdrawal{ResourceKey(removed.Child), ResourceKey(removed.Parent)})
+	}
 	return withdrawals
 }
 
-// ListPartitions returns the partitions to which resource contributes.
-func ListPartitions(resource intent.Resource) (partitions []entry.PartitionID) {
-	var contribution derivation
+// ListPartitions returns the partitions to which resource contributes at featureVersion.
+func ListPartitions(resource intent.Resource, featureVersion uint32) (partitions []entry.PartitionID) {
+	contribution := derivation{featureVersion: featureVersion}
 	contribution.addResource(resource)
 	for _, added := range contribution.records {
 		partitions = append(partitions, added.Partition)
@@ -64,8 +79,9 @@ func ListPartitions(resource intent.Resource) (partitions []entry.PartitionID) {
 	for _, added := range contribution.dependencies {
 		partitions = append(partitions, added.Parent)
 	}
-	for _, added := range contribution.roots {
-		partitions = append(partitions, added.Partition)
+	// Its router and its ports derive entries from it, and their holders have this partition.
+	if network, isNetwork := resource.(*intent.Network); isNetwork {
+		partitions = append(partitions, entry.NewPartitionID(entry.PartitionNetwork, network.Number))
 	}
 	slices.Sort(partitions)
 	return slices.Compact(partitions)
@@ -83,21 +99,89 @@ const (
 type WithdrawalLog struct {
 	mutex sync.Mutex
 	// The elements of a segment are never overwritten.
-	segments [][]Withdrawal
+	segments []withdrawalSegment
+	// version is that of the last update, and horizon the last one with a dropped withdrawal.
+	version, horizon uint64
+	// horizons has the hypervisors whose switches the log explains only from a later version.
+	horizons map[string]uint64
+	// confirmedVersions has a version that each hypervisor's switch is known to have reached.
+	confirmedVersions map[string]uint64
 }
 
-// Append adds withdrawals and drops the oldest ones.
-func (l *WithdrawalLog) Append(withdrawals []Withdrawal) {
+type withdrawalSegment struct {
+	withdrawals []Withdrawal
+	lastVersion uint64
+}
+
+// Reset starts the log at version, when the switches of hypervisors may hold any earlier one.
+func (l *WithdrawalLog) Reset(version uint64, hypervisors iter.Seq[string]) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, added := range withdrawals {
-		if len(l.segments) == 0 || len(l.segments[len(l.segments)-1]) == withdrawalSegmentLength {
-			droppedCount := max(0, len(l.segments)+1-maxWithdrawalSegments)
-			l.segments = append(slices.Delete(l.segments, 0, droppedCount), make([]Withdrawal, 0, withdrawalSegmentLength))
+	l.segments, l.version, l.horizon, l.horizons = nil, version, 0, map[string]uint64{}
+	for hypervisor := range hypervisors {
+		l.horizons[hypervisor] = version
+	}
+}
+
+// Append adds the withdrawals of the update at version, and drops the oldest ones.
+func (l *WithdrawalLog) Append(version uint64, update *Update) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.version = version
+	// A hypervisor that is registered again gets another root, to which no withdrawal leads.
+	if len(update.RemovedRoots) > 0 {
+		if l.horizons == nil {
+			l.horizons = map[string]uint64{}
+		}
+		addedRoots := map[string]entry.PartitionID{}
+		for _, added := range update.AddedRoots {
+			addedRoots[added.Hypervisor] = added.Partition
+		}
+		for _, removed := range update.RemovedRoots {
+			if addedRoots[removed.Hypervisor] != removed.Partition {
+				l.horizons[removed.Hypervisor] = version
+			}
+		}
+	}
+	for _, added := range update.Withdrawals {
+		if len(l.segments) == 0 || len(l.segments[len(l.segments)-1].withdrawals) == withdrawalSegmentLength {
+			if len(l.segments) == maxWithdrawalSegments {
+				l.horizon, l.segments = l.segments[0].lastVersion, slices.Delete(l.segments, 0, 1)
+			}
+			l.segments = append(l.segments, withdrawalSegment{withdrawals: make([]Withdrawal, 0, withdrawalSegmentLength)})
 		}
 		last := &l.segments[len(l.segments)-1]
-		*last = append(*last, added)
+		last.withdrawals, last.lastVersion = append(last.withdrawals, added), version
 	}
+}
+
+// GetVersion returns the version of the last Append or Reset.
+func (l *WithdrawalLog) GetVersion() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.version
+}
+
+// ConfirmVersion records that the switches of hypervisors have reached version.
+func (l *WithdrawalLog) ConfirmVersion(version uint64, hypervisors []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.confirmedVersions == nil {
+		l.confirmedVersions = map[string]uint64{}
+	}
+	for _, hypervisor := range hypervisors {
+		l.confirmedVersions[hypervisor] = max(l.confirmedVersions[hypervisor], version)
+	}
+}
+
+// FindUnexplained returns those of hypervisors whose switches may have a version that precedes the log.
+// Any of them may hold any resource. It overwrites hypervisors.
+func (l *WithdrawalLog) FindUnexplained(hypervisors []string) []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.DeleteFunc(hypervisors, func(hypervisor string) bool {
+		return l.confirmedVersions[hypervisor] >= max(l.horizon, l.horizons[hypervisor])
+	})
 }
 
 // FindWithdrawals returns the withdrawals of the resources that are keys of resources.
@@ -106,7 +190,7 @@ func (l *WithdrawalLog) FindWithdrawals(resources map[ResourceKey]bool) (found [
 	segments := slices.Clone(l.segments)
 	l.mutex.Unlock()
 	for _, segment := range segments {
-		for _, withdrawal := range segment {
+		for _, withdrawal := range segment.withdrawals {
 			if _, isSelected := resources[withdrawal.Resource]; isSelected {
 				found = append(found, withdrawal)
 			}
@@ -115,25 +199,14 @@ func (l *WithdrawalLog) FindWithdrawals(resources map[ResourceKey]bool) (found [
 	return found
 }
 
-// ListAttachedNetworks returns the network partitions of the ports on
-// hypervisor, which have its tunnel IP.
-func (s *Store) ListAttachedNetworks(hypervisor string) (networks []entry.PartitionID) {
-	if root := s.roots[hypervisor]; root != 0 {
-		for _, index := range s.appendChildren(nil, s.partitions.get(root)) {
-			if child := s.partitions.get(index).getID(); child.Kind() == entry.PartitionAttachment {
-				networks = append(networks, entry.NewPartitionID(entry.PartitionNetwork, child.Number()))
-			}
-		}
-	}
-	return networks
-}
-
 // HolderSearch finds the hypervisors whose views contain any of some partitions.
 type HolderSearch struct {
 	// Pending has the partitions that are yet to be visited.
 	Pending []entry.PartitionID
 	// Holders must not be nil.
 	Holders map[string]bool
+	// Visited gets each partition once, when it is visited.
+	Visited []entry.PartitionID
 	visited map[entry.PartitionID]bool
 	// formerParents are followed like current ones.
 	formerParents map[entry.PartitionID][]entry.PartitionID
@@ -150,7 +223,7 @@ func (s *Store) AdvanceSearch(search *HolderSearch, stepCount int) {
 		if id == 0 || search.visited[id] {
 			continue
 		}
-		search.visited[id] = true
+		search.visited[id], search.Visited = true, append(search.Visited, id)
 		if hypervisor, found := s.hypervisors[id]; found {
 			search.Holders[hypervisor] = true
 		}

@@ -226,8 +226,8 @@ func (m *Machine) publishGroups(groups []*entryGroup) {
 			if len(changes) > 0 {
 				group.publications[position].Update = &group.updates[position]
 				deriveUpdate(changes, group.speculated[position], &group.updates[position])
-				m.Withdrawals.Append(group.updates[position].Withdrawals)
 			}
+			m.Withdrawals.Append(group.entries[position].Index, &group.updates[position])
 			m.publications = append(m.publications, group.publications[position])
 		}
 	}

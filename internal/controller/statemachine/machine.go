@@ -98,6 +98,7 @@ func (m *Machine) publishState() {
 	m.history.Store(m.state.Peek().GetHistory())
 	m.publishSettings()
 	if m.observers.Hub != nil {
+		m.Withdrawals.Reset(m.state.GetVersion(), m.state.Peek().ScanMasteredHypervisors())
 		defer m.state.ReleaseSnapshot()
 		m.observers.Hub.Reset(m.state.GetVersion(), view.DeriveState(m.state.ShareSnapshot()))
 	}
