@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
@@ -29,7 +28,7 @@ const (
 )
 
 func (c *controller) commitSettings(ctx context.Context, change *intent.SettingsChange) (uint64, error) {
-	change.RequestId, change.IssuedAt = rand.Text(), timestamppb.Now()
+	change.RequestId, change.IssuedAt = rand.Text(), c.writes.NewIssuedAt()
 	return c.writes.CommitCommand(ctx, intent.NewSettingsCommand(change), change.RequestId)
 }
 

@@ -40,6 +40,8 @@ const (
 	Code_FAILED_PRECONDITION Code = 9
 	// The upload has ended or expired, or is incomplete. This says nothing about its transaction.
 	Code_ABORTED Code = 10
+	// The command has expired. This says nothing about other attempts.
+	Code_UNAVAILABLE Code = 14
 )
 
 // Enum value maps for Code.
@@ -51,6 +53,7 @@ var (
 		8:  "RESOURCE_EXHAUSTED",
 		9:  "FAILED_PRECONDITION",
 		10: "ABORTED",
+		14: "UNAVAILABLE",
 	}
 	Code_value = map[string]int32{
 		"UNSPECIFIED":         0,
@@ -59,6 +62,7 @@ var (
 		"RESOURCE_EXHAUSTED":  8,
 		"FAILED_PRECONDITION": 9,
 		"ABORTED":             10,
+		"UNAVAILABLE":         14,
 	}
 )
 
@@ -101,7 +105,10 @@ type Command struct {
 	//	*Command_CommitUpload
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// Feature version 4. The identity that has submitted the transaction, which fails if that is revoked.
-	Caller        string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Feature version 4, for a transaction without issued_at. From this elapsed log time on, the
+	// outcome of another attempt may have been evicted, so this one is not executed.
+	ExpiresAtMs   int64 `protobuf:"varint,7,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +200,13 @@ func (x *Command) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *Command) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -1196,14 +1210,15 @@ var File_internal_intent_command_proto protoreflect.FileDescriptor
 
 const file_internal_intent_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\x03\n" +
+	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb3\x03\n" +
 	"\aCommand\x12=\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.holdfast.v1.ApplyRequestH\x00R\vtransaction\x12G\n" +
 	"\racquire_batch\x18\x02 \x01(\v2 .holdfast.intent.v1.AcquireBatchH\x00R\facquireBatch\x12M\n" +
 	"\x0fsettings_change\x18\x03 \x01(\v2\".holdfast.intent.v1.SettingsChangeH\x00R\x0esettingsChange\x12D\n" +
 	"\fupload_slice\x18\x04 \x01(\v2\x1f.holdfast.intent.v1.UploadSliceH\x00R\vuploadSlice\x12G\n" +
 	"\rcommit_upload\x18\x05 \x01(\v2 .holdfast.intent.v1.CommitUploadH\x00R\fcommitUpload\x12\x16\n" +
-	"\x06caller\x18\x06 \x01(\tR\x06callerB\x06\n" +
+	"\x06caller\x18\x06 \x01(\tR\x06caller\x12\"\n" +
+	"\rexpires_at_ms\x18\a \x01(\x03R\vexpiresAtMsB\x06\n" +
 	"\x04kind\"\x88\x01\n" +
 	"\vUploadSlice\x12!\n" +
 	"\fupload_index\x18\x01 \x01(\x04R\vuploadIndex\x12!\n" +
@@ -1288,7 +1303,7 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x1d\n" +
 	"\n" +
-	"updated_at\x18\x03 \x01(\x03R\tupdatedAt*\x82\x01\n" +
+	"updated_at\x18\x03 \x01(\x03R\tupdatedAt*\x93\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10INVALID_ARGUMENT\x10\x03\x12\x15\n" +
@@ -1296,7 +1311,8 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x12RESOURCE_EXHAUSTED\x10\b\x12\x17\n" +
 	"\x13FAILED_PRECONDITION\x10\t\x12\v\n" +
 	"\aABORTED\x10\n" +
-	"B2Z0github.com/nalora-cloud/holdfast/internal/intentb\x06proto3"
+	"\x12\x0f\n" +
+	"\vUNAVAILABLE\x10\x0eB2Z0github.com/nalora-cloud/holdfast/internal/intentb\x06proto3"
 
 var (
 	file_internal_intent_command_proto_rawDescOnce sync.Once

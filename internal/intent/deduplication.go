@@ -17,6 +17,11 @@ const (
 	// FieldIssuedAt is the Error.Field of an attempt that is rejected because of
 	// its issued_at. An attempt before the retention period may have been applied.
 	FieldIssuedAt = "issued_at"
+
+	// From FeatureVersion4 on, a failure is recorded with only its code while the recorded ones exceed maxFailureBytes.
+	maxFailureBytes = 32 << 20
+	// requestRecordBytes estimates the memory of a record without a failure, in tableRequests and in the requestIndex.
+	requestRecordBytes = 100
 )
 
 // requestStatus says how the first attempt of a request ended. The values are
@@ -83,6 +88,9 @@ type requestIdentity struct {
 	payloadHash uint64
 	// callerPayloadHash is payloadHash, or for a rejection marker that of the request that it rejects.
 	callerPayloadHash uint64
+	// caller and expiresAtMs are those of the Command.
+	caller      string
+	expiresAtMs int64
 }
 
 // newRequestIdentity takes the canonical form of the request's payload.
@@ -115,8 +123,14 @@ func (s *State) executeOnce(request requestIdentity, execute func() *Error) *Res
 		if record.hasIssuedAt && record.status == statusApplied && record.issuedAt > recorded.issuedAt {
 			recorded.hasIssuedAt, recorded.issuedAt = true, record.issuedAt
 			s.storeRequest(key, &recorded)
+		} else if request.expiresAtMs != 0 {
+			recorded.recordedAt = record.recordedAt
+			s.storeRequest(key, &recorded)
 		}
 		return result
+	}
+	if err := s.checkAttempt(request); err != nil {
+		return &Result{Error: err}
 	}
 
 	var result *Result
@@ -131,12 +145,27 @@ func (s *State) executeOnce(request requestIdentity, execute func() *Error) *Res
 		if marker, isMarker := findMarkerInFailure(result.Error); isMarker {
 			result.Error = marker.rejection
 		}
+		if s.current.GetFeatureVersion() >= FeatureVersion4 && s.failureBytes > maxFailureBytes {
+			record.payloadHash = request.callerPayloadHash
+			record.failure, _ = (&Error{Code: result.Error.Code, OperationIndex: result.Error.OperationIndex}).MarshalVT()
+		}
 	}
 	if request.id != "" {
 		record.version = result.Version
 		s.addRequest(&record)
 	}
 	return result
+}
+
+// checkAttempt rejects one attempt of a request without an outcome. That is not recorded, because another attempt may pass.
+func (s *State) checkAttempt(request requestIdentity) *Error {
+	switch {
+	case request.caller != "" && s.current.settings.IsRevoked(request.caller):
+		return newError(Code_PERMISSION_DENIED, "identity", request.caller, "is revoked")
+	case request.expiresAtMs != 0 && s.current.retention.elapsedMs >= request.expiresAtMs:
+		return newError(Code_UNAVAILABLE, "request_id", request.id, "was delayed for %v, so the outcome of its other attempts is unknown", RequestRetention)
+	}
+	return nil
 }
 
 // repeatOutcome returns the outcome in recorded for request, which has the same request_id.
@@ -150,6 +179,9 @@ func (s *State) repeatOutcome(request requestIdentity, recorded requestRecord) *
 		_ = result.Error.UnmarshalVT(recorded.failure) // The bytes come from MarshalVT.
 		if marker, isMarker := findMarkerInFailure(result.Error); isMarker {
 			result.Error, isSameRequest = marker.rejection, marker.payloadHash == request.callerPayloadHash
+		} else if result.Error.Field == "" && result.Error.Reason == "" {
+			result.Error.Field, result.Error.Value = "request_id", truncateValue(request.id)
+			result.Error.Reason = "was rejected before, when too many rejections were recorded to keep the cause; a dry run shows it"
 		}
 	default:
 		result.Error = s.current.retention.newIssuedAtError(recorded)
@@ -169,12 +201,26 @@ func (r *retentionState) newIssuedAtError(record requestRecord) *Error {
 	const undecidable = "so an earlier attempt of this request can no longer be detected"
 	switch record.status {
 	case statusInFuture:
+		caveat := ""
+		if record.issuedAt > r.logTimeMs/1000+maxFinalLeadSeconds {
+			caveat = "; this is not final, because a copy of the request that arrives near that time can be applied"
+		}
 		return newConflict(FieldIssuedAt, issuedAt,
-			"was more than %v ahead of the leader's clock, which now reads %s", MaxClientClockLead, logTime)
+			"was more than %v ahead of the leader's clock, which now reads %s%s", MaxClientClockLead, logTime, caveat)
 	case statusInEvictedRange:
 		return newConflict(FieldIssuedAt, issuedAt,
 			"is in a period that expired before the leader's clock moved backward to %s, "+undecidable, logTime)
 	}
 	return newConflict(FieldIssuedAt, issuedAt,
 		"was more than %v behind the leader's clock, which now reads %s, "+undecidable, RequestRetention, logTime)
+}
+
+// EstimateRequestBytes returns the memory of the recorded outcomes.
+func (s *State) EstimateRequestBytes() int {
+	return s.current.tables[tableRequests].Len()*requestRecordBytes + s.failureBytes
+}
+
+// GetAttemptExpiry returns the Command.expires_at_ms of an attempt that starts now.
+func (s *State) GetAttemptExpiry() int64 {
+	return s.current.retention.elapsedMs + RequestRetention.Milliseconds()
 }

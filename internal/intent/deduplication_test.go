@@ -2,7 +2,9 @@ package intent_test
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -227,4 +229,57 @@ func TestNoRequestExecutesTwiceUnderRandomClocks(t *testing.T) {
 		}
 		require.Greater(t, len(executed), len(requests)/3)
 	}
+}
+
+func TestRejectionForAFutureTimeIsFinalUnlessItSaysOtherwise(t *testing.T) {
+	for _, lead := range []time.Duration{5 * time.Minute, 14 * time.Minute, 25 * time.Minute, time.Hour} {
+		f := newClockFixture()
+		f.clientOffset = lead
+		request := f.newRequest()
+		rejection := f.applyRequest(request).Result.Error
+		f.clientOffset = 0
+		f.runLoad(lead + 2*time.Minute + 40*time.Second)
+		if f.applyRequest(request).Result.Error == nil {
+			require.Greater(t, lead, 30*time.Minute)
+			require.ErrorContains(t, rejection, "not final")
+		}
+	}
+}
+
+func TestRecordedFailuresTakeBoundedMemory(t *testing.T) {
+	t.Parallel()
+	const requestCount = 120_000
+	f := newClockFixture()
+	newRejectedRequest := func() *holdfastv1.ApplyRequest {
+		request := f.newRequest()
+		request.Operations = []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Port{Id: strings.Repeat("p", 255), Network: strings.Repeat("n", 255), Mac: "02:00:00:00:00:01"})}
+		return request
+	}
+	for range requestCount {
+		require.NotNil(t, f.applyRequest(newRejectedRequest()).Result.Error)
+	}
+	checkpointBytes, err := f.state.Snapshot().WriteTo(io.Discard)
+	require.NoError(t, err)
+	require.Less(t, checkpointBytes, int64(48<<20))
+
+	// A replica that has loaded a checkpoint records the same.
+	restored := *f
+	restored.state = restoreCopy(t, f.state)
+	request := newRejectedRequest()
+	for _, replica := range []*clockFixture{f, &restored} {
+		first, repeated := replica.applyRequest(request).Result, replica.applyRequest(request).Result
+		require.ErrorContains(t, first.Error, "does not exist")
+		require.True(t, repeated.Duplicate)
+		require.Equal(t, first.Error.Code, repeated.Error.Code)
+		require.ErrorContains(t, repeated.Error, "was rejected before")
+	}
+
+	for range 1 + requestCount/16/60 {
+		f.now = f.now.Add(5 * time.Second)
+		for range 120 {
+			f.applyRequest(f.newRequest())
+		}
+	}
+	request = newRejectedRequest()
+	require.EqualError(t, f.applyRequest(request).Result.Error, f.applyRequest(request).Result.Error.Error(), "eviction has made room")
 }

@@ -12,8 +12,6 @@ type Prepared struct {
 	parser     parser
 	operations []operation
 	identity   requestIdentity
-	// caller is Command.caller.
-	caller string
 	// These copies spare ApplyPrepared the cache misses of reading command.
 	isTransaction, isDryRun bool
 	// writesTargets says that an operation names a resource of a target kind.
@@ -45,12 +43,13 @@ func (p *Prepared) Prepare(command *Command) {
 		return
 	}
 	request := transaction.Transaction
-	p.isTransaction, p.isDryRun, p.caller = true, request.GetDryRun(), command.Caller
+	p.isTransaction, p.isDryRun = true, request.GetDryRun()
 	p.operations = p.parser.parseRequest(request, p.operations)
 	if p.parser.err != nil {
 		return
 	}
 	p.identity = newRequestIdentity(request.RequestId, request.IssuedAt, p.parser.canonical.buffer)
+	p.identity.caller, p.identity.expiresAtMs = command.Caller, command.ExpiresAtMs
 	if marker, isMarker := findMarkerInOperations(p.operations); isMarker {
 		p.identity.callerPayloadHash = marker.payloadHash
 	}

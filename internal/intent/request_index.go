@@ -49,7 +49,7 @@ func (s *State) getRequestIndex() *requestIndex {
 	if s.requests != nil {
 		return s.requests
 	}
-	s.requests = new(requestIndex)
+	s.requests, s.failureBytes = new(requestIndex), 0
 	table := &s.current.tables[tableRequests]
 	for i := range s.requests {
 		s.requests[i].Reserve(table.Len() / len(s.requests))
@@ -64,8 +64,9 @@ func (s *State) getRequestIndex() *requestIndex {
 		keys, digests = keys[:0], digests[:0]
 	}
 	for key, stored := range table.Ascend(nil) {
-		d := decoder{remaining: stored}
-		keys, digests = append(keys, decodeRequestKey(key)), append(digests, d.readDigest())
+		record := decodeRequestRecord(stored)
+		keys, digests = append(keys, decodeRequestKey(key)), append(digests, record.digest)
+		s.failureBytes += len(record.failure)
 		if len(keys) == batchSize {
 			insertBatch()
 		}
@@ -92,6 +93,7 @@ func (s *State) findRequest(digest requestDigest) (key requestKey, record reques
 func (s *State) addRequest(record *requestRecord) {
 	key := s.current.retention.newRequestKey(record)
 	s.getRequestIndex().getShard(record.digest).Put(record.digest, key)
+	s.failureBytes += len(record.failure)
 	s.storeRequest(key, record)
 }
 

@@ -16,7 +16,10 @@ const (
 	// maxStepMs is the most that one log entry adds to the elapsed log time.
 	maxStepMs = 5000
 	// futureRetentionSeconds bounds the memory that a client whose clock is far ahead can occupy.
+	// From FeatureVersion4 on, a record stays if its issued_at is then at most as far ahead again.
 	futureRetentionSeconds = 15 * 60
+	// maxFinalLeadSeconds is a lead whose record outlasts its issued_at at every feature version.
+	maxFinalLeadSeconds = 10 * 60
 	// rangeRetentionSeconds is how long an evicted range outlives its last eviction.
 	rangeRetentionSeconds = 24 * 60 * 60
 	maxEvictedRanges      = 32
@@ -112,7 +115,9 @@ func (s *State) evictRequests() {
 	index.prefetch(digests)
 	for _, key := range keys {
 		stored, _ := table.Delete(key.encode())
-		if record := decodeRequestRecord(stored); r.expireRecord(record) {
+		record := decodeRequestRecord(stored)
+		s.failureBytes -= len(record.failure)
+		if r.expireRecord(record, s.current.GetFeatureVersion()) {
 			index.getShard(record.digest).Delete(record.digest)
 		} else {
 			s.addRequest(&record)
@@ -121,7 +126,7 @@ func (s *State) evictRequests() {
 }
 
 // expireRecord reports whether record may be evicted, and if so makes sure that its duplicates stay rejected.
-func (r *retentionState) expireRecord(record requestRecord) (expired bool) {
+func (r *retentionState) expireRecord(record requestRecord, featureVersion uint32) (expired bool) {
 	age := r.getElapsedSeconds() - record.recordedAt
 	switch {
 	case age <= retentionSeconds:
@@ -134,7 +139,8 @@ func (r *retentionState) expireRecord(record requestRecord) (expired bool) {
 	}
 	// issued_at is not yet in the past, so a range would reject other clients'
 	// requests later. Only a request that was never executed may be dropped.
-	return record.status == statusInFuture && age > futureRetentionSeconds
+	isNear := featureVersion >= FeatureVersion4 && record.issuedAt <= r.logTimeMs/1000+futureRetentionSeconds
+	return record.status == statusInFuture && age > futureRetentionSeconds && !isNear
 }
 
 // addEvictedTime extends the evicted ranges to contain issuedAt.

@@ -37,18 +37,6 @@ func (s *Settings) IsRevoked(identity string) bool {
 	return found
 }
 
-// checkCaller denies a transaction of a revoked caller, unless an earlier attempt has an outcome.
-// The denial is not recorded, because another identity may repeat the request.
-func (s *State) checkCaller(caller string, request requestIdentity) *Error {
-	if caller == "" || !s.current.settings.IsRevoked(caller) {
-		return nil
-	}
-	if _, _, found := s.findRequest(request.digest); found {
-		return nil
-	}
-	return newError(Code_PERMISSION_DENIED, "identity", caller, "is revoked")
-}
-
 // IsInMaintenance reports whether hypervisor is in maintenance.
 func (s *Settings) IsInMaintenance(hypervisor string) bool {
 	_, found := slices.BinarySearch(s.GetMaintenanceHypervisors(), hypervisor)

@@ -21,6 +21,8 @@ type State struct {
 	current Snapshot
 	// requests is nil until getRequestIndex.
 	requests *requestIndex
+	// failureBytes is the size of the failures in tableRequests, once requests is set.
+	failureBytes int
 	// sharedCount is the number of results of ShareSnapshot that have not been released.
 	sharedCount int
 	// targets is the last result of GetTargets.
@@ -214,9 +216,6 @@ func (s *State) applyTransaction(prepared *Prepared) (outcome Outcome) {
 		err := t.execute()
 		t.rollBack()
 		return Outcome{Result: s.newResult(err)}
-	}
-	if denial := s.checkCaller(prepared.caller, prepared.identity); denial != nil {
-		return Outcome{Result: &Result{Error: denial}}
 	}
 	outcome.Result = s.executeOnce(prepared.identity, func() (err *Error) {
 		outcome.Changes, err = s.executeTransaction()

@@ -180,9 +180,6 @@ func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *Commi
 	if !speculation.isExecutable {
 		return s.applyTransaction(speculation.takePrepared())
 	}
-	if denial := s.checkCaller(speculation.command.Caller, speculation.identity); denial != nil {
-		return Outcome{Result: &Result{Error: denial}}
-	}
 	outcome.Cost = speculation.cost
 	outcome.Result = s.executeOnce(speculation.identity, func() (err *Error) {
 		if commit.Rejection != nil {

@@ -21,13 +21,8 @@ func (p *Pipeline) GetRevocationDelay() time.Duration {
 	return authorizationLease + authorizationLease/10 // The margin covers the rates of two clocks.
 }
 
-// authorizeTransaction fails if the caller of transaction is revoked, or arranges for a later check.
+// authorizeTransaction is for feature versions below 4. It fails if the caller of transaction is revoked, or arranges for a later check.
 func (p *Pipeline) authorizeTransaction(transaction *Transaction) error {
-	if p.config.Machine.GetSettings().FeatureVersion >= intent.FeatureVersion4 {
-		field, err := (&intent.Command{Caller: transaction.charge.caller}).MarshalVT()
-		transaction.command = append(transaction.command, field...)
-		return err
-	}
 	// The settings are read after the lag, so they are at least that recent.
 	transaction.needsAuthorization = p.config.GetReplicaLag().Staleness > authorizationLease
 	return p.checkCaller(transaction)

@@ -38,18 +38,23 @@ type Pipeline struct {
 	// Scheduler must be given the executions of Config.Machine.
 	Scheduler *admission.Scheduler[*Transaction]
 
-	config        Config
-	committer     *committer
-	preflightGate *apiserver.Gate
+	config          Config
+	committer       *committer
+	preflightGate   *apiserver.Gate
+	maxRequestBytes int64
 }
+
+// defaultMaxRequestBytes holds the outcomes of 20,000 successful transactions a second.
+const defaultMaxRequestBytes = 384 << 20
 
 type queuedCommit = admission.Request[*Transaction]
 
 // NewPipeline returns a pipeline whose transactions finish while Run runs.
 func NewPipeline(config Config) *Pipeline {
 	p := &Pipeline{config: config, committer: newCommitter(config.StartProposals), preflightGate: apiserver.NewGate("large transactions", 1)}
+	p.maxRequestBytes = defaultMaxRequestBytes
 	p.Scheduler = admission.NewScheduler(admission.Config[*Transaction]{
-		MaxQueuedCalls: config.MaxQueuedCalls, GetBacklog: config.GetBacklog, Start: p.startQueued,
+		MaxQueuedCalls: config.MaxQueuedCalls, GetBacklog: p.getBacklog, Start: p.startQueued,
 		Refuse: func(refused *queuedCommit) { refuseTransaction(refused.Item) },
 	})
 	return p
@@ -69,7 +74,7 @@ func (p *Pipeline) CommitCommand(ctx context.Context, command *intent.Command, r
 	return p.committer.commitCommand(ctx, command, requestID)
 }
 
-// PrepareTransaction validates and encodes request, after it has set a missing request_id and issued_at.
+// PrepareTransaction validates and encodes request, after it has set a missing request_id and expiry.
 // Once the transaction is submitted, finish gets its outcome, and must not block.
 func (p *Pipeline) PrepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, charge Charge, finish func(version uint64, err error)) (*Transaction, error) {
 	if p.Scheduler.IsFull(charge.key) {
@@ -79,7 +84,7 @@ func (p *Pipeline) PrepareTransaction(ctx context.Context, request *holdfastv1.A
 		request.RequestId = rand.Text()
 	}
 	if request.IssuedAt == nil {
-		request.IssuedAt = timestamppb.Now()
+		request.IssuedAt = p.NewIssuedAt()
 	}
 	command, proposal, err := p.EncodeTransaction(request)
 	if err != nil {
@@ -90,7 +95,34 @@ func (p *Pipeline) PrepareTransaction(ctx context.Context, request *holdfastv1.A
 		ctx: ctx, command: command, requestID: request.RequestId, charge: charge, finish: finish, blocker: p.config.Machine.FindBlocker(request),
 		needsPreflight: proposal.ExceedsBudget || proposal.NeedsRaise || p.failsInlinePreflight(request),
 	}
-	return transaction, p.authorizeTransaction(transaction)
+	if p.config.Machine.GetSettings().FeatureVersion < intent.FeatureVersion4 {
+		return transaction, p.authorizeTransaction(transaction)
+	}
+	attempt := &intent.Command{Caller: charge.caller}
+	if request.IssuedAt == nil {
+		attempt.ExpiresAtMs = p.config.Machine.GetAttemptExpiry()
+	}
+	fields, err := attempt.MarshalVT()
+	transaction.command = append(command, fields...)
+	return transaction, err
+}
+
+// NewIssuedAt returns the issued_at of a command whose caller has set none, or nil. From feature version 4 a
+// command expires without a clock. Before that it does without an expiry, unless the leader would accept the local time.
+func (p *Pipeline) NewIssuedAt() *timestamppb.Timestamp {
+	if p.config.Machine.GetSettings().FeatureVersion >= intent.FeatureVersion4 || !p.config.Machine.IsClockConfirmed() {
+		return nil
+	}
+	return timestamppb.Now()
+}
+
+// getBacklog counts recorded outcomes above maxRequestBytes as a backlog, which slows the heavy tenants. It
+// must not stop them: only log entries evict outcomes.
+func (p *Pipeline) getBacklog() time.Duration {
+	if p.config.Machine.GetRequestBytes() > p.maxRequestBytes {
+		return intent.RequestRetention
+	}
+	return p.config.GetBacklog()
 }
 
 // EncodeTransaction returns the command for request, unless request is invalid in every state.

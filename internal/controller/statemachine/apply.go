@@ -166,6 +166,7 @@ func (m *Machine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 		}
 		results = append(results, encoded)
 	}
+	m.publishRetention(group.entries)
 	if group.decodeErr != nil {
 		stopApplying(group.decodeErr)
 	}

@@ -24,6 +24,10 @@ type Machine struct {
 	// history is stored before the hub learns of any version that it names.
 	history                                                     atomic.Pointer[loghistory.Table]
 	transactionCount, speculationHitCount, speculationMissCount atomic.Uint64
+	// requestBytes and attemptExpiry are State.EstimateRequestBytes and State.GetAttemptExpiry.
+	requestBytes, attemptExpiry atomic.Int64
+	// lastStamp is nil until a command has been applied.
+	lastStamp atomic.Pointer[logStamp]
 	// uploadCount is the length of uploads.
 	uploadCount atomic.Int32
 	// Withdrawals tells a wait which switches held a resource before it moved or was deleted.
@@ -61,6 +65,7 @@ func New() *Machine {
 	// A cluster at a later feature version has a checkpoint or a log entry that says so.
 	m := &Machine{state: intent.NewStateAt(intent.FeatureVersion1), Feed: watch.NewFeed(watch.DefaultRetainedBytes)}
 	m.state.SetCommandDecoder(decodeCommand)
+	m.attemptExpiry.Store(m.state.GetAttemptExpiry())
 	m.publishSettings()
 	return m
 }
@@ -121,6 +126,7 @@ func (m *Machine) Restore(index uint64, reader io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = state
+	m.attemptExpiry.Store(state.GetAttemptExpiry())
 	m.Feed.Reset(state.Peek())
 	m.publishState()
 	return nil

@@ -1,0 +1,114 @@
+package commit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/statemachine"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+)
+
+// localLog applies each proposal at once, with the time of a leader whose clock has leaderOffset.
+type localLog struct {
+	*Pipeline
+	t            *testing.T
+	leaderOffset time.Duration
+
+	mutex sync.Mutex
+	index uint64
+}
+
+func newLocalLog(t *testing.T, featureVersion uint32, leaderOffset time.Duration) *localLog {
+	l := &localLog{t: t, leaderOffset: leaderOffset}
+	var checkpoint bytes.Buffer
+	_, err := intent.NewStateAt(featureVersion).Snapshot().WriteTo(&checkpoint)
+	require.NoError(t, err)
+	machine := statemachine.New()
+	require.NoError(t, machine.Restore(0, &checkpoint))
+	l.Pipeline = NewPipeline(Config{
+		Machine: machine, MaxQueuedCalls: 16, WaitForRead: func(context.Context) error { return nil },
+		GetBacklog: func() time.Duration { return 0 }, GetReplicaLag: func() consensus.ReplicaLag { return consensus.ReplicaLag{} },
+		StartProposals: func(proposals []consensus.Proposal) {
+			for _, proposal := range proposals {
+				proposal.Finish(l.applyCommand(proposal.Command), nil)
+			}
+		},
+	})
+	return l
+}
+
+func (l *localLog) applyCommand(command []byte) consensus.Result {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.index++
+	results := l.config.Machine.Apply([]consensus.Entry{{Index: l.index, Term: 1, Command: command, Time: time.Now().Add(l.leaderOffset)}})
+	return consensus.Result{Index: l.index, Data: results[0]}
+}
+
+func (l *localLog) prepareGroup(requestID string) *Transaction {
+	request := intenttest.NewRequest(intenttest.Put(&holdfastv1.SecurityGroup{Id: "group", Tenant: "acme"}))
+	request.RequestId = requestID
+	transaction, err := l.PrepareTransaction(l.t.Context(), request, l.EstimateCharges("operator/test", request)[0], nil)
+	require.NoError(l.t, err)
+	return transaction
+}
+
+func (l *localLog) commitGroup(requestID string) {
+	_, err := l.CommitTransaction(l.prepareGroup(requestID))
+	require.NoError(l.t, err)
+}
+
+func TestRequestWithoutIssuedAtDependsOnNoClock(t *testing.T) {
+	for _, featureVersion := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4} {
+		for _, leaderOffset := range []time.Duration{0, -90 * time.Second, time.Hour} {
+			t.Run(fmt.Sprint("feature version ", featureVersion, ", offset ", leaderOffset), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					l := newLocalLog(t, featureVersion, leaderOffset)
+					go l.Run(t.Context(), nil)
+					l.commitGroup("")
+					delayed := l.prepareGroup("repeated")
+					l.commitGroup("repeated")
+					for range 2 * intent.RequestRetention / time.Second {
+						time.Sleep(time.Second)
+						l.commitGroup("")
+					}
+					if featureVersion >= intent.FeatureVersion4 || leaderOffset == 0 {
+						_, err := decodeResult(l.applyCommand(delayed.command))
+						require.Error(t, err, "a copy was applied after its outcome had been evicted")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestRecordedOutcomesLimitTheHeavyTenantsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLocalLog(t, intent.FeatureVersion3, 0)
+		l.maxRequestBytes = 5_000
+		go l.Run(t.Context(), nil)
+		isRateLimitedAfter := func(transactionCount int) bool {
+			for range transactionCount {
+				l.commitGroup("")
+			}
+			time.Sleep(5 * time.Second)
+			return l.Scheduler.IsRateLimited()
+		}
+		require.False(t, isRateLimitedAfter(10))
+		require.True(t, isRateLimitedAfter(200))
+		for range 60 {
+			isRateLimitedAfter(1)
+		}
+		require.False(t, isRateLimitedAfter(0), "the outcomes have expired")
+	})
+}

@@ -1,0 +1,37 @@
+package statemachine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+)
+
+// logStamp is the leader's time in an entry, and the local time at which that was applied.
+type logStamp struct{ logTime, appliedAt time.Time }
+
+// publishRetention follows the execution of entries. The caller holds mutex. It reads no table that a speculation writes.
+func (m *Machine) publishRetention(entries []consensus.Entry) {
+	m.requestBytes.Store(int64(m.state.EstimateRequestBytes()))
+	m.attemptExpiry.Store(m.state.GetAttemptExpiry())
+	for _, entry := range slices.Backward(entries) {
+		if entry.Command != nil {
+			m.lastStamp.Store(&logStamp{entry.Time, time.Now()})
+			return
+		}
+	}
+}
+
+// GetRequestBytes is intent.State.EstimateRequestBytes. It takes no lock.
+func (m *Machine) GetRequestBytes() int64 { return m.requestBytes.Load() }
+
+// GetAttemptExpiry is intent.State.GetAttemptExpiry. It takes no lock.
+func (m *Machine) GetAttemptExpiry() int64 { return m.attemptExpiry.Load() }
+
+// IsClockConfirmed reports whether the last command shows that the local clock agrees with the leader's. One that is replayed long after its commit does not.
+func (m *Machine) IsClockConfirmed() bool {
+	const maxOffset = 30 * time.Second
+	stamp := m.lastStamp.Load()
+	// Round drops the monotonic reading, so that a later step of the wall clock counts.
+	return stamp != nil && time.Now().Round(0).Sub(stamp.logTime.Add(time.Since(stamp.appliedAt))).Abs() < maxOffset
+}

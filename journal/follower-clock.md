@@ -1,0 +1,15 @@
+# A follower's clock rejected writes
+
+**Found by** an independent tester, a model.
+
+**Symptom.** Through a follower whose clock was 90 s ahead, `Apply` without `issued_at`, `Revoke`, `SetQuota` and `Drain` failed with `out_of_range`.
+
+**Cause.** The receiving controller filled in `issued_at` from its own clock, and the state machine compared it with the leader's.
+
+**Fix.** That time only has to expire a copy that is delayed until its request's outcome is evicted. Eviction follows the elapsed log time, which is replicated. From feature version 4 the command therefore carries the elapsed log time at which it expires, and no wall clock. An expired attempt has an unknown outcome and is not recorded. Maintenance calls need no expiry, because they have a [fence](delayed-maintenance-call.md).
+
+Below version 4 a controller fills in its time only if the last command that it applied shows its clock to be within 30 s of the leader's. Otherwise the request goes without, and is protected for the documented 3 minutes. Sending the leader's time in read rounds was rejected: a request in flight would still fail when the next leader's clock differs.
+
+**Cost.** Up to 7 more bytes in a log entry, in place of a timestamp.
+
+**Test.** `TestRequestWithoutIssuedAtDependsOnNoClock`.
