@@ -6,7 +6,9 @@
 
 **Cause.** The search for a resource's holders took missing records for proof. It had none for floating IPs, for entries that another resource derives, for edges that a view had lost, and for anything before the controller's start or beyond the log's capacity.
 
-**Fix.** The withdrawal log also records lost edges and a floating IP's former port, and the search alternates between the current views and the log. A network includes its own partition, and a hypervisor every switch. The log knows the version from which it is complete, also for a hypervisor that was registered again. A switch that is not known to have reached it is asked, and counts as affected only if it does not answer. The answer is remembered.
+**Fix.** The withdrawal log also records lost edges and a floating IP's former port, and the search alternates between the current views and the log. A network includes its own partition. The log knows the version from which it is complete, also for a hypervisor that was registered again. A switch that is not known to have reached that version, or the last change of a named hypervisor's tunnel IP, is awaited for it, and counts as affected only if it does not confirm it. Its last master also answers for a session that has ended.
+
+The first attempt awaited every switch for any hypervisor resource. A file with unchanged hypervisors then failed whenever one host was down, which an existing test caught.
 
 An exception for newly created resources was rejected: an earlier resource with that ID may still be on the switch.
 

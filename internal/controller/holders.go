@@ -4,11 +4,15 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
@@ -27,7 +31,7 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 	}
 	// isLocated says that the resource exists or that its deletion is on record.
 	isLocated := make(map[view.ResourceKey]bool, len(references))
-	hasHypervisor, inspectedVersion := false, uint64(0)
+	inspectedVersion := uint64(0)
 	for _, reference := range references {
 		kind, err := intent.ParseKind(reference.GetKind())
 		if err != nil {
@@ -50,7 +54,6 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 			}
 		})
 		search.Pending = append(search.Pending, view.ListPartitions(resource, snapshot.GetFeatureVersion())...)
-		hasHypervisor = hasHypervisor || kind == intent.KindHypervisor
 	}
 	// The withdrawals of an entry are published after its execution.
 	if inspectedVersion > c.machine.Withdrawals.GetVersion() {
@@ -59,11 +62,10 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 		}
 	}
 	c.searchHolders(&search, isLocated)
-	isMissing := slices.Contains(slices.Collect(maps.Values(isLocated)), false)
-	if hasHypervisor || isMissing {
+	if slices.Contains(slices.Collect(maps.Values(isLocated)), false) {
+		// The resource may have been anywhere that an agent has ever run.
 		for _, hypervisor := range listHypervisors(snapshot) {
-			// Every switch has the tunnel IPs, and a missing resource may have been wherever an agent has run.
-			if hasHypervisor || snapshot.MayHaveHadAgent(hypervisor) {
+			if snapshot.MayHaveHadAgent(hypervisor) {
 				search.Holders[hypervisor] = true
 			}
 		}
@@ -94,10 +96,45 @@ func (c *controller) searchHolders(search *view.HolderSearch, isLocated map[view
 	}
 }
 
-// findUnexplainedSwitches returns the hypervisors that may hold any resource, because their
-// switches are not known to have reached the oldest version that the withdrawals cover.
-func (c *controller) findUnexplainedSwitches(snapshot *intent.Snapshot) []string {
-	return slices.DeleteFunc(c.machine.Withdrawals.FindUnexplained(listHypervisors(snapshot)), func(hypervisor string) bool {
-		return !snapshot.MayHaveHadAgent(hypervisor)
+// findUnexplainedSwitches returns the hypervisors other than holders that may lack the result of references until they
+// confirm requiredVersion: the oldest one that the withdrawals cover, or that of a tunnel IP, which every switch has.
+func (c *controller) findUnexplainedSwitches(
+	snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference, holders map[string]bool,
+) (unexplained map[string]bool, requiredVersion uint64) {
+	if len(references) == 0 {
+		return nil, 0
+	}
+	tunnelVersion := uint64(0)
+	for _, reference := range references {
+		if kind, _ := intent.ParseKind(reference.Kind); kind == intent.KindHypervisor { // findHolders has reported the error.
+			tunnelVersion = max(tunnelVersion, c.machine.Withdrawals.GetRootVersion(reference.Id))
+		}
+	}
+	return c.machine.Withdrawals.FindUnexplained(slices.DeleteFunc(listHypervisors(snapshot), func(hypervisor string) bool {
+		return holders[hypervisor] || tunnelVersion == 0 && !snapshot.MayHaveHadAgent(hypervisor)
+	}), tunnelVersion)
+}
+
+// runConfirmationRound removes from unexplained the hypervisors that have ever reported version, or do so within timeout.
+func (c *controller) runConfirmationRound(ctx context.Context, version uint64, unexplained map[string]bool, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout+peers.ReportTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	c.peers.CallMasters(ctx, slices.Collect(maps.Keys(unexplained)), func(ctx context.Context, master peers.Client, hypervisors []string) {
+		if master == nil {
+			return
+		}
+		response, err := master.WaitForSwitches(ctx, connect.NewRequest(&peerapi.WaitForSwitchesRequest{
+			Version: version, Hypervisors: hypervisors, TimeoutMs: uint32(timeout.Milliseconds()), IncludesEndedSessions: true,
+		}))
+		if err != nil {
+			return // A later round asks again.
+		}
+		c.machine.Withdrawals.ConfirmVersion(version, response.Msg.Reached)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, hypervisor := range response.Msg.Reached {
+			delete(unexplained, hypervisor)
+		}
 	})
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -50,6 +51,9 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(call.Msg.TimeoutMs)*time.Millisecond)
 	defer cancel()
 	response := &peerapi.WaitForSwitchesResponse{Reached: s.hub.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}
+	if call.Msg.IncludesEndedSessions {
+		response.Reached = slices.Compact(slices.Sorted(slices.Values(append(response.Reached, s.hub.FindFormerlyReached(call.Msg.Version, call.Msg.Hypervisors)...))))
+	}
 	if len(response.Reached) < len(call.Msg.Hypervisors) {
 		response.Duplicates = s.hub.FindDuplicates(call.Msg.Hypervisors)
 	}

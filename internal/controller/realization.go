@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
@@ -64,31 +65,29 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	}
 	lagging, duplicates := s.findAffectedHypervisors(snapshot, request, holders), map[string]bool{}
 	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}}
-	// These only have to confirm the version, and count as affected until they do.
-	unexplained := map[string]bool{}
-	if len(request.Resources) > 0 {
-		for _, hypervisor := range s.findUnexplainedSwitches(snapshot) {
-			if !lagging[hypervisor] {
-				lagging[hypervisor], unexplained[hypervisor] = true, true
-			}
-		}
-	}
+	unexplained, requiredVersion := s.findUnexplainedSwitches(snapshot, request.Resources, lagging)
 	apiserver.ReleaseEarly(ctx)
-	skipped := removeInMaintenance(lagging, snapshot.GetSettings())
-	removeInMaintenance(unexplained, snapshot.GetSettings())
-	affectedCount := len(lagging) - len(unexplained)
-	if err := apiserver.ReserveMemory(ctx, len(lagging)*waitBytesPerHypervisor); err != nil {
+	skipped := slices.Concat(removeInMaintenance(lagging, snapshot.GetSettings()), removeInMaintenance(unexplained, snapshot.GetSettings()))
+	slices.Sort(skipped)
+	affectedCount := len(lagging)
+	if err := apiserver.ReserveMemory(ctx, (affectedCount+len(unexplained))*waitBytesPerHypervisor); err != nil {
 		return nil, err
 	}
-	for len(lagging) > 0 {
-		s.runWaitRound(ctx, request.Version, lagging, duplicates, unexplained, health, max(min(time.Until(deadline), waitRoundTimeout), 0))
-		if len(lagging) == 0 || !time.Now().Before(deadline) {
-			break
-		}
-		if err := cmp.Or(wait.Sleep(ctx, waitRoundInterval), s.checkAvailable()); err != nil {
-			return nil, err
-		}
+	var confirmation errgroup.Group
+	if len(unexplained) > 0 {
+		confirmation.Go(func() error {
+			return s.repeatWaitRounds(ctx, deadline, unexplained, func(timeout time.Duration) {
+				s.runConfirmationRound(ctx, min(requiredVersion, request.Version), unexplained, timeout)
+			})
+		})
 	}
+	err = s.repeatWaitRounds(ctx, deadline, lagging, func(timeout time.Duration) {
+		s.runWaitRound(ctx, request.Version, lagging, duplicates, health, timeout)
+	})
+	if err := cmp.Or(err, confirmation.Wait()); err != nil {
+		return nil, err
+	}
+	maps.Copy(lagging, unexplained) // They count as affected only now.
 	maps.Copy(lagging, duplicates)
 	response := &holdfastv1.WaitForVersionResponse{
 		Reached: len(lagging) == 0, AffectedCount: uint32(affectedCount + len(unexplained)), LaggingHypervisors: slices.Sorted(maps.Keys(lagging)),
@@ -96,6 +95,20 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	}
 	s.addDownPorts(response, request, health, lagging)
 	return connect.NewResponse(response), nil
+}
+
+// repeatWaitRounds calls runRound until that has emptied lagging, or until deadline.
+func (s intentService) repeatWaitRounds(ctx context.Context, deadline time.Time, lagging map[string]bool, runRound func(timeout time.Duration)) error {
+	for len(lagging) > 0 {
+		runRound(max(min(time.Until(deadline), waitRoundTimeout), 0))
+		if len(lagging) == 0 || !time.Now().Before(deadline) {
+			break
+		}
+		if err := cmp.Or(wait.Sleep(ctx, waitRoundInterval), s.checkAvailable()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findAffectedHypervisors returns every registered hypervisor for a version
@@ -119,8 +132,8 @@ func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, reques
 }
 
 // runWaitRound removes from lagging the hypervisors that reach version within timeout and can forward,
-// and moves those whose identity two agents use to duplicates. One in unexplained only has to reach version, and then leaves that too.
-func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging, duplicates, unexplained map[string]bool, health waitHealth, timeout time.Duration) {
+// and moves those whose identity two agents use to duplicates.
+func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging, duplicates map[string]bool, health waitHealth, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout+peers.ReportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -143,10 +156,6 @@ func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging
 		health.record(hypervisors, response.Msg.Conditions)
 		s.machine.Withdrawals.ConfirmVersion(version, response.Msg.Reached)
 		for _, hypervisor := range response.Msg.Reached {
-			if unexplained[hypervisor] {
-				delete(unexplained, hypervisor)
-				delete(health.switches, hypervisor)
-			}
 			if health.canForward(hypervisor) {
 				delete(lagging, hypervisor)
 			}

@@ -314,6 +314,9 @@ func (c *connection) end(refusal *protocol.Refusal) {
 	delete(c.hub.acquiring, c.acquireNonce)
 	if c.hub.sessions[c.hypervisor] == c {
 		delete(c.hub.sessions, c.hypervisor)
+		if !c.probe.DuplicateIdentity {
+			c.hub.finalVersions[c.hypervisor] = max(c.hub.finalVersions[c.hypervisor], c.probe.Version)
+		}
 	}
 	c.releaseWaiters()
 	c.endQuery(nil)

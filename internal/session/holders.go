@@ -1,6 +1,10 @@
 package session
 
-import "github.com/nalora-cloud/holdfast/internal/view"
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
 
 // holderSearchSteps bounds how long FindHolders holds the hub's lock, which deltas need.
 const holderSearchSteps = 1024
@@ -12,4 +16,11 @@ func (h *Hub) FindHolders(search *view.HolderSearch) {
 		h.store.AdvanceSearch(search, holderSearchSteps)
 		h.mutex.Unlock()
 	}
+}
+
+// FindFormerlyReached returns those of hypervisors that have no session here, and reported at least version in an earlier one.
+func (h *Hub) FindFormerlyReached(version uint64, hypervisors []string) []string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(hypervisors), func(name string) bool { return h.sessions[name] != nil || h.finalVersions[name] < version })
 }

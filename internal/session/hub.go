@@ -123,6 +123,8 @@ type Hub struct {
 	outdated       map[string]OutdatedAgent
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
+	// finalVersions has the highest version that each switch reported in a session here that has ended.
+	finalVersions map[string]uint64
 	// epochs covers the hypervisors of all controllers.
 	epochs map[string]epochHistory
 	// acquiring holds the connections with an open Hello, by nonce.
@@ -153,6 +155,7 @@ func NewHub(config Config) *Hub {
 		outdated:         map[string]OutdatedAgent{},
 		sessions:         map[string]*connection{},
 		acquiring:        map[uint64]*connection{},
+		finalVersions:    map[string]uint64{},
 		epochs:           map[string]epochHistory{},
 	}
 	hub.sender = newSender(hub)

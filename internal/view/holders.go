@@ -79,6 +79,9 @@ func ListPartitions(resource intent.Resource, featureVersion uint32) (partitions
 	for _, added := range contribution.dependencies {
 		partitions = append(partitions, added.Parent)
 	}
+	for _, added := range contribution.roots {
+		partitions = append(partitions, added.Partition)
+	}
 	// Its router and its ports derive entries from it, and their holders have this partition.
 	if network, isNetwork := resource.(*intent.Network); isNetwork {
 		partitions = append(partitions, entry.NewPartitionID(entry.PartitionNetwork, network.Number))
@@ -104,6 +107,8 @@ type WithdrawalLog struct {
 	version, horizon uint64
 	// horizons has the hypervisors whose switches the log explains only from a later version.
 	horizons map[string]uint64
+	// rootVersions has the last version that registered or deleted each hypervisor, or changed its tunnel IP.
+	rootVersions map[string]uint64
 	// confirmedVersions has a version that each hypervisor's switch is known to have reached.
 	confirmedVersions map[string]uint64
 }
@@ -128,20 +133,8 @@ func (l *WithdrawalLog) Append(version uint64, update *Update) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.version = version
-	// A hypervisor that is registered again gets another root, to which no withdrawal leads.
-	if len(update.RemovedRoots) > 0 {
-		if l.horizons == nil {
-			l.horizons = map[string]uint64{}
-		}
-		addedRoots := map[string]entry.PartitionID{}
-		for _, added := range update.AddedRoots {
-			addedRoots[added.Hypervisor] = added.Partition
-		}
-		for _, removed := range update.RemovedRoots {
-			if addedRoots[removed.Hypervisor] != removed.Partition {
-				l.horizons[removed.Hypervisor] = version
-			}
-		}
+	if len(update.RemovedRoots)+len(update.AddedRoots) > 0 {
+		l.recordRoots(update)
 	}
 	for _, added := range update.Withdrawals {
 		if len(l.segments) == 0 || len(l.segments[len(l.segments)-1].withdrawals) == withdrawalSegmentLength {
@@ -153,6 +146,33 @@ func (l *WithdrawalLog) Append(version uint64, update *Update) {
 		last := &l.segments[len(l.segments)-1]
 		last.withdrawals, last.lastVersion = append(last.withdrawals, added), version
 	}
+}
+
+func (l *WithdrawalLog) recordRoots(update *Update) {
+	if l.horizons == nil {
+		l.horizons = map[string]uint64{}
+	}
+	if l.rootVersions == nil {
+		l.rootVersions = map[string]uint64{}
+	}
+	addedRoots := map[string]entry.PartitionID{}
+	for _, added := range update.AddedRoots {
+		addedRoots[added.Hypervisor], l.rootVersions[added.Hypervisor] = added.Partition, l.version
+	}
+	for _, removed := range update.RemovedRoots {
+		l.rootVersions[removed.Hypervisor] = l.version
+		// A hypervisor that is registered again gets another root, to which no withdrawal leads.
+		if addedRoots[removed.Hypervisor] != removed.Partition {
+			l.horizons[removed.Hypervisor] = l.version
+		}
+	}
+}
+
+// GetRootVersion returns the last version in the log that changed the tunnel IP of hypervisor, or 0.
+func (l *WithdrawalLog) GetRootVersion(hypervisor string) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.rootVersions[hypervisor]
 }
 
 // GetVersion returns the version of the last Append or Reset.
@@ -174,14 +194,18 @@ func (l *WithdrawalLog) ConfirmVersion(version uint64, hypervisors []string) {
 	}
 }
 
-// FindUnexplained returns those of hypervisors whose switches may have a version that precedes the log.
-// Any of them may hold any resource. It overwrites hypervisors.
-func (l *WithdrawalLog) FindUnexplained(hypervisors []string) []string {
+// FindUnexplained returns those of hypervisors whose switches may precede minVersion, or the log, in
+// which case they may hold any resource. A switch at requiredVersion precedes neither.
+func (l *WithdrawalLog) FindUnexplained(hypervisors []string, minVersion uint64) (unexplained map[string]bool, requiredVersion uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.DeleteFunc(hypervisors, func(hypervisor string) bool {
-		return l.confirmedVersions[hypervisor] >= max(l.horizon, l.horizons[hypervisor])
-	})
+	unexplained = map[string]bool{}
+	for _, hypervisor := range hypervisors {
+		if version := max(minVersion, l.horizon, l.horizons[hypervisor]); l.confirmedVersions[hypervisor] < version {
+			unexplained[hypervisor], requiredVersion = true, max(requiredVersion, version)
+		}
+	}
+	return unexplained, requiredVersion
 }
 
 // FindWithdrawals returns the withdrawals of the resources that are keys of resources.

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -9,7 +10,10 @@ import (
 
 func TestWithdrawalLogExplainsOnlySwitchesThatHaveReachedIt(t *testing.T) {
 	var log WithdrawalLog
-	findUnexplained := func() []string { return log.FindUnexplained([]string{"earlier", "later"}) }
+	findUnexplained := func() []string {
+		unexplained, _ := log.FindUnexplained([]string{"earlier", "later"}, 0)
+		return slices.Sorted(maps.Keys(unexplained))
+	}
 	log.Reset(10, slices.Values([]string{"earlier"}))
 	log.ConfirmVersion(9, []string{"earlier"})
 	require.Equal(t, []string{"earlier"}, findUnexplained())

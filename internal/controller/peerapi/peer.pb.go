@@ -537,12 +537,14 @@ func (x *FindCallerResponse) GetFound() bool {
 }
 
 type WaitForSwitchesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Hypervisors   []string               `protobuf:"bytes,2,rep,name=hypervisors,proto3" json:"hypervisors,omitempty"`
-	TimeoutMs     uint32                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Version     uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Hypervisors []string               `protobuf:"bytes,2,rep,name=hypervisors,proto3" json:"hypervisors,omitempty"`
+	TimeoutMs   uint32                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// A switch also counts as reached if it reported version in a session that has ended.
+	IncludesEndedSessions bool `protobuf:"varint,4,opt,name=includes_ended_sessions,json=includesEndedSessions,proto3" json:"includes_ended_sessions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WaitForSwitchesRequest) Reset() {
@@ -594,6 +596,13 @@ func (x *WaitForSwitchesRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *WaitForSwitchesRequest) GetIncludesEndedSessions() bool {
+	if x != nil {
+		return x.IncludesEndedSessions
+	}
+	return false
 }
 
 type WaitForSwitchesResponse struct {
@@ -1069,12 +1078,13 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x11FindCallerRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"*\n" +
 	"\x12FindCallerResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found\"s\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\"\xab\x01\n" +
 	"\x16WaitForSwitchesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x99\x01\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x126\n" +
+	"\x17includes_ended_sessions\x18\x04 \x01(\bR\x15includesEndedSessions\"\x99\x01\n" +
 	"\x17WaitForSwitchesResponse\x12\x18\n" +
 	"\areached\x18\x01 \x03(\tR\areached\x12\x1e\n" +
 	"\n" +

@@ -230,6 +230,7 @@ func (m *WaitForSwitchesRequest) CloneVT() *WaitForSwitchesRequest {
 	r := new(WaitForSwitchesRequest)
 	r.Version = m.Version
 	r.TimeoutMs = m.TimeoutMs
+	r.IncludesEndedSessions = m.IncludesEndedSessions
 	if rhs := m.Hypervisors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -718,6 +719,9 @@ func (this *WaitForSwitchesRequest) EqualVT(that *WaitForSwitchesRequest) bool {
 		}
 	}
 	if this.TimeoutMs != that.TimeoutMs {
+		return false
+	}
+	if this.IncludesEndedSessions != that.IncludesEndedSessions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1503,6 +1507,16 @@ func (m *WaitForSwitchesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesEndedSessions {
+		i--
+		if m.IncludesEndedSessions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
@@ -2157,6 +2171,9 @@ func (m *WaitForSwitchesRequest) SizeVT() (n int) {
 	}
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
+	}
+	if m.IncludesEndedSessions {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3547,6 +3564,26 @@ func (m *WaitForSwitchesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesEndedSessions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesEndedSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
