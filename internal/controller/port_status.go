@@ -167,7 +167,7 @@ func (s intentService) WatchPortStatus(ctx context.Context, call *connect.Reques
 	}
 	defer watcher.Close()
 	isInBatch := false
-	return serveWatch(ctx, s.controller, stream, func(isHeartbeat bool) (*holdfastv1.WatchPortStatusResponse, <-chan struct{}, error) {
+	return serveWatch(ctx, s.controller, stream, watcher.GetRetainedBytes, func(isHeartbeat bool) (*holdfastv1.WatchPortStatusResponse, <-chan struct{}, error) {
 		response, changed, err := watcher.Read()
 		if errors.Is(err, portstatus.ErrWatcherTooSlow) {
 			return nil, nil, apiserver.NewRefusal(apiserver.ReasonOverloaded, err)

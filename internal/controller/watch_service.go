@@ -190,7 +190,7 @@ func (s intentService) Watch(ctx context.Context, call *connect.Request[holdfast
 		return err
 	}
 	watcher, isJSON := s.machine.Feed.NewWatcher(version, filter), strings.Contains(call.Header().Get("Content-Type"), "json")
-	return serveWatch(ctx, s.controller, stream, func(isHeartbeat bool) (*holdfastv1.WatchResponse, <-chan struct{}, error) {
+	return serveWatch(ctx, s.controller, stream, func() int { return 0 }, func(isHeartbeat bool) (*holdfastv1.WatchResponse, <-chan struct{}, error) {
 		transactions, changed, err := watcher.Read()
 		if err != nil {
 			return nil, nil, convertWatchError(err)
@@ -208,9 +208,17 @@ func (s intentService) Watch(ctx context.Context, call *connect.Request[holdfast
 }
 
 // serveWatch sends what read returns, unless it is nil, and calls it again once changed is closed or a heartbeat is due.
-func serveWatch[Response any](
-	ctx context.Context, c *controller, stream *connect.ServerStream[Response], read func(isHeartbeat bool) (response *Response, changed <-chan struct{}, err error),
+// getRetainedBytes returns the memory that the watcher holds for later responses.
+func serveWatch[Response any, Message interface {
+	*Response
+	SizeVT() int
+}](
+	ctx context.Context, c *controller, stream *connect.ServerStream[Response], getRetainedBytes func() int,
+	read func(isHeartbeat bool) (response *Response, changed <-chan struct{}, err error),
 ) error {
+	if err := apiserver.ReserveStreamResponse(ctx, 0, getRetainedBytes()); err != nil {
+		return err
+	}
 	heartbeat := time.NewTicker(watchHeartbeatInterval)
 	defer heartbeat.Stop()
 	for isHeartbeat := true; ; {
@@ -220,8 +228,14 @@ func serveWatch[Response any](
 		}
 		response, changed, err := read(isHeartbeat)
 		if err == nil && response != nil {
+			err = apiserver.ReserveStreamResponse(ctx, Message(response).SizeVT(), getRetainedBytes())
+		}
+		if err == nil && response != nil {
 			err = stream.Send(response)
 			heartbeat.Reset(watchHeartbeatInterval)
+		}
+		if err == nil {
+			err = apiserver.ReserveStreamResponse(ctx, 0, getRetainedBytes())
 		}
 		apiserver.ReleaseEarly(ctx)
 		if err != nil {

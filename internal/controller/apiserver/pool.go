@@ -197,3 +197,13 @@ func (p *Pool) release(r *Reservation) {
 	p.changeUsage(r, usage{-r.held.callCount, -r.held.byteCount})
 	r.transfer, r.isReleased = nil, true
 }
+
+// shrinkTo returns the share's bytes above byteCount to the pool, and returns those that it lacks.
+func (r *Reservation) shrinkTo(byteCount int64) (missingBytes int64) {
+	r.pool.mutex.Lock()
+	defer r.pool.mutex.Unlock()
+	if byteCount < r.held.byteCount {
+		r.pool.changeUsage(r, usage{byteCount: byteCount - r.held.byteCount})
+	}
+	return byteCount - r.held.byteCount
+}

@@ -52,6 +52,19 @@ func ReserveUnaryResponse(ctx context.Context, response interface{ SizeVT() int 
 	return nil
 }
 
+// ReserveStreamResponse replaces what the call of ctx has reserved for its responses by one message of
+// messageBytes, and retainedBytes for the later ones. It returns a refusal if the unsent responses leave no room.
+func ReserveStreamResponse(ctx context.Context, messageBytes, retainedBytes int) error {
+	byteCount := messageBytes*responseMemoryFactor + retainedBytes
+	if byteCount <= maxUncountedResponseBytes*responseMemoryFactor {
+		byteCount = 0
+	}
+	if missingBytes := getCall(ctx).responseShare.shrinkTo(int64(byteCount)); missingBytes > 0 {
+		return ReserveResponse(ctx, int(missingBytes))
+	}
+	return nil
+}
+
 // responseWriter makes each write a transfer, so that a client that does not read holds nothing that others need.
 type responseWriter struct {
 	http.ResponseWriter

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"time"
+	"unsafe"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
@@ -24,6 +25,8 @@ type Watcher struct {
 	batch      []event
 	version    uint64
 	eventIndex int
+	// batchCapacity is that of the array of the first batch, and the length of a later one, which shares the table's.
+	batchCapacity int
 }
 
 func (w *Watcher) readFirstBatch(ctx context.Context, filter intent.Filter, fromVersion *uint64) error {
@@ -64,9 +67,12 @@ func (w *Watcher) readFirstBatch(ctx context.Context, filter intent.Filter, from
 	for id := range changed {
 		w.batch = append(w.batch, event{id: id, before: w.filter})
 	}
-	w.version, w.eventIndex = t.version, t.droppedEventCount+len(t.events)
+	w.version, w.eventIndex, w.batchCapacity = t.version, t.droppedEventCount+len(t.events), cap(w.batch)
 	return nil
 }
+
+// GetRetainedBytes returns the memory of the batch that is being read.
+func (w *Watcher) GetRetainedBytes() int { return w.batchCapacity * int(unsafe.Sizeof(event{})) }
 
 // Read returns the next response, without a history ID, and a channel that is closed once there may be more.
 // The first batch ends with the first response that is not incomplete. The error is ErrWatcherTooSlow.
@@ -95,6 +101,7 @@ func (w *Watcher) Read() (response *holdfastv1.WatchPortStatusResponse, more <-c
 		return nil, nil, ErrWatcherTooSlow
 	}
 	w.batch, w.version, w.eventIndex = t.events[w.eventIndex-t.droppedEventCount:], t.version, t.droppedEventCount+len(t.events)
+	w.batchCapacity = len(w.batch)
 	if len(w.batch) > 0 {
 		return response, watch.ClosedChannel, nil
 	}

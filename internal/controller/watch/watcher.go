@@ -10,6 +10,8 @@ import (
 const (
 	// targetMessageBytes is all that a watcher holds while its client does not read. One change may exceed it.
 	targetMessageBytes = 64 << 10
+	// maxReusedBufferBytes is the capacity up to which a watcher keeps a buffer between reads.
+	maxReusedBufferBytes = 8 << 10
 )
 
 // The field numbers of WatchResponse, WatchedTransaction and ResourceChange.
@@ -53,6 +55,7 @@ func (w *Watcher) Read() (transactions []byte, more <-chan struct{}, err error) 
 		return nil, nil, err
 	}
 	w.message = w.message[:0]
+	defer w.releaseLargeBuffers()
 	var current uint64 // The version of the transaction that is being read.
 	recordCount := 0
 	for s, r := range window.scanRecords(w.version) {
@@ -82,6 +85,15 @@ func (w *Watcher) Read() (transactions []byte, more <-chan struct{}, err error) 
 	}
 	w.version = max(w.version, window.version)
 	return w.message, window.changed, nil
+}
+
+// releaseLargeBuffers follows a Read, which leaves nothing in them for the next.
+func (w *Watcher) releaseLargeBuffers() {
+	for _, buffer := range []*[]byte{&w.message, &w.transaction, &w.change} {
+		if cap(*buffer) > maxReusedBufferBytes {
+			*buffer = nil
+		}
+	}
 }
 
 // selectAction returns "" if the filter matches neither form.
