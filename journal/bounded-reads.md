@@ -98,6 +98,5 @@ A table changes about 90 times a second, so pages read at different times would 
 ## What is left
 
 - On Open vSwitch a delta waits for a read-back in progress, and on any switch for a `Verify` in progress. Queries run one at a time, with a pause, so it waits for one at most.
-- An agent's own frames may still have 64 MiB each, and no pool counts them.
 - `view.Compute` runs before its result is counted.
 - Floods of the peer service were not measured.

@@ -172,8 +172,10 @@ func (c *connection) unregister() {
 }
 
 func (c *connection) readFrames() error {
-	reader := protocol.NewReader(c.tls, protocol.MaxAgentFrameSize)
-	for {
+	source := &budgetedReader{source: c.tls, budget: &c.hub.frameBudget, hypervisor: c.hypervisor}
+	defer source.release()
+	reader := protocol.NewReader(source, protocol.MaxAgentFrameSize)
+	for ; ; source.release() {
 		if err := c.tls.SetReadDeadline(time.Now().Add(agentTimeout)); err != nil {
 			return err
 		}
@@ -198,8 +200,8 @@ func (c *connection) isSilent(now time.Time) bool {
 func (c *connection) handleFrame(frame protocol.Frame) error {
 	switch frame.Type {
 	case protocol.TypeProbe:
-		probe := &protocol.Probe{}
-		if err := probe.UnmarshalVT(frame.Payload); err != nil {
+		probe, err := decodeProbe(frame.Payload)
+		if err != nil {
 			return err
 		}
 		c.hub.recordVersionReport(c.hypervisor, probe)

@@ -93,6 +93,7 @@ type Hub struct {
 	packetLimiter    egress.PacketLimiter
 	traffic          trafficCounters
 	holdDown         holdDown
+	frameBudget      frameBudget
 	versionReports   versionReportTable
 	returnLimiter    *rate.Limiter
 	leaveLimiter     *rate.Limiter

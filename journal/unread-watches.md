@@ -1,0 +1,15 @@
+# Unread watches ran a controller out of memory
+
+**Found by** an independent tester, a model. The agents' frames were a known gap of [bounded-reads.md](bounded-reads.md).
+
+**Symptom.** With 220,000 ports, 398 `WatchPortStatus` streams that a reader did not read ended a controller at 3.8 GiB. So did 590 `Watch` streams on a router with 16,384 routes.
+
+**Cause.** Only unary responses were counted. A status watcher held its whole first batch, and a watcher three buffers of its largest change. An agent's connections could each hold a frame of 64 MiB.
+
+**Fix.** A watch reserves its current message and its unread batch among the unsent responses, and returns them as it proceeds. The pool's existing rule then ends stalled streams when others need their memory. A watcher keeps no large buffer between reads. The hub counts the bytes of incomplete frames as they arrive, for each agent and in all, and limits the size of a probe, which it retains.
+
+With 1,000 unread status streams, the controller's peak went from 403 to 1,041 MiB.
+
+**Cost.** At 220,000 ports, about 15 unfiltered status watches can be in their first batch at once on one controller. Another is refused as `overloaded`. A watcher that catches up allocates its buffers for each message.
+
+**Tests.** `TestUnreadWatchesAreBounded`, `TestUnreadPortStatusWatchesAreBounded` and `TestAgentFramesAreBounded`.
