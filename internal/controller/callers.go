@@ -8,15 +8,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // callersFileName is a file in the data directory with one identity per line.
@@ -58,7 +61,7 @@ func (c *controller) recordCaller(caller *apiserver.Caller) {
 
 func (s peerService) FindCaller(_ context.Context, call *connect.Request[peerapi.FindCallerRequest]) (*connect.Response[peerapi.FindCallerResponse], error) {
 	_, found := s.loadCallers().Load(call.Msg.Identity)
-	return connect.NewResponse(&peerapi.FindCallerResponse{Found: found}), nil
+	return connect.NewResponse(&peerapi.FindCallerResponse{Found: found, Revoked: s.hasCaughtUp() && s.machine.GetSettings().IsRevoked(call.Msg.Identity)}), nil
 }
 
 // describeIdentity returns what a RevokeResponse says about the time before the call.
@@ -95,4 +98,32 @@ func (c *controller) findCaller(ctx context.Context, identity pki.Identity, resp
 	}
 	calls.Wait()
 	slices.Sort(response.UnreachableControllers)
+}
+
+// startupRevocationTimeout is the time after its start for which a controller expects to catch up.
+const startupRevocationTimeout = 2 * time.Second
+
+// checkCallerBeforeCatchUp is for a call that is served before the replica knows the revocations. It
+// waits for them briefly, and then asks the members. Without any that has caught up, it admits the caller.
+func (c *controller) checkCallerBeforeCatchUp(ctx context.Context) error {
+	const pollInterval = 10 * time.Millisecond
+	caller := apiserver.GetCaller(ctx).Text
+	for !c.hasCaughtUp() && time.Since(c.startedAt) < startupRevocationTimeout {
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	isRevoked := c.machine.GetSettings().IsRevoked(caller)
+	if !isRevoked && !c.hasCaughtUp() {
+		ctx, cancel := context.WithTimeout(ctx, peers.ReportTimeout/2)
+		defer cancel()
+		isRevoked = slices.Contains(peers.CallMembers(c.node.GetStatus().Members, func(member consensus.Member) bool {
+			answer, err := c.peers.GetClient(member).FindCaller(ctx, connect.NewRequest(&peerapi.FindCallerRequest{Identity: caller}))
+			return err == nil && answer.Msg.Revoked
+		}), true)
+	}
+	if isRevoked {
+		return apiserver.NewRevocationError(caller)
+	}
+	return nil
 }

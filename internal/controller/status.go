@@ -28,7 +28,10 @@ func (s clusterService) GetLocalStatus(context.Context, *connect.Request[holdfas
 	return connect.NewResponse(s.getLocalStatus()), nil
 }
 
-func (s clusterService) GetStatus(_ context.Context, _ *connect.Request[holdfastv1.GetStatusRequest]) (*connect.Response[holdfastv1.GetStatusResponse], error) {
+func (s clusterService) GetStatus(ctx context.Context, _ *connect.Request[holdfastv1.GetStatusRequest]) (*connect.Response[holdfastv1.GetStatusResponse], error) {
+	if err := s.checkCallerBeforeCatchUp(ctx); err != nil {
+		return nil, err
+	}
 	return connect.NewResponse(s.sharedStatus.getResult(func(ctx context.Context) *holdfastv1.GetStatusResponse {
 		return s.getClusterStatus(ctx, maxListedAgents)
 	})), nil

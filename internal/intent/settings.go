@@ -45,7 +45,7 @@ func (s *Settings) IsInMaintenance(hypervisor string) bool {
 
 func (s *State) applySettingsChange(change *SettingsChange) (outcome Outcome) {
 	var p parser
-	p.checkSettingsChange(change)
+	p.checkSettingsChange(change, s.current.GetFeatureVersion())
 	if p.err != nil {
 		return Outcome{Result: &Result{Error: p.err}}
 	}
@@ -65,7 +65,7 @@ func (s *State) applySettingsChange(change *SettingsChange) (outcome Outcome) {
 	return outcome
 }
 
-func (p *parser) checkSettingsChange(change *SettingsChange) {
+func (p *parser) checkSettingsChange(change *SettingsChange, featureVersion uint32) {
 	p.checkRequestIdentity(change.GetRequestId(), change.GetIssuedAt())
 	p.canonical.writeCount(0) // The canonical form of a transaction starts with a positive count.
 	p.canonical.writeNumber(change.GetFeatureVersion())
@@ -80,8 +80,12 @@ func (p *parser) checkSettingsChange(change *SettingsChange) {
 		p.canonical.writeBool(controller != nil && controller.Drained != nil)
 		p.canonical.writeBool(controller.GetDrained())
 	}
-	p.checkIdentities("revoke_identities", change.GetRevokeIdentities())
-	p.checkIdentities("reinstate_identities", change.GetReinstateIdentities())
+	checkIdentities := p.checkIdentities
+	if featureVersion >= FeatureVersion4 {
+		checkIdentities = p.checkCertificateIdentities
+	}
+	checkIdentities("revoke_identities", change.GetRevokeIdentities())
+	checkIdentities("reinstate_identities", change.GetReinstateIdentities())
 	// The canonical form of a change without these lists is that of the earlier releases.
 	if len(change.GetStartMaintenance())+len(change.GetEndMaintenance()) > 0 {
 		p.checkIdentities("start_maintenance", change.StartMaintenance)
@@ -95,6 +99,16 @@ func (p *parser) checkSettingsChange(change *SettingsChange) {
 func (p *parser) checkIdentities(list string, identities []string) {
 	for i := range p.checkCount(list, len(identities), MaxRevokedIdentities) {
 		p.checkName(newElementField(list, i, ""), identities[i])
+	}
+}
+
+// checkCertificateIdentities is checkIdentities for any name that a certificate can have. The proposer has parsed them.
+func (p *parser) checkCertificateIdentities(list string, identities []string) {
+	for i := range p.checkCount(list, len(identities), MaxRevokedIdentities) {
+		p.canonical.writeString(identities[i])
+		if identities[i] == "" {
+			p.rejectValue(newElementField(list, i, ""), "", "is required")
+		}
 	}
 }
 

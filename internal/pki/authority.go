@@ -11,6 +11,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -79,6 +80,9 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credentials, error) {
 func (a *Authority) IssueWithValidity(id Identity, validity time.Duration, hosts ...string) (*Credentials, error) {
 	if err := id.validate(); err != nil {
 		return nil, err
+	}
+	if strings.TrimSpace(id.Name) != id.Name {
+		return nil, fmt.Errorf("invalid identity name %q: expected no space at its start or end", id.Name)
 	}
 	if validity <= 0 {
 		return nil, fmt.Errorf("validity %s is not positive", validity)

@@ -193,15 +193,7 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsa
 	if err != nil {
 		return Identity{}, err
 	}
-	options := x509.VerifyOptions{
-		Roots:         c.getMaterial().roots,
-		Intermediates: x509.NewCertPool(),
-		KeyUsages:     []x509.ExtKeyUsage{usage},
-	}
-	for _, intermediate := range state.PeerCertificates[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	chains, err := state.PeerCertificates[0].Verify(options)
+	chains, err := verifyChain(state, c.getMaterial().roots, usage)
 	if err != nil {
 		return Identity{}, fmt.Errorf("verify certificate of %s: %w", id, err)
 	}
@@ -209,6 +201,23 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsa
 		c.recordClientExpiry(id, getLatestExpiry(chains))
 	}
 	return id, nil
+}
+
+func verifyChain(state tls.ConnectionState, roots *x509.CertPool, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range state.PeerCertificates[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	return state.PeerCertificates[0].Verify(options)
+}
+
+// GetRoots returns the trusted CAs, after it has read the files again if they changed. Only that makes it return another pointer.
+func (c *Credentials) GetRoots() *x509.CertPool { return c.getMaterial().roots }
+
+// VerifyClient checks the client of an established connection against roots.
+func VerifyClient(state tls.ConnectionState, roots *x509.CertPool) error {
+	_, err := verifyChain(state, roots, x509.ExtKeyUsageClientAuth)
+	return err
 }
 
 // Save writes ca.crt, ROLE-NAME.crt and ROLE-NAME.key into directory, each

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"sync"
@@ -29,6 +30,8 @@ type connection struct {
 	// identity and expiryTimer are set by the first call of getCaller, under connectionTable.mutex.
 	identity    string
 	expiryTimer *time.Timer
+	// roots are the CAs that closeUntrusted has last verified the connection against, or nil.
+	roots *x509.CertPool
 }
 
 // GetCaller returns the caller of the request whose context is ctx.
@@ -37,8 +40,8 @@ func GetCaller(ctx context.Context) *Caller {
 	return caller
 }
 
-// connectionTable closes a connection when its caller is revoked or its
-// certificate expires. TLS checks a certificate only during the handshake.
+// connectionTable closes a connection when its caller is revoked, its certificate
+// expires or its CA is removed. TLS checks a certificate only during the handshake.
 type connectionTable struct {
 	onAuthenticated func(*Caller)
 
@@ -107,6 +110,23 @@ func (t *connectionTable) closeCallers(identities map[string]bool) {
 	defer t.mutex.Unlock()
 	for secured, known := range t.open {
 		if identities[known.identity] {
+			abortConnection(secured)
+		}
+	}
+}
+
+// closeUntrusted closes the authenticated connections whose certificates no longer lead to one of roots.
+func (t *connectionTable) closeUntrusted(roots *x509.CertPool) {
+	var unverified []*tls.Conn
+	t.mutex.Lock()
+	for secured, known := range t.open {
+		if known.identity != "" && known.roots != roots {
+			known.roots, unverified = roots, append(unverified, secured)
+		}
+	}
+	t.mutex.Unlock()
+	for _, secured := range unverified {
+		if pki.VerifyClient(secured.ConnectionState(), roots) != nil {
 			abortConnection(secured)
 		}
 	}

@@ -493,8 +493,10 @@ func (x *FindCallerRequest) GetIdentity() string {
 }
 
 type FindCallerResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	// Whether the member's replica has revoked the identity.
+	Revoked       bool `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +534,13 @@ func (*FindCallerResponse) Descriptor() ([]byte, []int) {
 func (x *FindCallerResponse) GetFound() bool {
 	if x != nil {
 		return x.Found
+	}
+	return false
+}
+
+func (x *FindCallerResponse) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
 	}
 	return false
 }
@@ -1076,9 +1085,10 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\tcondition\x18\x04 \x01(\v2$.holdfast.peerapi.v1.SwitchConditionR\tcondition\x12\"\n" +
 	"\rreport_age_ms\x18\x05 \x01(\x04R\vreportAgeMs\"/\n" +
 	"\x11FindCallerRequest\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\tR\bidentity\"*\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"D\n" +
 	"\x12FindCallerResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found\"\xab\x01\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\x12\x18\n" +
+	"\arevoked\x18\x02 \x01(\bR\arevoked\"\xab\x01\n" +
 	"\x16WaitForSwitchesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1d\n" +

@@ -212,6 +212,7 @@ func (m *FindCallerResponse) CloneVT() *FindCallerResponse {
 	}
 	r := new(FindCallerResponse)
 	r.Found = m.Found
+	r.Revoked = m.Revoked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -688,6 +689,9 @@ func (this *FindCallerResponse) EqualVT(that *FindCallerResponse) bool {
 		return false
 	}
 	if this.Found != that.Found {
+		return false
+	}
+	if this.Revoked != that.Revoked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1464,6 +1468,16 @@ func (m *FindCallerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revoked {
+		i--
+		if m.Revoked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Found {
 		i--
 		if m.Found {
@@ -2148,6 +2162,9 @@ func (m *FindCallerResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Found {
+		n += 2
+	}
+	if m.Revoked {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3443,6 +3460,26 @@ func (m *FindCallerResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Found = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revoked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Revoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
