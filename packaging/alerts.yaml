@@ -52,7 +52,8 @@ groups:
           summary: Calls are being refused because the load is above capacity.
 
       - alert: HoldfastAgentsUnconnected
-        expr: max(holdfast_expected_agents) - sum(holdfast_expected_agent_sessions) > 0
+        # One round of scrapes can count an agent that moves twice.
+        expr: max_over_time((max(holdfast_expected_agents) - sum(holdfast_expected_agent_sessions))[30s:5s]) > 0
         for: 2m
         labels: {severity: warning}
         annotations:

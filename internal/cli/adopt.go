@@ -37,6 +37,7 @@ with attached interfaces that have no port. The exit code is then 7.`,
 			if err != nil {
 				return err
 			}
+			o.warnOfUnreachableAgents(preview)
 			if *isDryRun || len(preview.GetSwitches()) == 0 {
 				return o.printAdoption(preview, "would adopt")
 			}
@@ -50,8 +51,15 @@ with attached interfaces that have no port. The exit code is then 7.`,
 		if err != nil {
 			return err
 		}
+		o.warnOfUnreachableAgents(response)
 		return cmp.Or(o.printAdoption(response, "adopted"), previewError)
 	})
+}
+
+func (o *operator) warnOfUnreachableAgents(response *holdfastv1.AdoptResponse) {
+	if unreachable := response.GetUnreachableHypervisors(); len(unreachable) > 0 {
+		o.printNotice("warning: these agents could not be asked and may hold their tables; run adopt again once they are connected: %s", summarizeNames(unreachable, len(unreachable)))
+	}
 }
 
 // confirmAdoption shows preview on standard error and returns the hypervisors that it covers.
@@ -100,7 +108,11 @@ func findAdoptionError(response *holdfastv1.AdoptResponse) error {
 // printAdoptionText lists the switches with writes, other changes, problems or errors, and totals the writes.
 func printAdoptionText(output io.Writer, response *holdfastv1.AdoptResponse, verb string) {
 	if len(response.GetSwitches()) == 0 {
-		printLine(output, "no agent holds its table")
+		if len(response.GetUnreachableHypervisors()) > 0 {
+			printLine(output, "no connected agent holds its table")
+		} else {
+			printLine(output, "no agent holds its table")
+		}
 		return
 	}
 	var listed []*holdfastv1.SwitchDifference

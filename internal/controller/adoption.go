@@ -28,10 +28,10 @@ func (s switchService) Adopt(ctx context.Context, call *connect.Request[holdfast
 		return nil, err
 	}
 	hypervisors := call.Msg.Hypervisors
-	if len(hypervisors) == 0 {
-		hypervisors = s.findHeldAgents(ctx, snapshot)
-	}
 	response, admitted := &holdfastv1.AdoptResponse{}, map[string]*holdfastv1.SwitchDifference{}
+	if len(hypervisors) == 0 {
+		hypervisors, response.UnreachableHypervisors = s.findHeldAgents(ctx, snapshot)
+	}
 	for _, reply := range s.peers.QuerySwitches(ctx, protocol.Query_KIND_VERIFY, 0, hypervisors) {
 		difference := exportDifference(reply)
 		if difference.Error == "" {
@@ -82,7 +82,7 @@ func explainAdoptionRefusal(snapshot *intent.Snapshot, preview peers.SwitchReply
 
 // findHeldAgents also asks the agents that have no session, because they may be
 // between two masters, and those that have reported nothing in their session yet.
-func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snapshot) (held []string) {
+func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snapshot) (held, unreachable []string) {
 	var unreported []string
 	for _, agent := range mergeAgents(s.peers.GatherReports(ctx, true), snapshot) {
 		switch {
@@ -95,7 +95,9 @@ func (s switchService) findHeldAgents(ctx context.Context, snapshot *intent.Snap
 	for _, reply := range s.peers.QuerySwitches(ctx, protocol.Query_KIND_VERIFY, 0, unreported) {
 		if reply.HoldReason != "" {
 			held = append(held, reply.Hypervisor)
+		} else if reply.Error != "" && snapshot.MayHaveHadAgent(reply.Hypervisor) {
+			unreachable = append(unreachable, reply.Hypervisor)
 		}
 	}
-	return held
+	return held, unreachable
 }

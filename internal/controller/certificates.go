@@ -47,7 +47,9 @@ func (c *controller) listExpiringCertificates(sessions []session.Info) (certific
 		add(credentials.GetIdentity(), own.NotAfter)
 	}
 	for index := range sessions {
-		add(pki.Identity{Role: pki.RoleAgent, Name: sessions[index].Hypervisor}, c.getAgentExpiry(&sessions[index]))
+		if hypervisor := sessions[index].Hypervisor; !settings.IsInMaintenance(hypervisor) {
+			add(pki.Identity{Role: pki.RoleAgent, Name: hypervisor}, c.getAgentExpiry(&sessions[index]))
+		}
 	}
 	for identity, expiry := range credentials.ScanCallerExpiries {
 		if expiry.IsNear() && time.Since(expiry.NotAfter) < expiredCallerRetention {

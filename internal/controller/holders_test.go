@@ -181,13 +181,10 @@ func TestRestoreKeepsAwaitingHypervisorsWhoseAgentsAreDown(t *testing.T) {
 	f.fleet.Kill()
 	deletion := intenttest.Delete(intent.KindPort, "port-1")
 	f.apply(deletion)
-	path, controller := f.saveBackup(), f.Controllers[0]
-	f.requireNoError(controller.WipeDisk())
-	f.requireNoError(f.runHoldfast(append([]string{"restore", path}, f.Topology.BuildInitArguments(0, controller.DataDirectory, controller.RuntimeDirectory)[2:]...)...))
-	f.startControllers(controller)
+	f.restoreOnlyController()
 
 	require.Equal(t, []string{"hv-0", "hv-1"}, f.listAwaited(f.apply(putHypervisor(2)), true, deletion))
-	err := getCallError(f, f.dial(controller).RaiseFeatureVersion, &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: intent.FeatureVersion4})
+	err := getCallError(f, f.dial(f.Controllers[0]).RaiseFeatureVersion, &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: intent.FeatureVersion4})
 	f.requireOutcome(err, "failed_precondition", "hv-0 (no agent is connected), hv-1 (no agent is connected)")
 	require.NotContains(t, err.Error(), "hv-2")
 }

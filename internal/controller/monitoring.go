@@ -104,7 +104,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("congestion_slowdown", "The factor by which congestion has lowered the limit on packets to agents.", hub.Slowdown)
 	scrape.AddGauge("stale_agents", "Mastered agents whose switch may lack a change older than 5 s.", float64(agents.StaleCount))
 	scrape.AddGauge("degraded_agents", "Mastered agents that report a problem of their switch, its interfaces or its host.", float64(agents.DegradedCount))
-	scrape.AddGauge("connection_limited_ports", "Ports of mastered agents that are at their connection limit.", float64(countLimitedPorts(sessions)))
+	scrape.AddGauge("connection_limited_ports", "Ports of mastered agents that are at their connection limit.", float64(countLimitedPorts(sessions, settings)))
 	scrape.AddGauge("held_agents", "Mastered agents that hold their table until they are adopted.", float64(agents.HeldCount))
 	scrape.AddGauge("outdated_agents", "Agents that this controller refuses because they lack the active feature version.", float64(agents.OutdatedCount))
 	scrape.AddGauge("feature_version", "The active feature version.", float64(c.machine.GetSettings().FeatureVersion))

@@ -92,7 +92,7 @@ func (p *progressTracker) classifyAgent(now time.Time, info session.Info, stalen
 	switch {
 	case info.HoldReason != "":
 		return agentHeld
-	case info.SwitchError != "", max(info.ReportAge, info.UnreachedEpochAge, staleness) > staleAfter, isLate:
+	case info.SwitchError != "", info.HasForeignTable, max(info.ReportAge, info.UnreachedEpochAge, staleness) > staleAfter, isLate:
 		return agentStale
 	case len(info.Health.GetProblems()) > 0:
 		return agentDegraded

@@ -164,9 +164,12 @@ func findEndpointProblem(endpoint, peer traceEndpoint, condition *peerapi.Switch
 	return "", ""
 }
 
-// countLimitedPorts returns the number of ports at their connection limit on the switches of sessions.
-func countLimitedPorts(sessions []session.Info) (portCount int) {
+// countLimitedPorts returns the number of ports at their connection limit on the switches of sessions that are not in maintenance.
+func countLimitedPorts(sessions []session.Info, settings *intent.Settings) (portCount int) {
 	for _, info := range sessions {
+		if settings.IsInMaintenance(info.Hypervisor) {
+			continue
+		}
 		for _, slots := range info.Health.GetLimitedSlots() {
 			portCount += bits.OnesCount8(slots)
 		}

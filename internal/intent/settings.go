@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -41,6 +42,27 @@ func (s *Settings) IsRevoked(identity string) bool {
 func (s *Settings) IsInMaintenance(hypervisor string) bool {
 	_, found := slices.BinarySearch(s.GetMaintenanceHypervisors(), hypervisor)
 	return found
+}
+
+// endObsoleteMaintenance ends the maintenance of the hypervisors that changes delete or create, and reports
+// whether there was any. A creation finds one that began after the deletion, or before FeatureVersion4.
+func (s *State) endObsoleteMaintenance(changes []Change) bool {
+	settings := s.current.settings
+	if len(settings.MaintenanceHypervisors) == 0 || settings.FeatureVersion < FeatureVersion4 {
+		return false
+	}
+	var ended []string
+	for _, change := range changes {
+		hypervisor, isHypervisor := cmp.Or(change.Old, change.New).(*Hypervisor)
+		if isHypervisor && (change.Old == nil || change.New == nil) && settings.IsInMaintenance(hypervisor.ID) {
+			ended = append(ended, hypervisor.ID)
+		}
+	}
+	if len(ended) > 0 {
+		s.current.settings = settings.CloneVT()
+		s.current.settings.MaintenanceHypervisors = updateSortedSet(s.current.settings.MaintenanceHypervisors, nil, ended)
+	}
+	return len(ended) > 0
 }
 
 func (s *State) applySettingsChange(change *SettingsChange) (outcome Outcome) {

@@ -222,6 +222,7 @@ func (s *State) applyTransaction(prepared *Prepared) (outcome Outcome) {
 		return err
 	})
 	outcome.Cost = t.getCost(len(outcome.Changes) > 0)
+	outcome.SettingsChanged = s.endObsoleteMaintenance(outcome.Changes)
 	return outcome
 }
 

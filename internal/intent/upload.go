@@ -194,6 +194,7 @@ func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *Commi
 		_ = s.transaction.begin(&s.current, speculation.takePrepared()) // isExecutable excludes an error.
 		outcome.Changes, err = s.executeTransaction()
 		outcome.Cost = s.transaction.getCost(err == nil)
+		outcome.SettingsChanged = s.endObsoleteMaintenance(outcome.Changes) // A transaction with a plan writes no hypervisor.
 		return err
 	})
 	if len(outcome.Changes) == 0 {

@@ -21,6 +21,8 @@ type Info struct {
 	Version     uint64
 	// UnreachedEpochAge is how long the switch has been below an epoch of its hypervisor, in this or an earlier session.
 	UnreachedEpochAge time.Duration
+	// HasForeignTable is set until a switch that another cluster incarnation has written reports a version of this one.
+	HasForeignTable bool
 	// ReportAge is the time since the agent's last report. A healthy agent reports about once a second.
 	ReportAge         time.Duration
 	FlowCount         uint64
@@ -71,6 +73,7 @@ func (h *Hub) ListSessions() []Info {
 		infos = append(infos, Info{
 			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release,
 			SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
+			HasForeignTable:   c.hasForeignTable && c.probe.Version < c.epoch,
 			UnreachedEpochAge: h.epochs[c.hypervisor].getUnreachedAge(max(c.probe.Version, c.switchVersion), now),
 			FlowCount:         c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
 			DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health, CertificateExpiry: c.probe.CertificateExpiry,

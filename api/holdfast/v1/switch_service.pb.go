@@ -1072,9 +1072,11 @@ func (x *AdoptRequest) GetForce() bool {
 type AdoptResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The writes performed, or previewed, on each switch, sorted by hypervisor.
-	Switches      []*SwitchDifference `protobuf:"bytes,1,rep,name=switches,proto3" json:"switches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Switches []*SwitchDifference `protobuf:"bytes,1,rep,name=switches,proto3" json:"switches,omitempty"`
+	// If the request names no hypervisor: those whose agents could not be asked and may hold their tables, sorted.
+	UnreachableHypervisors []string `protobuf:"bytes,2,rep,name=unreachable_hypervisors,json=unreachableHypervisors,proto3" json:"unreachable_hypervisors,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *AdoptResponse) Reset() {
@@ -1110,6 +1112,13 @@ func (*AdoptResponse) Descriptor() ([]byte, []int) {
 func (x *AdoptResponse) GetSwitches() []*SwitchDifference {
 	if x != nil {
 		return x.Switches
+	}
+	return nil
+}
+
+func (x *AdoptResponse) GetUnreachableHypervisors() []string {
+	if x != nil {
+		return x.UnreachableHypervisors
 	}
 	return nil
 }
@@ -1380,9 +1389,10 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\fAdoptRequest\x12 \n" +
 	"\vhypervisors\x18\x01 \x03(\tR\vhypervisors\x12\x18\n" +
 	"\apreview\x18\x02 \x01(\bR\apreview\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"J\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\x83\x01\n" +
 	"\rAdoptResponse\x129\n" +
-	"\bswitches\x18\x01 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\bswitches\"M\n" +
+	"\bswitches\x18\x01 \x03(\v2\x1d.holdfast.v1.SwitchDifferenceR\bswitches\x127\n" +
+	"\x17unreachable_hypervisors\x18\x02 \x03(\tR\x16unreachableHypervisors\"M\n" +
 	"\x15SetMaintenanceRequest\x12 \n" +
 	"\vhypervisors\x18\x01 \x03(\tR\vhypervisors\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\"2\n" +

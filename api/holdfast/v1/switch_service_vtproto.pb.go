@@ -390,6 +390,11 @@ func (m *AdoptResponse) CloneVT() *AdoptResponse {
 		}
 		r.Switches = tmpContainer
 	}
+	if rhs := m.UnreachableHypervisors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachableHypervisors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1034,6 +1039,15 @@ func (this *AdoptResponse) EqualVT(that *AdoptResponse) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.UnreachableHypervisors) != len(that.UnreachableHypervisors) {
+		return false
+	}
+	for i, vx := range this.UnreachableHypervisors {
+		vy := that.UnreachableHypervisors[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2081,6 +2095,15 @@ func (m *AdoptResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreachableHypervisors) > 0 {
+		for iNdEx := len(m.UnreachableHypervisors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreachableHypervisors[iNdEx])
+			copy(dAtA[i:], m.UnreachableHypervisors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableHypervisors[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.Switches) > 0 {
 		for iNdEx := len(m.Switches) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Switches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2650,6 +2673,12 @@ func (m *AdoptResponse) SizeVT() (n int) {
 	if len(m.Switches) > 0 {
 		for _, e := range m.Switches {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnreachableHypervisors) > 0 {
+		for _, s := range m.UnreachableHypervisors {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5203,6 +5232,38 @@ func (m *AdoptResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.Switches[len(m.Switches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableHypervisors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableHypervisors = append(m.UnreachableHypervisors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

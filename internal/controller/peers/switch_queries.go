@@ -44,8 +44,9 @@ func (p *Clients) RunQuery(ctx context.Context, query *peerapi.QuerySwitchesRequ
 	hypervisors := slices.Compact(slices.Sorted(slices.Values(query.Hypervisors)))
 	var mutex sync.Mutex
 	latest := make(map[string]*protocol.Reply, len(hypervisors))
-	// runRound returns the hypervisors that have a master and failed.
+	// runRound returns the hypervisors that failed and may have an agent. After a restore or a forced quorum, that has no master yet.
 	runRound := func(pending []string) (failed []string) {
+		snapshot := p.config.GetHypervisorSnapshot()
 		p.CallMasters(ctx, pending, func(ctx context.Context, master Client, group []string) {
 			request := proto.CloneOf(query)
 			request.Hypervisors = group
@@ -58,7 +59,7 @@ func (p *Clients) RunQuery(ctx context.Context, query *peerapi.QuerySwitchesRequ
 				} else {
 					latest[hypervisor] = received[position]
 				}
-				if master != nil && latest[hypervisor].Error != "" && !latest[hypervisor].DuplicateIdentity {
+				if (master != nil || snapshot.MayHaveHadAgent(hypervisor)) && latest[hypervisor].Error != "" && !latest[hypervisor].DuplicateIdentity {
 					failed = append(failed, hypervisor)
 				}
 			}
