@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -43,6 +44,21 @@ func (f *fixture) listAwaited(version uint64, isRepeated bool, operations ...*ho
 		return err
 	})
 	return lagging
+}
+
+// pauseFleet returns when every thread of the fleet has stopped. On a busy machine, some run on long after the signal.
+func (f *fixture) pauseFleet() {
+	f.t.Helper()
+	f.fleet.Pause()
+	f.waitUntil(func() error {
+		threads, err := procfs.AllThreads(f.fleet.GetPID())
+		for _, thread := range threads {
+			if statistics, err := thread.Stat(); err != nil || statistics.State != "T" {
+				return fmt.Errorf("thread %d has state %q, expected T", thread.PID, statistics.State)
+			}
+		}
+		return err
+	})
 }
 
 func (f *fixture) readActualTable(hypervisor string) string {
@@ -105,7 +121,7 @@ func TestSwitchesAgreeWheneverAWaitSucceeds(t *testing.T) {
 					require.Equal(t, f.readDesiredTable(hypervisor), tables[hypervisor], "round %d: %s", round, hypervisor)
 				}
 
-				f.fleet.Pause()
+				f.pauseFleet()
 				var missed []*holdfastv1.Operation
 				for range 1 + random.IntN(5) {
 					operations, removed := applyNext()
