@@ -12,6 +12,7 @@ import (
 var connectOptions = connect.WithClientOptions(
 	connect.WithCodec(generatedCodec{}),
 	connect.WithAcceptCompression("gzip", nil, nil),
+	WithSchemaVersion(),
 )
 
 // encodedMessage is a message that is marshaled once for all its attempts.

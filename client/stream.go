@@ -85,6 +85,7 @@ func (s *applyStream) sendRequest(ctx context.Context, url string) (*responseRea
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/connect+proto")
+	request.Header.Set(holdfastv1.SchemaVersionHeader, schemaVersionText)
 	response, err := s.connection.RoundTrip(request) //nolint:bodyclose // disconnect closes the connection.
 	if err != nil {
 		return nil, err

@@ -24,13 +24,17 @@ type applyStream = connect.BidiStream[holdfastv1.ApplyStreamRequest, holdfastv1.
 
 // ApplyStream returns once every call that it has read has a result.
 func (s intentService) ApplyStream(ctx context.Context, stream *applyStream) error {
+	schemaVersion, err := apiserver.ParseSchemaVersion(stream.RequestHeader())
+	if err != nil {
+		return err
+	}
 	if err := stream.Send(&holdfastv1.ApplyStreamResponse{LeaderAddress: s.getLeaderHint()}); err != nil {
 		return err
 	}
 	queue := newResultQueue()
 	var sender sync.WaitGroup
 	sender.Go(func() { s.sendResults(stream, queue) })
-	err := s.receiveCalls(ctx, stream, queue)
+	err = s.receiveCalls(ctx, stream, schemaVersion, queue)
 	apiserver.FinishDecoding(ctx)
 	queue.close()
 	sender.Wait()
@@ -38,7 +42,7 @@ func (s intentService) ApplyStream(ctx context.Context, stream *applyStream) err
 }
 
 // receiveCalls never returns a refusal, because an error of the stream says nothing about its calls.
-func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, queue *resultQueue) error {
+func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, schemaVersion uint32, queue *resultQueue) error {
 	caller := apiserver.GetCaller(ctx)
 	for {
 		queue.waitForRoom()
@@ -66,7 +70,7 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 		}
 		charges := s.writes.EstimateCharges(caller.Text, requests...)
 		for index, call := range message.Calls {
-			transaction, err := s.admitCall(ctx, caller, call, charges[index], queue)
+			transaction, err := s.admitCall(ctx, caller, call, schemaVersion, charges[index], queue)
 			if err != nil {
 				queue.addResult(call.CallId, 0, err)
 			} else {
@@ -79,7 +83,7 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, qu
 }
 
 // admitCall authorizes, limits and counts call as a call of Apply. Its commit adds the result to queue.
-func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, call *holdfastv1.ApplyCall, charge commit.Charge, queue *resultQueue) (transaction *commit.Transaction, err error) {
+func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, call *holdfastv1.ApplyCall, schemaVersion uint32, charge commit.Charge, queue *resultQueue) (transaction *commit.Transaction, err error) {
 	share, err := s.api.Admit(caller, api.IntentServiceApplyProcedure, int64(call.Request.SizeVT()))
 	if err != nil {
 		return nil, err
@@ -96,7 +100,7 @@ func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, 
 	case call.Request.DryRun:
 		err = newError(connect.CodeInvalidArgument, "dry_run is not supported by ApplyStream: call Apply")
 	default:
-		transaction, err = s.prepareTransaction(ctx, call.Request, charge, func(version uint64, err error) {
+		transaction, err = s.prepareTransaction(ctx, call.Request, schemaVersion, charge, func(version uint64, err error) {
 			endCall(err)
 			queue.addResult(callID, version, err)
 		})

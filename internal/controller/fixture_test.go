@@ -134,7 +134,7 @@ func (f *fixture) dialAs(controller *cluster.Controller, identity pki.Identity, 
 	f.requireNoError(err)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}}
 	f.t.Cleanup(httpClient.CloseIdleConnections)
-	url := controller.GetAPIURL()
+	url, options := controller.GetAPIURL(), append(options, client.WithSchemaVersion())
 	return stubs{
 		api.NewIntentServiceClient(httpClient, url, options...), api.NewClusterServiceClient(httpClient, url, options...),
 		api.NewSwitchServiceClient(httpClient, url, options...), httpClient,

@@ -23,11 +23,15 @@ const leaderHeader = "Holdfast-Leader"
 type intentService struct{ *controller }
 
 func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfastv1.ApplyRequest]) (*connect.Response[holdfastv1.ApplyResponse], error) {
+	schemaVersion, err := apiserver.ParseSchemaVersion(call.Header())
+	if err != nil {
+		return nil, err
+	}
 	if call.Msg.DryRun {
-		return s.executeDryRun(ctx, call.Msg)
+		return s.executeDryRun(ctx, call.Msg, schemaVersion)
 	}
 	requestBytes := call.Msg.SizeVT()
-	version, err := s.commitTransaction(ctx, call.Msg)
+	version, err := s.commitTransaction(ctx, call.Msg, schemaVersion)
 	if throttled, isThrottled := errors.AsType[*commit.ThrottleError](err); isThrottled {
 		apiserver.DelayRefusal(ctx, requestBytes)
 		return nil, throttled.NewRefusal()
@@ -42,9 +46,9 @@ func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfast
 }
 
 // commitTransaction consumes the operations of request.
-func (s intentService) commitTransaction(ctx context.Context, request *holdfastv1.ApplyRequest) (version uint64, err error) {
+func (s intentService) commitTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, schemaVersion uint32) (version uint64, err error) {
 	charge := s.writes.EstimateCharges(apiserver.GetCaller(ctx).Text, request)[0]
-	transaction, err := s.prepareTransaction(ctx, request, charge, func(uint64, error) {})
+	transaction, err := s.prepareTransaction(ctx, request, schemaVersion, charge, func(uint64, error) {})
 	request.Operations = nil // Only the encoded command has to stay in memory.
 	if err != nil {
 		return 0, err
@@ -56,7 +60,7 @@ func (s intentService) commitTransaction(ctx context.Context, request *holdfastv
 
 // prepareTransaction validates request and returns its transaction, whose outcome is
 // audited and then passed to finish. Apply and ApplyStream share it.
-func (s intentService) prepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, charge commit.Charge, finish func(uint64, error)) (*commit.Transaction, error) {
+func (s intentService) prepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, schemaVersion uint32, charge commit.Charge, finish func(uint64, error)) (*commit.Transaction, error) {
 	var requestID, operations string
 	started := time.Now()
 	transaction, err := s.writes.PrepareTransaction(ctx, request, charge, func(version uint64, err error) {
@@ -70,6 +74,7 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	})
 	if err == nil {
 		requestID, operations = request.RequestId, describeOperations(request.Operations)
+		transaction.SetErasureCheck(s.writes.NewErasureCheck(request, schemaVersion))
 	}
 	return transaction, err
 }
@@ -82,13 +87,16 @@ func (s intentService) getLeaderHint() string {
 	return ""
 }
 
-func (s intentService) executeDryRun(ctx context.Context, request *holdfastv1.ApplyRequest) (*connect.Response[holdfastv1.ApplyResponse], error) {
+func (s intentService) executeDryRun(ctx context.Context, request *holdfastv1.ApplyRequest, schemaVersion uint32) (*connect.Response[holdfastv1.ApplyResponse], error) {
 	if _, _, err := s.writes.EncodeTransaction(request); err != nil {
 		return nil, err
 	}
 	snapshot, err := s.readSnapshot(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if rejection := s.writes.NewErasureCheck(request, schemaVersion).FindRejection(request, snapshot); rejection != nil {
+		return nil, apiserver.ConvertError(rejection)
 	}
 	changes, err := snapshot.DryRun(request)
 	if err != nil {

@@ -44,6 +44,8 @@ type Transaction struct {
 	needsPreflight bool
 	// blocker, unless it is nil, makes startTransactions call startAfterBlocker.
 	blocker <-chan struct{}
+	// erasureCheck, unless it selects no put, makes startTransactions call startAfterErasureCheck.
+	erasureCheck ErasureCheck
 
 	deadline   time.Time
 	isRepeated bool

@@ -139,7 +139,7 @@ func startRun(t *testing.T, options cluster.Options, seed uint64) *run {
 	transport.MaxIdleConnsPerHost = 16
 	t.Cleanup(transport.CloseIdleConnections)
 	for _, controller := range r.cluster.Controllers {
-		r.directClients = append(r.directClients, holdfastv1connect.NewIntentServiceClient(&http.Client{Transport: transport}, controller.GetAPIURL()))
+		r.directClients = append(r.directClients, holdfastv1connect.NewIntentServiceClient(&http.Client{Transport: transport}, controller.GetAPIURL(), client.WithSchemaVersion()))
 	}
 	return r
 }

@@ -21,6 +21,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	holdfastclient "github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -178,6 +179,7 @@ func (f flood) call(ctx context.Context, client *http.Client, target topology.Co
 	}
 	request, _ := http.NewRequestWithContext(ctx, method, url, body) // The method and the URL are valid.
 	request.Header.Set("Content-Type", f.contentType)
+	request.Header.Set(holdfastv1.SchemaVersionHeader, fmt.Sprint(holdfastv1.SchemaVersion))
 	request.ContentLength = int64(len(f.body))
 	response, err := client.Do(request)
 	if err != nil {
@@ -292,7 +294,7 @@ func BenchmarkFlood(b *testing.B) {
 func (d *deployment) addManyPorts(b *testing.B, portCount int) {
 	const portsPerNetwork = 1000
 	leader, _ := d.waitForLeader(b)
-	service := api.NewIntentServiceClient(d.newHTTPClient(b, "probe"), leader.GetAPIURL())
+	service := api.NewIntentServiceClient(d.newHTTPClient(b, "probe"), leader.GetAPIURL(), holdfastclient.WithSchemaVersion())
 	for start := 0; start < portCount; start += portsPerNetwork {
 		network := fmt.Sprint("many-", start)
 		operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Network{Id: network, Tenant: network, Cidrs: []string{"10.1.0.0/16"}})}
@@ -346,7 +348,7 @@ func (d *deployment) runFlood(b *testing.B, floods ...flood) {
 	}
 	var peakBytes int
 	tasks.Go(func() { peakBytes = d.measurePeakMemory(ctx) })
-	latencies, failureCount := d.probeChanges(ctx, api.NewIntentServiceClient(d.newHTTPClient(b, probeIdentity), leader.GetAPIURL()))
+	latencies, failureCount := d.probeChanges(ctx, api.NewIntentServiceClient(d.newHTTPClient(b, probeIdentity), leader.GetAPIURL(), holdfastclient.WithSchemaVersion()))
 	tasks.Wait()
 	_, after := d.waitForLeader(b)
 	b.ReportMetric(0, "ns/op")

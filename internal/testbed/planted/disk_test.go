@@ -9,6 +9,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
@@ -26,7 +27,7 @@ func TestPowerLossKeepsAWriteOnlyIfTheLogIsSynced(t *testing.T) {
 			planted.ConfigureDisk(defect, &options.Disk)
 			running := clustertest.Start(t, options)
 			controller := running.Controllers[0]
-			service := holdfastv1connect.NewIntentServiceClient(running.HTTPClient, controller.GetAPIURL())
+			service := holdfastv1connect.NewIntentServiceClient(running.HTTPClient, controller.GetAPIURL(), client.WithSchemaVersion())
 			_, err := service.Apply(t.Context(), connect.NewRequest(&holdfastv1.ApplyRequest{Operations: workload.NewProbeSetup()}))
 			require.NoError(t, err)
 

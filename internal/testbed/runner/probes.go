@@ -10,6 +10,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
@@ -52,7 +53,7 @@ func (r *run) listProbedControllers() []topology.Controller {
 func (r *run) runProbes(ctx context.Context, sampler waitSampler) {
 	services := map[string]holdfastv1connect.IntentServiceClient{}
 	for _, controller := range r.listProbedControllers() {
-		services[controller.Name] = r.Hooks.wrapService(holdfastv1connect.NewIntentServiceClient(r.httpClient, controller.GetAPIURL()))
+		services[controller.Name] = r.Hooks.wrapService(holdfastv1connect.NewIntentServiceClient(r.httpClient, controller.GetAPIURL(), client.WithSchemaVersion()))
 	}
 	var routed, direct []history.RegisterCall
 	var group sync.WaitGroup
