@@ -6,15 +6,19 @@ package entry
 type PortSecurity struct {
 	Slot       uint16
 	IsDisabled bool
+	// MAC is the port's, from feature version 4. A physical network sees it as the source of all of the port's frames.
+	MAC MAC
 }
 
 // Encode returns the entry.
 func (p PortSecurity) Encode() Entry {
-	return newExtendedEntry(KindPortSecurity, uint64(p.Slot), encodeBool(p.IsDisabled))
+	return newExtendedEntry(KindPortSecurity, uint64(p.Slot), uint64(p.MAC)<<1|encodeBool(p.IsDisabled))
 }
 
 // PortSecurity decodes an entry of KindPortSecurity.
-func (e Entry) PortSecurity() PortSecurity { return PortSecurity{uint16(e.Key), e.Value == 1} }
+func (e Entry) PortSecurity() PortSecurity {
+	return PortSecurity{uint16(e.Key), e.Value&1 == 1, MAC(e.Value >> 1)}
+}
 
 // PortAddressPair is the element at Index of the further source addresses of a local port.
 type PortAddressPair struct {

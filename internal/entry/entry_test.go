@@ -21,7 +21,7 @@ func checkRoundTrip[T interface {
 func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	const mac, ip, number = 1<<48 - 1, 1<<32 - 1, 1<<32 - 1
 	checkRoundTrip(t, KindMACLocation, Entry.MACLocation, MACLocation{}, MACLocation{mac, ip, 0}, MACLocation{mac, ip, 1<<32 - 1})
-	checkRoundTrip(t, KindNeighbor, Entry.Neighbor, Neighbor{}, Neighbor{ip, mac, MaxOwner})
+	checkRoundTrip(t, KindNeighbor, Entry.Neighbor, Neighbor{}, Neighbor{ip, mac, MaxOwner, 0}, Neighbor{ip, mac, MaxOwner, MaxNetwork})
 	checkRoundTrip(t, KindRouterInterface, Entry.RouterInterface, RouterInterface{MaxNetwork, mac})
 	checkRoundTrip(t, KindRoute, Entry.Route, Route{}, Route{Prefix{ip, 32}, true, MaxNetwork, ip})
 	checkRoundTrip(t, KindRule, Entry.Rule, Rule{},
@@ -34,24 +34,25 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindPortName, Entry.PortName, PortName{MaxSlot, HashPortName("port-1")})
 	checkRoundTrip(t, KindPortNetwork, Entry.PortNetwork, PortNetwork{MaxSlot, MaxNetwork, number})
 	checkRoundTrip(t, KindPortMAC, Entry.PortMAC, PortMAC{MaxSlot, MaxNetwork, mac, 0}, PortMAC{MaxSlot, 1, mac, 0xfedcba98})
-	checkRoundTrip(t, KindPortIP, Entry.PortIP, PortIP{MaxSlot, ip, mac, false}, PortIP{MaxSlot, ip, mac, true})
+	checkRoundTrip(t, KindPortIP, Entry.PortIP, PortIP{MaxSlot, ip, mac, false, true}, PortIP{MaxSlot, ip, mac, true, false})
+	checkRoundTrip(t, KindPortAlias, Entry.PortAlias, PortAlias{MaxSlot, ComputeAlias("", []IP{ip}), mac}, PortAlias{1, ComputeAlias("port-1", nil), 0})
 	checkRoundTrip(t, KindPortGroup, Entry.PortGroup, PortGroup{MaxSlot, MaxGroupsPerPort - 1, number})
-	checkRoundTrip(t, KindHost, Entry.Host, Host{}, Host{ip, true})
+	checkRoundTrip(t, KindHost, Entry.Host, Host{}, Host{ip, true, false}, Host{ip, true, true})
 	checkRoundTrip(t, KindTunnelPeers, Entry.TunnelPeers, TunnelPeers{}, TunnelPeers{Prefix{ip, 32}})
-	checkRoundTrip(t, KindPortZone, Entry.PortZone, PortZone{MaxSlot, false}, PortZone{MaxSlot, true})
+	checkRoundTrip(t, KindPortZone, Entry.PortZone, PortZone{MaxSlot, false, true}, PortZone{MaxSlot, true, false})
 	checkRoundTrip(t, KindDomainNetwork, Entry.DomainNetwork, DomainNetwork{MaxNetwork})
 	checkRoundTrip(t, KindDomainPrefix, Entry.DomainPrefix, DomainPrefix{}, DomainPrefix{Prefix{ip, 32}, MaxNetwork})
 	checkRoundTrip(t, KindDHCPServer, Entry.DHCPServer, DHCPServer{number, 65535})
 	checkRoundTrip(t, KindDNSServer, Entry.DNSServer, DNSServer{255, ip})
 	checkRoundTrip(t, KindGuestRoute, Entry.GuestRoute, GuestRoute{}, GuestRoute{Prefix{ip, 32}, ip, true})
-	checkRoundTrip(t, KindPortSecurity, Entry.PortSecurity, PortSecurity{MaxSlot, true})
+	checkRoundTrip(t, KindPortSecurity, Entry.PortSecurity, PortSecurity{MaxSlot, true, 0}, PortSecurity{MaxSlot, false, mac})
 	checkRoundTrip(t, KindPortAddressPair, Entry.PortAddressPair, PortAddressPair{}, PortAddressPair{MaxSlot, 255, Prefix{ip, 32}, mac})
 	checkRoundTrip(t, KindVirtualPrefix, Entry.VirtualPrefix, VirtualPrefix{}, VirtualPrefix{Prefix{ip, 32}})
 	checkRoundTrip(t, KindAddressCandidate, Entry.AddressCandidate, AddressCandidate{mac, 255, Prefix{ip, 32}})
 	checkRoundTrip(t, KindMigrationCopy, Entry.MigrationCopy, MigrationCopy{}, MigrationCopy{MACLocation{mac, ip, number}, true, true})
 	checkRoundTrip(t, KindPortMigration, Entry.PortMigration, PortMigration{MaxSlot, MaxNetwork, mac, true, false}, PortMigration{IsProvider: true})
-	checkRoundTrip(t, KindProvider, Entry.Provider, Provider{HashPhysicalNetwork("public"), 4094})
-	checkRoundTrip(t, KindFloatingIP, Entry.FloatingIP, FloatingIP{MaxNetwork, ip, MaxNetwork, ip})
+	checkRoundTrip(t, KindProvider, Entry.Provider, Provider{HashPhysicalNetwork("public"), 4094, false}, Provider{VLAN: 4094, HasGuards: true})
+	checkRoundTrip(t, KindFloatingIP, Entry.FloatingIP, FloatingIP{MaxNetwork, ip, MaxNetwork, ip, false}, FloatingIP{MaxNetwork, ip, MaxNetwork, ip, true})
 }
 
 func TestLargePartitionIsSplitIntoBoundedChunks(t *testing.T) {

@@ -27,15 +27,17 @@ type Host struct {
 	TunnelIP IP
 	// HasServices adds the static flows of feature version 3.
 	HasServices bool
+	// HasGuards adds those of feature version 4.
+	HasGuards bool
 }
 
 // Encode returns the entry.
 func (h Host) Encode() Entry {
-	return newExtendedEntry(KindHost, 0, encodeBool(h.HasServices)<<32|uint64(h.TunnelIP))
+	return newExtendedEntry(KindHost, 0, encodeBool(h.HasGuards)<<33|encodeBool(h.HasServices)<<32|uint64(h.TunnelIP))
 }
 
 // Host decodes an entry of KindHost.
-func (e Entry) Host() Host { return Host{IP(e.Value), e.Value>>32 == 1} }
+func (e Entry) Host() Host { return Host{IP(e.Value), e.Value>>32&1 == 1, e.Value>>33 == 1} }
 
 // TunnelPeers is a maximal prefix in which every address is the tunnel IP of a registered hypervisor.
 type TunnelPeers struct {
@@ -53,15 +55,17 @@ type PortZone struct {
 	Slot uint16
 	// HasMeter is set from feature version 3: the meter with the same number limits the port's packets to the agent.
 	HasMeter bool
+	// IsForeign is set, from feature version 4, for a port in another tenant's network.
+	IsForeign bool
 }
 
 // Encode returns the entry.
 func (p PortZone) Encode() Entry {
-	return newExtendedEntry(KindPortZone, uint64(p.Slot), encodeBool(p.HasMeter))
+	return newExtendedEntry(KindPortZone, uint64(p.Slot), encodeBool(p.IsForeign)<<1|encodeBool(p.HasMeter))
 }
 
 // PortZone decodes an entry of KindPortZone.
-func (e Entry) PortZone() PortZone { return PortZone{uint16(e.Key), e.Value == 1} }
+func (e Entry) PortZone() PortZone { return PortZone{uint16(e.Key), e.Value&1 == 1, e.Value>>1 == 1} }
 
 // DomainNetwork says that Network is in the routing domain of the partition's router.
 type DomainNetwork struct {

@@ -27,8 +27,9 @@ const (
 	KindPortIP          Kind = 11
 	KindPortGroup       Kind = 12
 	KindPortMigration   Kind = 13
+	KindPortAlias       Kind = 14
 
-	kindLimit Kind = 14
+	kindLimit Kind = 15
 )
 
 // The extended kinds take eight bits of a key, whose first four are all ones.
@@ -111,16 +112,18 @@ type Neighbor struct {
 	MAC MAC
 	// Owner is 0 for a router interface, and at feature version 1.
 	Owner Owner
+	// ForeignTenant is the port's tenant if that is not the network's, from feature version 4. Otherwise it is 0.
+	ForeignTenant uint32
 }
 
 // Encode returns the entry.
 func (n Neighbor) Encode() Entry {
-	return newEntry(KindNeighbor, uint64(n.IP), uint64(n.Owner)<<ownerShift|uint64(n.MAC))
+	return newEntry(KindNeighbor, uint64(n.ForeignTenant)<<32|uint64(n.IP), uint64(n.Owner)<<ownerShift|uint64(n.MAC))
 }
 
 // Neighbor decodes an entry of KindNeighbor.
 func (e Entry) Neighbor() Neighbor {
-	return Neighbor{IP(e.Key), MAC(e.Value & macMask), Owner(e.Value >> ownerShift)}
+	return Neighbor{IP(e.Key), MAC(e.Value & macMask), Owner(e.Value >> ownerShift), uint32(e.Key>>32) & MaxNetwork}
 }
 
 // RouterInterface attaches a network to the partition's router.
@@ -385,16 +388,18 @@ type PortIP struct {
 	MAC  MAC
 	// IsSecondary is set, from feature version 3, on all but the port's first IP, which DHCP offers.
 	IsSecondary bool
+	// IsForeign equals that of the port's PortZone.
+	IsForeign bool
 }
 
 // Encode returns the entry.
 func (p PortIP) Encode() Entry {
-	return newPortEntry(KindPortIP, p.Slot, uint64(p.IP), encodeBool(p.IsSecondary)<<48|uint64(p.MAC))
+	return newPortEntry(KindPortIP, p.Slot, uint64(p.IP), encodeBool(p.IsForeign)<<49|encodeBool(p.IsSecondary)<<48|uint64(p.MAC))
 }
 
 // PortIP decodes an entry of KindPortIP.
 func (e Entry) PortIP() PortIP {
-	return PortIP{e.getSlot(), IP(e.Key), MAC(e.Value & macMask), e.Value>>48 == 1}
+	return PortIP{e.getSlot(), IP(e.Key), MAC(e.Value & macMask), e.Value>>48&1 == 1, e.Value>>49 == 1}
 }
 
 // PortGroup is one of a local port's groups. A port's Index values count from

@@ -11,16 +11,18 @@ type Provider struct {
 	PhysicalNetwork NameHash
 	// VLAN is 0 for untagged frames.
 	VLAN uint16
+	// HasGuards selects the flows of feature version 4.
+	HasGuards bool
 }
 
 // Encode returns the entry.
 func (p Provider) Encode() Entry {
-	return newExtendedEntry(KindProvider, uint64(p.VLAN)<<32|uint64(p.PhysicalNetwork.High), p.PhysicalNetwork.Low)
+	return newExtendedEntry(KindProvider, encodeBool(p.HasGuards)<<48|uint64(p.VLAN)<<32|uint64(p.PhysicalNetwork.High), p.PhysicalNetwork.Low)
 }
 
 // Provider decodes an entry of KindProvider.
 func (e Entry) Provider() Provider {
-	return Provider{NameHash{uint32(e.Key), e.Value}, uint16(e.Key >> 32)}
+	return Provider{NameHash{uint32(e.Key), e.Value}, uint16(e.Key >> 32), e.Key>>48&1 == 1}
 }
 
 // GetFloatingMAC returns the MAC of a floating IP. It is the same on every hypervisor, so a move outdates no ARP cache.
@@ -32,14 +34,16 @@ type FloatingIP struct {
 	IP          IP
 	PortNetwork uint32
 	PortIP      IP
+	// HasGuards adds the flows of feature version 4.
+	HasGuards bool
 }
 
 // Encode returns the entry.
 func (f FloatingIP) Encode() Entry {
-	return newExtendedEntry(KindFloatingIP, uint64(f.Network)<<32|uint64(f.IP), uint64(f.PortNetwork)<<32|uint64(f.PortIP))
+	return newExtendedEntry(KindFloatingIP, uint64(f.Network)<<32|uint64(f.IP), encodeBool(f.HasGuards)<<56|uint64(f.PortNetwork)<<32|uint64(f.PortIP))
 }
 
 // FloatingIP decodes an entry of KindFloatingIP.
 func (e Entry) FloatingIP() FloatingIP {
-	return FloatingIP{uint32(e.Key>>32) & MaxNetwork, IP(e.Key), uint32(e.Value >> 32), IP(e.Value)}
+	return FloatingIP{uint32(e.Key>>32) & MaxNetwork, IP(e.Key), uint32(e.Value>>32) & MaxNetwork, IP(e.Value), e.Value>>56 == 1}
 }

@@ -8,8 +8,10 @@ import (
 type feature struct {
 	// staticRules are in every table whose entry.Host has HasServices.
 	staticRules []Rule
-	templates   map[shape]template
-	entries     map[entry.Kind]entryDeclaration
+	// isGuard makes them need HasGuards as well.
+	isGuard   bool
+	templates map[shape]template
+	entries   map[entry.Kind]entryDeclaration
 }
 
 // template expands the operands of a flow of one shape. Its table, priority and match must not depend on value.
@@ -22,7 +24,7 @@ type entryDeclaration struct {
 }
 
 // flowList ends at its first zero key. A slice would make the caller's buffer escape to the heap.
-type flowList [5]Flow
+type flowList [12]Flow
 
 // Names formats the resources behind numbers, such as "network web".
 type Names struct {
@@ -31,7 +33,10 @@ type Names struct {
 }
 
 // features is append-only, because an index is part of the keys of static flows.
-var features = []*feature{&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature, &migrationFeature}
+var features = []*feature{
+	&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature, &migrationFeature,
+	&foreignPortFeature, &guestMACFeature, &fragmentFeature,
+}
 
 // templates and entryDeclarations are indexed by shape and by entry.Kind.
 var templates, entryDeclarations = func() (templates [256]template, declarations [256]entryDeclaration) {
@@ -46,8 +51,11 @@ var templates, entryDeclarations = func() (templates [256]template, declarations
 	return templates, declarations
 }()
 
-func appendFeatureStatic(flows []Flow) []Flow {
+func appendFeatureStatic(flows []Flow, hasGuards bool) []Flow {
 	for featureIndex, declared := range features {
+		if declared.isGuard && !hasGuards {
+			continue
+		}
 		for index := range declared.staticRules {
 			flows = append(flows, newFlow(shapeFeatureStatic, uint64(featureIndex), uint64(index), 0))
 		}

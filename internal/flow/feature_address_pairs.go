@@ -87,11 +87,15 @@ var addressPairFeature = feature{
 		entry.KindPortSecurity: {
 			func(record entry.Record) flowList {
 				slot := uint64(record.PortSecurity().Slot)
-				flows := flowList{newFlow(shapePortVRRP, slot, 0, 0), newFlow(shapePortDelivery, slot, 0, 0)}
+				var list flowList
+				flows := append(list[:0], newFlow(shapePortVRRP, slot, 0, 0), newFlow(shapePortDelivery, slot, 0, 0))
 				if record.PortSecurity().IsDisabled {
-					flows[2] = newFlow(shapePortUnfiltered, slot, 0, 0)
+					flows = append(flows, newFlow(shapePortUnfiltered, slot, 0, 0))
 				}
-				return flows
+				if mac := uint64(record.PortSecurity().MAC); mac != 0 {
+					copy(list[len(flows):], []Flow{newFlow(shapePhysicalSource, slot, 0, mac), newFlow(shapePhysicalSource, slot, 1, mac)})
+				}
+				return list
 			},
 			func(record entry.Record, names Names) string {
 				if record.PortSecurity().IsDisabled {

@@ -10,6 +10,9 @@ import (
 // priorityProvider is above that of a virtual prefix, whose other addresses may be on the physical network.
 const priorityProvider = priorityVirtualPrefix + 1
 
+// guardsBit, in the Value of a flow, stands for the HasGuards of an entry.Provider.
+const guardsBit = 1 << 48
+
 var matchFromProvider = matchExact(RegisterOrigin, originProvider)
 
 // AppendProvider appends the flows that connect network to an OpenFlow port.
@@ -18,8 +21,12 @@ func AppendProvider(flows []Flow, network uint32, provider entry.Provider, port 
 	if provider.VLAN != 0 {
 		flows = append(flows, newFlow(shapeProviderARPInput, 0, segment, scope))
 	}
-	return append(flows, newFlow(shapeProviderInput, 0, segment, scope), newFlow(shapeProviderOutput, scope, 0, segment),
-		newFlow(shapeProviderNeighbor, scope, 0, 0), newFlow(shapeProviderARP, scope, 0, 0), newFlow(shapeProviderResolved, scope, 0, 0))
+	var guards uint64
+	if provider.HasGuards {
+		guards = guardsBit
+	}
+	return append(flows, newFlow(shapeProviderInput, 0, segment, scope), newFlow(shapeProviderOutput, scope, 0, guards|segment),
+		newFlow(shapeProviderNeighbor, scope, 0, 0), newFlow(shapeProviderARP, scope, 0, guards), newFlow(shapeProviderResolved, scope, 0, 0))
 }
 
 // GetSimulatedPort returns the OpenFlow number of a physical network on a switch without bindings. It is above every slot.
@@ -84,21 +91,31 @@ var providerFeature = feature{
 		shapeProviderARPInput: func(_, segment, network uint64) Rule {
 			return Rule{TableClassify, priorityNormal + 2, slices.Concat([]Match{matchARP}, matchSegment(segment), []Match{matchARPRequest}), enterProviderNetwork(network)}
 		},
-		shapeProviderOutput: func(network, _, segment uint64) Rule {
-			vlan, port := unpackWords(segment)
+		shapeProviderOutput: func(network, _, value uint64) Rule {
+			vlan, port := unpackWords(value &^ guardsBit)
 			actions := []Action{Output{uint32(port)}}
 			if vlan != 0 {
 				// A VRRP advertisement may have further receivers.
 				actions = []Action{PushVLAN{}, SetField{FieldVLAN, VLANPresent | vlan}, Output{uint32(port)}, PopVLAN{}}
+			}
+			if value&guardsBit != 0 {
+				actions = append([]Action{Resubmit{TablePhysicalSource}}, actions...)
 			}
 			return Rule{TableRemoteSwitch, priorityOverride, []Match{matchExact(RegisterNetwork, network)}, actions}
 		},
 		shapeProviderNeighbor: func(network, _, _ uint64) Rule {
 			return Rule{TableNeighbors, priorityProvider, []Match{matchIPv4, matchNoLookup, matchExact(RegisterNetwork, network)}, []Action{Resubmit{TableLearned}}}
 		},
-		shapeProviderARP: func(network, _, _ uint64) Rule {
-			return Rule{TableNeighbors, priorityProvider, []Match{matchARP, matchExact(RegisterOrigin, originVerified), matchExact(RegisterNetwork, network)},
-				[]Action{Resubmit{TableRemoteSwitch}}}
+		shapeProviderARP: func(network, _, guards uint64) Rule {
+			actions := []Action{Resubmit{TableRemoteSwitch}}
+			if guards != 0 {
+				// The physical network does not return the request, so this switch then answers for its own ports' pairs as all others do.
+				actions = []Action{
+					Push{FieldEthSource}, Push{FieldARPSenderMAC}, Resubmit{TableRemoteSwitch}, Pop{FieldARPSenderMAC}, Pop{FieldEthSource},
+					SetField{RegisterOrigin, originProvider}, Resubmit{TableNeighbors},
+				}
+			}
+			return Rule{TableNeighbors, priorityProvider, []Match{matchARP, matchExact(RegisterOrigin, originVerified), matchExact(RegisterNetwork, network)}, actions}
 		},
 		shapeProviderResolved: func(network, _, _ uint64) Rule {
 			return Rule{TableResolved, priorityNormal - 1, []Match{matchIPv4, matchExact(RegisterNetwork, network)},

@@ -25,6 +25,7 @@ var (
 	matchCommitted = matchExact(RegisterPhase, phaseCommitted)
 	// The userspace datapath appends queued fragments, of any zone, to the packets of
 	// any conntrack action. Every such action therefore continues in TableZone.
+	trackActions  = []Action{SetField{RegisterPhase, phaseTracked}, Track{RegisterSlot, TableZone}}
 	commitActions = []Action{SetField{RegisterPhase, phaseCommitted}, CommitMark{RegisterSlot, RegisterMark, TableZone, false}}
 )
 
@@ -32,8 +33,7 @@ var (
 var isolationRules = append([]Rule{
 	{Table: TableTunnelSource},
 
-	{TableConntrack, priorityOverride, []Match{matchIPv4},
-		[]Action{SetField{RegisterPhase, phaseTracked}, Track{RegisterSlot, TableZone}}},
+	{TableConntrack, priorityOverride, []Match{matchIPv4}, trackActions},
 
 	{Table: TableZone},
 
@@ -105,7 +105,7 @@ func AppendHost(flows []Flow, host entry.Host) []Flow {
 	}
 	if host.HasServices {
 		tunnelIP := uint64(host.TunnelIP)
-		flows = append(appendFeatureStatic(flows), newFlow(shapeTunnelARP, 0, tunnelIP, 0), newFlow(shapeOwnCopy, 0, tunnelIP, 0), newFlow(shapeTunnelCopy, 0, 0, tunnelIP))
+		flows = append(appendFeatureStatic(flows, host.HasGuards), newFlow(shapeTunnelARP, 0, tunnelIP, 0), newFlow(shapeOwnCopy, 0, tunnelIP, 0), newFlow(shapeTunnelCopy, 0, 0, tunnelIP))
 	}
 	return append(flows, newFlow(shapeTunnelDestination, 0, uint64(host.TunnelIP), 0), newFlow(shapeTunnelOutput, 0, 0, uint64(host.TunnelIP)))
 }
@@ -121,6 +121,9 @@ func AppendPortZone(flows []Flow, zone entry.PortZone) []Flow {
 	flows = append(flows, newFlow(shapePortZone, uint64(zone.Slot), 0, 0))
 	if zone.HasMeter {
 		flows = append(flows, newFlow(shapePortAgent, uint64(zone.Slot), 0, 0))
+	}
+	if zone.IsForeign {
+		flows = append(flows, newFlow(shapeForeignReceiver, uint64(zone.Slot), 0, 0), newFlow(shapeForeignRules, uint64(zone.Slot), 0, 0))
 	}
 	return flows
 }

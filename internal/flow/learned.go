@@ -8,10 +8,12 @@ import "github.com/nalora-cloud/holdfast/internal/entry"
 //   - With Slot 0, IP is at the flow's MAC: that of a port, or of a machine on a physical network.
 //   - With IP VRRPGroup, the port in Slot sends its advertisements to each of the flow's MACs.
 //   - Otherwise the port in Slot receives the packets for IP with the flow's MAC instead of its own.
+//     With IsARP, those are the ARP replies of a physical network.
 type LearnedKey struct {
 	Network uint32
 	IP      entry.IP
 	Slot    uint16
+	IsARP   bool
 }
 
 // IsDelivery reports whether k is of the third type.
@@ -21,7 +23,10 @@ func (k LearnedKey) IsDelivery() bool { return k.Slot != 0 && k.IP != VRRPGroup 
 func (k LearnedKey) NewRule(macs []entry.MAC) Rule {
 	slot, network := matchExact(RegisterSlot, uint64(k.Slot)), matchExact(RegisterNetwork, uint64(k.Network))
 	matches, next := []Match{matchExact(RegisterNeighborIP, uint64(k.IP)), matchExact(RegisterDelivering, 0), network}, []Action{Resubmit{TableResolved}}
-	if k.IsDelivery() {
+	if k.IsARP {
+		matches = []Match{matchARP, slot, matchExact(RegisterDelivering, 1), network, matchExact(FieldARPTargetIP, uint64(k.IP))}
+		next = []Action{Move{FieldEthDestination, FieldARPTargetMAC}}
+	} else if k.IsDelivery() {
 		matches, next = []Match{matchIPv4, slot, matchExact(RegisterDelivering, 1), network, matchExact(FieldDestinationIP, uint64(k.IP))}, nil
 	} else if k.Slot != 0 {
 		matches, next = append([]Match{slot}, matches...), []Action{SetField{RegisterDestination, 0}, Resubmit{TableLocalSwitch}}
@@ -41,8 +46,8 @@ func ParseLearned(rule Rule) (key LearnedKey, macs []entry.MAC) {
 			key.Network = uint32(match.Value)
 		case RegisterSlot:
 			key.Slot = uint16(match.Value)
-		case RegisterNeighborIP, FieldDestinationIP:
-			key.IP = entry.IP(match.Value)
+		case RegisterNeighborIP, FieldDestinationIP, FieldARPTargetIP:
+			key.IP, key.IsARP = entry.IP(match.Value), match.Field == FieldARPTargetIP
 		}
 	}
 	for _, action := range rule.Actions {

@@ -28,7 +28,7 @@ const (
 	FieldConntrackSourcePort // For ICMP, the type. The destination port is the code.
 	FieldConntrackDestinationPort
 	FieldEthType
-	FieldProtocol // Matched only on ProtocolICMP and ProtocolUDP.
+	FieldProtocol // Matched only on ProtocolICMP, ProtocolTCP and ProtocolUDP.
 	FieldRegister0
 	FieldRegister1
 	FieldRegister2
@@ -61,15 +61,16 @@ const (
 	FieldARPSenderMAC
 	FieldARPTargetMAC
 	FieldTTL
-	FieldFragment // NXM_NX_IP_FRAG, matched only on 0: not a fragment.
+	FieldFragment // NXM_NX_IP_FRAG, matched on 0 (not a fragment), on the bit IsFragment, or exactly on that (a first fragment).
 	FieldICMPType
+	FieldUDPSource
 	FieldUDPDestination
 
 	// FieldCount is the number of fields.
 	FieldCount
 )
 
-// Values of FieldEthType, FieldVLAN, FieldARPOperation, FieldProtocol and FieldICMPType.
+// Values of FieldEthType, FieldVLAN, FieldARPOperation, FieldFragment, FieldProtocol and FieldICMPType.
 const (
 	EthTypeIPv4 = 0x0800
 	EthTypeARP  = 0x0806
@@ -79,6 +80,8 @@ const (
 
 	ARPRequest = 1
 	ARPReply   = 2
+
+	IsFragment = 1
 
 	ProtocolICMP = 1
 	ProtocolTCP  = 6
@@ -119,7 +122,7 @@ type Match struct {
 func (m Match) IsExact() bool { return m.Mask == m.Field.FullMask() }
 
 // Action is one of SetField, Move, MoveBits, Push, Pop, DecrementTTL, Resubmit,
-// Output, Track, Commit, CommitMark, Conjunction, Meter, Untrack, PushVLAN and PopVLAN.
+// Output, Track, Commit, CommitMark, Translate, Conjunction, Meter, Untrack, PushVLAN and PopVLAN.
 type Action interface {
 	appendText(text []byte) []byte
 }
@@ -204,6 +207,14 @@ type CommitMark struct {
 	Zone, Mark Field
 	Table      Table
 	Force      bool
+}
+
+// Translate is Commit with NAT of Field, which is FieldSourceIP or FieldDestinationIP, to IP. It
+// sets the conntrack fields and continues in Table. It is always the last action.
+type Translate struct {
+	Zone, Field Field
+	IP          entry.IP
+	Table       Table
 }
 
 // Conjunction makes the flow part of a clause of conjunction ID. Clause counts

@@ -67,6 +67,15 @@ const (
 	shapeMigrationRARP
 	shapeMigrationARP
 	shapePhysicalCopy
+	shapeForeignReceiver
+	shapeForeignDestination
+	shapeForeignRules
+	shapeForeignNeighbor
+	shapePhysicalSource
+	shapeAliasDelivery
+	shapeAliasRARP
+	shapeFragmentStart
+	shapeFragmentTracked
 )
 
 const shapeShift = 56

@@ -5,69 +5,73 @@ type Table uint8
 
 // The tables. All numbers but 0 and 1 have two digits, so that sorted text is in table order.
 const (
-	TableClassify      Table = 0
-	TableTunnelSource  Table = 1
-	TablePortSecurity  Table = 10
-	TableProviderInput Table = 12
-	TablePortContext   Table = 15
-	TableConntrack     Table = 20
-	TableZone          Table = 21
-	TableOwners        Table = 22
-	TableDomainRouter  Table = 23
-	TableDomainNetwork Table = 24
-	TableOwnerCheck    Table = 25
-	TableReplace       Table = 26
-	TableGroups        Table = 30
-	TableDirection     Table = 31
-	TableEgressRules   Table = 32
-	TableIngressRules  Table = 33
-	TableCommit        Table = 35
-	TableAdmitted      Table = 36
-	TableRouterInput   Table = 40
-	TableRoutes        Table = 45
-	TableOutbound      Table = 47
-	TableInbound       Table = 48
-	TableNeighbors     Table = 50
-	TableLearned       Table = 51
-	TableResolved      Table = 55
-	TableLocalSwitch   Table = 60
-	TableRemoteSwitch  Table = 65
-	TableCopy          Table = 66
-	TableOutput        Table = 70
-	TableAgent         Table = 80
+	TableClassify       Table = 0
+	TableTunnelSource   Table = 1
+	TablePortSecurity   Table = 10
+	TableProviderInput  Table = 12
+	TablePortContext    Table = 15
+	TableConntrack      Table = 20
+	TableZone           Table = 21
+	TableOwners         Table = 22
+	TableDomainRouter   Table = 23
+	TableDomainNetwork  Table = 24
+	TableOwnerCheck     Table = 25
+	TableReplace        Table = 26
+	TableGroups         Table = 30
+	TableDirection      Table = 31
+	TableEgressRules    Table = 32
+	TableIngressRules   Table = 33
+	TableCommit         Table = 35
+	TableAdmitted       Table = 36
+	TableRouterInput    Table = 40
+	TableRoutes         Table = 45
+	TableFragments      Table = 46
+	TableOutbound       Table = 47
+	TableInbound        Table = 48
+	TableNeighbors      Table = 50
+	TableLearned        Table = 51
+	TableResolved       Table = 55
+	TableLocalSwitch    Table = 60
+	TableRemoteSwitch   Table = 65
+	TableCopy           Table = 66
+	TablePhysicalSource Table = 67
+	TableOutput         Table = 70
+	TableAgent          Table = 80
 )
 
 var tableDescriptions = map[Table]struct{ name, dropReason string }{
-	TableClassify:      {"classify", "the input port is not bound to a port, or the tunnel packet is not IPv4 or not for this hypervisor's tunnel IP"},
-	TableTunnelSource:  {"tunnel source", "no registered hypervisor has the tunnel packet's source IP"},
-	TablePortSecurity:  {"port security", "the packet is not untagged IPv4 or an ARP request for another address, from the port's MAC and one of its IPs"},
-	TablePortContext:   {"port context", "the port has no network"},
-	TableConntrack:     {"conntrack", "the packet is neither IPv4 nor ARP"},
-	TableZone:          {"conntrack zone", "conntrack returned the packet from another port's zone"},
-	TableOwners:        {"address owners", "conntrack found the packet invalid"},
-	TableDomainRouter:  {"owner lookup: router", "the lookup failed"},
-	TableDomainNetwork: {"owner lookup: network", "the lookup failed"},
-	TableOwnerCheck:    {"owner check", "the owners were not compared"},
-	TableReplace:       {"connection of former owners", "the packet belongs to a connection of a former owner of one of its addresses"},
-	TableGroups:        {"security groups", "no rule of the port's security groups admits the connection"},
-	TableDirection:     {"connection direction", "conntrack found the packet invalid"},
-	TableEgressRules:   {"egress rules", "no egress rule matches"},
-	TableIngressRules:  {"ingress rules", "no ingress rule matches"},
-	TableCommit:        {"commit", "the connection was not committed"},
-	TableAdmitted:      {"admitted", "the port is neither sending nor receiving"},
-	TableRouterInput:   {"router input", "the destination MAC is not the router's"},
-	TableRoutes:        {"routes", "no route matches, the TTL expired, or the destination is multicast or broadcast"},
-	TableNeighbors:     {"neighbors", "no port or router interface of the network has the IP"},
-	TableResolved:      {"ARP reply and router output", "the destination network has no router interface"},
-	TableLocalSwitch:   {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
-	TableRemoteSwitch:  {"remote switching", "no bound port of the network has the destination MAC"},
-	TableOutput:        {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
-	TableProviderInput: {"provider input", "the frame from the physical network is neither IPv4 nor ARP"},
-	TableOutbound:      {"floating IP: outbound", "the destination is outside the provider network, which has no dhcp.gateway"},
-	TableInbound:       {"floating IP: inbound", "the source is the IP of a port in the floating IP's routing domain"},
-	TableLearned:       {"learned addresses", "the address has not been learned"},
-	TableCopy:          {"migration copy", "the copy is for this hypervisor"},
-	TableAgent:         {"agent", "the packet is for the agent, but from no local port"},
+	TableClassify:       {"classify", "the input port is not bound to a port, or the tunnel packet is not IPv4 or not for this hypervisor's tunnel IP"},
+	TableTunnelSource:   {"tunnel source", "no registered hypervisor has the tunnel packet's source IP"},
+	TablePortSecurity:   {"port security", "the packet is not untagged IPv4 or an ARP request for another address, from the port's MAC and one of its IPs"},
+	TablePortContext:    {"port context", "the port has no network"},
+	TableConntrack:      {"conntrack", "the packet is neither IPv4 nor ARP, or is for a port in another tenant's network but not for one of its IPs"},
+	TableZone:           {"conntrack zone", "conntrack returned the packet from another port's zone"},
+	TableOwners:         {"address owners", "conntrack found the packet invalid"},
+	TableDomainRouter:   {"owner lookup: router", "the lookup failed"},
+	TableDomainNetwork:  {"owner lookup: network", "the lookup failed"},
+	TableOwnerCheck:     {"owner check", "the owners were not compared"},
+	TableReplace:        {"connection of former owners", "the packet belongs to a connection of a former owner of one of its addresses"},
+	TableGroups:         {"security groups", "no rule of the port's security groups admits the connection"},
+	TableDirection:      {"connection direction", "conntrack found the packet invalid"},
+	TableEgressRules:    {"egress rules", "no egress rule matches"},
+	TableIngressRules:   {"ingress rules", "no ingress rule matches"},
+	TableCommit:         {"commit", "the connection was not committed"},
+	TableAdmitted:       {"admitted", "the port is neither sending nor receiving"},
+	TableRouterInput:    {"router input", "the destination MAC is not the router's"},
+	TableRoutes:         {"routes", "no route matches, the TTL expired, or the destination is multicast or broadcast"},
+	TableNeighbors:      {"neighbors", "no port or router interface of the network has the IP"},
+	TableResolved:       {"ARP reply and router output", "the destination network has no router interface"},
+	TableLocalSwitch:    {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
+	TableRemoteSwitch:   {"remote switching", "no bound port of the network has the destination MAC, or it is multicast or broadcast"},
+	TableOutput:         {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
+	TableProviderInput:  {"provider input", "the frame from the physical network is neither IPv4 nor ARP"},
+	TableOutbound:       {"floating IP: outbound", "the destination is outside the provider network, which has no dhcp.gateway"},
+	TableInbound:        {"floating IP: inbound", "the source is the IP of a port in the floating IP's routing domain"},
+	TableLearned:        {"learned addresses", "the address has not been learned"},
+	TableCopy:           {"migration copy", "the copy is for this hypervisor"},
+	TableFragments:      {"floating IP: fragments", "conntrack could not translate the fragmented datagram"},
+	TablePhysicalSource: {"physical source MAC", "the port sends only from its own MAC"},
+	TableAgent:          {"agent", "the packet is for the agent, but from no local port"},
 }
 
 // Name returns the table's purpose in a few words.
@@ -82,7 +86,7 @@ const (
 	RegisterNetwork = FieldMetadata
 	// RegisterSlot is the local port that is sending or receiving, and its conntrack zone.
 	RegisterSlot = FieldRegister0
-	// RegisterTenant is that port's tenant.
+	// RegisterTenant is that port's tenant. From TableDirection on, it is the tenant whose groups may contain the remote address.
 	RegisterTenant = FieldRegister1
 	// RegisterReceiving is 0 while that port is the sender, and 1 once it is the receiver.
 	RegisterReceiving = FieldRegister2
@@ -120,6 +124,7 @@ const (
 	lookupNone = iota
 	lookupOwner
 	lookupRouter
+	lookupTenant
 )
 
 // Values of RegisterOrigin.

@@ -69,6 +69,7 @@ var fieldSyntaxes = [FieldCount]struct {
 	FieldTTL:                      {"nw_ttl", "nw_ttl", "NXM_NX_IP_TTL", 8, decimal},
 	FieldFragment:                 {"nw_frag", "ip_frag", "NXM_NX_IP_FRAG", 8, decimal},
 	FieldICMPType:                 {"icmp_type", "icmp_type", "NXM_OF_ICMP_TYPE", 8, decimal},
+	FieldUDPSource:                {"tp_src", "udp_src", "NXM_OF_UDP_SRC", 16, decimal},
 	FieldUDPDestination:           {"tp_dst", "udp_dst", "NXM_OF_UDP_DST", 16, decimal},
 }
 
@@ -121,6 +122,8 @@ func (m Match) appendText(text []byte) []byte {
 		return append(text, "icmp"...)
 	case m.Field == FieldProtocol && m.Value == ProtocolUDP:
 		return append(text, "udp"...)
+	case m.Field == FieldProtocol && m.Value == ProtocolTCP:
+		return append(text, "tcp"...)
 	case m.Field == FieldProtocol:
 		text = append(text, "ip,"...)
 	case m.Field == FieldVLAN && m.IsExact() && m.Value == 0:
@@ -129,6 +132,10 @@ func (m Match) appendText(text []byte) []byte {
 		return fmt.Appendf(text, "dl_vlan=%d", m.Value&^VLANPresent)
 	case m.Field == FieldFragment && m.Value == 0:
 		return append(text, "nw_frag=no"...)
+	case m.Field == FieldFragment && m.IsExact():
+		return append(text, "nw_frag=first"...)
+	case m.Field == FieldFragment:
+		return append(text, "nw_frag=yes"...)
 	}
 	syntax := &fieldSyntaxes[m.Field]
 	text = append(append(text, syntax.matchName...), '=')
@@ -218,6 +225,14 @@ func (a CommitMark) appendText(text []byte) []byte {
 	}
 	text = fmt.Appendf(text, "table=%d,zone=%s[0..15],exec(", a.Table, fieldSyntaxes[a.Zone].moveName)
 	return append(Move{a.Mark, FieldConntrackMark}.appendText(text), "))"...)
+}
+
+func (a Translate) appendText(text []byte) []byte {
+	side := "src"
+	if a.Field == FieldDestinationIP {
+		side = "dst"
+	}
+	return fmt.Appendf(text, "ct(commit,table=%d,zone=%s[0..15],nat(%s=%s))", a.Table, fieldSyntaxes[a.Zone].moveName, side, a.IP)
 }
 
 func (a Conjunction) appendText(text []byte) []byte {

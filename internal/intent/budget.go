@@ -6,6 +6,7 @@ import (
 	"math"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
 // This file bounds what one transaction costs each controller and the agents.
@@ -82,6 +83,10 @@ type enforcement struct {
 	work, workLimit int
 	// hasViolation says that the transaction's error is from one of these rules.
 	hasViolation bool
+	// isGuarding enables the rules that FeatureVersion4 adds.
+	isGuarding bool
+	// addressRoles caches listAddressRoles by network.
+	addressRoles map[uint32]map[entry.Prefix]string
 }
 
 func (t *transaction) enforce() {
@@ -244,7 +249,7 @@ func (t *transaction) boundViewChanges() (bound int) {
 // ErrPreflightTooLarge means that a preflight check was abandoned, and says nothing about the request.
 var ErrPreflightTooLarge = errors.New("the transaction exceeds the work limit of the preflight check")
 
-// TryRequest executes request under the rules of FeatureVersion2 and reverts it.
+// TryRequest executes request under the rules of FeatureVersion2 and FeatureVersion4, and reverts it.
 // It lets a controller commit a NewRejectionCommand instead of the request.
 // The error is an *Error, for which isViolation says that FeatureVersion1 has no such
 // rule, or ErrPreflightTooLarge once the work exceeds maxWork.
@@ -258,6 +263,7 @@ func (s *State) TryRequest(request *holdfastv1.ApplyRequest, maxWork int) (isVio
 	failure := t.begin(&s.current, &s.prepared)
 	if failure == nil {
 		t.enforce()
+		t.isGuarding = true
 		t.workLimit = min(t.workLimit, maxWork)
 		failure = t.execute()
 		t.rollBack()

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -11,7 +12,7 @@ import (
 
 var networkKind = descriptor{
 	kind: KindNetwork, name: "network", featureVersion: FeatureVersion1,
-	table: tableNetworks, numberTable: tableNetworkNumbers, tenancy: tenancyStated,
+	table: tableNetworks, numberTable: tableNetworkNumbers, tenancy: tenancyStated, hasVersionedEntries: true,
 	newResource: func() Resource { return newNetwork() },
 	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
 		source := put.GetNetwork()
@@ -201,7 +202,7 @@ func (t *transaction) checkNetworkAddresses(current *operation) *Error {
 		return err
 	}
 	old, _ := current.Old.(*Network)
-	return t.markViolation(t.checkCIDRs(network, old))
+	return t.markViolation(cmp.Or(t.checkCIDRs(network, old), t.checkDNSServers(network, old), t.checkFormerTenant(network, old)))
 }
 
 // checkCIDRs also rejects a new CIDR that would reserve an address which is in use.

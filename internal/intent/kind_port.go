@@ -43,7 +43,7 @@ var portKind = descriptor{
 			created.GetMetadata().Number = uint32(s.version)
 		}
 	},
-	hooks: hooks{phaseBeforePuts: (*transaction).retainSlots, phaseEndState: (*transaction).keepTranslations},
+	hooks: hooks{phaseBeforePuts: (*transaction).retainSlots, phaseEndState: (*transaction).checkPortInEndState},
 }
 
 // Port is the resolved form of a port.
@@ -51,9 +51,10 @@ type Port struct {
 	Metadata
 	Network    uint32
 	NetworkTag entry.NetworkTag
-	MAC        entry.MAC
-	IPs        []entry.IP
-	Groups     []GroupReference
+	// MAC is the one by which the network knows the port. See InterfaceMAC.
+	MAC    entry.MAC
+	IPs    []entry.IP
+	Groups []GroupReference
 	// Binding is zero for an unbound port.
 	Binding
 	PortExtension
@@ -71,6 +72,8 @@ type PortExtension struct {
 	Target Binding
 	// MigratesInProvider says that it has a Target and is in a provider network.
 	MigratesInProvider bool
+	// InterfaceMAC, of FeatureVersion4, is the API's mac if the port's MAC is an alias, and otherwise 0.
+	InterfaceMAC entry.MAC
 }
 
 func (e *PortExtension) isUsed() bool {
@@ -116,6 +119,9 @@ func (p *Port) visitFields(v fieldVisitor) {
 	for i := range visitLength(v, &p.Translations) {
 		p.Translations[i].visitFields(v)
 	}
+	if hasExtension(v, &p.InterfaceMAC, p.InterfaceMAC != 0) {
+		v.visitMAC(&p.InterfaceMAC)
+	}
 }
 
 func (p *parser) parsePort(source *holdfastv1.Port) *Port {
@@ -149,7 +155,7 @@ func (p *Port) export(s *Snapshot) *holdfastv1.Resource {
 	port := &holdfastv1.Port{
 		Id:         p.ID,
 		Network:    s.GetID(KindNetwork, p.Network),
-		Mac:        p.MAC.String(),
+		Mac:        p.GetInterfaceMAC().String(),
 		Hypervisor: s.GetID(KindHypervisor, p.Hypervisor),
 		Labels:     p.Labels.toMap(),
 
@@ -243,7 +249,7 @@ func getPortIDFromSlot(key, value []byte) string {
 func findRetainedPortKeys(oldForm, replacement Resource) retainedKeys {
 	old, port := oldForm.(*Port), replacement.(*Port)
 	return retainedKeys{
-		addresses: port.Network == old.Network && port.MAC == old.MAC && port.hasEqualAddresses(old),
+		addresses: port.Network == old.Network && old.InterfaceMAC == 0 && port.MAC == old.MAC && port.hasEqualAddresses(old),
 		slot:      port.hasEqualHypervisors(old),
 	}
 }
@@ -256,6 +262,9 @@ func (r retainedKeys) hasMembership(other Resource, group GroupReference) bool {
 func (p *Port) listIndexKeys(keys *keyList, other Resource, retained retainedKeys) {
 	if !retained.addresses {
 		keys.add(tableMACs, newMACKey(p.Network, p.MAC))
+		if p.InterfaceMAC != 0 {
+			keys.add(tableMACs, newInterfaceMACKey(p.Network, p.InterfaceMAC))
+		}
 		for _, ip := range p.IPs {
 			keys.add(tableIPs, newPairKey(p.Network, uint32(ip)))
 		}
@@ -326,14 +335,13 @@ func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
 }
 
 func (t *transaction) claimPortAddresses(port *Port, network *Network, current *operation) *Error {
-	location := entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}
 	if current.retained.addresses {
 		if !current.retained.slot {
-			t.putMAC(network, location, port)
+			t.putMAC(network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}, port)
 		}
 		return nil
 	}
-	if err := t.claimMAC(field{name: "mac"}, func() string { return current.source.GetPort().Mac }, network, location, port); err != nil {
+	if err := t.claimPortMAC(port, network, current); err != nil {
 		return err
 	}
 	if port.hasFurtherEntries() {
@@ -345,6 +353,13 @@ func (t *transaction) claimPortAddresses(port *Port, network *Network, current *
 		}
 	}
 	return nil
+}
+
+func (t *transaction) checkPortInEndState(current *operation) *Error {
+	if err := t.keepTranslations(current); err != nil {
+		return err
+	}
+	return t.markViolation(t.checkSharedAddresses(current))
 }
 
 func checkPortAddresses(port *Port, current *operation) *Error {

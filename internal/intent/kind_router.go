@@ -33,6 +33,7 @@ var routerKind = descriptor{
 	findRetainedKeys: func(old, replacement Resource) retainedKeys {
 		return retainedKeys{addresses: slices.Equal(old.(*Router).Interfaces, replacement.(*Router).Interfaces)}
 	},
+	hooks: hooks{phaseEndState: (*transaction).checkRouterTargets},
 }
 
 // Router is the resolved form of a router.

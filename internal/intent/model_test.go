@@ -75,6 +75,33 @@ func containsAddress(cidrs []string, address string) bool {
 	})
 }
 
+// isUsedByOwner reports whether ip, in network, is a router's next hop, a DNS server or in a narrow address pair.
+func (m model) isUsedByOwner(network, ip string) bool {
+	domain := []string{network}
+	for _, resource := range m {
+		router := resource.GetRouter()
+		if slices.ContainsFunc(router.GetInterfaces(), func(attachment *holdfastv1.RouterInterface) bool { return attachment.Network == network }) {
+			for _, attachment := range router.Interfaces {
+				domain = append(domain, attachment.Network)
+			}
+			if slices.ContainsFunc(router.Routes, func(route *holdfastv1.Route) bool { return route.NextHop == ip }) {
+				return true
+			}
+		}
+		for _, pair := range resource.GetPort().GetAllowedAddressPairs() {
+			prefix := netip.MustParsePrefix(pair.Cidr)
+			if resource.GetPort().Network == network && prefix.Contains(netip.MustParseAddr(ip)) && slices.ContainsFunc(m["network/"+network].GetNetwork().GetCidrs(), func(cidr string) bool {
+				return netip.MustParsePrefix(cidr).Overlaps(prefix) && netip.MustParsePrefix(cidr).Bits() < prefix.Bits()
+			}) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(domain, func(id string) bool {
+		return slices.Contains(m["network/"+id].GetNetwork().GetDhcp().GetDnsServers(), ip)
+	})
+}
+
 // isValid assumes that each resource passes the stateless checks.
 func (m model) isValid() bool {
 	valid, claims := true, map[[2]string]bool{}
@@ -121,6 +148,7 @@ func (m model) isValid() bool {
 			for _, ip := range port.Ips {
 				claim(port.Network, ip)
 				check(tenant == network.GetTenant() || !isNextHop(port.Network, ip))
+				check(tenant == network.GetTenant() || !m.isUsedByOwner(port.Network, ip))
 				check(containsAddress(getCIDRs(port.Network), ip))
 			}
 			for _, group := range port.SecurityGroups {

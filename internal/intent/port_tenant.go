@@ -11,6 +11,9 @@ func getHostTenant(form Resource) uint32 {
 	return 0
 }
 
+// IsForeign reports whether p is in another tenant's network.
+func (p *Port) IsForeign() bool { return getHostTenant(p) != 0 }
+
 // getHostUsage returns what p adds to the usage of its host tenant.
 func (p *Port) getHostUsage() Usage {
 	return Usage{Resources: 1, Ports: 1, Migrations: p.countMigrations(), Entries: 1 + len(p.IPs)}

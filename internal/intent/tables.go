@@ -33,7 +33,7 @@ const (
 
 	tableTenants     tableID = 14 // name -> number, reference count
 	tableTunnels     tableID = 15 // tunnel IP -> hypervisor ID
-	tableMACs        tableID = 16 // (network, MAC) -> tunnel IP or 0, kind and ID of the port or router
+	tableMACs        tableID = 16 // (network, MAC) -> tunnel IP or 0, kind and ID of the port or router. See also newInterfaceMACKey.
 	tableIPs         tableID = 17 // (network, IP) -> MAC
 	tableAttachments tableID = 18 // network -> router ID
 	tableMembers     tableID = 19 // (group, port ID) -> IPs

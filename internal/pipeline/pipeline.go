@@ -57,7 +57,7 @@ func (p *Pipeline) AppendTable(flows []flow.Flow, records iter.Seq[entry.Record]
 
 func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }
 
-// maxFlowsPerRecord bounds the number of flows that AppendFlows appends, except for an entry.Host or an entry.Provider.
+// maxFlowsPerRecord bounds the number of flows that AppendFlows appends, except for an entry.Host, entry.Provider or entry.FloatingIP.
 const maxFlowsPerRecord = 5
 
 // AppendFlows appends the flows of one record. It is the only mapping from
@@ -69,7 +69,7 @@ func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Fl
 	case entry.KindMACLocation:
 		return append(flows, flow.NewRemoteMAC(number, record.MACLocation()))
 	case entry.KindNeighbor:
-		return append(flows, flow.NewNeighbor(number, record.Neighbor()))
+		return flow.AppendNeighbor(flows, number, record.Neighbor())
 	case entry.KindRouterInterface:
 		attachment := record.RouterInterface()
 		return append(flows, flow.NewRouterInput(number, attachment), flow.NewRouterOutput(attachment))
@@ -88,8 +88,7 @@ func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Fl
 	case entry.KindPortMAC:
 		return flow.AppendLocalMAC(flows, record.PortMAC())
 	case entry.KindPortIP:
-		source := record.PortIP()
-		return append(flows, flow.NewSourceIP(source), flow.NewSourceARP(source), flow.NewOwnARP(source))
+		return flow.AppendPortIP(flows, record.PortIP())
 	case entry.KindPortGroup:
 		return append(flows, flow.NewPortGroup(record.PortGroup()))
 	case entry.KindHost:

@@ -149,7 +149,8 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 		for neighbor := range c.snapshot.ScanNeighbors(number) {
 			kind, id := c.snapshot.GetMACOwner(number, neighbor.MAC)
 			if kind == intent.KindPort && c.hasIsolation() {
-				neighbor.Owner = c.computeOwner(c.snapshot.FindResource(kind, id).(*intent.Port))
+				port := c.snapshot.FindResource(kind, id).(*intent.Port)
+				neighbor.Owner, neighbor.ForeignTenant = c.computeOwner(port), c.getForeignTenant(port)
 			}
 			if kind != intent.KindFloatingIP {
 				c.addEntry(partition, neighbor.Encode())

@@ -146,7 +146,7 @@ func (c *derivation) addHypervisor(hypervisor *intent.Hypervisor) {
 	root := Root{Hypervisor: hypervisor.ID, Partition: entry.NewPartitionID(entry.PartitionLocalPorts, hypervisor.Number)}
 	if c.hasIsolation() {
 		root.IsTunnelPeer, root.TunnelIP = true, hypervisor.TunnelIP
-		c.addEntry(root.Partition, entry.Host{TunnelIP: hypervisor.TunnelIP, HasServices: c.hasServices()}.Encode())
+		c.addEntry(root.Partition, entry.Host{TunnelIP: hypervisor.TunnelIP, HasServices: c.hasServices(), HasGuards: c.hasGuards()}.Encode())
 		c.addDependency(root.Partition, entry.TunnelPeersPartition)
 	}
 	c.roots = append(c.roots, root)
@@ -236,7 +236,7 @@ func (c *derivation) computeOwner(port *intent.Port) entry.Owner {
 func (c *derivation) addPort(port *intent.Port) {
 	network, owner := entry.NewPartitionID(entry.PartitionNetwork, port.Network), c.computeOwner(port)
 	for _, ip := range port.IPs {
-		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner}.Encode())
+		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: c.getForeignTenant(port)}.Encode())
 	}
 	c.addExtendedEntries(port)
 	memberIPs := port.ListMemberIPs()
@@ -271,14 +271,15 @@ func (c *derivation) addLocalPortEntries(local entry.PartitionID, port *intent.P
 	for index, group := range groups {
 		c.addEntry(local, entry.PortGroup{Slot: slot, Index: uint8(index), Group: group}.Encode())
 	}
+	isForeign := c.getForeignTenant(port) != 0
 	for index, ip := range port.IPs {
-		c.addEntry(local, entry.PortIP{Slot: slot, IP: ip, MAC: port.MAC, IsSecondary: index > 0 && c.hasServices()}.Encode())
+		c.addEntry(local, entry.PortIP{Slot: slot, IP: ip, MAC: port.GetInterfaceMAC(), IsSecondary: index > 0 && c.hasServices(), IsForeign: isForeign}.Encode())
 	}
 	c.addLocalServiceEntries(local, port, slot)
 	c.addEntry(local, entry.PortMAC{Slot: slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 	c.addEntry(local, entry.PortNetwork{Slot: slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: slot, Name: entry.HashPortName(port.ID)}.Encode())
 	if c.hasIsolation() {
-		c.addEntry(local, entry.PortZone{Slot: slot, HasMeter: c.hasServices()}.Encode())
+		c.addEntry(local, entry.PortZone{Slot: slot, HasMeter: c.hasServices(), IsForeign: isForeign}.Encode())
 	}
 }

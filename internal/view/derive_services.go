@@ -7,7 +7,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-// This file derives the entries of feature version 3.
+// This file derives the entries of feature versions 3 and 4.
 
 const (
 	// defaultMTU leaves 50 of 1,500 bytes to the Geneve encapsulation.
@@ -16,6 +16,16 @@ const (
 )
 
 func (c *derivation) hasServices() bool { return c.featureVersion >= intent.FeatureVersion3 }
+
+func (c *derivation) hasGuards() bool { return c.featureVersion >= intent.FeatureVersion4 }
+
+// getForeignTenant returns the ForeignTenant of the entry.Neighbor of each IP of port.
+func (c *derivation) getForeignTenant(port *intent.Port) uint32 {
+	if c.hasGuards() && port.IsForeign() {
+		return port.Tenant
+	}
+	return 0
+}
 
 func (c *derivation) addNetwork(network *intent.Network) {
 	attachment := entry.NewPartitionID(entry.PartitionAttachment, network.Number)
@@ -30,7 +40,9 @@ func (c *derivation) addServiceEntries(network *intent.Network) {
 	partition := entry.NewPartitionID(entry.PartitionServices, network.Number)
 	isProvider, fallbackMTU := network.Provider != nil, uint16(defaultMTU)
 	if isProvider {
-		c.addEntry(partition, entry.Provider{PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN}.Encode())
+		c.addEntry(partition, entry.Provider{
+			PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN, HasGuards: c.hasGuards(),
+		}.Encode())
 		fallbackMTU = 0
 	}
 	for _, cidr := range network.CIDRs {
@@ -71,7 +83,14 @@ func (c *derivation) addLocalServiceEntries(local entry.PartitionID, port *inten
 		}.Encode())
 	}
 	if port.IsSecurityDisabled || len(port.Pairs) > 0 {
-		c.addEntry(local, entry.PortSecurity{Slot: slot, IsDisabled: port.IsSecurityDisabled}.Encode())
+		security := entry.PortSecurity{Slot: slot, IsDisabled: port.IsSecurityDisabled}
+		if c.hasGuards() {
+			security.MAC = port.MAC
+		}
+		c.addEntry(local, security.Encode())
+	}
+	if port.GetInterfaceMAC() != port.MAC {
+		c.addEntry(local, entry.PortAlias{Slot: slot, Alias: port.MAC, InterfaceMAC: port.InterfaceMAC}.Encode())
 	}
 	if port.IsSecurityDisabled {
 		c.addEntry(local, entry.PortAddressPair{Slot: slot}.Encode())
@@ -80,6 +99,8 @@ func (c *derivation) addLocalServiceEntries(local entry.PartitionID, port *inten
 		c.addEntry(local, entry.PortAddressPair{Slot: slot, Index: uint8(index), Prefix: pair.Prefix, MAC: cmp.Or(pair.MAC, port.MAC)}.Encode())
 	}
 	for _, translation := range port.Translations {
-		c.addEntry(local, entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP}.Encode())
+		c.addEntry(local, entry.FloatingIP{
+			Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP, HasGuards: c.hasGuards(),
+		}.Encode())
 	}
 }

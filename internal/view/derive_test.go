@@ -48,6 +48,10 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion2)).Changes, &update)
 				case 31*seed + 20:
 					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(intent.FeatureVersion3)).Changes, &update)
+				case 32*seed + 100:
+					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(intent.FeatureVersion4)).Changes, &update)
+				case 599:
+					view.DeriveUpdate(intenttest.Apply(state, intenttest.NewAliasRequest()).Changes, &update)
 				default:
 					view.DeriveUpdate(intenttest.Apply(state, generator.GenerateRequest()).Changes, &update)
 				}

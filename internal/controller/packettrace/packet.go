@@ -48,7 +48,7 @@ func buildPacket(snapshot *intent.Snapshot, source *intent.Port, request *holdfa
 	if err != nil {
 		return packet, err
 	}
-	sourceMAC := source.MAC
+	sourceMAC := source.GetInterfaceMAC()
 	if request.SourceMac != "" {
 		parsed, err := net.ParseMAC(request.SourceMac)
 		if err != nil || len(parsed) != 6 {

@@ -87,3 +87,11 @@ func (g *Generator) generateFloatingIP() []*holdfastv1.Operation {
 	}
 	return []*holdfastv1.Operation{Put(floating)}
 }
+
+// NewAliasRequest returns a valid request, at feature version 4, for a bound port with an alias. Few generated histories have one.
+func NewAliasRequest() *holdfastv1.ApplyRequest {
+	return NewRequest(
+		Put(&holdfastv1.Hypervisor{Id: ListHypervisors()[0], TunnelIp: "198.18.0.1"}),
+		Put(&holdfastv1.Network{Id: "alias", Tenant: "host", Cidrs: []string{"10.0.0.0/24"}, Shared: true, Provider: &holdfastv1.Provider{PhysicalNetwork: "alias"}}),
+		Put(&holdfastv1.Port{Id: "alias", Network: "alias", Tenant: "guest", Mac: "02:00:00:00:00:01", Ips: []string{"10.0.0.2"}, Hypervisor: ListHypervisors()[0]}))
+}

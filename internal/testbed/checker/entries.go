@@ -20,7 +20,7 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 	}
 	switch resource := resource.(type) {
 	case *intent.Network:
-		emitServiceEntries(resource, emit)
+		emitServiceEntries(resource, featureVersion, emit)
 	case *intent.SecurityGroup:
 		emit(entry.Conjunction{Tenant: resource.Tenant, GroupIndex: resource.Index}.Encode())
 	case *intent.SecurityRule:
@@ -34,14 +34,16 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 }
 
 // emitServiceEntries omits the entries that have no flows.
-func emitServiceEntries(network *intent.Network, emit func(entry.Entry)) {
+func emitServiceEntries(network *intent.Network, featureVersion uint32, emit func(entry.Entry)) {
 	if network.DHCP != nil {
 		emit(entry.DHCPServer{}.Encode())
 	}
 	if network.Provider == nil {
 		return
 	}
-	emit(entry.Provider{PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN}.Encode())
+	emit(entry.Provider{
+		PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN, HasGuards: featureVersion >= intent.FeatureVersion4,
+	}.Encode())
 	for _, cidr := range network.CIDRs {
 		emit(entry.GuestRoute{Destination: cidr, IsProvider: true}.Encode())
 	}
@@ -97,6 +99,11 @@ func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersi
 }
 
 func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
+	hasGuards := featureVersion >= intent.FeatureVersion4
+	var foreignTenant uint32
+	if hasGuards && port.NetworkTenant != 0 && port.NetworkTenant != port.Tenant {
+		foreignTenant = port.Tenant
+	}
 	switch id.Kind() {
 	case entry.PartitionNetwork:
 		if port.Hypervisor != 0 {
@@ -107,7 +114,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 			owner = entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant)
 		}
 		for _, ip := range port.IPs {
-			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner}.Encode())
+			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: foreignTenant}.Encode())
 		}
 		if port.Target.Hypervisor != 0 && !port.MigratesInProvider {
 			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}}.Encode())
@@ -131,15 +138,15 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 				Slot: port.Slot, Network: port.Network, MAC: port.MAC, IsArriving: id.Number() == port.Target.Hypervisor, IsProvider: port.MigratesInProvider,
 			}.Encode())
 		}
-		emitLocalServiceEntries(port, emit)
+		emitLocalServiceEntries(port, hasGuards, emit)
 		if featureVersion >= intent.FeatureVersion2 {
-			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3}.Encode())
+			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3, IsForeign: foreignTenant != 0}.Encode())
 		}
 		emit(entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
 		emit(entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 		emit(entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC}.Encode())
 		for _, ip := range port.IPs {
-			emit(entry.PortIP{Slot: port.Slot, IP: ip, MAC: port.MAC}.Encode())
+			emit(entry.PortIP{Slot: port.Slot, IP: ip, MAC: cmp.Or(port.InterfaceMAC, port.MAC), IsForeign: foreignTenant != 0}.Encode())
 		}
 		for _, group := range port.Groups {
 			var lowerCount uint8
@@ -167,16 +174,23 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 	}
 }
 
-func emitLocalServiceEntries(port *intent.Port, emit func(entry.Entry)) {
+func emitLocalServiceEntries(port *intent.Port, hasGuards bool, emit func(entry.Entry)) {
+	var physicalMAC entry.MAC
+	if hasGuards {
+		physicalMAC = port.MAC
+	}
+	if port.InterfaceMAC != 0 && port.InterfaceMAC != port.MAC {
+		emit(entry.PortAlias{Slot: port.Slot, Alias: port.MAC, InterfaceMAC: port.InterfaceMAC}.Encode())
+	}
 	if port.IsSecurityDisabled {
-		emit(entry.PortSecurity{Slot: port.Slot, IsDisabled: true}.Encode())
+		emit(entry.PortSecurity{Slot: port.Slot, IsDisabled: true, MAC: physicalMAC}.Encode())
 		emit(entry.PortAddressPair{Slot: port.Slot}.Encode())
 	}
 	for _, pair := range port.Pairs {
-		emit(entry.PortSecurity{Slot: port.Slot}.Encode())
+		emit(entry.PortSecurity{Slot: port.Slot, MAC: physicalMAC}.Encode())
 		emit(entry.PortAddressPair{Slot: port.Slot, Prefix: pair.Prefix, MAC: cmp.Or(pair.MAC, port.MAC)}.Encode())
 	}
 	for _, translation := range port.Translations {
-		emit(entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP}.Encode())
+		emit(entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP, HasGuards: hasGuards}.Encode())
 	}
 }

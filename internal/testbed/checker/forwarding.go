@@ -29,7 +29,7 @@ const (
 // entries to flows, so only this check can find a fault in that mapping. It
 // compiles the tables here, and recompileTables shows that the switches hold them.
 func (c *checker) checkForwarding(final *intent.Snapshot) {
-	expected, views := c.buildReachability(), view.NewComputer(final)
+	expected, views := c.buildReachability(final), view.NewComputer(final)
 	var hypervisors []string
 	for _, hypervisor := range c.run.Hypervisors {
 		if len(expected.portsByHypervisor[hypervisor]) > 0 {
@@ -116,7 +116,7 @@ func listServices(rules []*holdfastv1.SecurityRule) []trace.Tuple {
 
 // tracePair addresses target directly and through the router, with true and with forged source addresses.
 func (t *tracer) tracePair(sender, target *holdfastv1.Port) {
-	senderMAC, targetMAC := parseMAC(sender.Mac), parseMAC(target.Mac)
+	senderMAC, targetMAC := parseMAC(sender.Mac), t.expected.getNetworkMAC(target)
 	senderIP, targetIP := parseIP(selectElement(t.random, sender.Ips)), parseIP(selectElement(t.random, target.Ips))
 	gatewayMAC := t.expected.findGatewayMAC(sender.Network)
 	routes := t.expected.routers[sender.Network].GetRoutes()
@@ -176,7 +176,11 @@ func (t *tracer) traceConnection(sender *holdfastv1.Port, packet trace.Packet) {
 		return
 	}
 	// The reply needs no rule of its own.
-	if reply := delivered.NewReply(); t.expected.forwardPacket(receiver, reply) == sender && t.expected.findFloatingIP(receiver, reply) == 0 {
+	reply := delivered.NewReply()
+	if reply.DestinationMAC == parseMAC(sender.Mac) { // The receiver would learn an alias with ARP.
+		reply.DestinationMAC = t.expected.getNetworkMAC(sender)
+	}
+	if t.expected.forwardPacket(receiver, reply) == sender && t.expected.findFloatingIP(receiver, reply) == 0 {
 		t.compareReceiver(receiver, reply, sender)
 	}
 }
@@ -214,7 +218,9 @@ func (t *tracer) sendPacket(sender *holdfastv1.Port, packet trace.Packet) (resul
 	result = path.GetLast()
 	if result.Verdict == trace.External {
 		// The physical network switches the frame to the other hypervisor that has its destination MAC.
-		target := findPort(t.expected.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool { return parseMAC(port.Mac) == result.Packet.DestinationMAC })
+		target := findPort(t.expected.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
+			return t.expected.getNetworkMAC(port) == result.Packet.DestinationMAC
+		})
 		hypervisor = target.GetHypervisor()
 		if hypervisor != "" && hypervisor != sender.Hypervisor {
 			result = t.getSwitch(hypervisor).Receive(result.Port, result.Packet)

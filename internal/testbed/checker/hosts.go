@@ -28,6 +28,10 @@ func addHostSubscriptions(events []resourceEvent, subscriptions map[string][]sub
 	services := newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, entry.Host{HasServices: true}), func(f flow.Flow) bool {
 		return isOwn(f) || slices.Contains(commonFlows, f)
 	}))
+	serviceFlows := flow.AppendHost(nil, entry.Host{HasServices: true})
+	guards := newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, entry.Host{HasServices: true, HasGuards: true}), func(f flow.Flow) bool {
+		return isOwn(f) || slices.Contains(serviceFlows, f)
+	}))
 	replaced := newFixedFragment(flow.AppendReplacedStatic(nil))
 	replaced.isSubtracted = true
 	peers, peerIndexes := &fragment{}, map[flow.Flow]int{}
@@ -43,10 +47,15 @@ func addHostSubscriptions(events []resourceEvent, subscriptions map[string][]sub
 			}
 		default:
 			tunnelIPs[hypervisor.ID] = hypervisor.TunnelIP
-			host := entry.Host{TunnelIP: hypervisor.TunnelIP, HasServices: event.featureVersion >= intent.FeatureVersion3}
+			host := entry.Host{
+				TunnelIP: hypervisor.TunnelIP, HasServices: event.featureVersion >= intent.FeatureVersion3, HasGuards: event.featureVersion >= intent.FeatureVersion4,
+			}
 			fragments := []*fragment{common, replaced, newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, host), flow.Flow.IsStatic)), peers}
 			if host.HasServices {
 				fragments = append(fragments, services)
+			}
+			if host.HasGuards {
+				fragments = append(fragments, guards)
 			}
 			for _, subscribed := range fragments {
 				subscriptions[hypervisor.ID] = resumeSubscription(subscriptions[hypervisor.ID], subscribed, event.step)

@@ -31,6 +31,9 @@ func TestFanOutMatchesRecompilation(t *testing.T) {
 				case 8*seed + 1:
 					generator.RaiseFeatureVersion(intent.FeatureVersion3)
 					s.raiseFeatureVersion(intent.FeatureVersion3)
+				case 8*seed + 60:
+					generator.RaiseFeatureVersion(intent.FeatureVersion4)
+					s.raiseFeatureVersion(intent.FeatureVersion4)
 				default:
 					s.apply(false, generator.GenerateValidRequest().Operations...)
 				}

@@ -26,10 +26,12 @@ type reachability struct {
 	// portsByHypervisor is in ID order. Unbound ports are under "".
 	portsByHypervisor map[string][]*holdfastv1.Port
 	floatingByPort    map[string][]*holdfastv1.FloatingIP
+	// final only gives the feature version, and says which ports have an alias, which depends on their history.
+	final *intent.Snapshot
 }
 
 // buildReachability folds the acknowledged operations into the final intent.
-func (c *checker) buildReachability() *reachability {
+func (c *checker) buildReachability(final *intent.Snapshot) *reachability {
 	resources := map[resourceKey]*holdfastv1.Resource{}
 	for _, index := range c.transactions {
 		for _, operation := range c.run.Calls[index].Operations {
@@ -43,7 +45,7 @@ func (c *checker) buildReachability() *reachability {
 	r := &reachability{
 		map[string]*holdfastv1.Network{}, map[string]*holdfastv1.Router{}, map[string][]*holdfastv1.SecurityRule{},
 		map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{},
-		map[string][]*holdfastv1.FloatingIP{},
+		map[string][]*holdfastv1.FloatingIP{}, final,
 	}
 	var ports []*holdfastv1.Port
 	for _, resource := range resources {
@@ -136,10 +138,10 @@ func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packe
 	} else {
 		receiver = findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
 			// The other hypervisor of a migrating port gets a copy even of its own frames.
-			return (port != sender || port.MigrationTarget != "" && r.networks[port.Network].GetProvider() == nil) && parseMAC(port.Mac) == packet.DestinationMAC
+			return (port != sender || port.MigrationTarget != "" && r.networks[port.Network].GetProvider() == nil) && r.getNetworkMAC(port) == packet.DestinationMAC
 		})
 	}
-	if receiver.GetHypervisor() == "" {
+	if receiver.GetHypervisor() == "" || r.isForeign(receiver) && !hasIP(receiver, packet.DestinationIP) {
 		return nil
 	}
 	return receiver
@@ -196,7 +198,7 @@ func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, rem
 			rule.PortMax != 0 && (destinationPort < rule.PortMin || destinationPort > rule.PortMax):
 			return false
 		case rule.RemoteGroup != "":
-			return slices.ContainsFunc(r.portsByTenant[r.getTenant(port)], func(member *holdfastv1.Port) bool {
+			return !r.isOfOtherTenant(port, remote) && slices.ContainsFunc(r.portsByTenant[r.getTenant(port)], func(member *holdfastv1.Port) bool {
 				return slices.Contains(member.SecurityGroups, rule.RemoteGroup) && (hasIP(member, remote) || hasPair(member, remote, 32))
 			})
 		}
@@ -215,5 +217,5 @@ func (r *reachability) resolveAddress(sender *holdfastv1.Port, target entry.IP) 
 	if owner == nil || owner == sender {
 		return 0
 	}
-	return parseMAC(owner.Mac)
+	return r.getNetworkMAC(owner)
 }

@@ -6,10 +6,11 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/trace"
 )
 
-// This file has the part of reachability that concerns address pairs and floating IPs.
+// This file has the part of reachability that concerns address pairs, floating IPs and shared networks.
 
 func hasPair(port *holdfastv1.Port, ip entry.IP, minPrefixLength int) bool {
 	return slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool {
@@ -70,4 +71,37 @@ func (r *reachability) hasFloatingIP(network string, ip entry.IP) bool {
 		}
 	}
 	return false
+}
+
+func (r *reachability) hasGuards() bool { return r.final.GetFeatureVersion() >= intent.FeatureVersion4 }
+
+// isForeign reports whether port is in another tenant's network, and the feature version restricts it.
+func (r *reachability) isForeign(port *holdfastv1.Port) bool {
+	return r.hasGuards() && r.getTenant(port) != r.networks[port.Network].GetTenant()
+}
+
+// getNetworkMAC returns the MAC to which others send the packets for port.
+func (r *reachability) getNetworkMAC(port *holdfastv1.Port) entry.MAC {
+	if stored, found := r.final.FindResource(intent.KindPort, port.Id).(*intent.Port); found && stored.InterfaceMAC != 0 {
+		return entry.ComputeAlias(port.Id, stored.IPs)
+	}
+	return parseMAC(port.Mac)
+}
+
+// isOfOtherTenant reports whether ip, in the routing domain of port, belongs to another tenant, whose addresses are in no remote group of port.
+func (r *reachability) isOfOtherTenant(port *holdfastv1.Port, ip entry.IP) bool {
+	if !r.hasGuards() {
+		return false
+	}
+	network := port.Network
+	for _, attachment := range r.routers[port.Network].GetInterfaces() {
+		if parseIP(attachment.Ip) == ip {
+			return r.isForeign(port)
+		}
+		if slices.ContainsFunc(r.networks[attachment.Network].GetCidrs(), func(cidr string) bool { return parsePrefix(cidr).Contains(ip.Addr()) }) {
+			network = attachment.Network
+		}
+	}
+	owner := findPort(r.portsByNetwork[network], func(other *holdfastv1.Port) bool { return hasIP(other, ip) })
+	return owner != nil && r.getTenant(owner) != r.getTenant(port)
 }

@@ -101,7 +101,11 @@ func runSeed(t *testing.T, seed uint64) {
 }
 
 func (r *run) checkRound() {
-	for _, pass := range r.traffic.generateRound(r.worlds[0]) {
+	for index, pass := range r.traffic.generateRound(r.worlds[0]) {
+		if index == fragmentedReplyPass && len(pass) > 0 {
+			// A cached flow would still pass them to the agent, which has resolved the next hop by now.
+			require.NoError(r.t, r.site.fabric.waitForRevalidation())
+		}
 		r.checkProbes(pass)
 	}
 }

@@ -65,22 +65,29 @@ func (w world) findInboundPath(uplink vif, p packet) path {
 		return path{}
 	}
 	p.server, p.sourceMAC, p.destinationMAC = netip.AddrPortFrom(getFirstAddress(port), p.server.Port()), gateway.Mac, port.Mac
+	p.isFromUplink = true
 	return path{endpoint{vif: uplink, isUnfiltered: true}, w.findReceiver(port.Network, port.Mac), p}
 }
 
-// generateFloatingPackets returns a new connection from each uplink to each floating IP, and the ports' replies.
-func (t *traffic) generateFloatingPackets(w world) (inbound, replies []probe) {
+// generateFloatingPackets returns new connections from each uplink to each floating IP, plain, fragmented and from a virtual IP, and the
+// ports' replies to the first two. The plain replies must come first, because a reassembled datagram cannot wait for its next hop.
+func (t *traffic) generateFloatingPackets(w world) (inbound []probe, replies [2][]probe) {
 	for _, address := range floatingAddresses {
 		for hostIndex := range hostCount {
 			connection := t.newTuple("udp")
 			client := pickOne(t.random, append(parseAddresses("203.0.113.1", "203.0.113.1", "10.0.3.1"), connection.client.Addr()))
 			connection.client, connection.server = netip.AddrPortFrom(client, connection.client.Port()), netip.AddrPortFrom(address, connection.server.Port())
 			sent := probe{vif{hostIndex, uplinkIndex}, packet{tuple: connection, kind: kindData, sourceMAC: getMAC(uplinkGateway), destinationMAC: getFloatingMAC(address), ttl: 64}}
-			inbound = append(inbound, sent)
-			if found := w.findInboundPath(sent.vif, sent.packet); found.receiver != (endpoint{}) && !slices.Contains(addresses, client) {
-				reply := found.delivered
-				reply.tuple, reply.sourceMAC, reply.destinationMAC = reply.reverse(), reply.destinationMAC, reply.sourceMAC
-				replies = append(replies, probe{found.receiver.vif, reply})
+			fragmented, forged := sent, sent
+			fragmented.client, fragmented.payloadSize = netip.AddrPortFrom(client, sent.client.Port()+20000), 4000
+			forged.client = netip.AddrPortFrom(virtualAddress, sent.client.Port())
+			inbound = append(inbound, sent, fragmented, forged)
+			for index, request := range []probe{sent, fragmented} {
+				if found := w.findInboundPath(request.vif, request.packet); found.receiver != (endpoint{}) && !slices.Contains(addresses, client) {
+					reply := found.delivered
+					reply.tuple, reply.sourceMAC, reply.destinationMAC, reply.isFromUplink = reply.reverse(), reply.destinationMAC, reply.sourceMAC, false
+					replies[index] = append(replies[index], probe{found.receiver.vif, reply})
+				}
 			}
 		}
 	}

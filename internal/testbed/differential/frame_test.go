@@ -53,6 +53,8 @@ type packet struct {
 	id uint16
 	// payloadSize is the even number of bytes in a UDP datagram.
 	payloadSize int
+	// isFromUplink is set once a floating IP has translated the destination.
+	isFromUplink bool
 }
 
 func (p packet) String() string {
@@ -145,7 +147,7 @@ func (p packet) encodeTransport() (protocol uint8, payload []byte) {
 		payload = encodeFields(p.client.Port(), p.server.Port(), numbers, []uint16{flags, 8192, 0, 0})
 		return protocol, setChecksum(payload, 16, encodePseudoHeader())
 	default:
-		payload = encodeFields([]uint16{p.client.Port(), p.server.Port(), uint16(8 + p.payloadSize), 0}, make([]byte, p.payloadSize))
+		payload = encodeFields([]uint16{p.client.Port(), p.server.Port(), uint16(8 + p.payloadSize), 0}, slices.Repeat([]byte{0x5a}, p.payloadSize))
 		return protocol, setChecksum(payload, 6, encodePseudoHeader())
 	}
 }

@@ -61,6 +61,25 @@ type generator struct {
 	pendingChanges []func()
 }
 
+// clone first removes the routes and pairs that the address of a port in another tenant's network forbids.
+func (g *generator) clone() world {
+	for _, foreign := range g.ports {
+		if !g.isForeign(foreign) {
+			continue
+		}
+		if router := g.routers[g.getTenant(foreign)]; router != nil {
+			router.Routes = slices.DeleteFunc(router.Routes, func(route *holdfastv1.Route) bool { return slices.Contains(foreign.Ips, route.NextHop) })
+		}
+		for _, port := range g.ports {
+			port.AllowedAddressPairs = slices.DeleteFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool {
+				prefix := netip.MustParsePrefix(pair.Cidr)
+				return port.Network == foreign.Network && prefix.Bits() > 24 && prefix.Contains(getFirstAddress(foreign))
+			})
+		}
+	}
+	return g.world.clone()
+}
+
 func (g *generator) newID(prefix string) string {
 	g.idCount++
 	return fmt.Sprint(prefix, "-", g.idCount)

@@ -125,6 +125,9 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 			inputs = append(inputs, input)
 			for _, receiving := range worlds {
 				found := path{sender: sender, receiver: receiving.findReceiver(network, routed.destinationMAC)}
+				if port := receiving.ports[found.receiver.portID]; receiving.isForeign(port) && !slices.Contains(port.Ips, routed.server.Addr().String()) {
+					found.receiver = endpoint{}
+				}
 				if network == providerNetwork {
 					found.receiver = endpoint{vif: vif{v.hostIndex, uplinkIndex}, isUnfiltered: true}
 				}
@@ -162,11 +165,23 @@ func (w world) findAdmittingRules(portID, direction string, connection tuple) (r
 			(rule.IcmpType == nil || *rule.IcmpType == 8) && rule.GetIcmpCode() == 0 &&
 			(rule.PortMax == 0 || rule.PortMin <= portNumber && portNumber <= rule.PortMax) &&
 			(rule.RemoteCidr == "" || netip.MustParsePrefix(rule.RemoteCidr).Contains(remote)) &&
-			(rule.RemoteGroup == "" || w.isMember(rule.RemoteGroup, remote)) {
+			(rule.RemoteGroup == "" || w.isMember(rule.RemoteGroup, remote) && !w.isOfOtherTenant(port, remote)) {
 			rules = append(rules, rule)
 		}
 	}
 	return rules
+}
+
+// isForeign reports whether port, which may be nil, is in another tenant's network.
+func (w world) isForeign(port *holdfastv1.Port) bool {
+	return port.GetTenant() != "" && port.Tenant != w.getTenant(port)
+}
+
+// isOfOtherTenant reports whether a port of another tenant than that of port has address in its routing domain.
+func (w world) isOfOtherTenant(port *holdfastv1.Port, address netip.Addr) bool {
+	host := w.getTenant(port)
+	owner := w.findOwner(host, address)
+	return owner != nil && (owner.Network == port.Network || w.routers[host] != nil) && cmp.Or(owner.Tenant, host) != cmp.Or(port.Tenant, host)
 }
 
 // isMember reports whether address is an IP of a port of group, or a single address among its pairs.

@@ -10,6 +10,8 @@ const (
 	connectionCount = 30
 	// newConnectionCount connections replace the oldest in each round.
 	newConnectionCount = 6
+	// fragmentedReplyPass is the last pass of a round.
+	fragmentedReplyPass = 3
 )
 
 // probe is a packet and the interface that sends it.
@@ -83,9 +85,9 @@ func listExchange(w world, connection tuple, isFromServer bool) []probe {
 	return listProbes(w, connection, kindData)
 }
 
-// generateRound returns three passes. A pass has one packet of each connection
+// generateRound returns four passes. A pass has one packet of each connection
 // in each tenant, so the order within it does not matter.
-func (t *traffic) generateRound(w world) (passes [3][]probe) {
+func (t *traffic) generateRound(w world) (passes [4][]probe) {
 	t.connections = t.connections[min(newConnectionCount, len(t.connections)):]
 	for _, connection := range t.connections {
 		isFromServer := t.random.IntN(2) == 0
@@ -109,7 +111,7 @@ func (t *traffic) generateRound(w world) (passes [3][]probe) {
 	}
 	passes[0] = append(passes[0], t.generateSinglePackets(w)...)
 	inbound, replies := t.generateFloatingPackets(w)
-	passes[1], passes[2] = append(passes[1], inbound...), append(passes[2], replies...)
+	passes[1], passes[2], passes[fragmentedReplyPass] = append(passes[1], inbound...), append(passes[2], replies[0]...), replies[1]
 	for _, pass := range passes {
 		t.random.Shuffle(len(pass), func(a, b int) { pass[a], pass[b] = pass[b], pass[a] })
 	}

@@ -16,6 +16,7 @@ func TestKernelDatapath(t *testing.T) {
 		"LiveMigration":                       testLiveMigration,
 		"GuestsBoot":                          testGuestsBoot,
 		"LargeDatagram":                       testLargeDatagramKeepsThePacketConnection,
+		"FloatingIPKeepsFragments":            testFloatingIPKeepsFragments,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

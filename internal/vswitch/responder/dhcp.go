@@ -120,7 +120,7 @@ func findOption(message *layers.DHCPv4, code layers.DHCPOpt) []byte {
 // answerDHCP follows RFC 2131, sections 4.1 and 4.3. A release or a decline changes nothing.
 func (r *Responder) answerDHCP(packet *Packet) error {
 	request, port := decodeLayer[*layers.DHCPv4](packet.Frame), r.readLocalView().ports[packet.getSlot()]
-	if request == nil || port == nil || request.Operation != layers.DHCPOpRequest || !bytes.Equal(request.ClientHWAddr, port.mac.AsSlice()) {
+	if request == nil || port == nil || request.Operation != layers.DHCPOpRequest || !bytes.Equal(request.ClientHWAddr, port.interfaceMAC.AsSlice()) {
 		return nil
 	}
 	offered, requestType := r.findLease(port), findOption(request, layers.DHCPOptMessageType)
@@ -157,7 +157,7 @@ func (r *Responder) answerDHCP(packet *Packet) error {
 	if replyType != layers.DHCPMsgTypeNak {
 		reply.Options = offered.appendOptions(reply.Options, assignedIP != 0)
 	}
-	destinationMAC, destinationIP := port.mac, cmp.Or(clientIP, assignedIP)
+	destinationMAC, destinationIP := port.interfaceMAC, cmp.Or(clientIP, assignedIP)
 	if destinationIP == 0 || clientIP == 0 && request.Flags&dhcpBroadcastFlag != 0 {
 		destinationMAC, destinationIP = broadcastMAC, broadcastIP
 	}

@@ -19,7 +19,8 @@ type localView struct {
 type localPort struct {
 	slot    uint16
 	network uint32
-	mac     entry.MAC
+	// mac is the port's in the network, and interfaceMAC that of its guest. The latter is 0 without ips.
+	mac, interfaceMAC entry.MAC
 	// ips starts with the port's first IP.
 	ips   []entry.IP
 	pairs []entry.Prefix
@@ -54,6 +55,7 @@ func (r *Responder) readLocalView() *localView {
 			port.pairs = append(port.pairs, record.PortAddressPair().Prefix)
 		case entry.KindPortIP:
 			address := record.PortIP()
+			getPort(address.Slot).interfaceMAC = address.MAC
 			if port := getPort(address.Slot); address.IsSecondary {
 				port.ips = append(port.ips, address.IP)
 			} else {

@@ -13,7 +13,7 @@ import (
 func NewSampleTable() []flow.Flow {
 	return slices.Concat(
 		flow.AppendStatic(nil),
-		flow.AppendHost(nil, entry.Host{TunnelIP: 0xac1f0001, HasServices: true}),
+		flow.AppendHost(nil, entry.Host{TunnelIP: 0xac1f0001, HasServices: true, HasGuards: true}),
 		newShapeSamples(1, 5, 7, 0x0a000102, 0x020000000102),
 		newShapeSamples(entry.MaxSlot, entry.MaxNetwork, 1<<32-1, 0xdfffffff, 0xfeffffffffff),
 	)
@@ -51,18 +51,21 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flow.NewRoute(number, entry.Route{Destination: host, Network: network, NextHop: ip}),
 		flow.NewRoute(number, entry.Route{Network: network, NextHop: ip}),
 	}
-	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true})
+	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true, IsForeign: true})
+	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 3, MAC: mac, ForeignTenant: network})
+	flows = flow.AppendPortIP(flows, entry.PortIP{Slot: slot, IP: ip - 3, MAC: mac, IsForeign: true})
 	for _, declared := range []interface{ Encode() entry.Entry }{
 		entry.DHCPServer{}, entry.GuestRoute{Destination: subnet, IsProvider: true}, entry.GuestRoute{NextHop: ip, IsProvider: true},
-		entry.PortSecurity{Slot: slot, IsDisabled: true}, entry.PortAddressPair{Slot: slot}, entry.PortAddressPair{Slot: slot, Prefix: host, MAC: mac},
+		entry.PortSecurity{Slot: slot, IsDisabled: true, MAC: mac}, entry.PortAddressPair{Slot: slot}, entry.PortAddressPair{Slot: slot, Prefix: host, MAC: mac},
 		entry.PortAddressPair{Slot: slot, Prefix: subnet, MAC: mac}, entry.VirtualPrefix{}, entry.VirtualPrefix{Prefix: subnet}, entry.VirtualPrefix{Prefix: host},
 		entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip}}, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip, Tag: 1}, IsTarget: true},
 		entry.PortMigration{Slot: slot, Network: network, MAC: mac, IsArriving: true, IsProvider: true},
-		entry.FloatingIP{Network: network, IP: ip - 2, PortNetwork: network, PortIP: ip},
+		entry.FloatingIP{Network: network, IP: ip - 2, PortNetwork: network, PortIP: ip, HasGuards: true},
+		entry.PortAlias{Slot: slot + 1, Alias: entry.ComputeAlias("", []entry.IP{ip}), InterfaceMAC: mac},
 	} {
 		flows = flow.AppendDeclared(flows, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, network), Entry: declared.Encode()})
 	}
-	flows = flow.AppendProvider(flows, network, entry.Provider{VLAN: (slot - 1) % 4095}, uint32(slot)+2)
+	flows = flow.AppendProvider(flows, network, entry.Provider{VLAN: (slot - 1) % 4095, HasGuards: slot > 1}, uint32(slot)+2)
 	tag := entry.NetworkTag(number)
 	flows = append(flow.AppendLocalMAC(flows, entry.PortMAC{Slot: slot, Network: network, MAC: mac - 1, Tag: tag}),
 		flow.NewRemoteMAC(network, entry.MACLocation{MAC: mac - 1, TunnelIP: ip, Tag: tag}))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
@@ -101,6 +102,13 @@ func decodeAction(encoded []byte) flow.Action {
 	case niciraConntrack:
 		if action[18] == noRecirculation {
 			return flow.Commit{Zone: decodeHeader(action[12:])}
+		}
+		if wire.Uint16(action[32:]) == niciraNAT {
+			translate := flow.Translate{Zone: decodeHeader(action[12:]), Field: flow.FieldSourceIP, IP: entry.IP(wire.Uint32(action[40:])), Table: flow.Table(action[18])}
+			if wire.Uint16(action[36:]) == natDestination {
+				translate.Field = flow.FieldDestinationIP
+			}
+			return translate
 		}
 		if action[11]&conntrackCommit != 0 {
 			return flow.CommitMark{Zone: decodeHeader(action[12:]), Mark: decodeHeader(action[40:]),

@@ -69,6 +69,7 @@ var fieldCodes = [flow.FieldCount]struct{ standard, nxm fieldCode }{
 	flow.FieldTTL:                      {standard: classNicira + 29},
 	flow.FieldFragment:                 {standard: classNicira + 26},
 	flow.FieldICMPType:                 {classBasic + 19, classLegacy + 13},
+	flow.FieldUDPSource:                {classBasic + 15, classLegacy + 11},
 	flow.FieldUDPDestination:           {classBasic + 16, classLegacy + 12},
 }
 
@@ -90,10 +91,14 @@ const (
 	niciraPop           = 28
 	niciraConjunction   = 34
 	niciraConntrack     = 35
+	niciraNAT           = 36
 	niciraUntrack       = 43
 
 	conntrackCommit = 1
 	conntrackForce  = 2
+	natSource       = 1
+	natDestination  = 2
+	natHasIPv4      = 1
 	noRecirculation = 0xff
 	legacyInPort    = 0xfff8
 	wholePacket     = 0xffff
@@ -235,6 +240,17 @@ func appendAction(buffer []byte, action flow.Action) []byte {
 		}
 		buffer = append(appendConntrack(buffer, flags, action.Zone, uint8(action.Table)), 0, 0, 0, 0, 0) // Padding, and no ALG.
 		return appendPaddedAction(buffer, flow.Move{Source: action.Mark, Destination: flow.FieldConntrackMark})
+	case flow.Translate:
+		const natLength = 24
+		flags := uint16(natSource)
+		if action.Field == flow.FieldDestinationIP {
+			flags = natDestination
+		}
+		buffer = append(appendConntrack(buffer, conntrackCommit, action.Zone, uint8(action.Table)), 0, 0, 0, 0, 0)
+		start := len(buffer)
+		buffer = wire.AppendUint16(wire.AppendUint16(append(appendNiciraHeader(buffer, niciraNAT), 0, 0), flags), natHasIPv4)
+		wire.PutUint16(buffer[start+2:], natLength)
+		return wire.AppendUint32(buffer, uint32(action.IP))
 	}
 	panic(fmt.Sprintf("action type %T has no OpenFlow encoding", action))
 }

@@ -1,0 +1,19 @@
+# A floating IP altered fragmented datagrams
+
+**Found by** an independent tester, a model, on the userspace datapath of Open vSwitch 3.1.0.
+
+**Symptom.** Of 20 UDP datagrams of two fragments, none arrived with a checksum. Without one, all arrived with two payload bytes changed.
+
+**Cause.** `packet_set_ipv4_addr` updates the TCP or UDP checksum without checking for a later fragment, where those bytes are payload. It reads the same in 3.7.2. The differential test missed it because its payloads were zero, which UDP takes for an absent checksum.
+
+**Fix,** at feature version 4. Table 46 translates such fragments with `ct(nat)`, which reassembles first. Each translation has a zone for each direction, from its two addresses, so a changed one finds no outdated entry. Every flow after a conntrack action checks the zone and the floating MAC, because the userspace datapath can return another packet's fragments. A packet that may be on the kernel datapath first passes conntrack without a commit; there it returns whole and takes the stateless path.
+
+Two floating IPs that are congruent modulo 2,767 and whose ports have the same IP share a zone. If they also have the same connection, conntrack would change a source port, so the table compares it and drops such a UDP datagram. A TCP segment is not compared.
+
+**Failed and rejected attempts.** The comparison first matched `tp_src`, which is 0 in the lookup of any fragment, and so dropped everything inbound; it now moves the port to a register. Reassembling before every translation would exceed the six recirculations of Open vSwitch 3.1 between two local floating IPs. Translating in the agent would limit a port to 50 fragments per second.
+
+**Tests.** `TestFloatingIPKeepsFragments` on both datapaths. The differential test has nonzero payloads, and fragments to and from floating IPs.
+
+**Cost.** Eight more flows for each floating IP and 40 static ones. The userspace datapath holds an entry for each direction of a connection with fragments, outside the ports' limits, and creates the inbound one before the rules apply. Other packets take the same path as before. Nothing protects a cluster before the raise.
+
+**What remains.** On the kernel datapath, a reassembled datagram that waits in the agent for its next hop's MAC returns without its fragment size, and is dropped. The extended differential test showed that; it was so before.
