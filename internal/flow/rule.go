@@ -63,6 +63,7 @@ const (
 	FieldTTL
 	FieldFragment // NXM_NX_IP_FRAG, matched on 0 (not a fragment), on the bit IsFragment, or exactly on that (a first fragment).
 	FieldICMPType
+	FieldICMPCode
 	FieldUDPSource
 	FieldUDPDestination
 
@@ -93,6 +94,9 @@ const (
 	ICMPEchoRequest      = 8
 	ICMPTimeExceeded     = 11
 	ICMPParameterProblem = 12
+
+	// ICMPFragmentationNeeded is a FieldICMPCode of ICMPUnreachable.
+	ICMPFragmentationNeeded = 4
 )
 
 // Bits of FieldConntrackState, as Open vSwitch numbers them.

@@ -69,6 +69,7 @@ var fieldSyntaxes = [FieldCount]struct {
 	FieldTTL:                      {"nw_ttl", "nw_ttl", "NXM_NX_IP_TTL", 8, decimal},
 	FieldFragment:                 {"nw_frag", "ip_frag", "NXM_NX_IP_FRAG", 8, decimal},
 	FieldICMPType:                 {"icmp_type", "icmp_type", "NXM_OF_ICMP_TYPE", 8, decimal},
+	FieldICMPCode:                 {"icmp_code", "icmp_code", "NXM_OF_ICMP_CODE", 8, decimal},
 	FieldUDPSource:                {"tp_src", "udp_src", "NXM_OF_UDP_SRC", 16, decimal},
 	FieldUDPDestination:           {"tp_dst", "udp_dst", "NXM_OF_UDP_DST", 16, decimal},
 }
@@ -181,7 +182,11 @@ func (a Move) appendText(text []byte) []byte {
 }
 
 func (a MoveBits) appendText(text []byte) []byte {
-	text = fmt.Appendf(text, "move:%s[0..%d]->%s[", fieldSyntaxes[a.Source].moveName, a.BitCount-1, fieldSyntaxes[a.Destination].moveName)
+	text = fmt.Appendf(text, "move:%s[", fieldSyntaxes[a.Source].moveName)
+	if int(a.BitCount) < a.Source.Width() {
+		text = fmt.Appendf(text, "0..%d", a.BitCount-1)
+	}
+	text = fmt.Appendf(text, "]->%s[", fieldSyntaxes[a.Destination].moveName)
 	if int(a.BitCount) == a.Destination.Width() {
 		return append(text, ']')
 	}

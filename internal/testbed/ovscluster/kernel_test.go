@@ -17,6 +17,8 @@ func TestKernelDatapath(t *testing.T) {
 		"GuestsBoot":                          testGuestsBoot,
 		"LargeDatagram":                       testLargeDatagramKeepsThePacketConnection,
 		"FloatingIPKeepsFragments":            testFloatingIPKeepsFragments,
+		"YoungConnectionsMigrate":             testYoungConnectionsMigrate,
+		"PathMTUDiscoveryOfAServer":           testPathMTUDiscoveryOfAServer,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

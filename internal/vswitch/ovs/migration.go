@@ -52,11 +52,14 @@ func (s *Switch) transferConnections(ctx context.Context, tracker datapath) erro
 			err = wait.Sleep(ctx, max(transferInterval, 4*time.Since(start)))
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return transfer.RunPass() // It repairs what the last transfer packets have left.
 }
 
 // ListConnections implements responder.Datapath.
-func (d datapath) ListConnections(zones []uint16) (connections map[uint16][]vswitch.Connection, err error) {
+func (d datapath) ListConnections(zones []uint16) (connections map[uint16][]vswitch.TrackedConnection, err error) {
 	if d.kind == kernelDatapath {
 		err = runInSwitchNamespace(d.runDirectory, func() error {
 			connections, err = conntrack.ListConnections(zones)
@@ -64,7 +67,7 @@ func (d datapath) ListConnections(zones []uint16) (connections map[uint16][]vswi
 		})
 		return connections, err
 	}
-	connections = map[uint16][]vswitch.Connection{}
+	connections = map[uint16][]vswitch.TrackedConnection{}
 	for _, zone := range zones {
 		output, err := d.runCommand("dump-conntrack", fmt.Sprint("zone=", zone))
 		if err != nil {
@@ -75,10 +78,10 @@ func (d datapath) ListConnections(zones []uint16) (connections map[uint16][]vswi
 	return connections, nil
 }
 
-// AcceptAnySequence implements responder.Datapath. The kernel does so for every connection whose handshake it has not seen.
-func (d datapath) AcceptAnySequence() error {
+// AcceptAnySequence implements responder.Datapath.
+func (d datapath) AcceptAnySequence(zones []uint16) error {
 	if d.kind == kernelDatapath {
-		return nil
+		return runInSwitchNamespace(d.runDirectory, func() error { return conntrack.AcceptAnySequence(zones) })
 	}
 	status, err := d.runCommand("ct-get-tcp-seq-chk")
 	if err == nil && !strings.Contains(status, "disabled") {

@@ -64,17 +64,34 @@ func (s *Switch) respondToPackets(ctx context.Context) {
 	}
 	handler, ticks := responder.New(connection, s.readView, learned), time.Tick(responder.TickInterval)
 	var lastWarning time.Time
+	queue, alwaysReady := responder.NewQueue(), make(chan struct{})
+	close(alwaysReady)
+	wait.Signal(s.localSignal)
 	for {
+		for range len(packets) {
+			packet := <-packets
+			queue.Add(responder.Packet{Fields: packet.Fields, Frame: packet.Frame})
+		}
+		hasPacket := alwaysReady
+		if queue.IsEmpty() {
+			hasPacket = nil
+		}
 		select {
 		case <-connection.Done():
 			return
 		case packet := <-packets:
-			err = handler.HandlePacket(responder.Packet{Fields: packet.Fields, Frame: packet.Frame})
-		case neighbors := <-s.changedNeighbors:
-			err = handler.AnnounceNeighbors(neighbors)
+			queue.Add(responder.Packet{Fields: packet.Fields, Frame: packet.Frame})
+		case <-hasPacket:
+			err = queue.HandleNext(handler.HandlePacket)
+		case changes := <-s.changedNeighbors:
+			for range len(s.changedNeighbors) {
+				changes = append(changes, <-s.changedNeighbors...)
+			}
+			err = handler.HandleWrite(changes)
 		case <-s.localSignal:
-			err = handler.AnnounceNewAddresses()
+			err = handler.HandleWrite(nil)
 		case <-ticks:
+			queue.Tick()
 			err = handler.Tick()
 		}
 		if err != nil && ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
@@ -102,18 +119,21 @@ func (d *deletedNeighbors) add(id openflow.FlowID, content uint64) {
 }
 
 // announceNeighbors follows the commit of change, before the table's digest includes it.
-// It selects the IPs that were resolved in another way before.
 func (s *Switch) announceNeighbors(change *tableChange) {
-	if slices.ContainsFunc(change.puts, func(put openflow.Flow) bool { return flow.Table(put.Table) == flow.TableLocalSwitch }) {
+	isLocal := func(written openflow.Flow) bool {
+		return slices.Contains([]flow.Table{flow.TableClassify, flow.TablePortSecurity, flow.TableLocalSwitch}, flow.Table(written.Table))
+	}
+	if slices.ContainsFunc(change.puts, isLocal) || slices.ContainsFunc(change.deletes, isLocal) {
 		wait.Signal(s.localSignal)
 		wait.Signal(s.migrationSignal)
 	}
-	var changed []responder.Neighbor
+	var changed []responder.NeighborChange
 	for _, put := range change.neighbors {
 		previous := cmp.Or(s.link.installed[put.id], s.deletedNeighbors.recent[put.id], s.deletedNeighbors.older[put.id])
-		if network, neighbor, _ := put.flow.GetNeighbor(); previous != 0 && previous != put.content {
-			changed = append(changed, responder.Neighbor{Network: network, IP: neighbor.IP, MAC: neighbor.MAC})
-		}
+		network, neighbor, _ := put.flow.GetNeighbor()
+		changed = append(changed, responder.NeighborChange{
+			Neighbor: responder.Neighbor{Network: network, IP: neighbor.IP, MAC: neighbor.MAC}, IsNew: previous == 0 || previous == put.content,
+		})
 	}
 	for _, deleted := range change.deletes {
 		if flow.Table(deleted.Table) == flow.TableNeighbors {

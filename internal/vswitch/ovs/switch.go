@@ -69,7 +69,7 @@ type Switch struct {
 
 	viewReader atomic.Pointer[vswitch.ViewReader]
 	// changedNeighbors passes the neighbors of a write to respondToPackets.
-	changedNeighbors chan []responder.Neighbor
+	changedNeighbors chan []responder.NeighborChange
 	// localSignal tells it, and migrationSignal tells transferContinuously, of a write that may add a local address or a migration.
 	localSignal, migrationSignal chan struct{}
 
@@ -127,7 +127,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.health.Store(&vswitch.Health{})
 	s.observation, s.dutyErrors = &observation{}, map[duty]string{}
 	s.migrationSignal = make(chan struct{}, 1)
-	s.changedNeighbors, s.localSignal = make(chan []responder.Neighbor, packetQueueLength), make(chan struct{}, 1)
+	s.changedNeighbors, s.localSignal = make(chan []responder.NeighborChange, packetQueueLength), make(chan struct{}, 1)
 	state, err := file.loadState()
 	if err != nil {
 		logger.Warn("discarding the switch state; the bridge's pin and role generation still fence writes", "error", err)

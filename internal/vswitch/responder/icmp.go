@@ -29,12 +29,12 @@ func (r *Responder) reportTimeExceeded(packet *Packet) error {
 	}
 	routerMAC, senderIP := entry.NewMAC(ethernet.DstMAC), decodeIP(header.SrcIP)
 	var routerIP entry.IP
-	r.readPartition(entry.PartitionNetwork, packet.getNetwork(), func(record entry.Record) {
-		neighbor := record.Neighbor()
-		if record.Kind() == entry.KindNeighbor && neighbor.MAC == routerMAC && (routerIP == 0 || neighbor.IP^senderIP < routerIP^senderIP) {
-			routerIP = neighbor.IP
+	network := r.readNetworkView(packet.getNetwork())
+	for _, ip := range network.routerIPs {
+		if network.assigned[ip].MAC == routerMAC && (routerIP == 0 || ip^senderIP < routerIP^senderIP) {
+			routerIP = ip
 		}
-	})
+	}
 	if routerIP == 0 {
 		return nil
 	}

@@ -15,14 +15,19 @@ import (
 const (
 	// refreshAge is the time between two questions, and so bounds the effect of a lost announcement.
 	refreshAge = 30
-	// maxAge outlasts a restart of the holder's agent.
+	// maxAge applies to the holders that this agent asks itself.
 	maxAge = 20 * refreshAge
+	// repairInterval is the time between two comparisons with the switch's learned flows.
+	repairInterval = 5
 	// maxQueryAge is how long packets wait for an answer.
 	maxQueryAge = 2
 
 	maxLearnedPerNetwork = 1024
 	maxWaitingPackets    = 8
-	maxVRRPPeers         = 32
+	// maxRepeatedQueries, for each network and tick, bounds the time for which a tick delays requests.
+	maxRepeatedQueries = 16
+	maxForgottenCount  = 1 << 15
+	maxVRRPPeers       = 32
 )
 
 type learnedFlow struct {
@@ -71,7 +76,54 @@ func (r *Responder) deleteLearned(key flow.LearnedKey) error {
 		return nil
 	}
 	delete(r.learned[key.Network], key)
+	if key.Slot == 0 && len(r.forgottenAges) < maxForgottenCount {
+		r.forgottenAges[key] = 0
+	}
 	return r.target.DeleteLearned(key.NewRule(nil))
+}
+
+// adoptLearned takes over the flows of the switch that the mirror lacks.
+func (r *Responder) adoptLearned(rules []flow.Rule) {
+	for _, rule := range rules {
+		// Announcements may have been missed, so the next tick asks again, and no probe is answered from the flow.
+		if key, macs := flow.ParseLearned(rule); (len(macs) > 0 || key.IP == flow.VRRPGroup) && r.learned[key.Network][key] == nil {
+			r.getLearned(key.Network)[key] = &learnedFlow{macs, 2*refreshAge - 1}
+		}
+	}
+}
+
+// mayNeedLearned spares a switch without provider networks and address pairs the dumps of repairLearned.
+func (r *Responder) mayNeedLearned(local *localView) bool {
+	isNeeded := len(r.learned)+len(local.providers) > 0
+	if !isNeeded {
+		r.readView(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionNetwork }, func(record entry.Record) {
+			isNeeded = isNeeded || record.Kind() == entry.KindVirtualPrefix
+		})
+	}
+	return isNeeded
+}
+
+// repairLearned undoes what another program has changed, and adopts the flows that it has restored. The flow monitor omits both.
+func (r *Responder) repairLearned() error {
+	rules, err := r.target.ListLearned()
+	if err != nil {
+		return err
+	}
+	r.adoptLearned(rules)
+	installed := make(map[flow.LearnedKey][]flow.Action, len(rules))
+	for _, rule := range rules {
+		key, _ := flow.ParseLearned(rule)
+		installed[key] = rule.Actions
+	}
+	for _, flows := range r.learned {
+		for key, learned := range flows {
+			expected := key.NewRule(learned.macs)
+			if actions, found := installed[key]; !found || !slices.Equal(actions, expected.Actions) {
+				err = errors.Join(err, r.target.PutLearned(expected))
+			}
+		}
+	}
+	return err
 }
 
 // learnHolder writes the flow of holder, and resumes the packets that have waited for it.
@@ -103,7 +155,7 @@ func (r *Responder) resolveNextHop(packet *Packet) error {
 	if isFromProvider && !local.mayHoldAddress(key.Network, key.IP) {
 		return nil
 	}
-	network := r.readNetworkView(key.Network, key.IP)
+	network := r.readNetworkView(key.Network)
 	var macs []entry.MAC
 	switch port := local.ports[packet.getSlot()]; {
 	case key.IP == flow.VRRPGroup && port != nil:
@@ -136,11 +188,7 @@ func (r *Responder) getQuery(key flow.LearnedKey) *query {
 
 // askForHolder sends ARP requests to the candidates, and to the physical network if a floating IP needs the answer.
 func (r *Responder) askForHolder(local *localView, network *networkView, key flow.LearnedKey) error {
-	var tunnelIPs []entry.IP
-	for _, mac := range network.listCandidates(key.IP) {
-		tunnelIPs = append(tunnelIPs, network.locations[mac])
-	}
-	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToHosts(local, key.Network, tunnelIPs, encodeProbe(key.IP)))
+	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToHosts(local, key.Network, network.listCandidateHosts(key.IP), encodeProbe(key.IP)))
 	for _, floating := range local.floatingIPs {
 		if floating.Network == key.Network && isUnicast(key.IP) {
 			return errors.Join(err, r.sendToProvider(key.Network, encodeARPRequest(getFloatingNeighbor(floating), key.IP)))
@@ -150,28 +198,19 @@ func (r *Responder) askForHolder(local *localView, network *networkView, key flo
 }
 
 // refreshLearned advances all ages.
-func (r *Responder) refreshLearned() (err error) {
-	if len(r.learned)+len(r.queries) == 0 {
-		return nil
-	}
-	local := r.readLocalView()
-	if !local.host.HasServices {
-		return nil // The agent has no view yet, which says nothing against the flows.
-	}
+func (r *Responder) refreshLearned(local *localView) (err error) {
+	repeatedCounts := map[uint32]int{}
 	for key, pending := range r.queries {
 		pending.age++
 		if pending.age > maxQueryAge {
 			delete(r.queries, key)
-		} else if len(pending.packets) > 0 {
-			err = errors.Join(err, r.askForHolder(local, r.readNetworkView(key.Network, key.IP), key))
+		} else if len(pending.packets) > 0 && repeatedCounts[key.Network] < maxRepeatedQueries {
+			repeatedCounts[key.Network]++
+			err = errors.Join(err, r.askForHolder(local, r.readNetworkView(key.Network), key))
 		}
 	}
 	for number, flows := range r.learned {
-		var ips []entry.IP
-		for key := range flows {
-			ips = append(ips, key.IP)
-		}
-		network := r.readNetworkView(number, ips...)
+		network := r.readNetworkView(number)
 		for key, learned := range flows {
 			learned.age++
 			err = errors.Join(err, r.refreshFlow(local, network, key, learned))
@@ -186,10 +225,13 @@ func (r *Responder) refreshLearned() (err error) {
 func (r *Responder) refreshFlow(local *localView, network *networkView, key flow.LearnedKey, learned *learnedFlow) (err error) {
 	port := local.ports[key.Slot]
 	switch {
-	case key.Slot != 0 && (port == nil || port.network != key.Network), learned.age > maxAge:
+	case key.Slot != 0 && (port == nil || port.network != key.Network):
+		return r.deleteLearned(key)
+	// The agent of a holder on another hypervisor may be down for any time.
+	case learned.age > maxAge && (key.Slot != 0 || !network.isCandidate(key.IP, learned.macs[0]) || network.locations[learned.macs[0]] == local.host.TunnelIP):
 		return r.deleteLearned(key)
 	case key.IsDelivery():
-		if slices.Contains(network.listCandidates(key.IP), port.mac) {
+		if network.isCandidate(key.IP, port.mac) {
 			return nil
 		}
 	case key.Slot != 0:
@@ -197,7 +239,10 @@ func (r *Responder) refreshFlow(local *localView, network *networkView, key flow
 		return err
 	case network.getFixedHolder(key.IP) == learned.macs[0]:
 		return nil
-	case slices.Contains(network.listCandidates(key.IP), learned.macs[0]), local.isProvider[key.Network] && network.getFixedHolder(key.IP) == 0:
+	case network.getFixedHolder(key.IP) != 0:
+		// A port has taken the address, perhaps only by being bound.
+		return errors.Join(r.deleteLearned(key), r.announceToGuests(local, []Neighbor{{key.Network, key.IP, network.getFixedHolder(key.IP)}}))
+	case network.isCandidate(key.IP, learned.macs[0]), local.isProvider(key.Network):
 		if learned.age%refreshAge == 0 {
 			return r.askForHolder(local, network, key)
 		}

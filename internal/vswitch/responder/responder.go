@@ -17,8 +17,8 @@ import (
 // TickInterval is the unit of all ages.
 const TickInterval = time.Second
 
-// maxAnnouncementCount bounds the packets for one write, and so the time for which they delay requests.
-const maxAnnouncementCount = 4096
+// maxOutputCount keeps a packet's actions within the 64 KiB of an OpenFlow message.
+const maxOutputCount = 256
 
 // Switch is what a Responder does to a switch.
 type Switch interface {
@@ -27,6 +27,8 @@ type Switch interface {
 	// PutLearned and DeleteLearned write the flow of a flow.LearnedKey.
 	PutLearned(rule flow.Rule) error
 	DeleteLearned(rule flow.Rule) error
+	// ListLearned returns those flows, without any that a flow.Rule cannot express.
+	ListLearned() ([]flow.Rule, error)
 }
 
 // Packet is a frame that a flow has sent to flow.PortAgent, with its input port and pipeline fields.
@@ -50,34 +52,48 @@ type Neighbor struct {
 
 // Responder serves one switch. It is not safe for concurrent use.
 type Responder struct {
-	target   Switch
-	readView vswitch.ViewReader
+	target Switch
+	cache  viewCache
 	// learned mirrors the switch's learned flows, by network.
 	learned map[uint32]map[flow.LearnedKey]*learnedFlow
 	// queries has the addresses whose holder is being asked for.
-	queries map[flow.LearnedKey]*query
-	// externalAges has the ticks since each local address of a provider network was first announced.
-	externalAges map[Neighbor]int
+	queries    map[flow.LearnedKey]*query
+	placements map[placement]placementState
+	// arrivalAges has, by network, the ticks since a port was last migrating to this hypervisor.
+	arrivalAges map[uint32]int
+	// forgottenAges has the ticks since the holder of an address was deleted, whose MAC guests may still have cached.
+	forgottenAges map[flow.LearnedKey]int
+	// segments has the provider networks as they were last seen.
+	segments  map[uint32]entry.Provider
+	tickCount int
 }
 
 // New returns a Responder for the switch whose flows derive from the view of readView, and which has the flows learned.
 func New(target Switch, readView vswitch.ViewReader, learned []flow.Rule) *Responder {
-	r := &Responder{target: target, readView: readView, learned: map[uint32]map[flow.LearnedKey]*learnedFlow{}, queries: map[flow.LearnedKey]*query{}}
-	for _, rule := range learned {
-		// Announcements may have been missed, so the next tick asks again.
-		if key, macs := flow.ParseLearned(rule); len(macs) > 0 || key.IP == flow.VRRPGroup {
-			r.getLearned(key.Network)[key] = &learnedFlow{macs, refreshAge - 1}
-		}
+	r := &Responder{
+		target: target, cache: viewCache{reader: readView}, learned: map[uint32]map[flow.LearnedKey]*learnedFlow{},
+		queries: map[flow.LearnedKey]*query{}, arrivalAges: map[uint32]int{}, forgottenAges: map[flow.LearnedKey]int{},
 	}
+	r.cache.reset()
+	r.adoptLearned(learned)
 	return r
 }
 
 // Tick must be called every TickInterval. It keeps the learned flows consistent with the view, and repeats announcements.
 func (r *Responder) Tick() error {
-	for address := range r.externalAges {
-		r.externalAges[address]++
+	r.cache.reset()
+	local := r.readLocalView()
+	if !local.host.HasServices {
+		return nil // The agent has no view yet, which says nothing against the learned flows.
 	}
-	return errors.Join(r.refreshLearned(), r.announceExternally(isAnnouncementDue))
+	advanceGuestCacheAges(r.arrivalAges)
+	advanceGuestCacheAges(r.forgottenAges)
+	var err error
+	r.tickCount++
+	if r.tickCount%repairInterval == 0 && r.mayNeedLearned(local) {
+		err = r.repairLearned()
+	}
+	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.announcePlacements(local, true))
 }
 
 // HandlePacket returns only errors of the switch. It ignores a malformed packet.
@@ -103,38 +119,23 @@ func (r *Responder) HandlePacket(packet Packet) error {
 	return nil
 }
 
-// AnnounceNeighbors sends a gratuitous ARP request for each neighbor to the other local ports of its network.
-func (r *Responder) AnnounceNeighbors(neighbors []Neighbor) error {
-	local, count := r.readLocalView(), 0
-	if !local.host.HasServices {
-		return nil
-	}
-	portsByNetwork := map[uint32][]*localPort{}
-	for _, port := range local.ports {
-		portsByNetwork[port.network] = append(portsByNetwork[port.network], port)
-	}
-	for _, neighbor := range neighbors {
-		for _, port := range portsByNetwork[neighbor.Network] {
-			if port.mac == neighbor.MAC || slices.Contains(port.ips, neighbor.IP) {
-				continue
-			}
-			count++
-			if count > maxAnnouncementCount {
-				return nil
-			}
-			if err := r.sendToPort(port.slot, encodeARPRequest(neighbor, neighbor.IP)); err != nil {
-				return err
-			}
+// sendToPort bypasses the port's security groups.
+func (r *Responder) sendToPort(slot uint16, frame []byte) error {
+	return r.sendToPorts([]uint16{slot}, frame)
+}
+
+// sendToPorts is sendToPort for each slot. With several, frame must be a broadcast, which no flow changes.
+func (r *Responder) sendToPorts(slots []uint16, frame []byte) error {
+	for part := range slices.Chunk(slots, maxOutputCount) {
+		var actions []flow.Action
+		for _, slot := range part {
+			actions = append(actions, flow.SetField{Field: flow.RegisterSlot, Value: uint64(slot)}, flow.Resubmit{Table: flow.TableOutput})
+		}
+		if err := r.target.SendPacket(flow.PortAgent, actions, frame); err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-// sendToPort bypasses the port's security groups.
-func (r *Responder) sendToPort(slot uint16, frame []byte) error {
-	return r.target.SendPacket(flow.PortAgent, []flow.Action{
-		flow.SetField{Field: flow.RegisterSlot, Value: uint64(slot)}, flow.Resubmit{Table: flow.TableOutput},
-	}, frame)
 }
 
 // sendToProvider must be called only for a provider network.
@@ -146,7 +147,6 @@ func (r *Responder) sendToProvider(network uint32, frame []byte) error {
 
 // sendToHosts sends a frame of network to other hypervisors. Their switches pass ARP to their agents.
 func (r *Responder) sendToHosts(local *localView, network uint32, tunnelIPs []entry.IP, frame []byte) error {
-	const maxOutputCount = 256 // An OpenFlow message has at most 64 KiB.
 	tunnelIPs = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(tunnelIPs))), func(ip entry.IP) bool { return ip == local.host.TunnelIP })
 	for part := range slices.Chunk(tunnelIPs, maxOutputCount) {
 		actions := []flow.Action{

@@ -47,6 +47,13 @@ func (f *fixture) DeleteLearned(rule flow.Rule) error {
 	return nil
 }
 
+func (f *fixture) ListLearned() (rules []flow.Rule, err error) {
+	for key, macs := range f.flows {
+		rules = append(rules, key.NewRule(macs))
+	}
+	return rules, nil
+}
+
 func (f *fixture) readRecords(isSelected func(entry.PartitionID) bool, visit func(entry.Record)) {
 	for _, record := range f.records {
 		if isSelected(record.Partition) {

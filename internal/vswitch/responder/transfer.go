@@ -1,6 +1,8 @@
 package responder
 
 import (
+	"slices"
+
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 
@@ -12,9 +14,10 @@ import (
 // Datapath is what a Transfer needs of the connection tracker.
 type Datapath interface {
 	// ListConnections returns the open connections of zones.
-	ListConnections(zones []uint16) (map[uint16][]vswitch.Connection, error)
-	// AcceptAnySequence makes TCP segments valid whatever their sequence numbers, which a transfer packet does not know.
-	AcceptAnySequence() error
+	ListConnections(zones []uint16) (map[uint16][]vswitch.TrackedConnection, error)
+	// AcceptAnySequence makes TCP segments in zones valid whatever their sequence numbers, which a
+	// transfer packet does not know, and although only the first segment of their handshake has passed.
+	AcceptAnySequence(zones []uint16) error
 }
 
 // Transfer recreates the connections of the ports that leave a hypervisor on their targets, in their
@@ -24,12 +27,16 @@ type Transfer struct {
 	datapath  Datapath
 	// ages has the passes since each connection was first sent.
 	ages map[transferKey]int
+	// isLeaving has the slots of the previous pass.
+	isLeaving map[uint16]bool
+	// arrivingZones has those of the previous pass.
+	arrivingZones []uint16
 }
 
 type transferKey struct {
 	target entry.IP
 	slot   uint16
-	vswitch.Connection
+	vswitch.TrackedConnection
 }
 
 // NewTransfer returns a Transfer for the switch whose flows derive from the view of readView.
@@ -44,44 +51,66 @@ func HasMigrations(readView vswitch.ViewReader) bool {
 
 // RunPass sends the new connections. It repeats the others at doubling intervals, because the target may have been programmed later.
 func (t *Transfer) RunPass() error {
+	t.responder.cache.reset()
 	local := t.responder.readLocalView()
-	var zones []uint16
+	var zones, arrivingZones []uint16
 	for _, migration := range local.migrations {
-		if !migration.IsArriving {
+		if migration.IsArriving {
+			arrivingZones = append(arrivingZones, migration.Slot)
+		} else {
 			zones = append(zones, migration.Slot)
 		}
 	}
-	if len(zones) < len(local.migrations) {
-		if err := t.datapath.AcceptAnySequence(); err != nil || len(zones) == 0 {
+	if recentZones := slices.Concat(arrivingZones, t.arrivingZones); len(recentZones) > 0 {
+		if err := t.datapath.AcceptAnySequence(recentZones); err != nil {
 			return err
 		}
 	}
+	t.arrivingZones = arrivingZones
 	if len(zones) == 0 {
+		t.ages, t.isLeaving = nil, nil
 		return nil
 	}
 	connections, err := t.datapath.ListConnections(zones)
 	if err != nil {
 		return err
 	}
-	ages := map[transferKey]int{}
+	ages, isLeaving := map[transferKey]int{}, map[uint16]bool{}
 	for _, migration := range local.migrations {
 		target := t.findTarget(migration)
+		isLeaving[migration.Slot] = !migration.IsArriving
 		for _, connection := range connections[migration.Slot] {
 			key := transferKey{target, migration.Slot, connection}
+			if connection.IsUnanswered && t.isLeaving[migration.Slot] && t.ages[key] == 0 && local.mayBeFromCopy(migration, connection.Connection) {
+				continue
+			}
 			ages[key] = t.ages[key] + 1
 			if target == 0 || !isAnnouncementDue(t.ages[key]) {
 				continue
 			}
 			// The reply makes the entry established, so that it has the long timeout.
 			for _, isReply := range [...]bool{false, true} {
-				if err := t.responder.sendToHosts(local, migration.Network, []entry.IP{target}, encodeTransfer(migration.MAC, connection, isReply)); err != nil {
+				if isReply && connection.IsUnanswered {
+					break
+				}
+				if err := t.responder.sendToHosts(local, migration.Network, []entry.IP{target}, encodeTransfer(migration.MAC, connection.Connection, isReply)); err != nil {
 					return err
 				}
 			}
 		}
 	}
-	t.ages = ages
+	t.ages, t.isLeaving = ages, isLeaving
 	return nil
+}
+
+// mayBeFromCopy reports whether both hypervisors of migration get the packets from the source of connection. If the guest has
+// already moved, an unanswered entry may then stem from a reply, and have the wrong direction. The target has its own.
+func (l *localView) mayBeFromCopy(migration entry.PortMigration, connection vswitch.Connection) bool {
+	source := entry.NewIP(connection.Source.Addr())
+	if l.ports[migration.Slot].mayHoldAddress(source) {
+		return false
+	}
+	return !migration.IsProvider || l.mayHoldAddress(migration.Network, source)
 }
 
 // findTarget returns 0 if the migration has ended.

@@ -12,8 +12,13 @@ type localView struct {
 	ports       map[uint16]*localPort
 	floatingIPs []entry.FloatingIP
 	migrations  []entry.PortMigration
-	// isProvider has the provider networks of the ports and the floating IPs.
-	isProvider map[uint32]bool
+	// providers has the provider networks of the ports and the floating IPs.
+	providers map[uint32]entry.Provider
+}
+
+func (l *localView) isProvider(network uint32) bool {
+	_, found := l.providers[network]
+	return found
 }
 
 type localPort struct {
@@ -24,10 +29,20 @@ type localPort struct {
 	// ips starts with the port's first IP.
 	ips   []entry.IP
 	pairs []entry.Prefix
+	// migration is zero unless the port arrives or leaves.
+	migration entry.PortMigration
 }
 
+func (p *localPort) isMigrating() bool { return p.migration != entry.PortMigration{} }
+
 func (r *Responder) readLocalView() *localView {
-	local := &localView{ports: map[uint16]*localPort{}, isProvider: map[uint32]bool{}}
+	return readCached(r, localViewKey{}, r.buildLocalView)
+}
+
+type localViewKey struct{}
+
+func (r *Responder) buildLocalView() *localView {
+	local := &localView{ports: map[uint16]*localPort{}, providers: map[uint32]entry.Provider{}}
 	getPort := func(slot uint16) *localPort {
 		if local.ports[slot] == nil {
 			local.ports[slot] = &localPort{slot: slot}
@@ -41,9 +56,10 @@ func (r *Responder) readLocalView() *localView {
 		case entry.KindHost:
 			local.host = record.Host()
 		case entry.KindProvider:
-			local.isProvider[record.Partition.Number()] = true
+			local.providers[record.Partition.Number()] = record.Provider()
 		case entry.KindPortMigration:
 			local.migrations = append(local.migrations, record.PortMigration())
+			getPort(record.PortMigration().Slot).migration = record.PortMigration()
 		case entry.KindFloatingIP:
 			local.floatingIPs = append(local.floatingIPs, record.FloatingIP())
 		case entry.KindPortMAC:
@@ -81,82 +97,26 @@ func (l *localView) findPort(network uint32, mac entry.MAC) *localPort {
 	return nil
 }
 
+func (p *localPort) mayHoldAddress(ip entry.IP) bool {
+	return slices.Contains(p.ips, ip) || slices.ContainsFunc(p.pairs, func(pair entry.Prefix) bool { return pair.Contains(ip) })
+}
+
 // mayHoldAddress reports whether ip is an IP, or in an address pair, of a local port of network.
 func (l *localView) mayHoldAddress(network uint32, ip entry.IP) bool {
 	for _, port := range l.ports {
-		if port.network == network && (slices.Contains(port.ips, ip) || slices.ContainsFunc(port.pairs, func(pair entry.Prefix) bool { return pair.Contains(ip) })) {
+		if port.network == network && port.mayHoldAddress(ip) {
 			return true
 		}
 	}
 	return false
 }
 
-// networkView is the part of a network's partition that concerns some addresses.
-type networkView struct {
-	candidates []entry.AddressCandidate
-	// assigned has those of the addresses that a port or a router has.
-	assigned map[entry.IP]entry.Neighbor
-	// locations has the tunnel IPs of the bound ports among candidates and assigned.
-	locations map[entry.MAC]entry.IP
-}
-
-func (r *Responder) readNetworkView(network uint32, ips ...entry.IP) *networkView {
-	found, isSelected := &networkView{assigned: map[entry.IP]entry.Neighbor{}, locations: map[entry.MAC]entry.IP{}}, map[entry.IP]bool{}
-	for _, ip := range ips {
-		isSelected[ip] = true
-	}
-	isNeeded := map[entry.MAC]bool{}
-	r.readPartition(entry.PartitionNetwork, network, func(record entry.Record) {
-		if neighbor := record.Neighbor(); record.Kind() == entry.KindNeighbor && isSelected[neighbor.IP] {
-			found.assigned[neighbor.IP], isNeeded[neighbor.MAC] = neighbor, true
-		} else if record.Kind() == entry.KindAddressCandidate {
-			found.candidates, isNeeded[record.AddressCandidate().MAC] = append(found.candidates, record.AddressCandidate()), true
-		}
-	})
-	r.readPartition(entry.PartitionNetwork, network, func(record entry.Record) {
-		if location := record.MACLocation(); record.Kind() == entry.KindMACLocation && isNeeded[location.MAC] {
-			found.locations[location.MAC] = location.TunnelIP
-		}
-	})
-	return found
-}
-
-// getFixedHolder returns the MAC of the router or the bound port that has ip, or 0. No announcement takes ip from those.
-func (n *networkView) getFixedHolder(ip entry.IP) entry.MAC {
-	if neighbor := n.assigned[ip]; neighbor.Owner == 0 || n.locations[neighbor.MAC] != 0 {
-		return neighbor.MAC
-	}
-	return 0
-}
-
-// listCandidates returns the MACs of the bound ports that may announce ip.
-func (n *networkView) listCandidates(ip entry.IP) (macs []entry.MAC) {
-	if n.getFixedHolder(ip) != 0 || !isUnicast(ip) {
-		return nil
-	}
-	_, isReserved := n.assigned[ip]
-	for _, candidate := range n.candidates {
-		if candidate.Prefix.Contains(ip) && (!isReserved || candidate.Prefix.Length == 32) && n.locations[candidate.MAC] != 0 {
-			macs = append(macs, candidate.MAC)
+// selectSlots returns the slots of the local ports of network for which isSelected holds.
+func (l *localView) selectSlots(network uint32, isSelected func(*localPort) bool) (slots []uint16) {
+	for _, port := range l.ports {
+		if port.network == network && isSelected(port) {
+			slots = append(slots, port.slot)
 		}
 	}
-	return macs
-}
-
-// listDomainHosts returns the tunnel IPs of the hypervisors that have network in their view, with repetitions.
-func (r *Responder) listDomainHosts(network uint32) (tunnelIPs []entry.IP) {
-	routers := map[uint32]entry.PartitionID{}
-	r.readView(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionRouter }, func(record entry.Record) {
-		if record.Kind() == entry.KindRouterInterface {
-			routers[record.RouterInterface().Network] = record.Partition
-		}
-	})
-	r.readView(func(id entry.PartitionID) bool {
-		return id.Kind() == entry.PartitionNetwork && (id.Number() == network || routers[network] != 0 && routers[id.Number()] == routers[network])
-	}, func(record entry.Record) {
-		if record.Kind() == entry.KindMACLocation || record.Kind() == entry.KindMigrationCopy {
-			tunnelIPs = append(tunnelIPs, record.MACLocation().TunnelIP)
-		}
-	})
-	return tunnelIPs
+	return slots
 }

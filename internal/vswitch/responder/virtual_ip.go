@@ -4,38 +4,36 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/gopacket/gopacket/layers"
+
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
-// This file finds the port that holds an address of several ports' pairs. Agents tell each other in ARP requests
-// through the tunnel: a probe asks for the holder, and an announcement names it by its port's own MAC.
+// This file finds the port that holds an address of several ports' pairs. Agents tell each other in ARP requests through the tunnel:
+//
+//	sender IP  target IP  meaning
+//	0          address    a probe, which asks for the holder
+//	address    address    an announcement, which names the holder by its port's own MAC
+//	0          0          an invitation to probe the sender for every address that its guests may hold
+//	address    0          a delivery: the migrating port with the frame's source MAC receives for the address with the sender MAC
 
 // encodeProbe returns a request without a sender IP (RFC 5227), which changes no ARP cache.
 func encodeProbe(ip entry.IP) []byte { return encodeARPRequest(Neighbor{MAC: agentMAC}, ip) }
 
-// listVRRPPeers returns the other ports that may hold one of the addresses that the port with mac may hold.
-func (n *networkView) listVRRPPeers(mac entry.MAC) (peers []entry.MAC) {
-	for _, own := range n.candidates {
-		if own.MAC != mac {
-			continue
-		}
-		for _, other := range n.candidates {
-			if other.MAC != mac && (own.Prefix.Contains(other.Prefix.IP) || other.Prefix.Contains(own.Prefix.IP)) {
-				peers = append(peers, other.MAC)
-			}
-		}
-	}
-	slices.Sort(peers)
-	peers = slices.Compact(peers)
-	return peers[:min(len(peers), maxVRRPPeers)]
+func (r *Responder) probeLocalCandidates(local *localView, network *networkView, key flow.LearnedKey) error {
+	return r.sendToPorts(local.selectSlots(key.Network, func(port *localPort) bool { return network.isCandidate(key.IP, port.mac) }), encodeProbe(key.IP))
 }
 
-func (r *Responder) probeLocalCandidates(local *localView, network *networkView, key flow.LearnedKey) (err error) {
-	candidates := network.listCandidates(key.IP)
-	for _, port := range local.ports {
-		if port.network == key.Network && slices.Contains(candidates, port.mac) {
-			err = errors.Join(err, r.sendToPort(port.slot, encodeProbe(key.IP)))
+// putDelivery makes port receive the packets for the address of guest with the MAC of guest.
+func (r *Responder) putDelivery(local *localView, port *localPort, guest Neighbor) (err error) {
+	for _, isARP := range [...]bool{false, true} {
+		key := flow.LearnedKey{Network: port.network, IP: guest.IP, Slot: port.slot, IsARP: isARP}
+		if guest.MAC == port.mac || isARP && !local.providers[port.network].HasGuards {
+			err = errors.Join(err, r.deleteLearned(key))
+		} else {
+			_, putErr := r.putLearned(key, guest.MAC)
+			err = errors.Join(err, putErr)
 		}
 	}
 	return err
@@ -49,54 +47,106 @@ func (r *Responder) learnFromPort(packet *Packet) error {
 		return nil
 	}
 	sender, target := decodeARP(port.network, packet.Frame)
-	if !slices.Contains(r.readNetworkView(port.network, sender.IP).listCandidates(sender.IP), port.mac) {
+	if !r.readNetworkView(port.network).isCandidate(sender.IP, port.mac) {
 		return nil
 	}
-	holder, delivery := Neighbor{port.network, sender.IP, port.mac}, flow.LearnedKey{Network: port.network, IP: sender.IP, Slot: port.slot}
-	var err error
-	if sender.MAC == port.mac {
-		err = r.deleteLearned(delivery)
-	} else {
-		_, err = r.putLearned(delivery, sender.MAC)
-	}
-	var receivers []entry.IP
+	holder, err := Neighbor{port.network, sender.IP, port.mac}, r.putDelivery(local, port, sender)
+	var askers []entry.IP
 	if pending := r.queries[getKey(holder)]; pending != nil {
-		receivers = pending.askers
+		askers = pending.askers
 	}
 	isChanged, learnErr := r.learnHolder(holder)
 	announcement := encodeARPRequest(holder, holder.IP)
-	if isChanged || target == sender.IP {
-		receivers, err = r.listDomainHosts(port.network), errors.Join(err, r.AnnounceNeighbors([]Neighbor{holder}))
-		if local.isProvider[port.network] {
-			err = errors.Join(err, r.sendToProvider(port.network, announcement))
-		}
+	if !isChanged && target != sender.IP {
+		return errors.Join(err, learnErr, r.sendToHosts(local, port.network, askers, announcement))
 	}
-	return errors.Join(err, learnErr, r.sendToHosts(local, port.network, receivers, announcement))
+	// The former holder's switch answers a physical network's requests until its agent knows better.
+	err = errors.Join(err, learnErr, r.sendToHosts(local, port.network, r.listDomainHosts(port.network), announcement), r.announceToGuests(local, []Neighbor{holder}))
+	if local.isProvider(port.network) {
+		err = errors.Join(err, r.sendToProvider(port.network, announcement))
+	}
+	return err
 }
 
 func (r *Responder) learnFromTunnel(packet *Packet) error {
 	sender, target := decodeARP(packet.getNetwork(), packet.Frame)
-	network := r.readNetworkView(sender.Network, target)
-	if sender.IP == 0 {
-		return r.answerProbe(network, flow.LearnedKey{Network: sender.Network, IP: target}, entry.IP(packet.Fields[flow.FieldTunnelSource]))
+	if sender.Network == 0 {
+		return nil
 	}
-	if sender.IP != target || !slices.Contains(network.listCandidates(target), sender.MAC) {
+	local, network, host := r.readLocalView(), r.readNetworkView(sender.Network), entry.IP(packet.Fields[flow.FieldTunnelSource])
+	switch {
+	case sender.IP == 0 && target == 0:
+		return r.confirmHolders(local, sender.Network, host)
+	case sender.IP == 0:
+		return r.answerProbe(local, network, flow.LearnedKey{Network: sender.Network, IP: target}, host)
+	case target == 0:
+		port := local.findPort(sender.Network, entry.NewMAC(decodeLayer[*layers.Ethernet](packet.Frame).SrcMAC))
+		if port == nil || !port.migration.IsArriving || !network.isCandidate(sender.IP, port.mac) {
+			return nil
+		}
+		return r.putDelivery(local, port, sender)
+	case sender.IP != target || !network.isCandidate(target, sender.MAC):
 		return nil
 	}
 	isChanged, err := r.learnHolder(sender)
 	if !isChanged || err != nil {
 		return err
 	}
-	return r.AnnounceNeighbors([]Neighbor{sender})
+	return r.announceToGuests(local, []Neighbor{sender})
+}
+
+// confirmHolders probes the hypervisor with the tunnel IP host for each learned address of a network that its guests may hold.
+func (r *Responder) confirmHolders(local *localView, number uint32, host entry.IP) (err error) {
+	network := r.readNetworkView(number)
+	var guests []entry.MAC
+	for mac := range network.prefixes {
+		if network.locations[mac] == host || network.targets[mac] == host {
+			guests = append(guests, mac)
+		}
+	}
+	for key := range r.learned[number] {
+		switch {
+		case key.Slot != 0 || !slices.ContainsFunc(guests, func(mac entry.MAC) bool { return network.isCandidate(key.IP, mac) }):
+		case host == local.host.TunnelIP:
+			err = errors.Join(err, r.probeLocalCandidates(local, network, key))
+		default:
+			err = errors.Join(err, r.sendToHosts(local, number, []entry.IP{host}, encodeProbe(key.IP)))
+		}
+	}
+	for _, migration := range local.migrations {
+		if migration.Network == number && !migration.IsArriving && network.targets[migration.MAC] == host {
+			err = errors.Join(err, r.sendDeliveries(local, migration))
+		}
+	}
+	return err
+}
+
+// sendDeliveries gives the target of a leaving port the MACs that its guest has announced.
+func (r *Responder) sendDeliveries(local *localView, migration entry.PortMigration) (err error) {
+	var target entry.IP
+	for key, learned := range r.learned[migration.Network] {
+		if key.Slot != migration.Slot || !key.IsDelivery() || key.IsARP {
+			continue
+		}
+		if target == 0 {
+			target = r.readNetworkView(migration.Network).targets[migration.MAC]
+		}
+		if target == 0 {
+			break // The migration has just ended.
+		}
+		frame := encodeARPRequest(Neighbor{IP: key.IP, MAC: learned.macs[0]}, 0)
+		copy(frame[len(broadcastMAC.AsSlice()):], migration.MAC.AsSlice())
+		err = errors.Join(err, r.sendToHosts(local, migration.Network, []entry.IP{target}, frame))
+	}
+	return err
 }
 
 // answerProbe asks the guests only if no local one has recently confirmed the address, so that their load does not grow with the askers.
-func (r *Responder) answerProbe(network *networkView, key flow.LearnedKey, asker entry.IP) error {
-	local := r.readLocalView()
+func (r *Responder) answerProbe(local *localView, network *networkView, key flow.LearnedKey, asker entry.IP) error {
 	if learned := r.learned[key.Network][key]; learned != nil && learned.age <= refreshAge && local.findPort(key.Network, learned.macs[0]) != nil {
 		return r.sendToHosts(local, key.Network, []entry.IP{asker}, encodeARPRequest(Neighbor{key.Network, key.IP, learned.macs[0]}, key.IP))
 	}
-	if len(network.listCandidates(key.IP)) == 0 {
+	if len(local.selectSlots(key.Network, func(port *localPort) bool { return network.isCandidate(key.IP, port.mac) })) == 0 {
 		return nil
 	}
 	isNew := r.queries[key] == nil

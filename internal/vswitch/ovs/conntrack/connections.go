@@ -22,12 +22,17 @@ func readNumber(data []byte, attributeType uint16, size int) uint32 {
 	return binary.BigEndian.Uint32(number[:])
 }
 
-// ListConnections returns the kernel's established TCP connections of zones, and the UDP ones that have seen a reply.
-func ListConnections(zones []uint16) (map[uint16][]vswitch.Connection, error) {
-	connections := map[uint16][]vswitch.Connection{}
+// readTCPState returns 0 for another protocol.
+func readTCPState(attributes []byte) uint32 {
+	return readNumber(findValue(findValue(attributes, nl.CTA_PROTOINFO), nl.CTA_PROTOINFO_TCP), nl.CTA_PROTOINFO_TCP_STATE, 1)
+}
+
+// ListConnections returns the kernel's established TCP connections of zones, and the UDP ones.
+func ListConnections(zones []uint16) (map[uint16][]vswitch.TrackedConnection, error) {
+	connections := map[uint16][]vswitch.TrackedConnection{}
 	err := scanTable(func(attributes []byte) {
 		zone := uint16(readNumber(attributes, nl.CTA_ZONE, 2))
-		if !slices.Contains(zones, zone) || readNumber(attributes, nl.CTA_STATUS, 4)&statusSeenReply == 0 {
+		if !slices.Contains(zones, zone) {
 			return
 		}
 		tuple := findValue(attributes, nl.CTA_TUPLE_ORIG)
@@ -36,13 +41,13 @@ func ListConnections(zones []uint16) (map[uint16][]vswitch.Connection, error) {
 			address, _ := netip.AddrFromSlice(findValue(ips, ipType)) // The dump has only IPv4.
 			return netip.AddrPortFrom(address, uint16(readNumber(transport, portType, 2)))
 		}
-		protocol := uint8(readNumber(transport, nl.CTA_PROTO_NUM, 1))
-		state := readNumber(findValue(findValue(attributes, nl.CTA_PROTOINFO), nl.CTA_PROTOINFO_TCP), nl.CTA_PROTOINFO_TCP_STATE, 1)
-		if protocol == unix.IPPROTO_UDP || protocol == unix.IPPROTO_TCP && state >= nl.TCP_CONNTRACK_ESTABLISHED && state <= nl.TCP_CONNTRACK_CLOSE_WAIT {
-			connections[zone] = append(connections[zone], vswitch.Connection{
+		protocol, state := uint8(readNumber(transport, nl.CTA_PROTO_NUM, 1)), readTCPState(attributes)
+		isAnswered := readNumber(attributes, nl.CTA_STATUS, 4)&statusSeenReply != 0
+		if protocol == unix.IPPROTO_UDP || protocol == unix.IPPROTO_TCP && isAnswered && state >= nl.TCP_CONNTRACK_ESTABLISHED && state <= nl.TCP_CONNTRACK_CLOSE_WAIT {
+			connections[zone] = append(connections[zone], vswitch.TrackedConnection{IsUnanswered: !isAnswered, Connection: vswitch.Connection{
 				Protocol: protocol, Mark: readNumber(attributes, nl.CTA_MARK, 4),
 				Source: readEndpoint(nl.CTA_IP_V4_SRC, nl.CTA_PROTO_SRC_PORT), Destination: readEndpoint(nl.CTA_IP_V4_DST, nl.CTA_PROTO_DST_PORT),
-			})
+			}})
 		}
 	})
 	return connections, err
@@ -51,7 +56,7 @@ func ListConnections(zones []uint16) (map[uint16][]vswitch.Connection, error) {
 var dumpPattern = regexp.MustCompile(`(?m)^(tcp|udp),orig=\(src=([\d.]+),dst=([\d.]+),sport=(\d+),dport=(\d+)\),reply=\([^)]*\),zone=\d+(?:,mark=(\d+))?(?:,protoinfo=\(state=(\w+))?`)
 
 // ParseDump is ListConnections for the output of `ovs-appctl dpctl/dump-conntrack`, which does not say whether UDP has seen a reply.
-func ParseDump(output string) (connections []vswitch.Connection) {
+func ParseDump(output string) (connections []vswitch.TrackedConnection) {
 	for _, match := range dumpPattern.FindAllStringSubmatch(output, -1) {
 		// The pattern admits only digits.
 		source, _ := netip.ParseAddrPort(match[2] + ":" + match[4])
@@ -62,7 +67,7 @@ func ParseDump(output string) (connections []vswitch.Connection) {
 			connection.Protocol = unix.IPPROTO_TCP
 		}
 		if slices.Contains([]string{"", "ESTABLISHED", "CLOSING", "FIN_WAIT_2"}, match[7]) {
-			connections = append(connections, connection)
+			connections = append(connections, vswitch.TrackedConnection{Connection: connection})
 		}
 	}
 	return connections

@@ -135,20 +135,29 @@ func parseEntry(attributes []byte) (zone uint16, parsed Entry) {
 
 // DeleteEntries deletes those of entries that still exist.
 func DeleteEntries(entries []Entry) error {
+	keys := make([][]byte, len(entries))
+	for index, current := range entries {
+		keys[index] = current.key
+	}
+	return sendMessages("delete", nl.IPCTNL_MSG_CT_DELETE, keys)
+}
+
+// sendMessages sends a message with each of bodies. verb names messageType in an error.
+func sendMessages(verb string, messageType netlink.HeaderType, bodies [][]byte) error {
 	connection, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
 	if err != nil {
-		return fmt.Errorf("delete conntrack entries: %w", err)
+		return fmt.Errorf("%s conntrack entries: %w", verb, err)
 	}
 	defer connection.Close()
 	const entriesPerWrite = 256 // A write must fit the socket's buffer.
-	for chunk := range slices.Chunk(entries, entriesPerWrite) {
+	for chunk := range slices.Chunk(bodies, entriesPerWrite) {
 		messages := make([]netlink.Message, len(chunk))
-		for index, current := range chunk {
-			messages[index] = netlink.Message{Header: netlink.Header{Type: messageTypeBase | nl.IPCTNL_MSG_CT_DELETE, Flags: netlink.Request}, Data: current.key}
+		for index, body := range chunk {
+			messages[index] = netlink.Message{Header: netlink.Header{Type: messageTypeBase | messageType, Flags: netlink.Request}, Data: body}
 		}
 		// The kernel executes the messages within the write, and answers only for an entry that is gone.
 		if _, err := connection.SendMessages(messages); err != nil {
-			return fmt.Errorf("delete conntrack entries: %w", err)
+			return fmt.Errorf("%s conntrack entries: %w", verb, err)
 		}
 	}
 	return nil

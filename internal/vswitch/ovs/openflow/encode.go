@@ -69,6 +69,7 @@ var fieldCodes = [flow.FieldCount]struct{ standard, nxm fieldCode }{
 	flow.FieldTTL:                      {standard: classNicira + 29},
 	flow.FieldFragment:                 {standard: classNicira + 26},
 	flow.FieldICMPType:                 {classBasic + 19, classLegacy + 13},
+	flow.FieldICMPCode:                 {classBasic + 20, classLegacy + 14},
 	flow.FieldUDPSource:                {classBasic + 15, classLegacy + 11},
 	flow.FieldUDPDestination:           {classBasic + 16, classLegacy + 12},
 }

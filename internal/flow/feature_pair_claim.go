@@ -1,0 +1,25 @@
+package flow
+
+// Values of RegisterDelivering while the sender of an ARP packet is looked up. No learned flow matches them.
+const (
+	claimUnassigned = 2
+	claimAssigned   = 3
+)
+
+var matchClaimLookup = matchExact(RegisterDelivering, claimUnassigned)
+
+// pairClaimFeature keeps a wide pair from announcing another port's IP to a physical network, whose machines would believe it.
+var pairClaimFeature = feature{
+	isGuard: true,
+	staticRules: []Rule{
+		{TableRemoteSwitch, priorityGuard, []Match{matchARP, matchExact(RegisterRequest, uint64(RequestPortARP)), matchExact(RegisterDelivering, 0)}, []Action{
+			Push{FieldEthDestination}, Push{RegisterNeighborIP}, SetField{RegisterDelivering, claimUnassigned}, Move{FieldARPSenderIP, RegisterNeighborIP},
+			Resubmit{TableNeighbors}, Pop{RegisterNeighborIP}, Pop{FieldEthDestination}, Resubmit{TableRemoteSwitch}, SetField{RegisterDelivering, 0},
+		}},
+		// Only a neighbor, and the single virtual IP that outranks it, are above this flow.
+		{TableNeighbors, priorityProvider + 1, []Match{matchClaimLookup}, nil},
+		{TableLearned, priorityGuard, []Match{matchClaimLookup}, nil},
+		{TableResolved, priorityGuard, []Match{matchClaimLookup}, []Action{SetField{RegisterDelivering, claimAssigned}}},
+		{TableRemoteSwitch, priorityGuard, []Match{matchARP, matchExact(RegisterDelivering, claimAssigned)}, nil},
+	},
+}

@@ -1,0 +1,158 @@
+package ovscluster
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
+)
+
+// sendFrames sends count frames from the port's MAC, with a pause after every few so that no queue overflows.
+func (m *machine) sendFrames(t *testing.T, count int, ethType uint16, encodePayload func(index int) []byte) {
+	mac, err := net.ParseMAC(m.port.Mac)
+	require.NoError(t, err)
+	header := slices.Concat(bytes.Repeat([]byte{0xff}, 6), mac, []byte{byte(ethType >> 8), byte(ethType)})
+	require.NoError(t, m.Enter(func() error {
+		device, err := net.InterfaceByName("eth0")
+		if err != nil {
+			return err
+		}
+		socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(socket)
+		for index := 0; index < count && err == nil; index++ {
+			err = unix.Sendto(socket, slices.Concat(header, encodePayload(index)), 0, &unix.SockaddrLinklayer{Ifindex: device.Index})
+			if index%10 == 0 {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		return err
+	}))
+}
+
+func (m *machine) sendARPRequests(t *testing.T, count int, target netip.Addr) {
+	mac, err := net.ParseMAC(m.port.Mac)
+	require.NoError(t, err)
+	m.sendFrames(t, count, unix.ETH_P_ARP, func(int) []byte {
+		return slices.Concat([]byte{0, 1, 8, 0, 6, 4, 0, 1}, mac, m.ip.AsSlice(), make([]byte, 6), target.AsSlice())
+	})
+}
+
+func TestARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "the physical network got every request", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		const requestCount = 5000
+		s, unusedIP := newProviderSite(t), netip.MustParseAddr("198.51.100.222")
+		sender := s.addMachine(t, 0, "public", "198.51.100.20")
+		s.hosts[0].MustRun(t, "ovs-appctl revalidator/wait")
+		stop, start := s.outside.countFrames(t, unusedIP.AsSlice()), time.Now()
+		sender.sendARPRequests(t, requestCount, unusedIP)
+		time.Sleep(silenceDuration)
+		require.Less(t, stop(), 100+int(50*time.Since(start).Seconds()), "the physical network got every request")
+	})
+}
+
+func TestWidePairCannotAnnounceAFloatingIPOfAnotherHypervisor(t *testing.T) {
+	knownbug.ExpectFailure(t, "the pair has taken the floating IP", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newProviderSite(t)
+		floating, guest := s.putFloatingIP(t, "198.51.100.10", s.addMachine(t, 1, "red-1", "10.0.1.10", "red-open")), s.addMachine(t, 0, "public", "198.51.100.20")
+		s.addPair(t, guest, "198.51.100.0/24", "")
+		mac, err := net.ParseMAC(guest.port.Mac)
+		require.NoError(t, err)
+		stop := s.outside.countFrames(t, slices.Concat(mac, floating.ip.AsSlice()))
+		guest.takeAddress(t, floating.ip, nil)
+		guest.MustRun(t, "busybox arping -U -c 3 -I eth0 %s", floating.ip)
+		require.Zero(t, stop(), "the pair has taken the floating IP")
+	})
+}
+
+func TestPortRangeFromZeroAdmitsNoFragmentOfAnotherPort(t *testing.T) {
+	knownbug.ExpectFailure(t, "fragments of the cut connection", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s, marker := newSite(t), bytes.Repeat([]byte("cut "), 8)
+		s.applyIntent(t, append(newTenant("red"), newGroup("red", "low", &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "udp", PortMax: 1023})...)...)
+		sender, receiver := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+		source, destination := sender.openEndpoint(t, sender.ip, 5000), receiver.openEndpoint(t, receiver.ip, 5000)
+		source.requireExchange(t, destination)
+		receiver.port.SecurityGroups = []string{"low"}
+		s.applyIntent(t, intenttest.Put(receiver.port))
+		stop := receiver.countFrames(t, marker)
+		for range 20 {
+			_, err := source.WriteToUDPAddrPort(bytes.Repeat(marker, 100), destination.address)
+			require.NoError(t, err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Zero(t, stop(), "fragments of the cut connection")
+	})
+}
+
+func TestGuestReachesItsDHCPServerToRenew(t *testing.T) {
+	knownbug.ExpectFailure(t, `(?s)without a gateway.*from its former IP`, func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newSite(t)
+		s.applyIntent(t, newTenant("red")...)
+		s.applyIntent(t, intenttest.Put(&holdfastv1.Network{Id: "red-1", Tenant: "red", Cidrs: []string{"10.0.1.0/24"}, Dhcp: &holdfastv1.DHCP{}}),
+			intenttest.Put(&holdfastv1.Network{Id: "red-2", Tenant: "red", Cidrs: []string{"10.0.2.0/24"}, Dhcp: &holdfastv1.DHCP{Gateway: "10.0.2.1"}}))
+		withoutGateway, renumbered := s.addMachine(t, 0, "red-1", "10.0.1.10"), s.addMachine(t, 0, "red-2", "10.0.2.10")
+		renumbered.port.Ips = []string{"10.0.2.11"}
+		s.applyIntent(t, intenttest.Put(renumbered.port))
+		_, err := withoutGateway.Run("busybox arping -f -c 3 -I eth0 169.254.0.67")
+		assert.NoError(t, err, "ARP for the server identifier without a gateway")
+		_, err = renumbered.Run("busybox arping -f -c 3 -I eth0 -s %s 10.0.2.1", renumbered.ip)
+		assert.NoError(t, err, "ARP for the server identifier from its former IP")
+	})
+}
+
+func TestKernelDatapathServesFragmentsAndFloods(t *testing.T) {
+	if !qemutest.IsGuest() {
+		t.Parallel() // In the guest, ExpectFailure calls it.
+	}
+	qemutest.Run(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "a fragmented ping of the router|an ARP request is an upcall|filled the fragment queue", testKernelDatapathServesFragmentsAndFloods)
+	}, clustertest.GetBinaryVariable(t))
+}
+
+func testKernelDatapathServesFragmentsAndFloods(t *testing.T) {
+	s := newSite(t)
+	s.applyIntent(t, slices.Concat(newTenant("red"), newTenant("blue"))...)
+	first, second := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+	flooder, router := s.addMachine(t, 0, "blue-1", "10.0.1.10"), &machine{ip: netip.MustParseAddr("10.0.1.1"), port: first.port}
+	canPingInFragments := func(destination *machine) bool {
+		_, err := first.Run("ping -n -c 1 -w 5 -i 0.5 -s 3000 %s", destination.ip)
+		return err == nil
+	}
+	first.waitForPing(t, router)
+	ovstest.WaitUntil(t, "a fragmented ping passes", func() bool { return canPingInFragments(second) })
+	assert.True(t, canPingInFragments(router), "a fragmented ping of the router")
+
+	flooder.sendARPRequests(t, 500, router.ip)
+	assert.NotRegexp(t, `arp\(.*actions:userspace\(.*slow_path`, s.hosts[0].MustRun(t, "ovs-appctl dpctl/dump-flows"), "an ARP request is an upcall, which no meter precedes")
+
+	// The queue is as large as it was, but keeps its fragments for longer than an emulated CPU needs.
+	require.NoError(t, s.hosts[0].Namespace.Enter(func() error { return os.WriteFile("/proc/sys/net/ipv4/ipfrag_time", []byte("600"), 0) }))
+	flooder.sendFrames(t, 8000, unix.ETH_P_IP, func(index int) []byte {
+		const size, moreFragments = 1396, 0x20
+		header := slices.Concat([]byte{0x45, 0, size >> 8, size & 0xff, byte(index >> 8), byte(index), moreFragments, 0, 64, unix.IPPROTO_UDP, 0, 0}, flooder.ip.AsSlice(), second.ip.AsSlice())
+		binary.BigEndian.PutUint16(header[10:], computeChecksum(header))
+		return append(header, make([]byte, size-len(header))...)
+	})
+	assert.True(t, canPingInFragments(second), "another tenant has filled the fragment queue")
+}

@@ -1,0 +1,37 @@
+package ovscluster
+
+import (
+	"net/netip"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+)
+
+func TestPathMTUDiscoveryOfAServer(t *testing.T) {
+	clustertest.RunInParallel(t)
+	testPathMTUDiscoveryOfAServer(t)
+}
+
+// The server has a rule with a protocol, and the errors come from a port that is no end of the connection.
+func testPathMTUDiscoveryOfAServer(t *testing.T) {
+	s := newSite(t)
+	s.applyIntent(t, append(newTenant("red"), newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "tcp", PortMin: 80, PortMax: 80})...)...)
+	server, gateway := s.addMachine(t, 0, "red-1", "10.0.1.10", "server"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+	s.addPair(t, gateway, "192.168.0.0/24", "")
+	client := &machine{Namespace: ovstest.NewNamespace(t), ip: netip.MustParseAddr("192.168.0.2")}
+	gateway.MustRun(t, "ip link add inner up type veth peer name eth0 mtu 1400 netns %s", client.GetPath())
+	gateway.MustRun(t, "ip address add 192.168.0.1/24 dev inner")
+	gateway.MustRun(t, "ip route add %s dev inner mtu lock 1200", client.ip)
+	require.NoError(t, gateway.Enter(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) }))
+	client.MustRun(t, "ethtool -K eth0 tx off")
+	client.MustRun(t, "ip link set eth0 up")
+	client.MustRun(t, "ip address add %s/24 dev eth0", client.ip)
+	client.MustRun(t, "ip route add default via 192.168.0.1")
+	server.MustRun(t, "ip route add 192.168.0.0/24 via %s", gateway.ip)
+	require.NoError(t, exchangeData(client.requireConnection(t, server, 80), 50000, deliveryTimeout))
+}

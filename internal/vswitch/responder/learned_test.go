@@ -1,0 +1,77 @@
+package responder
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+func (f *fixture) runTicks(t *testing.T, count int) {
+	for range count {
+		require.NoError(t, f.Tick())
+	}
+}
+
+func (f *fixture) addRecord(kind entry.PartitionKind, added entry.Entry) {
+	f.records = append(f.records, entry.Record{Partition: entry.NewPartitionID(kind, 1), Entry: added})
+}
+
+func (f *fixture) deleteRecords(kind entry.Kind) {
+	f.records = slices.DeleteFunc(f.records, func(record entry.Record) bool { return record.Kind() == kind })
+}
+
+func TestRemoteHolderOutlastsItsAgent(t *testing.T) {
+	f := newFixture()
+	f.exchange(t, flow.RequestTunnelARP, encodeARPRequest(Neighbor{1, virtualIP, remoteMAC}, virtualIP))
+	f.runTicks(t, 2*maxAge)
+	require.Equal(t, []entry.MAC{remoteMAC}, f.flows[virtualKey])
+
+	f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, virtualIP, localMAC}, virtualIP))
+	f.runTicks(t, 2*maxAge)
+	require.Empty(t, f.flows, "the local guest has answered no probe")
+}
+
+func TestLearnedFlowsAreRepairedAndAdopted(t *testing.T) {
+	const pairMAC = 0x02aa00000001
+	f, deliveryKey := newFixture(), flow.LearnedKey{Network: 1, IP: virtualIP, Slot: 1}
+	f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, virtualIP, pairMAC}, virtualIP))
+	delete(f.flows, deliveryKey)
+	f.flows[virtualKey], f.flows[flow.LearnedKey{Network: 1, IP: virtualIP + 1}] = []entry.MAC{routerMAC}, []entry.MAC{remoteMAC}
+	f.runTicks(t, 5)
+	require.Equal(t, map[flow.LearnedKey][]entry.MAC{virtualKey: {localMAC}, deliveryKey: {pairMAC}}, f.flows)
+}
+
+func TestFormerVirtualIPIsAnnouncedForItsPort(t *testing.T) {
+	f, successor := newFixture(), Neighbor{1, virtualIP, remoteMAC + 1}
+	f.exchange(t, flow.RequestTunnelARP, encodeARPRequest(Neighbor{1, virtualIP, remoteMAC}, virtualIP))
+	f.deleteRecords(entry.KindAddressCandidate)
+	f.runTicks(t, 1)
+	f.frames = nil
+	require.NoError(t, f.HandleWrite([]NeighborChange{{successor, true}, {Neighbor{1, virtualIP + 1, remoteMAC + 2}, true}}))
+	require.Equal(t, [][]byte{encodeARPRequest(successor, virtualIP)}, f.frames)
+}
+
+func TestChangedVLANIsAnnouncedAndForgetsNextHops(t *testing.T) {
+	f, nextHop := newFixture(), flow.LearnedKey{Network: 1, IP: gatewayIP + 100}
+	f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
+	f.flows[nextHop] = []entry.MAC{remoteMAC + 1}
+	f.runTicks(t, 10)
+	require.Contains(t, f.flows, nextHop)
+
+	f.deleteRecords(entry.KindProvider)
+	f.addRecord(entry.PartitionServices, entry.Provider{VLAN: 100}.Encode())
+	f.frames = nil
+	require.NoError(t, f.HandleWrite(nil))
+	require.Equal(t, [][]byte{encodeARPRequest(Neighbor{1, localIP, localMAC}, localIP)}, f.frames)
+	require.Empty(t, f.flows)
+}
+
+func TestProbeReachesBothHypervisorsOfAMigratingPort(t *testing.T) {
+	f := newFixture()
+	f.addRecord(entry.PartitionNetwork, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: remoteMAC, TunnelIP: remoteTunnelIP + 1}, IsTarget: true}.Encode())
+	require.ElementsMatch(t, []entry.IP{localTunnelIP, remoteTunnelIP, remoteTunnelIP + 1}, f.readNetworkView(1).listCandidateHosts(virtualIP))
+}

@@ -1,0 +1,72 @@
+package responder
+
+import "time"
+
+// maxQueuedPackets bounds a Queue. The source with the most packets loses one.
+const maxQueuedPackets = 1024
+
+// Queue orders packets so that the source whose packets have taken the least time is next. A source is a port or a
+// shared meter. One with costly or many requests therefore delays only itself. A Queue is not safe for concurrent use.
+type Queue struct {
+	packets     map[uint16][]Packet
+	packetCount int
+	usedTimes   map[uint16]time.Duration
+}
+
+// NewQueue returns an empty Queue.
+func NewQueue() *Queue {
+	return &Queue{packets: map[uint16][]Packet{}, usedTimes: map[uint16]time.Duration{}}
+}
+
+// IsEmpty reports whether no packet is waiting.
+func (q *Queue) IsEmpty() bool { return q.packetCount == 0 }
+
+// Add appends packet to those of its source.
+func (q *Queue) Add(packet Packet) {
+	longest := packet.getSlot()
+	q.packets[longest] = append(q.packets[longest], packet)
+	q.packetCount++
+	if q.packetCount <= maxQueuedPackets {
+		return
+	}
+	for slot, packets := range q.packets {
+		if len(packets) > len(q.packets[longest]) {
+			longest = slot
+		}
+	}
+	q.takePacket(longest) // The guest repeats its request.
+}
+
+func (q *Queue) takePacket(slot uint16) (packet Packet) {
+	packets := q.packets[slot]
+	packet, packets[0], q.packets[slot] = packets[0], Packet{}, packets[1:]
+	if len(packets) == 1 {
+		delete(q.packets, slot)
+	}
+	q.packetCount--
+	return packet
+}
+
+// HandleNext passes the next packet to handle, and charges the time to its source. The Queue must not be empty.
+func (q *Queue) HandleNext(handle func(Packet) error) error {
+	next, isFirst := uint16(0), true
+	for slot := range q.packets {
+		if isFirst || q.usedTimes[slot] < q.usedTimes[next] {
+			next, isFirst = slot, false
+		}
+	}
+	start := time.Now()
+	err := handle(q.takePacket(next))
+	q.usedTimes[next] += time.Since(start)
+	return err
+}
+
+// Tick halves the times, so that a source recovers from a flood.
+func (q *Queue) Tick() {
+	for slot, usedTime := range q.usedTimes {
+		q.usedTimes[slot] = usedTime / 2
+		if usedTime == 0 {
+			delete(q.usedTimes, slot)
+		}
+	}
+}

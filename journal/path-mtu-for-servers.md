@@ -1,0 +1,11 @@
+# Path MTU discovery failed for the side that accepted a connection
+
+**Found by** an independent tester, a model. A download from a server hung at 0 of 50,000 bytes behind a path MTU of 1,200.
+
+**Causes.** An ICMP error about the server's packet has the connection's original direction. Table 22 took the error's source for the client, so one from a gateway VM looked like a packet of another owner. On the kernel datapath Open vSwitch also omits the connection's tuple for such an error, so no rule with a protocol matched.
+
+**Fix,** at feature version 4. Table 22 admits a "fragmentation needed" error in that direction if conntrack relates it to an entry of the port's zone.
+
+**Test.** `TestPathMTUDiscoveryOfAServer`, on both datapaths.
+
+**Cost.** That one error passes without a rule while the entry exists, also after its rule was deleted. The other errors keep both checks, and so both limits: without the tuple, admitting them would let them outlive the rule too.
