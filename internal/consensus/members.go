@@ -123,6 +123,8 @@ type Role struct {
 	IsMember, IsRemoved bool
 	// HasVote is also set for a member that awaits its promotion.
 	HasVote bool
+	// Replaces names the voter that the member's pending promotion removes, if any.
+	Replaces string
 	// MayBeRemoved is set for an unknown name if the last change of the membership kept no record of removals.
 	MayBeRemoved bool
 }
@@ -131,7 +133,7 @@ type Role struct {
 func (n *Node) GetRole(name string) Role {
 	membership := n.membership.Load()
 	if member := membership.FindMember(name); member != nil {
-		return Role{IsMember: true, HasVote: member.Voter || member.Promote}
+		return Role{IsMember: true, HasVote: member.Voter || member.Promote, Replaces: member.Replaces}
 	}
 	if removed := membership.FindRemoved(name); removed != nil {
 		return Role{IsRemoved: true, HasVote: removed.Voter}

@@ -102,6 +102,9 @@ func (s clusterService) AddMember(ctx context.Context, call *connect.Request[hol
 func (s clusterService) PromoteMember(ctx context.Context, call *connect.Request[holdfastv1.PromoteMemberRequest]) (*memberChangeResponse, error) {
 	err := s.waitForRead(ctx)
 	if err == nil {
+		err = s.checkPendingReplacement(call.Msg.Name, "")
+	}
+	if err == nil {
 		err = s.promoteMember(ctx, call.Msg.Name)
 	}
 	return s.finishMemberChange(ctx, "PromoteMember", err, slog.String("controller", call.Msg.Name))
@@ -139,6 +142,7 @@ func (s clusterService) replaceMember(ctx context.Context, oldName string, repla
 	case old.MayBeRemoved && !s.node.GetRole(replacement.Name).HasVote:
 		return newError(connect.CodeFailedPrecondition, "controller %q to replace is not a member", oldName)
 	case isAdded:
+		err = s.checkPendingReplacement(replacement.Name, oldName)
 	case oldMember.Voter:
 		err = s.node.ReplaceMember(ctx, oldName, replacement)
 	default:
@@ -163,6 +167,14 @@ func (s clusterService) replaceMember(ctx context.Context, oldName string, repla
 		return s.removeMember(ctx, oldName)
 	}
 	return s.node.WaitUntilRemoved(ctx, oldName)
+}
+
+// checkPendingReplacement fails if the promotion of the member called name would remove another voter than oldName.
+func (s clusterService) checkPendingReplacement(name, oldName string) error {
+	if replaced := s.node.GetRole(name).Replaces; replaced != "" && replaced != oldName {
+		return newError(connect.CodeFailedPrecondition, "controller %q replaces %q once it has caught up: repeat that replacement, or remove %q to cancel it", name, replaced, name)
+	}
+	return nil
 }
 
 // waitUntilReady returns when member has caught up.

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -67,6 +69,27 @@ func TestReplacementTakesTheRoleOfANonVoter(t *testing.T) {
 	// A mistyped name changes nothing, although the replacement is a member.
 	f.requireOutcome(getCallError(f, admin.ReplaceMember, &holdfastv1.ReplaceMemberRequest{Name: "controler-0", Replacement: member}), "failed_precondition", "not a member")
 	require.Equal(t, []string{"controller-0 true", "controller-2 false"}, listRoles(mustCall(f, admin.GetLocalStatus, &holdfastv1.GetLocalStatusRequest{}).Members))
+}
+
+func TestPendingReplacementIsNotTakenForAnother(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 3})
+	admin := f.dial(f.Controllers[0])
+	joiner, member := f.prepareController()
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil {
+			_, _ = admin.ReplaceMember(ctx, connect.NewRequest(&holdfastv1.ReplaceMemberRequest{Name: "controller-1", Replacement: member}))
+		}
+	}()
+	f.waitForStatus(f.Controllers[0], func(status *holdfastv1.GetStatusResponse) bool { return len(status.Controllers) == 4 })
+	cancel()
+
+	f.requireOutcome(getCallError(f, admin.ReplaceMember, &holdfastv1.ReplaceMemberRequest{Name: "controller-2", Replacement: member}), "failed_precondition", `replaces "controller-1"`)
+	f.requireOutcome(getCallError(f, admin.PromoteMember, &holdfastv1.PromoteMemberRequest{Name: member.Name}), "failed_precondition", `replaces "controller-1"`)
+	f.startController(joiner)
+	response := mustCall(f, admin.ReplaceMember, &holdfastv1.ReplaceMemberRequest{Name: "controller-1", Replacement: member})
+	require.Equal(t, []string{"controller-0 true", "controller-2 true", "controller-3 true"}, listRoles(response.Members))
 }
 
 func TestSecondForcedQuorumIsRefusedAndALostVoterIsReplaced(t *testing.T) {
