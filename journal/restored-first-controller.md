@@ -13,7 +13,7 @@
 | A single voter always waits for `resume` | Every reboot of the smallest cluster would need an operator. |
 | Refuse a new member that is not in everyone's `peers` | It needs a restart before each addition, and a restored machine has its old `peers` too. |
 
-**What no fix can do.** A snapshot of the block device, or an overwrite of the existing files, leaves a machine that equals one that was powered off at that time, and that one must resume. The model shows it (`HAS_SEEDS=0`). The same holds for a snapshot that includes memory, and for a write whose every copy is gone. A false `resume` is the operator's decision. An unmounted data directory could count as absent instead of wiped, at the price of an operator after every power cut that loses a disk; that was not done.
+**What no fix can do.** A snapshot of the block device, or an overwrite of the existing files, leaves a machine that equals one that was powered off at that time, and that one must resume. The model shows it (`HAS_SEEDS=0`). The same holds for a snapshot that includes memory, and for a write whose every copy has been rolled back. A false `resume` is the operator's decision.
 
 **Cost.** After all voters' data directories were moved to other disks or hosts at once, the cluster needs `resume`. Tests that need an undetectable fork now delete the marker.
 

@@ -26,6 +26,8 @@ type Evidence struct {
 	SilentSeeds []string
 	// UnverifiedPeers are controllers, of no known membership, that report a later one which no member or seed confirms.
 	UnverifiedPeers []string
+	// AwaitsLostDisks counts a voter that answers without its disk as absent.
+	AwaitsLostDisks bool
 	// IsDiscoveryOver is set once members and agents that this disk does not list have had time to connect.
 	IsDiscoveryOver bool
 	// AgentVersions has no counts if they have expired.
@@ -131,7 +133,14 @@ func (e Evidence) describeShortfall(voterSets [][]*schema.Member, members []*sch
 			return e.describeMissingVoters(voters, requiredCount) + "; " + resumeHint
 		}
 		// Any number of the answers may come from old disks, so an absent member may hold the only copy of an entry.
-		if unresponsive := e.listUnresponsivePeers(members); len(unresponsive) > 0 && !e.AgentVersions.supportsLog(bestLogEnd) {
+		// So may the disk of a voter that answers without it, which may only be unmounted.
+		unresponsive := e.listUnresponsivePeers(members)
+		for _, voter := range voters {
+			if e.AwaitsLostDisks && !e.isCounted(voter.Id) && !slices.Contains(unresponsive, voter.Name) {
+				unresponsive = append(unresponsive, "the former disk of "+voter.Name)
+			}
+		}
+		if len(unresponsive) > 0 && !e.AgentVersions.supportsLog(bestLogEnd) {
 			return fmt.Sprintf("waiting for %s, which may hold later writes%s; %s", strings.Join(unresponsive, ", "), e.AgentVersions.describeShortfall(bestLogEnd), resumeHint)
 		}
 		// The cluster may have gone on with members that none of the copies lists.

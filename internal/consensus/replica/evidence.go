@@ -46,7 +46,7 @@ func (r *diskRecovery) collectEvidence() recovery.Evidence {
 	result := recovery.Evidence{
 		Reports: []*schema.Report{r.BuildReport()}, Membership: r.newestMembership,
 		IsDiscoveryOver: r.now >= r.discoveryEndsAt, AgentVersions: r.getCurrentAgentVersions(),
-		UnverifiedPeers: r.listUnverifiedPeers(),
+		UnverifiedPeers: r.listUnverifiedPeers(), AwaitsLostDisks: !r.ResumeOnReceipts,
 	}
 	for _, p := range r.peers {
 		if r.hasFreshReport(p) && (p.report.Term >= r.fenceTerm || len(p.report.CountedIds) == 0) {

@@ -5,18 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
-
-func TestTwoOldDisksWaitForAnUnmountedIntactDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, "is lost", func(t *testing.T) {
-		s := restoreTwoDisks(t, correctRules)
-		s.nodes[2].disk, s.nodes[2].record = simulatedDisk{state: &schema.DiskState{}}, nil
-		s.nodes[2].start()
-		require.NoError(t, catchPanic(func() error { s.runFor(recoveryTimeout); return s.proposeAndWait(s.nodes[0]) }))
-	})
-}
 
 // The cluster's membership has no origin, as if an earlier release had founded it.
 func TestMemberThatWasInitializedAgainDoesNotLead(t *testing.T) {

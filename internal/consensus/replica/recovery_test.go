@@ -201,12 +201,37 @@ func TestPowerCutIsUnattended(t *testing.T) {
 		for _, n := range s.nodes {
 			n.powerOff()
 		}
-		if voterCount == 5 {
-			s.nodes[4].disk = simulatedDisk{state: &schema.DiskState{}}
-		}
 		s.startAll()
 		requireResumed(t, s, s.nodes[0])
 	}
+}
+
+func TestPowerCutThatLosesADiskWaitsForAConfirmation(t *testing.T) {
+	s, leader, followers := startSimulation(t, 1, nil)
+	require.NoError(t, s.proposeAndWait(leader))
+	for _, n := range s.nodes {
+		n.powerOff()
+	}
+	wiped := followers[0]
+	wiped.disk = simulatedDisk{state: &schema.DiskState{}}
+	s.startAll()
+	requireWaiting(t, s, leader, "waiting for the former disk of "+wiped.name)
+	wiped.runStep(wiped.replica.ConfirmDisks)
+	requireResumed(t, s, leader)
+	require.True(t, s.waitForVoters(5))
+}
+
+func TestTwoOldDisksWaitForAnUnmountedIntactDisk(t *testing.T) {
+	s := restoreTwoDisks(t, correctRules)
+	holder := s.nodes[2]
+	intactDisk := holder.disk
+	holder.disk, holder.record = simulatedDisk{state: &schema.DiskState{}}, nil
+	holder.start()
+	requireWaiting(t, s, s.nodes[0], "waiting for the former disk of node-02")
+	holder.powerOff()
+	holder.disk = intactDisk
+	holder.start()
+	requireResumed(t, s, s.nodes[0])
 }
 
 func TestReceiptsStandInForARemovedSeed(t *testing.T) {
