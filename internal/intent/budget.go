@@ -87,7 +87,7 @@ type enforcement struct {
 	isGuarding bool
 	// addressRoles caches listAddressRoles by network.
 	addressRoles map[uint32]map[entry.Prefix]string
-	// isGroupCounted has the groups that have passed checkRemoteGroupCount.
+	// isGroupCounted has the groups that have passed checkRemoteRuleCount.
 	isGroupCounted map[uint32]bool
 }
 

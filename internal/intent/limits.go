@@ -15,7 +15,7 @@ const (
 	MaxRoutesPerRouter     = 16384
 	MaxPortsPerHypervisor  = entry.MaxSlot
 	MaxGroupsPerTenant     = entry.MaxGroupIndex
-	MaxRemoteGroups        = 1000 // The distinct remote groups in the rules of one group, from FeatureVersion4.
+	MaxRemoteRules         = 256 // A group's rules with a remote group for one direction, protocol and port, from FeatureVersion4.
 	MaxAddressPairs        = 256
 	MaxDNSServers          = 8
 	MaxDHCPRoutes          = 24 // They fit into one DHCP option.

@@ -13,23 +13,29 @@ import (
 )
 
 func newRemoteRule(id string, remoteIndex int) *holdfastv1.SecurityRule {
-	return &holdfastv1.SecurityRule{Id: id, SecurityGroup: "group", Direction: "ingress", RemoteGroup: fmt.Sprint("remote-", remoteIndex)}
+	return &holdfastv1.SecurityRule{Id: id, SecurityGroup: "group", Direction: "ingress", Protocol: "tcp", PortMin: 400, PortMax: 443, RemoteGroup: fmt.Sprint("remote-", remoteIndex)}
 }
 
 func TestRemoteGroupsOfOneGroupAreLimited(t *testing.T) {
-	const refusal = "1000 remote groups in the rules of one security group"
+	const refusal = "256 rules with a remote_group for one direction, protocol and port"
 	var groups, rules []any
-	for index := range intent.MaxRemoteGroups + 2 {
+	for index := range intent.MaxRemoteRules + 2 {
 		groups = append(groups, &holdfastv1.SecurityGroup{Id: fmt.Sprint("remote-", index), Tenant: "t"})
 		rules = append(rules, newRemoteRule(fmt.Sprint("rule-", index), index))
 	}
 	state := newServiceState(t, intent.FeatureVersion4)
 	require.NoError(t, putResources(state, groups...))
 	require.ErrorContains(t, putResources(state, rules...), refusal)
-	require.NoError(t, putResources(state, rules[:intent.MaxRemoteGroups]...))
-	require.ErrorContains(t, putResources(state, rules[intent.MaxRemoteGroups]), refusal)
-	require.NoError(t, putResources(state, newRemoteRule("repeated", 1)))
-	require.NoError(t, putResources(state, rules[intent.MaxRemoteGroups], intenttest.Delete(intent.KindSecurityRule, "rule-0")))
+	require.NoError(t, putResources(state, rules[:intent.MaxRemoteRules]...))
+	require.ErrorContains(t, putResources(state, rules[intent.MaxRemoteRules]), refusal)
+	other := newRemoteRule("other", 1)
+	other.PortMin, other.PortMax = 444, 500
+	require.NoError(t, putResources(state, other))
+	other.PortMin = 443
+	require.ErrorContains(t, putResources(state, other), refusal)
+	other.Direction = "egress"
+	require.NoError(t, putResources(state, other))
+	require.NoError(t, putResources(state, rules[intent.MaxRemoteRules], intenttest.Delete(intent.KindSecurityRule, "rule-0")))
 
 	// A group from before the raise can change, but not grow.
 	state = newServiceState(t, intent.FeatureVersion3)

@@ -22,7 +22,7 @@ func TestOneAddressInManyRemoteGroupsHasFewFlowsWithOneMatch(t *testing.T) {
 			intenttest.Put(&holdfastv1.Network{Id: "net", Tenant: "t", Cidrs: []string{"10.0.0.0/24"}}),
 			intenttest.Put(&holdfastv1.SecurityGroup{Id: "local-0", Tenant: "t"}), intenttest.Put(&holdfastv1.SecurityGroup{Id: "local-1", Tenant: "t"}),
 			intenttest.Put(&holdfastv1.Port{Id: "local", Network: "net", Mac: "02:00:00:01:00:00", Hypervisor: "hv-0", SecurityGroups: []string{"local-0", "local-1"}}))
-		for index := range 2 * intent.MaxRemoteGroups {
+		for index := range 2 * intent.MaxRemoteRules {
 			id := fmt.Sprint("remote-", index)
 			operations = append(operations, intenttest.Put(&holdfastv1.SecurityGroup{Id: id, Tenant: "t"}),
 				intenttest.Put(&holdfastv1.SecurityRule{Id: id, SecurityGroup: fmt.Sprint("local-", index%2), Direction: "ingress", RemoteGroup: id}),
@@ -40,7 +40,7 @@ func TestOneAddressInManyRemoteGroupsHasFewFlowsWithOneMatch(t *testing.T) {
 			rule := compiled.Expand()
 			match := fmt.Sprint(rule.Table, rule.Matches)
 			counts[match]++
-			require.LessOrEqual(t, counts[match], intent.MaxRemoteGroups, "flows with one match")
+			require.LessOrEqual(t, counts[match], intent.MaxRemoteRules, "flows with one match")
 		}
 	})
 }

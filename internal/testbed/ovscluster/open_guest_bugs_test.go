@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
@@ -81,6 +82,21 @@ func TestWidePairCannotAnnounceAFloatingIPOfAnotherHypervisor(t *testing.T) {
 		guest.takeAddress(t, floating.ip, nil)
 		guest.MustRun(t, "busybox arping -U -c 3 -I eth0 %s", floating.ip)
 		require.Zero(t, stop(), "the pair has taken the floating IP")
+	})
+}
+
+func TestConnectionToAFloatingIPEndsWithItsPort(t *testing.T) {
+	knownbug.ExpectFailure(t, "the new owner has inherited the connection", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newProviderSite(t)
+		s.applyIntent(t, append(newTenant("blue"), newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...)...)
+		client, former, successor := s.addMachine(t, 1, "public", "198.51.100.20", "client"), s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "blue-1", "10.0.1.10", "blue-open")
+		floating := s.putFloatingIP(t, "198.51.100.10", former)
+		clientEnd, formerEnd, successorEnd := client.openEndpoint(t, client.ip, 5000), former.openEndpoint(t, former.ip, 5000), successor.openEndpoint(t, successor.ip, 5000)
+		formerEnd.address = netip.AddrPortFrom(floating.ip, 5000)
+		clientEnd.requireExchange(t, formerEnd)
+		s.applyIntent(t, intenttest.Put(&holdfastv1.FloatingIP{Id: "198.51.100.10", Network: "public", Ip: "198.51.100.10", Port: successor.port.Id}), intenttest.Delete(intent.KindPort, former.port.Id))
+		require.False(t, successorEnd.canReach(t, clientEnd, 5*time.Second), "the new owner has inherited the connection")
 	})
 }
 
