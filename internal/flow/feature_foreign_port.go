@@ -12,7 +12,7 @@ var matchTenantLookup = matchExact(RegisterLookup, lookupTenant)
 func newTenantLookup(direction, side Match, rules Table) Rule {
 	return Rule{TableDirection, priorityGuard, []Match{direction, matchIPv4, side, matchExact(RegisterGroupIndex, 1)}, []Action{
 		Push{RegisterNetwork}, Push{FieldEthDestination}, SetField{RegisterLookup, lookupTenant},
-		Move{getRemoteField(rules), RegisterNeighborIP}, Resubmit{TableDomainRouter},
+		Move{getRemoteField(rules), RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
 		SetField{RegisterLookup, lookupNone}, Pop{FieldEthDestination}, Pop{RegisterNetwork}, Resubmit{rules},
 	}}
 }
@@ -30,6 +30,8 @@ var foreignPortFeature = feature{
 		newTenantLookup(matchOriginal, matchReceiving, TableIngressRules),
 		newTenantLookup(matchReply, matchReceiving, TableEgressRules),
 		{TableResolved, priorityGuard, []Match{matchTenantLookup}, nil},
+		// Only some hypervisors have the neighbor of a floating IP, so it must not count as another tenant's.
+		{TableResolved, priorityGuard + 2, []Match{matchNoOwner, matchTenantLookup}, nil},
 		// An outside source in a CIDR of the routing domain is forged, such as a virtual IP that no port reserves.
 		{TableDomainNetwork, priorityDefault + 1, matchOutsideLookup, nil},
 		{TableNeighbors, priorityGuard, matchOutsideLookup, []Action{SetField{RegisterTenant, 0}}},

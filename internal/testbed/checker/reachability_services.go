@@ -95,9 +95,6 @@ func (r *reachability) isOfOtherTenant(port *holdfastv1.Port, ip entry.IP) bool 
 	}
 	network := port.Network
 	for _, attachment := range r.routers[port.Network].GetInterfaces() {
-		if parseIP(attachment.Ip) == ip {
-			return r.isForeign(port)
-		}
 		if slices.ContainsFunc(r.networks[attachment.Network].GetCidrs(), func(cidr string) bool { return parsePrefix(cidr).Contains(ip.Addr()) }) {
 			network = attachment.Network
 		}

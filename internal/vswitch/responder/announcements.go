@@ -80,7 +80,14 @@ func (r *Responder) selectChanges(local *localView, changes []NeighborChange) []
 	for _, port := range local.ports {
 		networks[port.network] = nil
 	}
+	// Of several changes of an address only the last counts, because the order is not kept.
+	latest := make(map[flow.LearnedKey]NeighborChange, len(changes))
 	for _, change := range changes {
+		earlier, isRepeated := latest[getKey(change.Neighbor)]
+		change.IsNew = change.IsNew && (!isRepeated || earlier.IsNew)
+		latest[getKey(change.Neighbor)] = change
+	}
+	for _, change := range latest {
 		network, isLocal := networks[change.Network]
 		_, hasArrival := r.arrivalAges[change.Network]
 		_, isForgotten := r.forgottenAges[getKey(change.Neighbor)]

@@ -75,3 +75,12 @@ func TestProbeReachesBothHypervisorsOfAMigratingPort(t *testing.T) {
 	f.addRecord(entry.PartitionNetwork, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: remoteMAC, TunnelIP: remoteTunnelIP + 1}, IsTarget: true}.Encode())
 	require.ElementsMatch(t, []entry.IP{localTunnelIP, remoteTunnelIP, remoteTunnelIP + 1}, f.readNetworkView(1).listCandidateHosts(virtualIP))
 }
+
+func TestOnlyTheLastMACOfAnAddressIsAnnounced(t *testing.T) {
+	f, last := newFixture(), Neighbor{1, virtualIP + 1, remoteMAC + 2}
+	f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
+	f.runTicks(t, 1)
+	f.frames = nil
+	require.NoError(t, f.HandleWrite([]NeighborChange{{Neighbor{1, last.IP, remoteMAC + 1}, true}, {last, false}}))
+	require.Equal(t, [][]byte{encodeARPRequest(last, last.IP)}, f.frames)
+}
