@@ -235,8 +235,10 @@ func TestPairsInAProviderNetwork(t *testing.T) {
 	})
 	t.Run("a wide pair takes no port's IP", func(t *testing.T) {
 		s.outside.requireConnection(t, neighbor, 80)
-		unfiltered.takeAddress(t, neighbor.ip, nil)
-		unfiltered.MustRun(t, "busybox arping -U -c 2 -I eth0 %s", neighbor.ip) // Linux ignores a change within a second of the last.
+		unfiltered.MustRun(t, "ip address add %s/32 dev eth0", neighbor.ip)
+		// Linux ignores a change within a second of the last.
+		_, err := unfiltered.Run("busybox arping -c 3 -w 3 -I eth0 -s %s %s", neighbor.ip, s.outside.ip)
+		require.ErrorContains(t, err, "exit status 1", "no request may be answered")
 		require.Contains(t, s.outside.MustRun(t, "ip neighbor show %s", neighbor.ip), neighbor.port.Mac)
 	})
 	t.Run("broadcast and multicast stay inside", func(t *testing.T) {
