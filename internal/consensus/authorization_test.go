@@ -6,10 +6,21 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 )
 
+// removeOrigin leaves the data directory as an earlier release creates it.
+func (m *testMember) removeOrigin() {
+	require.NoError(m.t, rewriteDataDirectory(m.config.DataDirectory, m.config.RuntimeDirectory, func(directory *dataDirectory) (*replica.Write, error) {
+		directory.disk.Membership.Origin = 0
+		return &replica.Write{State: directory.disk.State, Membership: directory.disk.Membership}, nil
+	}))
+}
+
 func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
-	for name, isMember := range map[string]bool{"spare": false, "member_initialized_again": true} {
+	const earlierFoundingName = "member_of_an_earlier_founding_initialized_again"
+	for name, isMember := range map[string]bool{"spare": false, "member_initialized_again": true, earlierFoundingName: true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, 3, useFrequentCheckpoints)
@@ -31,8 +42,17 @@ func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
 				foreign.stop()
 			}
 			c.acknowledged = nil
-			startMembers(voters...)
+			for _, voter := range voters {
+				if name == earlierFoundingName {
+					voter.removeOrigin()
+				}
+				voter.start()
+				voter.AllowOriginAssignment()
+			}
 			c.propose(voters[0], 5)
+			for _, voter := range voters {
+				waitUntil(t, "the membership has an origin", func() bool { return voter.GetStatus().Origin != 0 })
+			}
 
 			foreign.start()
 			for startedAt := time.Now(); time.Since(startedAt) < time.Second; {

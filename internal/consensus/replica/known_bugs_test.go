@@ -8,7 +8,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
-// The cluster's membership has no origin, as if an earlier release had founded it.
+// The cluster's membership has no origin, as if an earlier release had founded it and its feature version were below 4.
 func TestMemberThatWasInitializedAgainDoesNotLead(t *testing.T) {
 	knownbug.ExpectFailure(t, "took its log for a fork", func(t *testing.T) {
 		s := newSimulation(1, 3, 0)
