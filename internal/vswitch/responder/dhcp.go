@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"net"
 	"slices"
 
@@ -18,7 +19,10 @@ const (
 	dhcpServerPort, dhcpClientPort = 67, 68
 	dhcpBroadcastFlag              = 0x8000
 	// minDHCPLength is the size of a BOOTP message, below which some clients ignore one.
-	minDHCPLength = 300
+	minDHCPLength         = 300
+	rebindingDelaySeconds = 60
+	// minRebindingLease is the lease from which a client's default, 7/8 of it, is later than that.
+	minRebindingLease = rebindingDelaySeconds * 8 / 3
 	// fallbackServerIP, 169.254.0.67, identifies the server of a network without a gateway.
 	fallbackServerIP entry.IP = 0xa9fe0043
 )
@@ -95,6 +99,11 @@ func (l *lease) appendOptions(options layers.DHCPOptions, hasLeaseTime bool) lay
 	}
 	if hasLeaseTime {
 		add(layers.DHCPOptLeaseTime, binary.BigEndian.AppendUint32(nil, l.LeaseSeconds))
+	}
+	// A renewal is unicast, and cannot be sent without a gateway or from a former IP. Rebinding is broadcast, so it follows soon.
+	if renewalSeconds := l.LeaseSeconds / 2; hasLeaseTime && l.LeaseSeconds >= minRebindingLease && l.LeaseSeconds != math.MaxUint32 {
+		add(layers.DHCPOptT1, binary.BigEndian.AppendUint32(nil, renewalSeconds))
+		add(layers.DHCPOptT2, binary.BigEndian.AppendUint32(nil, renewalSeconds+rebindingDelaySeconds))
 	}
 	add(layers.DHCPOptSubnetMask, net.CIDRMask(int(l.subnet.Length), 32))
 	if l.gateway != 0 {

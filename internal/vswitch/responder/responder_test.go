@@ -178,3 +178,9 @@ func TestDamagedFramesCauseNoPanicAndTakeNoAssignedAddress(t *testing.T) {
 		require.Equal(t, virtualIP, key.IP)
 	}
 }
+
+func TestRebindingFollowsSoonAfterTheRenewal(t *testing.T) {
+	reply := decodeLayer[*layers.DHCPv4](newFixture().exchange(t, flow.RequestDHCP, encodeDHCPRequest(layers.DHCPMsgTypeRequest, localMAC, localIP))[0])
+	require.Equal(t, binary.BigEndian.AppendUint32(nil, 300), findOption(reply, layers.DHCPOptT1))
+	require.Equal(t, binary.BigEndian.AppendUint32(nil, 360), findOption(reply, layers.DHCPOptT2))
+}
