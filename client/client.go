@@ -97,8 +97,8 @@ func (c *Client) GetStatistics() Statistics {
 
 // Intent returns a stub whose calls fail over to the next controller when one
 // is unreachable or unavailable, and whose reads also leave one that is stuck.
-// Write with Client.Apply, not with the stub's Apply, which neither sets a
-// request_id nor classifies the outcome.
+// Write with Client.Apply, not with the stub's Apply, which sets no
+// request_id and so is not repeated after an unknown outcome.
 func (c *Client) Intent() holdfastv1connect.IntentServiceClient {
 	return newStub(c, holdfastv1connect.NewIntentServiceClient)
 }

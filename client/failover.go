@@ -55,7 +55,7 @@ func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
 	switch result := state.run(); {
 	case result != nil:
 		return result.stubResponse, result.err
-	case state.isUncertain && slices.Contains(maintenanceCalls, path):
+	case state.isUncertain && isSentOnce(path):
 		return nil, newUnknownOutcomeError(state.getError())
 	case state.lastRefusal != nil:
 		return state.lastRefusal, nil
@@ -83,7 +83,7 @@ func (a *attempt) sendStubRequest(elapsed time.Duration) {
 	}
 	request.URL.Host, request.Host = a.target.address, a.target.address
 	request.Body, request.GetBody = io.NopCloser(bytes.NewReader(body)), nil
-	if slices.Contains(maintenanceCalls, request.URL.Path) {
+	if isSentOnce(request.URL.Path) {
 		defer cancel()
 		a.finish(a.exchangeMaintenanceCall(request))
 		return

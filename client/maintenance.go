@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"connectrpc.com/connect"
@@ -21,6 +22,11 @@ var maintenanceCalls = []string{
 	api.ClusterServiceDrainProcedure, api.ClusterServiceSetWeightProcedure, api.ClusterServiceRevokeProcedure, api.ClusterServiceRaiseFeatureVersionProcedure,
 	api.ClusterServiceAddMemberProcedure, api.ClusterServicePromoteMemberProcedure, api.ClusterServiceRemoveMemberProcedure, api.ClusterServiceReplaceMemberProcedure,
 	api.QuotaServiceSetQuotaProcedure, api.SwitchServiceSetMaintenanceProcedure, api.SwitchServiceAdoptProcedure,
+}
+
+// isSentOnce reports whether a stub repeats procedure only after a refusal. A stub's Apply may have no request_id either.
+func isSentOnce(procedure string) bool {
+	return procedure == api.IntentServiceApplyProcedure || slices.Contains(maintenanceCalls, procedure)
 }
 
 // exchangeMaintenanceCall sends request with a fence that it has just read. Any result other than a refusal ends the call.
@@ -64,5 +70,5 @@ func newUnknownOutcomeError(cause error) error {
 	case errors.Is(cause, context.Canceled):
 		code = connect.CodeCanceled
 	}
-	return connect.NewError(code, fmt.Errorf("%w; it is safe to repeat the call: %w", ErrOutcomeUnknown, cause))
+	return connect.NewError(code, fmt.Errorf("%w; the call was not sent again: %w", ErrOutcomeUnknown, cause))
 }

@@ -68,3 +68,13 @@ func TestMaintenanceCallIsRepeatedOnlyAfterARefusal(t *testing.T) {
 		})
 	}
 }
+
+func TestStubDoesNotRepeatAnApplyWithAnUnknownOutcome(t *testing.T) {
+	cluster := startFakeCluster(t, 3)
+	cluster.setBehavior(func(context.Context) error {
+		return connect.NewError(connect.CodeUnavailable, errors.New("leader lost"))
+	})
+	_, err := cluster.newUnaryClient(t, false).Intent().Apply(t.Context(), connect.NewRequest(&holdfastv1.ApplyRequest{}))
+	require.Len(t, cluster.getAttempts(), 1)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+}

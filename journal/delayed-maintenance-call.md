@@ -8,7 +8,7 @@
 
 **Options.** A request ID from the client removes the second application, but not a first one that arrives after the operator has given up and made another call. A compare-and-swap in the state machine needs a feature version, and does not cover membership changes, which the leader plans.
 
-**Fix.** A relayed proposal can have a fence, a log index. The leader appends it only if the fence is at or after the last entry that had one, and the last entry of earlier leaders. One interceptor gives every maintenance call a fence, and commits an empty change for a call that had nothing to do, so that it excludes earlier calls too. `Adopt` commits one before it adopts. The Go client reads the fence before it sends the call, which also covers a request that waits in a socket, and repeats a call only after a refusal.
+**Fix.** A relayed proposal can have a fence, a log index. The leader appends it only if the fence is at or after the last entry that had one, and the last entry of earlier leaders. One interceptor gives every maintenance call a fence, and commits an empty change for a call that had nothing to do, so that it excludes earlier calls too. `Adopt` commits one before it adopts. The Go client reads the fence before it sends the call, which also covers a request that waits in a socket, and repeats a call only after a refusal. So does the `Apply` of its stub, which sets no request ID.
 
 A caller without the header cannot prove when it sent its request. Its fence is the read barrier's index, and the controller repeats its call after a conflict only while it is connected and the attempt was short.
 

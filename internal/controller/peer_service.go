@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxConcurrentQueries paces a fleet-wide query, which makes each agent read its whole table.
-	maxConcurrentQueries = 4
+	// maxConcurrentQueries paces a fleet-wide query, which makes each agent read its whole table. At a
+	// second per table, a master's 800 agents take 25 s, and an adoption twice that, within the command's timeout.
+	maxConcurrentQueries = 32
 	// maxConcurrentHostChecks replaces it for KIND_CHECK_FEATURE_VERSION, which reads no table.
 	maxConcurrentHostChecks = 64
 	// minVersionTimeout bounds the wait for QuerySwitchesRequest.min_version.

@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,25 +13,27 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
-// acquireSession takes the next epoch of hv-0 at controller, as an agent whose switch has switchVersion.
-func (f *fixture) acquireSession(controller *cluster.Controller, switchVersion uint64) (epoch uint64, closeSession func() error) {
+// acquireSession takes the next epoch of hypervisor at controller, as an agent whose switch has switchVersion.
+func (f *fixture) acquireSession(controller *cluster.Controller, hypervisor string, switchVersion uint64) (epoch uint64, reader *protocol.Reader, connection *tls.Conn) {
 	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
 	f.requireNoError(err)
-	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleAgent, Name: "hv-0"})
+	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleAgent, Name: hypervisor})
 	f.requireNoError(err)
-	connection, err := tls.Dial("tcp", controller.AgentAddress, credentials.NewClientConfig(""))
+	connection, err = tls.Dial("tcp", controller.AgentAddress, credentials.NewClientConfig(""))
 	f.requireNoError(err)
+	f.t.Cleanup(func() { connection.Close() })
 	f.requireNoError(connection.SetDeadline(time.Now().Add(testTimeout)))
 	sendHello := func(expectedEpoch uint64) {
-		hello := protocol.NewHello("hv-0", expectedEpoch)
+		hello := protocol.NewHello(hypervisor, expectedEpoch)
 		hello.SwitchVersion, hello.LastResort = switchVersion, true
 		_, err := connection.Write(protocol.AppendMessage(nil, hello))
 		f.requireNoError(err)
 	}
 	sendHello(0)
-	for reader := protocol.NewReader(connection, 1<<20); ; {
+	for reader = protocol.NewReader(connection, 1<<20); ; {
 		frame, err := reader.ReadFrame()
 		f.requireNoError(err)
 		switch frame.Type { //nolint:exhaustive // The other frames are ignored.
@@ -41,7 +44,7 @@ func (f *fixture) acquireSession(controller *cluster.Controller, switchVersion u
 		case protocol.TypeSnapshotBegin:
 			var begin protocol.SnapshotBegin
 			f.requireNoError(begin.UnmarshalVT(frame.Payload))
-			return begin.Epoch, connection.Close
+			return begin.Epoch, reader, connection
 		}
 	}
 }
@@ -55,8 +58,8 @@ func TestSwitchStaysStaleWhileItsAgentChangesMasters(t *testing.T) {
 	sampleState := func(switchVersion uint64) (epoch uint64, state string) {
 		sessionCount++
 		master := f.Controllers[sessionCount%len(f.Controllers)]
-		epoch, closeSession := f.acquireSession(master, switchVersion)
-		defer closeSession() //nolint:errcheck // The session is abandoned.
+		epoch, _, connection := f.acquireSession(master, "hv-0", switchVersion)
+		defer connection.Close()
 		return epoch, mustCall(f, f.dial(master).ListAgents, &holdfastv1.ListAgentsRequest{}).Agents[0].State
 	}
 	var epoch uint64
@@ -74,4 +77,45 @@ func TestSwitchStaysStaleWhileItsAgentChangesMasters(t *testing.T) {
 		epoch, state = sampleState(epoch)
 		return state == "current"
 	}, testTimeout, time.Millisecond)
+}
+
+func TestMasterAsksManyAgentsAtOnce(t *testing.T) {
+	const agentCount = 16
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	var readers []*protocol.Reader
+	var hypervisors []string
+	for index := range agentCount {
+		hypervisors = append(hypervisors, fmt.Sprint("hv-", index))
+		_, reader, _ := f.acquireSession(f.Controllers[0], hypervisors[index], 0)
+		readers = append(readers, reader)
+	}
+	service := f.dial(f.Controllers[0])
+	go func() {
+		_ = getCallError(f, service.Adopt, &holdfastv1.AdoptRequest{Hypervisors: hypervisors, Preview: true})
+	}()
+	// No agent answers, so each must be asked before its session times out.
+	for index, reader := range readers {
+		for frame := (protocol.Frame{}); frame.Type != protocol.TypeQuery; {
+			var err error
+			frame, err = reader.ReadFrame()
+			require.NoError(t, err, "%s was not asked", hypervisors[index])
+		}
+	}
+}
+
+func TestSwitchThatReturnsWithoutOldChangesIsStaleAtOnce(t *testing.T) {
+	knownbug.ExpectFailure(t, "the switch lacks a change of 6 s ago", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		f := startFixture(t, cluster.Options{VoterCount: 1})
+		controller := f.Controllers[0]
+		f.apply(putHypervisor(0), putNetwork("shared", "10.0.0.0/24"))
+		epoch, _, connection := f.acquireSession(controller, "hv-0", 0)
+		f.requireNoError(connection.Close())
+		f.apply(putPort(0))
+		time.Sleep(6 * time.Second)
+		f.acquireSession(controller, "hv-0", epoch)
+		state := mustCall(f, f.dial(controller).ListAgents, &holdfastv1.ListAgentsRequest{}).Agents[0].State
+		require.NotEqual(t, "current", state, "the switch lacks a change of 6 s ago")
+	})
 }

@@ -994,7 +994,7 @@ type Resource struct {
 	//	*Resource_Router
 	//	*Resource_FloatingIp
 	Kind isResource_Kind `protobuf_oneof:"kind"`
-	// The intent version of the resource's last change. Set in responses and ignored in a put.
+	// The intent version of the resource's last put, even if that changed nothing. Set in responses and ignored in a put.
 	Version       uint64 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -81,7 +81,8 @@ type ClusterServiceClient interface {
 	// the start, and again after each change. The stream ends when the controller stops.
 	WatchRouting(context.Context, *connect.Request[v1.WatchRoutingRequest]) (*connect.ServerStreamForClient[v1.Routing], error)
 	// Drain moves a controller's agents and leadership to the others, and
-	// returns when it has neither. The setting is replicated and survives restarts.
+	// returns when it has neither. It keeps the leadership if no other voter is ready
+	// and undrained. The setting is replicated and survives restarts.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// SetWeight sets a controller's relative share of the agents.
 	SetWeight(context.Context, *connect.Request[v1.SetWeightRequest]) (*connect.Response[v1.SetWeightResponse], error)
@@ -293,7 +294,8 @@ type ClusterServiceHandler interface {
 	// the start, and again after each change. The stream ends when the controller stops.
 	WatchRouting(context.Context, *connect.Request[v1.WatchRoutingRequest], *connect.ServerStream[v1.Routing]) error
 	// Drain moves a controller's agents and leadership to the others, and
-	// returns when it has neither. The setting is replicated and survives restarts.
+	// returns when it has neither. It keeps the leadership if no other voter is ready
+	// and undrained. The setting is replicated and survives restarts.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// SetWeight sets a controller's relative share of the agents.
 	SetWeight(context.Context, *connect.Request[v1.SetWeightRequest]) (*connect.Response[v1.SetWeightResponse], error)

@@ -59,8 +59,9 @@ const (
 type IntentServiceClient interface {
 	// Apply commits one atomic transaction. The codes invalid_argument,
 	// failed_precondition and resource_exhausted, and unavailable with a Refused
-	// detail, mean that this attempt never takes effect. After any other failure
-	// the outcome is unknown: retry with the same request_id.
+	// detail, mean that this attempt never takes effect. So do permission_denied
+	// and out_of_range, which say nothing about other attempts: read the resources.
+	// After any other failure the outcome is unknown: retry with the same request_id.
 	//
 	// A controller that is not the leader names the leader's API address in the
 	// response header Holdfast-Leader.
@@ -208,8 +209,9 @@ func (c *intentServiceClient) WaitForVersion(ctx context.Context, req *connect.R
 type IntentServiceHandler interface {
 	// Apply commits one atomic transaction. The codes invalid_argument,
 	// failed_precondition and resource_exhausted, and unavailable with a Refused
-	// detail, mean that this attempt never takes effect. After any other failure
-	// the outcome is unknown: retry with the same request_id.
+	// detail, mean that this attempt never takes effect. So do permission_denied
+	// and out_of_range, which say nothing about other attempts: read the resources.
+	// After any other failure the outcome is unknown: retry with the same request_id.
 	//
 	// A controller that is not the leader names the leader's API address in the
 	// response header Holdfast-Leader.

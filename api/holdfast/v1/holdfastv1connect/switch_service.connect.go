@@ -59,7 +59,8 @@ type SwitchServiceClient interface {
 	// ListFlows returns one switch's flow table in one message, which exceeds gRPC's default
 	// limit of 4 MiB at about 36,000 flows. Above 64 MiB it fails with resource_exhausted.
 	ListFlows(context.Context, *connect.Request[v1.ListFlowsRequest]) (*connect.Response[v1.ListFlowsResponse], error)
-	// StreamFlows returns a table of any size as consecutive parts of at most 1 MiB, all of one version.
+	// StreamFlows returns a table as consecutive parts of at most 1 MiB, all of one version. An installed
+	// table may have any size, and a desired one up to 1,500,000 entries.
 	StreamFlows(context.Context, *connect.Request[v1.ListFlowsRequest]) (*connect.ServerStreamForClient[v1.ListFlowsResponse], error)
 	// Trace follows the first packet of a connection through the flow tables
 	// that the current intent calls for.
@@ -69,7 +70,7 @@ type SwitchServiceClient interface {
 	// Adopt lets agents that hold their tables accept this cluster incarnation.
 	Adopt(context.Context, *connect.Request[v1.AdoptRequest]) (*connect.Response[v1.AdoptResponse], error)
 	// SetMaintenance starts or ends the maintenance of hypervisors. Their agents still get every change,
-	// but no wait, verification or warning depends on them. It needs feature version 3.
+	// but no wait or warning depends on them, and Verify checks them only if they are named. It needs feature version 3.
 	SetMaintenance(context.Context, *connect.Request[v1.SetMaintenanceRequest]) (*connect.Response[v1.SetMaintenanceResponse], error)
 }
 
@@ -182,7 +183,8 @@ type SwitchServiceHandler interface {
 	// ListFlows returns one switch's flow table in one message, which exceeds gRPC's default
 	// limit of 4 MiB at about 36,000 flows. Above 64 MiB it fails with resource_exhausted.
 	ListFlows(context.Context, *connect.Request[v1.ListFlowsRequest]) (*connect.Response[v1.ListFlowsResponse], error)
-	// StreamFlows returns a table of any size as consecutive parts of at most 1 MiB, all of one version.
+	// StreamFlows returns a table as consecutive parts of at most 1 MiB, all of one version. An installed
+	// table may have any size, and a desired one up to 1,500,000 entries.
 	StreamFlows(context.Context, *connect.Request[v1.ListFlowsRequest], *connect.ServerStream[v1.ListFlowsResponse]) error
 	// Trace follows the first packet of a connection through the flow tables
 	// that the current intent calls for.
@@ -192,7 +194,7 @@ type SwitchServiceHandler interface {
 	// Adopt lets agents that hold their tables accept this cluster incarnation.
 	Adopt(context.Context, *connect.Request[v1.AdoptRequest]) (*connect.Response[v1.AdoptResponse], error)
 	// SetMaintenance starts or ends the maintenance of hypervisors. Their agents still get every change,
-	// but no wait, verification or warning depends on them. It needs feature version 3.
+	// but no wait or warning depends on them, and Verify checks them only if they are named. It needs feature version 3.
 	SetMaintenance(context.Context, *connect.Request[v1.SetMaintenanceRequest]) (*connect.Response[v1.SetMaintenanceResponse], error)
 }
 
