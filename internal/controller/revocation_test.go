@@ -1,7 +1,9 @@
 package controller_test
 
 import (
+	"crypto/tls"
 	"errors"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,6 +20,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func TestEveryNameOfACertificateCanBeRevoked(t *testing.T) {
@@ -36,19 +39,18 @@ func TestEveryNameOfACertificateCanBeRevoked(t *testing.T) {
 	require.ErrorContains(t, err, "no space")
 }
 
-func TestRemovalOfACAClosesItsAPIConnections(t *testing.T) {
-	clustertest.RunInParallel(t)
-	f := startFixture(t, cluster.Options{VoterCount: 1})
+// addAuthority makes the first controller trust another CA, and returns credentials that it has issued.
+func (f *fixture) addAuthority(identity pki.Identity) (credentials *pki.Credentials, removeAuthority func()) {
 	controller := f.Controllers[0]
 	caFile := controller.Command[slices.Index(controller.Command, "--ca-file")+1]
 	original, err := os.ReadFile(caFile)
 	f.requireNoError(err)
 	other, err := pki.NewAuthority()
 	f.requireNoError(err)
-	credentials, err := other.Issue(pki.Identity{Role: pki.RoleAdmin, Name: "carol"})
+	credentials, err = other.Issue(identity)
 	f.requireNoError(err)
 	// Both sides trust both CAs.
-	directory := t.TempDir()
+	directory := f.t.TempDir()
 	f.requireNoError(os.WriteFile(filepath.Join(directory, pki.CAFileName), original, 0o600))
 	files, err := credentials.Save(directory)
 	f.requireNoError(err)
@@ -57,12 +59,19 @@ func TestRemovalOfACAClosesItsAPIConnections(t *testing.T) {
 	both, err := os.ReadFile(files.CAFile)
 	f.requireNoError(err)
 	f.requireNoError(os.WriteFile(caFile, both, 0o600))
+	return credentials, func() { f.requireNoError(os.WriteFile(caFile, original, 0o600)) }
+}
+
+func TestRemovalOfACAClosesItsAPIConnections(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	credentials, removeAuthority := f.addAuthority(pki.Identity{Role: pki.RoleAdmin, Name: "carol"})
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), ForceAttemptHTTP2: true}}
 	t.Cleanup(httpClient.CloseIdleConnections)
-	service := api.NewIntentServiceClient(httpClient, controller.GetAPIURL())
+	service := api.NewIntentServiceClient(httpClient, f.Controllers[0].GetAPIURL())
 	f.waitUntil(func() error { return getCallError(f, service.List, &holdfastv1.ListRequest{}) })
 
-	f.requireNoError(os.WriteFile(caFile, original, 0o600))
+	removeAuthority()
 	f.waitUntil(func() error {
 		if getCallError(f, service.List, &holdfastv1.ListRequest{}) == nil {
 			return errors.New("the connection of the removed CA is still served")
@@ -71,6 +80,27 @@ func TestRemovalOfACAClosesItsAPIConnections(t *testing.T) {
 	})
 	f.requireNoError(f.ctx.Err())
 	f.apply(putHypervisor(0))
+}
+
+func TestRemovalOfACAClosesItsAgentConnections(t *testing.T) {
+	knownbug.ExpectFailure(t, "the connection of the removed CA is still open", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		f := startFixture(t, cluster.Options{VoterCount: 1})
+		credentials, removeAuthority := f.addAuthority(pki.Identity{Role: pki.RoleAgent, Name: "hv-0"})
+		var connection *tls.Conn
+		f.waitUntil(func() (err error) {
+			if connection, err = tls.Dial("tcp", f.Controllers[0].AgentAddress, credentials.NewClientConfig("")); err != nil {
+				return err
+			}
+			t.Cleanup(func() { connection.Close() })
+			_, err = connection.Read(make([]byte, 1))
+			return err
+		})
+		removeAuthority()
+		f.requireNoError(connection.SetDeadline(time.Now().Add(3 * time.Second)))
+		_, err := io.Copy(io.Discard, connection)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "the connection of the removed CA is still open")
+	})
 }
 
 func TestStartingControllerGivesNoStatusToARevokedIdentity(t *testing.T) {

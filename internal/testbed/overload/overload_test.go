@@ -48,7 +48,7 @@ type deployment struct {
 	probeCount int
 }
 
-func (d *deployment) newHTTPClient(b *testing.B, name string) *http.Client {
+func (d *deployment) newHTTPClient(b testing.TB, name string) *http.Client {
 	authority, err := pki.LoadAuthority(d.GetAuthorityFiles())
 	require.NoError(b, err)
 	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleAdmin, Name: name})
@@ -270,6 +270,11 @@ func (d *deployment) listFloods() []flood {
 	}
 }
 
+func (d *deployment) listCombinedFloods() []flood {
+	names := strings.Fields("stalled-uploads largest-transactions stalled-streams stalled-lists get wait status desired-flows backup")
+	return slices.DeleteFunc(d.listFloods(), func(f flood) bool { return !slices.Contains(names, f.name) })
+}
+
 func BenchmarkFlood(b *testing.B) {
 	d := startDeployment(b)
 	for _, current := range d.listFloods() {
@@ -277,8 +282,7 @@ func BenchmarkFlood(b *testing.B) {
 	}
 	// These fill the pools of writes, streams, reads, waits, status and responses together.
 	b.Run("combined", func(b *testing.B) {
-		names := strings.Fields("stalled-uploads largest-transactions stalled-streams stalled-lists get wait status desired-flows backup")
-		d.runFlood(b, slices.DeleteFunc(d.listFloods(), func(f flood) bool { return !slices.Contains(names, f.name) })...)
+		d.runFlood(b, d.listCombinedFloods()...)
 	})
 	b.Run("59000-ports", func(b *testing.B) {
 		d.addManyPorts(b, 59_000)
@@ -309,7 +313,7 @@ func (d *deployment) addManyPorts(b *testing.B, portCount int) {
 	}
 }
 
-func (d *deployment) newFloodClients(b *testing.B, f flood) []*http.Client {
+func (d *deployment) newFloodClients(b testing.TB, f flood) []*http.Client {
 	if f.contentType == "" {
 		client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: f.callerCount}}
 		b.Cleanup(client.CloseIdleConnections)
