@@ -31,7 +31,7 @@ A forked controller could rank first for an agent, and the agent would return to
 ## Limits
 
 - The table starts at feature version 2. A checkpoint from a `263e271` leader would lack it, and replicas would disagree.
-- It keeps 16,384 segments (256 KiB), two per leadership. A switch that was away for more leaderships is held.
+- It has two segments per leadership. It first kept only 16,384, [which held switches wrongly](forgotten-history.md).
 - A hypervisor that reboots has no table and no history.
 
 ## Receipts

@@ -15,9 +15,6 @@ import (
 	"slices"
 )
 
-// MaxSegments bounds a Table. A leadership adds two segments.
-const MaxSegments = 1 << 14
-
 // ID names a log up to some version. 0 means that the log had no name there.
 type ID uint64
 
@@ -41,6 +38,8 @@ type segment struct {
 // starts a segment whose ID covers the length of the previous one. The term's first
 // command starts another, whose ID covers its stamp. Only one leader ever appends
 // after that command, and a restored disk must be elected again before it appends.
+//
+// No segment is dropped, because a switch may have any earlier version. A leadership adds 32 bytes.
 type Table struct {
 	segments []segment
 	lastTerm uint64
@@ -63,7 +62,7 @@ func (t *Table) Advance(entry Entry) *Table {
 	next.lastTerm, next.hasCommand = entry.Term, isCommand
 	digest := hashEntry("history", next.GetID(entry.Index), entry)
 	added := segment{entry.Index, ID(binary.BigEndian.Uint64(digest[:]) | 1)}
-	next.segments = slices.Concat(next.segments[max(0, len(next.segments)+1-MaxSegments):], []segment{added})
+	next.segments = slices.Concat(next.segments, []segment{added})
 	if isCommand && !next.hasReceiptKey() {
 		next.receiptKey = hashEntry("receipt key", 0, entry)
 	}

@@ -68,15 +68,16 @@ func TestEqualIDsMeanEqualCommands(t *testing.T) {
 	require.Greater(t, differenceCount, 1000)
 }
 
-func TestTableForgetsItsOldestSegments(t *testing.T) {
+// An agent holds its table as for a fork if its master has another ID for the switch's version.
+func TestVersionKeepsItsIDAfterAnyNumberOfElections(t *testing.T) {
+	const segmentCount = 100_000
 	table := &Table{lastTerm: 1}
-	for index := range uint64(MaxSegments) {
+	for index := range uint64(segmentCount) {
 		table.segments = append(table.segments, segment{index + 1, 7})
 	}
-	table = table.Advance(Entry{Index: MaxSegments + 1, Term: 2})
-	require.Len(t, table.segments, MaxSegments)
-	require.Zero(t, table.GetID(1))
-	require.Equal(t, ID(7), table.GetID(2))
+	table, err := Decode(table.Advance(Entry{Index: segmentCount + 1, Term: 2}).Encode())
+	require.NoError(t, err)
+	require.Equal(t, ID(7), table.GetID(1))
 }
 
 func TestReceiptsCannotBeForged(t *testing.T) {
