@@ -170,6 +170,8 @@ func validateConfig(config Config) error {
 	switch {
 	case identity != pki.Identity{Role: pki.RoleAgent, Name: config.Hypervisor}:
 		return fmt.Errorf("the certificate is for %s, expected agent/%s", identity, config.Hypervisor)
+	case len(config.Hypervisor) > protocol.MaxHypervisorLength:
+		return fmt.Errorf("the hypervisor's name has %d bytes, expected at most %d", len(config.Hypervisor), protocol.MaxHypervisorLength)
 	case len(config.Controllers) == 0:
 		return errors.New("no controller address is configured")
 	case encoding != SnapshotFull && encoding != SnapshotDigest && encoding != SnapshotPatch:

@@ -19,6 +19,9 @@ const (
 // release's agent compiles. It equals intent.SupportedFeatureVersion.
 const SupportedFeatureVersion uint32 = 4
 
+// MaxHypervisorLength bounds Hello.hypervisor, in bytes. It equals intent.MaxNameLength.
+const MaxHypervisorLength = 255
+
 // NewHello returns a Hello that announces the versions of this release.
 func NewHello(hypervisor string, expectedEpoch uint64) *Hello {
 	return &Hello{

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -47,6 +48,12 @@ func (h *Hub) keepsUp() bool {
 // admitSession returns nil if the controller takes one more session. A full one still takes agents that have found no
 // other, one batch of Acquires at a time, but only while it keeps up. The caller holds mutex.
 func (h *Hub) admitSession(hello *protocol.Hello) *protocol.Refusal {
+	if len(hello.Hypervisor) > protocol.MaxHypervisorLength {
+		return &protocol.Refusal{
+			Reason: protocol.Refusal_REASON_INVALID,
+			Detail: fmt.Sprintf("the hypervisor's name has %d bytes, expected at most %d", len(hello.Hypervisor), protocol.MaxHypervisorLength),
+		}
+	}
 	if h.hasRoom(h.verdicts.Load()) || h.sessions[hello.Hypervisor] != nil {
 		return nil
 	}

@@ -88,7 +88,9 @@ func TestAdoptionCanBeRolledBack(t *testing.T) {
 	s.applyIntent(t, newTenant("red")...)
 	source, destination := s.addMachine(t, 0, "red-1", "10.0.1.10"), s.addMachine(t, 0, "red-1", "10.0.1.11")
 	host, flows := s.hosts[0], filepath.Join(t.TempDir(), "flows.txt")
-	require.NoError(t, os.WriteFile(flows, []byte(host.MustRun(t, "ovs-ofctl -O OpenFlow14 --no-stats --no-names dump-flows br-int")), 0o600))
+	const saveCommand = "ovs-ofctl -O OpenFlow10,OpenFlow11,OpenFlow12,OpenFlow13,OpenFlow14,OpenFlow15 --no-stats --no-names dump-flows br-int"
+	host.MustRun(t, "ovs-vsctl set Bridge br-int protocols=OpenFlow10,OpenFlow13")
+	require.NoError(t, os.WriteFile(flows, []byte(host.MustRun(t, saveCommand)), 0o600))
 	before := s.dumpSettings(t)
 	s.startAgents(t)
 	s.waitForCommand(t, 0, "adopted 1 switch", "adopt --yes")
@@ -99,6 +101,7 @@ func TestAdoptionCanBeRolledBack(t *testing.T) {
 	require.NoError(t, os.RemoveAll(s.Agents[0].RuntimeDirectory))
 	host.MustRun(t, "ovs-vsctl del-port holdfast-geneve -- remove Bridge br-int external_ids holdfast-cluster holdfast-hypervisor holdfast-generation-offset")
 	host.MustRun(t, "ovs-ofctl -O OpenFlow14 --bundle replace-flows br-int %s", flows)
+	host.MustRun(t, "ovs-vsctl remove Bridge br-int protocols OpenFlow14")
 	host.Namespace.MustRun(t, "nft delete table inet holdfast-br-int")
 	host.Namespace.MustRun(t, "nft delete table arp holdfast-br-int")
 	host.MustRun(t, "ovs-appctl dpctl/ct-del-limits zone=1,2")

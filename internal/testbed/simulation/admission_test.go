@@ -6,8 +6,11 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -70,5 +73,26 @@ func TestCertificateAdmitsOnlyItsOwnHypervisor(t *testing.T) {
 		if refusal.Reason != protocol.Refusal_REASON_INVALID || w.log.getEpoch(h.name) != epoch {
 			w.t.Errorf("got refusal %v; the epoch went from %d to %d", &refusal, epoch, w.log.getEpoch(h.name))
 		}
+	})
+}
+
+// No such hypervisor can be registered, and the log would deny its Acquire for ever.
+func TestOverlongHypervisorNameIsRefusedWithoutALogEntry(t *testing.T) {
+	runScenario(t, nil, func(w *world, h *hypervisor) {
+		name, lastIndex := strings.Repeat("h", 600), w.log.getLastIndex()
+		reader := protocol.NewReader(h.sendRaw(pki.RoleAgent, name, protocol.AppendMessage(nil, protocol.NewHello(name, 0))), protocol.MaxControllerFrameSize)
+		var refusal protocol.Refusal
+		for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
+			if frame.Type == protocol.TypeRefusal {
+				require.NoError(w.t, refusal.UnmarshalVT(frame.Payload))
+			}
+		}
+		require.Equal(w.t, protocol.Refusal_REASON_INVALID, refusal.Reason)
+		require.Equal(w.t, lastIndex, w.log.getLastIndex())
+
+		config := h.config
+		config.Hypervisor, config.Credentials = name, w.issue(pki.RoleAgent, name)
+		_, err := agent.New(config)
+		require.ErrorContains(w.t, err, "expected at most 255")
 	})
 }
