@@ -24,8 +24,11 @@ The selector keeps the master's failure apart from its wish to hand over. After 
 other dial may go to a controller without weight. Those controllers share one schedule, so each still gets 1,000 connections a second,
 and their number divides the wait. A full controller admits last resorts while it sends its own sessions' changes in time, with at most
 1,000 open `Acquire`s. It reports `is_overloaded` otherwise, and an agent then keeps a master that is only slow.
+An agent that is asked to leave gets frequent heartbeats for 1 s, not for as long as it stays.
 
 **Tests.** `last_choice_test.go` in `internal/agent` and in `internal/testbed/simulation`. The test of the voters' dial rate is unchanged.
+With real processes and 1,000 agents, on a machine with ten times more runnable threads than cores, a change applied a second after
+the cut reached all switches in 1.3 to 3.2 s in five runs, and in 5.5 s in one.
 
 ## Cost, and what is left
 

@@ -71,10 +71,11 @@ type connection struct {
 	scheduledTime time.Time
 	isUrgent      bool // The connection is in sender.urgent.
 	// needsReliableStatus means that the agent has missed messages, perhaps because UDP is blocked.
-	needsReliableStatus bool
-	acceptsDatagrams    bool
-	transferring        bool // A goroutine is sending a snapshot or a large delta.
-	leaving             bool
+	needsReliableStatus       bool
+	acceptsDatagrams          bool
+	transferring              bool // A goroutine is sending a snapshot or a large delta.
+	leaving, announcesLeaving bool
+	leavingSince              time.Time
 	// The last Status has reported a transfer, and has told an agent that understands it that the transfer is queued.
 	hasReportedTransfer, isKnownAsQueued bool
 	// hasPendingStatus makes a heartbeat due.

@@ -15,6 +15,9 @@ const (
 	receiptBurst = 20
 	// reportedStaleness is the staleness at which heartbeats become frequent, so that an agent sees it pass its limit.
 	reportedStaleness = 200 * time.Millisecond
+	// leavingAnnouncementDuration is how long heartbeats are frequent for an agent that is asked to leave.
+	// One that stays has no other master, and may be one of thousands on a voter without weight.
+	leavingAnnouncementDuration = time.Second
 )
 
 // isHeartbeatDue reports whether c's heartbeat cannot wait for the next scan.
@@ -45,7 +48,7 @@ func isSilentTooLong(queueTime, heartbeatAge time.Duration, needsFrequentHeartbe
 // needsFrequentHeartbeats reports whether c's agent relies on its own timer, may be about to move, or expects a transfer
 // to begin. One that knows that its transfer is queued does not, so a long queue adds little to a full link.
 func (c *connection) needsFrequentHeartbeats(status *protocol.Status) bool {
-	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || (c.state == stateAcquiring || c.transferring) && !c.isKnownAsQueued || c.leaving ||
+	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || (c.state == stateAcquiring || c.transferring) && !c.isKnownAsQueued || c.announcesLeaving ||
 		c.hub.sender.announcesHealth
 }
 

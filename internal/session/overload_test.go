@@ -118,3 +118,15 @@ func TestSilentSessionsAreNoBacklog(t *testing.T) {
 	hub.sender.measureBacklog(now.Add(2 * silenceTimeout))
 	require.Zero(t, hub.GetBacklogAge())
 }
+
+func TestAgentThatCannotLeaveGetsRareHeartbeats(t *testing.T) {
+	hub, now, status := newTestHub(), time.Now(), &protocol.Status{DetectsFailures: true}
+	hub.drained.Store(true)
+	c := &connection{hub: hub, state: stateSnapshot, transferring: true, isKnownAsQueued: true, probe: &protocol.Probe{AcceptsRareHeartbeats: true}, sampleStart: now}
+	c.release.ProtocolVersion = protocol.Version3
+	hub.sender.appendSessionFrames(c, now, status, true)
+	require.True(t, c.needsFrequentHeartbeats(status))
+	hub.sender.appendSessionFrames(c, now.Add(2*time.Second), status, true)
+	require.True(t, status.Leaving)
+	require.False(t, c.needsFrequentHeartbeats(status))
+}

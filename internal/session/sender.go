@@ -252,8 +252,9 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 	if !h.isLeaving() {
 		c.leaving = false
 	} else if !c.leaving && h.leaveLimiter.AllowN(now, 1) {
-		c.leaving, statusDue = true, true
+		c.leaving, c.leavingSince, statusDue = true, now, true
 	}
+	c.announcesLeaving = c.leaving && now.Sub(c.leavingSince) < leavingAnnouncementDuration
 	status.RequestsProbe, status.Receipt, status.SessionCount = false, nil, 0
 	if c.admitChanges(now, hasBudget) {
 		hasChanges = c.subscriber.HasChanges()
