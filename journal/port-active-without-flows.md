@@ -12,4 +12,4 @@ A paused `ovsdb-server` blocked the agent's probe for ever. It is now reported a
 
 **Tests.** `port_state_test.go` in `internal/vswitch/ovs` and in `internal/testbed/ovscluster`, and `TestBindingsCountAsInstalledOnlyAfterTheirWrite`.
 
-**Cost.** A port becomes active one read-back of the table later. With the kernel datapath, which forwards without the database, ports keep their last status during the outage.
+**Cost.** A port becomes active one write later. With the kernel datapath, which forwards without the database, ports keep their last status during the outage.

@@ -135,6 +135,35 @@ func (t *table) repair() {
 	}
 }
 
+// writeBindings writes only the flows of the interfaces that have changed, because reading a large table back would
+// delay other changes for seconds. It returns false, and writes nothing, if the switch's content is unknown.
+func (t *table) writeBindings() bool {
+	t.writeLock <- struct{}{}
+	defer func() { <-t.writeLock }()
+	t.mutex.Lock()
+	if t.needsSynchronize.Load() {
+		t.mutex.Unlock()
+		return false
+	}
+	earlier, bindings, batch := t.takeWrite(), t.target.GetBindings(), vswitch.Batch{Fence: t.input.GetFence()}
+	t.pipeline.DiffBindings(t.input.All(), bindings, &batch)
+	t.mutex.Unlock()
+	// switchError reports a failure, and the retry compiles the whole table.
+	if _, err := t.performWrite(earlier, vswitch.Fenced); err != nil {
+		return true
+	}
+	err := t.target.Apply(&batch)
+	t.recordResult(err)
+	if err == nil {
+		t.mutex.Lock()
+		t.bindings = bindings
+		t.pipeline.SetBindings(bindings)
+		t.mutex.Unlock()
+		t.host.SetInstalledBindings(bindings)
+	}
+	return true
+}
+
 func (t *table) writeContinuously(ctx context.Context) {
 	var retry <-chan time.Time
 	for {
@@ -142,7 +171,9 @@ func (t *table) writeContinuously(ctx context.Context) {
 		case <-t.changeSignal:
 			t.flush(false)
 		case <-t.target.Invalidated():
-			t.repair()
+			if t.host == nil || t.host.TakeReadBackRequest() || !t.writeBindings() {
+				t.repair()
+			}
 		case <-retry:
 			retry = nil
 			t.repair()

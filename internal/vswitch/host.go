@@ -15,7 +15,9 @@ type Host interface {
 	SetRequirements(requirements Requirements)
 	// SetViewReader gives the Host the view from which it answers guests. It is called once.
 	SetViewReader(read ViewReader)
-	// SetInstalledBindings follows each Synchronize, with the bindings of its flows. A
+	// TakeReadBackRequest reports whether Switch.Invalidated has had another cause than the bindings since its last call.
+	TakeReadBackRequest() bool
+	// SetInstalledBindings follows each write of other bindings, and each Synchronize. A
 	// port is among Health.UnusableSlots while its interface is another one. It performs no I/O.
 	SetInstalledBindings(bindings Bindings)
 	// GetHealth returns the latest findings without I/O. The pointer changes only with the content.

@@ -107,7 +107,7 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 	defer wait.Signal(s.maintenanceSignal)
 	defer s.liveLink.Store(nil)
 	wait.Signal(s.maintenanceSignal)
-	wait.Signal(s.invalidated)
+	s.requestReadBack()
 	ready(nil)
 	for {
 		select {
@@ -117,7 +117,7 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 			if err := s.recountUnpinnedFlows(); err != nil {
 				return err
 			}
-			wait.Signal(s.invalidated)
+			s.requestReadBack()
 		}
 	}
 }

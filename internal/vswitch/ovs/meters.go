@@ -10,7 +10,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
-	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // listForeignMeters returns the sorted IDs in the agent's range whose meters have another configuration than the agent's.
@@ -106,6 +105,6 @@ func (s *Switch) repairMeters(link *link) error {
 		return nil
 	}
 	s.logger.Info("changed a setting", "change", fmt.Sprintf("restore %d meters", len(wrong)-len(refused)))
-	wait.Signal(s.invalidated)
+	s.requestReadBack()
 	return nil
 }

@@ -3,6 +3,7 @@ package ovs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -33,16 +34,17 @@ func (s *Switch) readView(isSelected func(entry.PartitionID) bool, visit func(en
 }
 
 func (s *Switch) respondContinuously(ctx context.Context) {
+	learned := &learnedTable{rules: map[openflow.FlowID]flow.Rule{}}
 	for wait.Sleep(ctx, reconnectInterval) == nil {
 		// followSwitch reports why there is no connection.
 		if s.liveLink.Load() != nil && s.viewReader.Load() != nil {
-			s.respondToPackets(ctx)
+			s.respondToPackets(ctx, learned)
 		}
 	}
 }
 
 // respondToPackets returns when its connection has ended.
-func (s *Switch) respondToPackets(ctx context.Context) {
+func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	packets := make(chan *openflow.PacketIn, packetQueueLength)
 	connection, err := openflow.DialForPackets(ctx, s.getManagementSocket(), requestTimeout, func(packet *openflow.PacketIn) {
 		// Before an adoption, the packets are for another controller.
@@ -58,11 +60,11 @@ func (s *Switch) respondToPackets(ctx context.Context) {
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
-	learned, err := connection.ListLearned()
-	if err != nil {
+	learned.Connection, learned.monitor = connection, s.liveLink.Load()
+	if _, err := learned.repairFlows(s.isOwned.Load()); err != nil {
 		return
 	}
-	handler, ticks := responder.New(connection, s.readView, learned), time.Tick(responder.TickInterval)
+	handler, ticks := responder.New(learned, s.readView, learned.listRules()), time.Tick(responder.TickInterval)
 	var lastWarning time.Time
 	queue, alwaysReady := responder.NewQueue(), make(chan struct{})
 	close(alwaysReady)
@@ -92,7 +94,11 @@ func (s *Switch) respondToPackets(ctx context.Context) {
 			err = handler.HandleWrite(nil)
 		case <-ticks:
 			queue.Tick()
-			err = handler.Tick()
+			var isChanged bool
+			if isChanged, err = learned.repairFlowsIfDue(s.liveLink.Load(), s.isOwned.Load()); isChanged {
+				handler = responder.New(learned, s.readView, learned.listRules())
+			}
+			err = errors.Join(err, handler.Tick())
 		}
 		if err != nil && ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
 			lastWarning = time.Now()

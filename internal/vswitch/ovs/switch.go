@@ -17,6 +17,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // DefaultRunDirectory is where distributions put the sockets of Open vSwitch.
@@ -52,8 +53,10 @@ type Switch struct {
 	logger      *slog.Logger
 	file        stateFile
 	invalidated chan struct{}
-	cancel      context.CancelFunc
-	workers     sync.WaitGroup
+	// needsReadBack is set before each signal on invalidated whose cause is not a change of the bindings.
+	needsReadBack atomic.Bool
+	cancel        context.CancelFunc
+	workers       sync.WaitGroup
 
 	state    atomic.Pointer[storedState]
 	bindings atomic.Pointer[vswitch.Bindings]
@@ -159,6 +162,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.workers.Go(func() { s.transferContinuously(lifetime) })
 	select {
 	case <-s.invalidated: // The caller's first Synchronize covers it.
+		s.needsReadBack.Store(false)
 	default:
 	}
 	return s, nil
@@ -207,3 +211,11 @@ func (s *Switch) GetBindings() vswitch.Bindings { return *s.bindings.Load() }
 
 // Invalidated implements vswitch.Switch.
 func (s *Switch) Invalidated() <-chan struct{} { return s.invalidated }
+
+func (s *Switch) requestReadBack() {
+	s.needsReadBack.Store(true)
+	wait.Signal(s.invalidated)
+}
+
+// TakeReadBackRequest implements vswitch.Host.
+func (s *Switch) TakeReadBackRequest() bool { return s.needsReadBack.Swap(false) }

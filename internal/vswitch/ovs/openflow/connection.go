@@ -67,13 +67,14 @@ func IsSuperseded(err error) bool {
 // Connection is a connection to a bridge's management socket. Except for Done,
 // Close and IsMaster, its methods must not be called concurrently.
 type Connection struct {
-	socket        net.Conn
-	timeout       time.Duration
-	onOtherWriter func()
-	onPacket      func(*PacketIn)
-	isMaster      atomic.Bool
-	lastXID       uint32
-	bundleID      uint32
+	socket           net.Conn
+	timeout          time.Duration
+	onOtherWriter    func()
+	onPacket         func(*PacketIn)
+	isMaster         atomic.Bool
+	hasLearnedChange atomic.Bool
+	lastXID          uint32
+	bundleID         uint32
 
 	done      chan struct{}
 	closeOnce sync.Once
@@ -228,7 +229,11 @@ func (c *Connection) readMessages() error {
 		case messageType == typeRoleStatus:
 			c.isMaster.Store(false)
 		case messageType == typeMultipartReply && xid == 0:
-			if hasOtherWriter(body[multipartHeaderLength:]) {
+			hasTableWriter, hasAnyWriter := hasOtherWriter(body[multipartHeaderLength:])
+			if hasAnyWriter {
+				c.hasLearnedChange.Store(true)
+			}
+			if hasTableWriter {
 				c.onOtherWriter()
 			}
 		default:

@@ -39,3 +39,7 @@ func (c *Connection) ListLearned() (rules []flow.Rule, err error) {
 	}
 	return rules, err
 }
+
+// TakeLearnedChange reports whether the flow monitor has shown, since the last call, that another
+// connection may have changed a learned flow. It may be called concurrently with other methods.
+func (c *Connection) TakeLearnedChange() bool { return c.hasLearnedChange.Swap(false) }

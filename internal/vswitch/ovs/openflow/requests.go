@@ -236,17 +236,17 @@ func newMonitorRequest() []byte {
 	return appendMatch(append(wire.AppendUint16(body, addRemoveModify), allTables, commandAddMonitor), nil)
 }
 
-// hasOtherWriter inspects flow monitor updates. The switch abbreviates those
-// that this connection caused; a pause, too, means that updates may be missing.
-func hasOtherWriter(updates []byte) bool {
+// hasOtherWriter inspects flow monitor updates. The switch abbreviates those that this connection
+// caused; a pause, too, means that updates may be missing. Learned flows count only for hasAnyWriter.
+func hasOtherWriter(updates []byte) (hasTableWriter, hasAnyWriter bool) {
 	const eventAbbreviated, abbreviatedLength, cookieOffset = 4, 8, 16
 	for len(updates) >= abbreviatedLength {
 		length, event := min(len(updates), max(abbreviatedLength, int(wire.Uint16(updates)))), wire.Uint16(updates[2:])
 		isLearned := event < eventAbbreviated && length >= cookieOffset+8 && Flow{Table: updates[4], Cookie: wire.Uint64(updates[cookieOffset:])}.IsLearned()
 		if event != eventAbbreviated && !isLearned {
-			return true
+			return true, true
 		}
-		updates = updates[length:]
+		updates, hasAnyWriter = updates[length:], hasAnyWriter || isLearned
 	}
-	return false
+	return false, hasAnyWriter
 }

@@ -1,0 +1,48 @@
+package ovscluster
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+)
+
+func TestLearnedFlowsAreRepaired(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.applyIntent(t, newTenant("red")...)
+	holder, client := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+	holder.port.AllowedAddressPairs = []*holdfastv1.AddressPair{{Cidr: virtualIP.String() + "/32"}}
+	s.applyIntent(t, intenttest.Put(holder.port))
+	holder.MustRun(t, "ip address add %s/24 dev eth0", virtualIP)
+	client.waitForHolder(t, virtualIP, holder)
+
+	host := s.hosts[0]
+	const learned = "table=51,cookie=0x484c000000000000/-1"
+	dumpLearned := func() string {
+		output, _ := host.Run("ovs-ofctl", "-O", "OpenFlow14", "--no-stats", "--sort", "dump-flows", "br-int", learned)
+		return output
+	}
+	expected := dumpLearned()
+	require.Contains(t, expected, holder.port.Mac)
+	waitForRepair := func(fault string) {
+		ovstest.WaitUntil(t, "the learned flows are repaired after "+fault, func() bool { return dumpLearned() == expected })
+	}
+	host.MustRun(t, "ovs-ofctl -O OpenFlow14 mod-flows br-int %s,actions=drop", learned)
+	waitForRepair("a modification")
+	host.MustRun(t, "ovs-ofctl -O OpenFlow14 del-flows br-int %s", learned)
+	waitForRepair("a deletion")
+	host.KillSwitch()
+	require.NoError(t, host.StartSwitch())
+	waitForRepair("a restart")
+
+	// ovs-ctl restores flows after the agent has connected. This one is for an address that no port may hold.
+	stale := strings.Replace(strings.Join(strings.Fields(expected), ","), "=0xa0001", "=0xa0009", 1)
+	require.Contains(t, stale, "=0xa0009")
+	host.MustRun(t, "ovs-ofctl -O OpenFlow14 add-flow br-int %s", stale)
+	waitForRepair("the restoration of a stale flow")
+}

@@ -1,0 +1,17 @@
+# Learned flows were never repaired
+
+**Found by** an independent tester, a model.
+
+**Symptom.** An address pair with its own MAC stayed unreachable after `ovs-ofctl del-flows`, and for 28 s after a restart of `ovs-vswitchd`. After
+`ovs-ctl restart`, which restores the flows, a floating IP kept its gateway's old MAC. `verify` succeeded throughout.
+
+**Cause.** The responder read the learned flows once per connection and then trusted its copy. The agent ignored their updates in the flow monitor, a missing delivery
+flow sends no packet to the agent, and `ovs-ctl` restores its flows after the agent has connected.
+
+**Fix.** The agent remembers the learned flows across connections, and compares them with the switch at the next tick after the flow monitor has shown any
+change of one. A dump at every tick failed `TestControllerFailoverDumpsNoTable`. It writes those that are missing or
+changed. If the switch has others, the responder starts again with them, and so confirms or deletes them. The three outages were then 0.2 s at most, in one run each.
+
+**Test.** `TestLearnedFlowsAreRepaired`.
+
+**Cost.** Up to one dump of the learned flows per second while they change, and fewer if it takes over 50 ms. They are still lost if the agent and the switch restart together.
