@@ -26,7 +26,7 @@ type Evidence struct {
 	SilentSeeds []string
 	// UnverifiedPeers are controllers, of no known membership, that report a later one which no member or seed confirms.
 	UnverifiedPeers []string
-	// AwaitsLostDisks counts a voter that answers without its disk as absent.
+	// AwaitsLostDisks counts a voter that answers with an empty disk as absent.
 	AwaitsLostDisks bool
 	// IsDiscoveryOver is set once members and agents that this disk does not list have had time to connect.
 	IsDiscoveryOver bool
@@ -133,10 +133,11 @@ func (e Evidence) describeShortfall(voterSets [][]*schema.Member, members []*sch
 			return e.describeMissingVoters(voters, requiredCount) + "; " + resumeHint
 		}
 		// Any number of the answers may come from old disks, so an absent member may hold the only copy of an entry.
-		// So may the disk of a voter that answers without it, which may only be unmounted.
+		// So may the disk of a voter that answers with an empty one, because it may only be unmounted.
 		unresponsive := e.listUnresponsivePeers(members)
 		for _, voter := range voters {
-			if e.AwaitsLostDisks && !e.isCounted(voter.Id) && !slices.Contains(unresponsive, voter.Name) {
+			isEmpty := func(report *schema.Report) bool { return report.Name == voter.Name && report.ClusterId == "" }
+			if e.AwaitsLostDisks && slices.ContainsFunc(e.Reports, isEmpty) {
 				unresponsive = append(unresponsive, "the former disk of "+voter.Name)
 			}
 		}
