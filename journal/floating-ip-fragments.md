@@ -10,10 +10,10 @@
 
 Two floating IPs that are congruent modulo 2,767 and whose ports have the same IP share a zone. If they also have the same connection, conntrack would change a source port, so the table compares it and drops such a UDP datagram. A TCP segment is not compared.
 
-**Failed and rejected attempts.** The comparison first matched `tp_src`, which is 0 in the lookup of any fragment, and so dropped everything inbound; it now moves the port to a register. Reassembling before every translation would exceed the six recirculations of Open vSwitch 3.1 between two local floating IPs. Translating in the agent would limit a port to 50 fragments per second.
+**Failed and rejected attempts.** The comparison first matched `tp_src`, which is 0 in the lookup of any fragment, and so dropped everything inbound; it now moves the port to a register. Requiring a valid packet after the translation stalled a stream of fragmented TCP, which leaves the window of an entry that sees no acknowledgment; the translated address is now the only proof. Reassembling before every translation would exceed the six recirculations of Open vSwitch 3.1 between two local floating IPs. Translating in the agent would limit a port to 50 fragments per second.
 
 **Tests.** `TestFloatingIPKeepsFragments` on both datapaths. The differential test has nonzero payloads, and fragments to and from floating IPs.
 
-**Cost.** Eight more flows for each floating IP and 40 static ones. The userspace datapath holds an entry for each direction of a connection with fragments, outside the ports' limits, and creates the inbound one before the rules apply. Other packets take the same path as before. Nothing protects a cluster before the raise.
+**Cost.** Eight more flows for each floating IP and about 40 static ones. The userspace datapath holds an entry for each direction of a connection with fragments, outside the ports' limits, and creates the inbound one before the rules apply. Other packets take the same path as before. Nothing protects a cluster before the raise.
 
 **What remains.** On the kernel datapath, a reassembled datagram that waits in the agent for its next hop's MAC returns without its fragment size, and is dropped. The extended differential test showed that; it was so before.

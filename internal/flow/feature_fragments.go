@@ -73,6 +73,8 @@ func newFragmentRules(index uint64, conditions ...Match) (rules []Rule) {
 		matches := append([]Match{matchIPv4, matchExact(FieldProtocol, protocol), {RegisterPhase, 0, direction.donePhase}, matchFragment}, conditions...)
 		rules = append(rules, Rule{direction.table, priorityGuard, sortMatches(matches...), []Action{SetField{registerStage, stageStart | index}, Resubmit{TableFragments}}})
 	}
+	// The fragments of an incomplete datagram return invalid, and must not wait in the queue again.
+	rules = append(rules, Rule{TableFragments, priorityOverride - 1, []Match{matchState(StateTracked|StateInvalid, 0), matchIPv4, matchUDP, matchExact(registerStage, stageReassembled|index)}, nil})
 	return append(rules, Rule{TableFragments, priorityOverride, []Match{matchIPv4, matchExact(registerStage, stageReassembled|index), matchExact(FieldFragment, 0)},
 		[]Action{Move{RegisterNeighborIP, direction.ipField}, Resubmit{direction.table}}})
 }
@@ -147,12 +149,13 @@ func expandFragmentStart(scope, nextStage, value uint64) Rule {
 }
 
 // expandFragmentTracked matches the zone and the MAC, because the userspace datapath can return the fragments of any other packet.
+// It admits an invalid packet: the zone sees only some segments of one direction, so TCP soon leaves its window, but is still translated.
 func expandFragmentTracked(scope, operands, _ uint64) Rule {
 	network, newIP := unpackWords(scope)
 	stage, zone, floatingIP := unpackTranslation(operands)
 	direction := translationDirections[stage&1]
 	matches := []Match{
-		matchValid, matchExact(FieldConntrackZone, zone), matchIPv4, matchExact(registerStage, stage), matchExact(RegisterNeighborIP, newIP),
+		matchState(StateTracked, 0), matchExact(FieldConntrackZone, zone), matchIPv4, matchExact(registerStage, stage), matchExact(RegisterNeighborIP, newIP),
 		matchExact(RegisterNetwork, network), matchExact(direction.macField, uint64(entry.GetFloatingMAC(floatingIP))),
 	}
 	if stage&^1 == stageReassembled {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"net"
 	"net/netip"
+	"os"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
@@ -37,6 +39,21 @@ func (m *machine) requireFragmentedExchange(t *testing.T, clientIP netip.Addr, s
 	}
 }
 
+// addFragmentedClient returns a machine behind the gateway, which fragments its TCP segments to destination.
+func (s *providerSite) addFragmentedClient(t *testing.T, destination netip.Addr) *machine {
+	client := &machine{Namespace: ovstest.NewNamespace(t), ip: netip.MustParseAddr("192.0.2.2")}
+	s.outside.MustRun(t, "ip link add client up type veth peer name eth0 mtu 1400 netns %s", client.GetPath())
+	s.outside.MustRun(t, "ip address add 192.0.2.1/24 dev client")
+	s.outside.MustRun(t, "ip route add %s dev eth0 mtu lock 800", destination)
+	require.NoError(t, s.outside.Enter(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) }))
+	require.NoError(t, client.Enter(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_no_pmtu_disc", []byte("1"), 0) }))
+	client.MustRun(t, "ethtool -K eth0 tx off")
+	client.MustRun(t, "ip link set eth0 up")
+	client.MustRun(t, "ip address add %s/24 dev eth0", client.ip)
+	client.MustRun(t, "ip route add default via 192.0.2.1")
+	return client
+}
+
 func TestFloatingIPKeepsFragments(t *testing.T) {
 	clustertest.RunInParallel(t)
 	testFloatingIPKeepsFragments(t)
@@ -55,6 +72,7 @@ func testFloatingIPKeepsFragments(t *testing.T) {
 	for _, pair := range [][2]*machine{{first, s.outside}, {s.outside, first}, {unfiltered, s.outside}, {first, unfiltered}, {unfiltered, first}, {direct, first}} {
 		pair[0].requireFragmentedExchange(t, publicIPs[pair[0]], pair[1], publicIPs[pair[1]])
 	}
+	require.NoError(t, exchangeData(s.addFragmentedClient(t, publicIPs[first]).requireConnection(t, &machine{ip: publicIPs[first], port: first.port}, 80), 200_000, deliveryTimeout))
 	if qemutest.IsGuest() {
 		require.NotRegexp(t, `zone=6\d{4}`, s.hosts[0].MustRun(t, "ovs-appctl dpctl/dump-conntrack"), "the kernel datapath needs no entry for a translation")
 	}
