@@ -1,7 +1,11 @@
 package ovs_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -56,4 +60,19 @@ func TestRestartOfTheDatabaseChangesNoBindingOrLinkState(t *testing.T) {
 	require.Equal(t, []uint16{2}, f.Inspect(newRequirements(1, 1)).UnusableSlots)
 	require.EqualValues(t, 4, f.GetBindings()[entry.HashPortName("port-1")])
 	require.NoError(t, syscall.Kill(f.host.GetSwitchPID(), syscall.SIGCONT))
+}
+
+func TestPausedDatabaseIsReported(t *testing.T) {
+	t.Parallel()
+	f := newOwnedFixture(t, newRequirements(1))
+	content, err := os.ReadFile(filepath.Join(f.host.Directory, "ovsdb-server.pid"))
+	require.NoError(t, err)
+	processID, err := strconv.Atoi(strings.TrimSpace(string(content)))
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(processID, syscall.SIGSTOP))
+	f.waitForProblem(vswitch.ScopeSetup, "ovsdb-server does not answer")
+	require.NoError(t, syscall.Kill(processID, syscall.SIGCONT))
+	f.addInterface(4, "port-1", "up")
+	f.waitForUnusableSlots()
+	f.waitUntilHealthy()
 }
