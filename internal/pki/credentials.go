@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Files names the PEM files of one identity. CAFile may hold several
@@ -30,9 +32,10 @@ type Credentials struct {
 	// agentExpiries maps a name, and callerExpiries an Identity, to an Expiry.
 	agentExpiries, callerExpiries sync.Map
 
-	files       Files // zero for credentials issued in memory
-	reloadMutex sync.Mutex
-	stamps      [3]fileStamp // of the last load attempt
+	files          Files // zero for credentials issued in memory
+	reloadMutex    sync.Mutex
+	stamps         [3]fileStamp // of the last load attempt that could read the files
+	readFailureLog rate.Sometimes
 }
 
 // material is one immutable, consistent set of keys and certificates.
@@ -57,7 +60,7 @@ func LoadCredentials(files Files) (*Credentials, error) {
 		return nil, fmt.Errorf("CA file (%q), certificate file (%q) and key file (%q) are all required",
 			files.CAFile, files.CertificateFile, files.KeyFile)
 	}
-	credentials := &Credentials{files: files, stamps: readStamps(files)}
+	credentials := &Credentials{files: files, stamps: readStamps(files), readFailureLog: rate.Sometimes{Interval: time.Minute}}
 	loaded, id, err := loadMaterial(files)
 	if err != nil {
 		return nil, err
@@ -112,14 +115,18 @@ func (c *Credentials) reloadIfChanged() {
 		return
 	}
 	loaded, id, err := loadMaterial(c.files)
-	if !errors.Is(err, os.ErrPermission) { // A chown or chmod repairs that error without changing the stamps.
-		c.stamps = stamps
+	const failureMessage = "certificate reload failed; the previous certificate stays in use"
+	// An error of the file system can end without a change of the stamps, so each handshake tries again.
+	if errors.As(err, new(*os.PathError)) {
+		c.readFailureLog.Do(func() { slog.Warn(failureMessage, "error", err) })
+		return
 	}
+	c.stamps = stamps
 	if err == nil && id != c.identity {
 		err = fmt.Errorf("%s has identity %s, expected %s", c.files.CertificateFile, id, c.identity)
 	}
 	if err != nil {
-		slog.Warn("certificate reload failed; the previous certificate stays in use", "error", err)
+		slog.Warn(failureMessage, "error", err)
 		return
 	}
 	c.current.Store(loaded)
