@@ -137,7 +137,7 @@ func New(config Config) (*Agent, error) {
 	if config.DialDatagram == nil {
 		config.DialDatagram = DialDatagram
 	}
-	if err := validateConfig(config); err != nil {
+	if err := ValidateConfig(config); err != nil {
 		return nil, err
 	}
 	table, err := newTable(config.Switch, config.RuntimeDirectory, config.Logger)
@@ -165,7 +165,8 @@ func (a *Agent) setControllers(controllers []Controller) {
 	a.selector.setControllers(controllers)
 }
 
-func validateConfig(config Config) error {
+// ValidateConfig checks what needs no switch. New calls it too.
+func ValidateConfig(config Config) error {
 	identity, encoding := config.Credentials.GetIdentity(), config.Tuning.SnapshotEncoding
 	switch {
 	case identity != pki.Identity{Role: pki.RoleAgent, Name: config.Hypervisor}:

@@ -44,7 +44,7 @@ func addAgentTuningFlags(flags *pflag.FlagSet, tuning *agent.Tuning) {
 
 func (o *agentOptions) parseSeeds() ([]agent.Controller, error) {
 	if len(o.seeds) == 0 {
-		return nil, errors.New("--controllers is required")
+		return nil, newExitError(exitInvalid, "--controllers is required")
 	}
 	var controllers []agent.Controller
 	for _, seed := range o.seeds {
@@ -52,8 +52,8 @@ func (o *agentOptions) parseSeeds() ([]agent.Controller, error) {
 		if !isNamed {
 			name, address = "", name
 		}
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return nil, fmt.Errorf("--controllers %q: %w", seed, err)
+		if err := checkAddress("controllers", address); err != nil {
+			return nil, err
 		}
 		controllers = append(controllers, agent.Controller{Name: name, Address: address})
 	}
@@ -113,12 +113,16 @@ func newAgentCommand() *cobra.Command {
 		if config.Hypervisor == "" {
 			config.Hypervisor = config.Credentials.GetIdentity().Name
 		}
+		config.Tuning = options.tuning
+		if err := agent.ValidateConfig(config); err != nil {
+			return exitError{exitInvalid, err}
+		}
 		target, closeSwitch, err := switchOptions.openSwitch(command.Context(), config.RuntimeDirectory, config.StateDirectory)
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, closeSwitch()) }()
-		config.Switch, config.Tuning = target, options.tuning
+		config.Switch = target
 		created, err := agent.New(config)
 		if err != nil {
 			return err

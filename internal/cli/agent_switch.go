@@ -2,8 +2,7 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"slices"
 
 	"github.com/spf13/pflag"
 
@@ -36,13 +35,16 @@ func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory, stateD
 		return memory.New(), func() error { return nil }, nil
 	case "ovs":
 		if runtimeDirectory == "" {
-			return nil, nil, errors.New("--switch ovs needs --runtime-directory, which keeps the epoch and version across agent restarts")
+			return nil, nil, newExitError(exitInvalid, "--switch ovs needs --runtime-directory, which keeps the epoch and version across agent restarts")
+		}
+		if !slices.Contains([]string{"system", "netdev", "dummy"}, o.ovs.DatapathType) { // The last is that of tests.
+			return nil, nil, newExitError(exitInvalid, "--datapath-type %q is neither system nor netdev", o.ovs.DatapathType)
 		}
 		config := o.ovs
 		config.RuntimeDirectory, config.StateDirectory = runtimeDirectory, stateDirectory
 		config.BridgeMappings, err = ovs.ParseBridgeMappings(o.bridgeMappings, config.Bridge)
 		if err != nil {
-			return nil, nil, fmt.Errorf("--bridge-mappings: %w", err)
+			return nil, nil, newExitError(exitInvalid, "--bridge-mappings: %w", err)
 		}
 		bridge, err := ovs.Open(ctx, config)
 		if err != nil {
@@ -50,5 +52,5 @@ func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory, stateD
 		}
 		return bridge, bridge.Close, nil
 	}
-	return nil, nil, fmt.Errorf("--switch %q is neither ovs nor memory", o.kind)
+	return nil, nil, newExitError(exitInvalid, "--switch %q is neither ovs nor memory", o.kind)
 }

@@ -41,6 +41,9 @@ calls in progress and exits.`,
 				return err
 			}
 			config.Name = cmp.Or(config.Name, config.Credentials.GetIdentity().Name)
+			if err := config.Validate(); err != nil {
+				return exitError{exitInvalid, err}
+			}
 			config.Logger, config.AuditLogger, config.OnStarted = slog.Default(), slog.Default(), notifyReady
 			config.GetDroppedLogCount, config.FlushAuditLog = logWriter.GetDroppedCount, logWriter.Flush
 			if auditFile != "" {

@@ -36,6 +36,9 @@ func addDaemonFlags(command *cobra.Command) *logbuffer.Writer {
 				return err
 			}
 		}
+		if err := checkAddressFlags(command.Flags()); err != nil {
+			return err
+		}
 		return installLogger(logWriter, *logLevel, *logFormat)
 	}
 	return logWriter

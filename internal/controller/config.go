@@ -56,7 +56,8 @@ type Config struct {
 	Network Network
 }
 
-func (c *Config) validate() error {
+// Validate checks the values that need no file or socket. Run calls it too.
+func (c *Config) Validate() error {
 	if identity := c.Credentials.GetIdentity(); identity != (pki.Identity{Role: pki.RoleController, Name: c.Name}) {
 		return fmt.Errorf("the certificate has identity %s, expected %s/%s", identity, pki.RoleController, c.Name)
 	}

@@ -60,7 +60,7 @@ type controller struct {
 // Run runs a controller until ctx ends, then hands over its leadership and its
 // agents and returns nil. It returns an error if the controller cannot continue.
 func Run(ctx context.Context, config Config) error {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return err
 	}
 	config.Network.setDefaults()

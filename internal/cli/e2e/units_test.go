@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 )
 
@@ -36,4 +38,38 @@ func TestUnitsRestartAPanicButNoUsageError(t *testing.T) {
 		require.Equal(t, "2", getExitCode("", daemon, "--config", config), "outside systemd")
 	}
 	require.Equal(t, "2", getExitCode(socket, "controller", "init", "--unknown-flag"), "a command that another service runs")
+}
+
+func TestEveryInvalidSettingExitsWithTheCodeThatIsNotRestarted(t *testing.T) {
+	t.Parallel()
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	for role, settings := range map[pki.Role][]string{
+		pki.RoleController: {
+			"--failure-timeout=1s", "--api-address=7400", "--metrics-address=:99999", "--max-concurrent-writes=0", "--hold-down=-1s", "--name=other",
+			"--peers=127.0.0.9", "--peer-route=c1=127.0.0.9",
+		},
+		pki.RoleAgent: {
+			"--switch=openvswitch", "--controllers=127.0.0.1", "--bridge-mappings=br-ex", "--master-timeout=100ms", "--datapath-type=kernel", "--hypervisor=other", "--listen=7404",
+		},
+	} {
+		directory := t.TempDir()
+		credentials, err := authority.Issue(pki.Identity{Role: role, Name: "daemon"})
+		require.NoError(t, err)
+		files, err := credentials.Save(directory)
+		require.NoError(t, err)
+		arguments := []string{string(role), "--ca-file", files.CAFile, "--certificate-file", files.CertificateFile, "--key-file", files.KeyFile, "--runtime-directory", directory}
+		arguments = append(arguments, map[pki.Role][]string{
+			pki.RoleController: {"--data-directory", directory, "--api-address=127.0.0.1:0", "--peer-address=127.0.0.1:0", "--agent-address=127.0.0.1:0", "--metrics-address="},
+			pki.RoleAgent:      {"--controllers=127.0.0.1:1", "--ovs-run-directory", directory, "--listen="},
+		}[role]...)
+		for _, setting := range settings {
+			ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+			command := exec.CommandContext(ctx, clustertest.GetBinary(t), append(arguments, setting)...)
+			command.Env = append(os.Environ(), "NOTIFY_SOCKET="+filepath.Join(directory, "notify"))
+			output, err := command.CombinedOutput()
+			cancel()
+			require.EqualError(t, err, "exit status 78", "%s: %s", setting, output)
+		}
+	}
 }
