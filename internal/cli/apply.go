@@ -27,8 +27,8 @@ that version.`,
 		if err != nil {
 			return err
 		}
-		// The API lets the last put win, which would make the order of files matter.
-		if err := findDuplicate(content.Items, areDifferentPuts); err != nil {
+		// The API lets the last operation win, which would make the order of files matter.
+		if err := findDuplicate(content.Items, haveDifferentResults); err != nil {
 			return exitError{exitInvalid, err}
 		}
 		if !options.isForced {
@@ -38,6 +38,7 @@ that version.`,
 	})
 }
 
-func areDifferentPuts(earlier, later *holdfastv1.Operation) bool {
-	return earlier.GetPut() != nil && later.GetPut() != nil && !earlier.GetPut().EqualVT(later.GetPut())
+// haveDifferentResults takes two operations on one resource.
+func haveDifferentResults(earlier, later *holdfastv1.Operation) bool {
+	return !earlier.GetPut().EqualVT(later.GetPut())
 }

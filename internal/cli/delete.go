@@ -1,13 +1,9 @@
 package cli
 
 import (
-	"math"
-
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
@@ -53,49 +49,12 @@ func newDeleteCommand() *cobra.Command {
 			for _, id := range arguments[1:] {
 				content.Items = append(content.Items, intentfile.Item{Operation: newDeleteOperation(intentfile.Name{Kind: kind, ID: id})})
 			}
-			if !*ignoreNotFound {
-				if err := o.checkExistence(content.Items, options); err != nil {
-					return err
-				}
-			}
+			options.requiresExistence = !*ignoreNotFound
 		default:
 			return newExitError(exitInvalid, "expected either KIND ID... or -f FILE")
 		}
 		return o.runTransaction(content, options)
 	})
-}
-
-// checkExistence fails if the target of an item is missing, unless an earlier
-// attempt with the same --request-id may have deleted it.
-func (o *operator) checkExistence(items []intentfile.Item, options transactionOptions) error {
-	for _, item := range items {
-		target := item.Operation.GetDelete()
-		_, err := callAPI(o, o.client.Intent().Get, &holdfastv1.GetRequest{Kind: target.Kind, Id: target.Id})
-		if err == nil {
-			continue
-		}
-		if options.requestID == "" || options.isDryRun {
-			return err
-		}
-		if connect.CodeOf(err) != connect.CodeNotFound {
-			return explainUnresolvedRequest(err, options.requestID)
-		}
-		// No resource has this version, so the probe changes nothing. It fails with
-		// invalid_argument only if the request ID has an outcome for other operations.
-		probe := client.NewApplyRequest()
-		probe.RequestId = options.requestID
-		_, probeError := o.applyItems(probe, []intentfile.Item{{Operation: &holdfastv1.Operation{
-			Action: item.Operation.Action, ExpectedVersion: new(uint64(math.MaxUint64)),
-		}}})
-		switch connect.CodeOf(probeError) {
-		case connect.CodeInvalidArgument:
-			return nil
-		case connect.CodeFailedPrecondition:
-			return err
-		}
-		return explainUnresolvedRequest(probeError, options.requestID)
-	}
-	return nil
 }
 
 func newDeleteOperation(name intentfile.Name) *holdfastv1.Operation {

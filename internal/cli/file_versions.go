@@ -21,44 +21,56 @@ const readConcurrency = 16
 // applyWithFileVersions is applyItems, but accepts a stale file version where
 // no change can be lost. A command can therefore be repeated with the same
 // file, although its first run has changed the versions.
-func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items []intentfile.Item) (writeResult, error) {
-	response, err := o.applyItems(request, items)
-	if !isFileVersionConflict(err) {
-		return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, err
+func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items []intentfile.Item, mayBeRepeated bool) (writeResult, error) {
+	response, conflict := o.applyItems(request, items)
+	if !isFileVersionConflict(conflict) {
+		return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, conflict
 	}
-	current, version, readError := o.readTargets(items)
-	if readError != nil {
-		return writeResult{}, readError
+	hasPut := slices.ContainsFunc(items, func(item intentfile.Item) bool { return item.Operation.GetPut() != nil })
+	// `delete -f` ignores missing resources, so it tries again while fewer exist than in its last rejected attempt.
+	rejectedCount := len(items)
+	if mayBeRepeated {
+		rejectedCount++ // An earlier run may have found fewer.
 	}
-	var pending []intentfile.Item
-	for index, item := range items {
-		isExplicit := item.Operation.ExpectedVersion != nil && !item.HasFileVersion
-		if isExplicit || !isSameResource(item.Operation.GetPut(), current[index]) {
-			pending = append(pending, item)
+	for attemptIndex := 0; ; attemptIndex++ {
+		current, err := o.readTargets(items)
+		if err != nil {
+			return writeResult{}, err
+		}
+		var pending []intentfile.Item
+		for index, item := range items {
+			isExplicit := item.Operation.ExpectedVersion != nil && !item.HasFileVersion
+			if isExplicit || !isSameResource(item.Operation.GetPut(), current[index]) {
+				pending = append(pending, item)
+			}
+		}
+		if len(pending) == 0 {
+			// Each read had its own version. The dry run finds one at which all of them hold.
+			response, err := o.applyItems(&holdfastv1.ApplyRequest{DryRun: true}, withExpectedVersions(items, func(index int) uint64 { return current[index].GetVersion() }))
+			if !isVersionConflict(err) {
+				return writeResult{Version: response.GetVersion(), Unchanged: true}, err
+			}
+		}
+		if len(pending) == 0 || hasPut || len(pending) >= rejectedCount {
+			return writeResult{}, fmt.Errorf("%w\nthe resource has changed since the file was written: get it again, or pass --force to discard that change", conflict)
+		}
+		result, err := o.applyAttempt(request, items, pending, attemptIndex)
+		if isFileVersionConflict(err) {
+			conflict, rejectedCount = err, len(pending)
+		} else if !errors.Is(err, errEarlierAttemptRejected) {
+			return result, err
 		}
 	}
-	if len(pending) == 0 {
-		return writeResult{Version: version, Unchanged: true}, nil
-	}
-	// `delete -f` ignores missing resources. The first outcome is recorded, so the rest needs its own request ID.
-	if len(pending) < len(items) && !slices.ContainsFunc(items, func(item intentfile.Item) bool { return item.Operation.GetPut() != nil }) {
-		response, err = o.applyItems(&holdfastv1.ApplyRequest{RequestId: request.RequestId + "/existing", IssuedAt: request.IssuedAt, DryRun: request.DryRun}, pending)
-	}
-	if isFileVersionConflict(err) {
-		err = fmt.Errorf("%w\nthe resource has changed since the file was written: get it again, or pass --force to discard that change", err)
-	}
-	return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, err
 }
 
 func isFileVersionConflict(err error) bool {
 	rejection, found := errors.AsType[*itemError](err)
-	return found && rejection.item.HasFileVersion &&
-		strings.HasPrefix(rejection.message, intentfile.GetTargetName(rejection.item.Operation).String()+": expected_version ")
+	return found && rejection.item.HasFileVersion && isVersionConflict(err)
 }
 
-// readTargets returns the resource of each item, or nil, and a version that is not older than any of the reads.
-func (o *operator) readTargets(items []intentfile.Item) (resources []*holdfastv1.Resource, version uint64, err error) {
-	resources = make([]*holdfastv1.Resource, len(items))
+// readTargets returns the resource of each item, or nil. The reads may have different versions.
+func (o *operator) readTargets(items []intentfile.Item) ([]*holdfastv1.Resource, error) {
+	resources := make([]*holdfastv1.Resource, len(items))
 	reads, ctx := errgroup.WithContext(o.command.Context())
 	reads.SetLimit(readConcurrency)
 	for index, reference := range getReferences(items) {
@@ -74,11 +86,7 @@ func (o *operator) readTargets(items []intentfile.Item) (resources []*holdfastv1
 			return err
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		return nil, 0, err
-	}
-	page, err := callAPI(o, o.client.Intent().List, &holdfastv1.ListRequest{Kind: "hypervisor", PageSize: 1})
-	return resources, page.GetVersion(), err
+	return resources, reads.Wait()
 }
 
 // isSameResource ignores the versions, and the spellings that the controllers normalize. nil is a missing resource.

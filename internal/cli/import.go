@@ -148,7 +148,7 @@ func (o *operator) deferReferencedDeletes(stages *[stageCount][]intentfile.Item)
 	if len(floatingIPs) == 0 {
 		return nil
 	}
-	current, _, err := o.readTargets(floatingIPs)
+	current, err := o.readTargets(floatingIPs)
 	if err != nil {
 		return err
 	}

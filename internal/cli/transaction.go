@@ -25,6 +25,8 @@ type transactionOptions struct {
 	isDryRun  bool
 	requestID string
 	isForced  bool
+	// requiresExistence is set for deletes that fail if a target is missing.
+	requiresExistence bool
 }
 
 func (t *transactionOptions) addFlags(flags *pflag.FlagSet) {
@@ -60,7 +62,11 @@ func (o *operator) runTransaction(content intentfile.Content, options transactio
 	// A request_id that the caller chose may belong to an earlier attempt, which a refusal does not resolve.
 	mayBeRepeated := request.RequestId != "" && !request.DryRun
 	request.RequestId = cmp.Or(request.RequestId, rand.Text())
-	result, err := o.applyWithFileVersions(request, content.Items)
+	commitItems := o.applyWithFileVersions
+	if options.requiresExistence {
+		commitItems = o.deleteAllOrFail
+	}
+	result, err := commitItems(request, content.Items, mayBeRepeated)
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return fmt.Errorf("%w\nto resolve the outcome, repeat the command now with --request-id %s", err, request.RequestId)

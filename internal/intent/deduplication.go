@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -189,8 +190,13 @@ func (s *State) repeatOutcome(request requestIdentity, recorded requestRecord) *
 		isSameRequest = isSameRequest || request.hasIssuedAt && request.issuedAt == recorded.issuedAt
 	}
 	if !isSameRequest {
+		outcome := "rejected"
+		if recorded.status == statusApplied {
+			outcome = fmt.Sprint("applied at version ", recorded.version)
+		}
+		// The command line parses this text.
 		return &Result{Error: newError(Code_INVALID_ARGUMENT, "request_id", request.id,
-			"was already used for a request with a different payload")}
+			"was already used for a request with a different payload, which was %s", outcome)}
 	}
 	return result
 }

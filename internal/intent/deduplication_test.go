@@ -86,7 +86,7 @@ func TestRepeatedRequestGetsTheRecordedOutcome(t *testing.T) {
 	require.Equal(t, intent.Outcome{Result: &intent.Result{Version: version, Duplicate: true}, Cost: intent.Cost{OperationCount: 2}}, f.applyRequest(respelled))
 
 	err := f.applyRequest(newRequest("valid", newPort+"}")).Result.Error
-	require.EqualError(t, err, `request_id "valid": was already used for a request with a different payload`)
+	require.EqualError(t, err, fmt.Sprint(`request_id "valid": was already used for a request with a different payload, which was applied at version `, version))
 	require.Equal(t, intent.Code_INVALID_ARGUMENT, err.Code)
 
 	for range 10 {
