@@ -94,7 +94,7 @@ func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, 
 	}
 	switch callID := call.CallId; {
 	case hasUnknownFields(call):
-		err = newError(connect.CodeInvalidArgument, "ApplyCall has an unknown field")
+		err = apiserver.CheckCall(call)
 	case call.Request == nil:
 		err = newError(connect.CodeInvalidArgument, "request is not set")
 	case call.Request.DryRun:

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/presence"
 )
 
@@ -79,9 +80,16 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if len(data) == 0 {
 		return fmt.Errorf("request body is empty: expected a JSON object for %s", proto.MessageName(message.(proto.Message)))
 	}
+	if request, isStreamed := message.(*holdfastv1.ApplyStreamRequest); isStreamed {
+		return unmarshalStreamRequest(data, request)
+	}
+	return unmarshalJSON(data, message.(proto.Message))
+}
+
+func unmarshalJSON(data []byte, message proto.Message) error {
 	// CheckJSON rejects unknown fields, with their path and the valid names.
-	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, message.(proto.Message)); err != nil {
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, message); err != nil {
 		return err
 	}
-	return presence.CheckJSON(data, message.(proto.Message).ProtoReflect())
+	return presence.CheckJSON(data, message.ProtoReflect())
 }
