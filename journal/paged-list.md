@@ -6,7 +6,7 @@
 
 **Cause.** A controller that no longer had the token's version read the page at its current one, so that a token would never expire. Below feature version 3 a token had no version at all. `get` had the same fallback within one run, with only a notice.
 
-**Fix.** Every token has a version, and a page of a version that is gone fails with `out_of_range`. `get` collects its pages before it prints, tries the other controllers, and starts again up to twice; with `--page-token` it exits with 3. The Go client also compares the pages' `history_id`.
+**Fix.** Every token has a version, and a page of a version that is gone fails with `out_of_range`. `get` collects its pages before it prints, tries the other controllers, and starts again up to twice; with `--page-token` it exits with 3. A restored cluster reuses versions, so from feature version 4 a token also has the `history_id`; the Go client compares that of the pages at every version.
 
 Three related wrong answers were fixed with it:
 
@@ -14,6 +14,6 @@ Three related wrong answers were fixed with it:
 - A controller ignored a binary filter that it did not know, and listed everything. It now rejects the request, and the client rejects a page without the requested labels.
 - At feature version 1, `history_id` was 0, which means "do not check", so a watch continued silently in a restored cluster. It is now 1.
 
-**Tests.** `TestPageOfAVersionThatIsGoneFails`, `TestPageWithStatusStaysWithinItsSizeLimit`, `TestUnknownFilterIsRejected`, `TestWatchFromAnUnnamedHistoryDoesNotContinueInANamedOne`.
+**Tests.** `TestPageOfAVersionThatIsGoneFails`, `TestPageTokenOfAnotherHistoryFails`, `TestListFailsIfAControllerIgnoresAFilter`, `TestPageWithStatusStaysWithinItsSizeLimit`, `TestUnknownFilterIsRejected`, `TestWatchFromAnUnnamedHistoryDoesNotContinueInANamedOne`.
 
-**Cost.** A token now expires, so a program that pages slowly must handle `out_of_range`. `get` holds the listing in memory. A token has no `history_id`, so only its caller can notice a restore between two pages.
+**Cost.** A token now expires, so a program that pages slowly must handle `out_of_range`. `get` holds the listing in memory. Below feature version 4, only the caller can notice a restore between two pages.

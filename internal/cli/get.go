@@ -21,6 +21,8 @@ const (
 	listPageSize = 10_000
 	// maxListAttempts bounds the restarts of a listing whose version is compacted before its last page.
 	maxListAttempts = 3
+	// maxVersionDigitCount is exceeded by the prefix of a page token that also has a history ID.
+	maxVersionDigitCount = 20
 )
 
 func newGetCommand() *cobra.Command {
@@ -196,8 +198,9 @@ func (o *operator) readPages(filter *holdfastv1.ListRequest, limit uint32) (*hol
 	listed, request := new(holdfastv1.ListResponse), filter.CloneVT()
 	request.PageSize, request.IncludeStatus = listPageSize, o.format == formatTable
 	// A controller of the previous release enforces only the version of the request, and not that of a token.
-	if prefix, _, _ := strings.Cut(request.PageToken, "/"); prefix != request.PageToken {
-		request.Version, _ = strconv.ParseUint(prefix, 10, 64) // It stays 0 for a token without a version.
+	prefix, _, _ := strings.Cut(request.PageToken, "/")
+	if version, err := strconv.ParseUint(prefix, 10, 64); err == nil && len(prefix) <= maxVersionDigitCount {
+		request.Version = version
 	}
 	for {
 		if limit > 0 {

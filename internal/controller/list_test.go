@@ -49,6 +49,20 @@ func TestPageOfAVersionThatIsGoneFails(t *testing.T) {
 	}
 }
 
+// Another cluster has the same versions with another history, as a restored one has.
+func TestPageTokenOfAnotherHistoryFails(t *testing.T) {
+	t.Parallel()
+	original, restored := startFixture(t, cluster.Options{VoterCount: 1}), startFixture(t, cluster.Options{VoterCount: 1})
+	original.apply(putHypervisor(0), putHypervisor(1))
+	request := &holdfastv1.ListRequest{PageSize: 1}
+	first := mustCall(original, original.client.Intent().List, request)
+	for restored.apply(putHypervisor(1)) <= first.Version {
+	}
+	request.PageToken = first.NextPageToken
+	restored.requireOutcome(getCallError(restored, restored.client.Intent().List, request), "out_of_range", "restored")
+	require.NoError(t, original.runHoldfast("get", "hypervisors", "--page-token", request.PageToken, "--config", original.ClientConfigFile))
+}
+
 func TestPageWithStatusStaysWithinItsSizeLimit(t *testing.T) {
 	t.Parallel()
 	const portCount = 5000

@@ -51,14 +51,30 @@ func parseFilter(request filteredRequest) (filter intent.Filter, err error) {
 	return filter, nil
 }
 
-// splitPageToken separates the version from a token of the form VERSION/KIND/ID. It returns 0 for one of the form KIND/ID.
-func splitPageToken(pageToken string) (version uint64, position string) {
+// historyIDDigitCount is the width of the history ID in a page token.
+const historyIDDigitCount = 20
+
+// splitPageToken parses a token of the form VERSION/KIND/ID, in which a history ID may precede VERSION. It returns 0 for what the token lacks.
+func splitPageToken(pageToken string) (historyID, version uint64, position string) {
 	prefix, position, _ := strings.Cut(pageToken, "/")
-	version, err := strconv.ParseUint(prefix, 10, 64)
-	if err != nil || position == "" {
-		return 0, pageToken
+	var historyError error
+	if len(prefix) > historyIDDigitCount {
+		historyID, historyError = strconv.ParseUint(prefix[:historyIDDigitCount], 10, 64)
+		prefix = prefix[historyIDDigitCount:]
 	}
-	return version, position
+	version, err := strconv.ParseUint(prefix, 10, 64)
+	if err != nil || historyError != nil || position == "" {
+		return 0, 0, pageToken
+	}
+	return historyID, version, position
+}
+
+// formatPageToken omits the history ID while the next page may come from a controller of the previous release.
+func (c *controller) formatPageToken(page *holdfastv1.ListResponse) string {
+	if c.machine.GetSettings().FeatureVersion < intent.FeatureVersion4 {
+		return fmt.Sprintf("%d/%s", page.Version, page.NextPageToken)
+	}
+	return fmt.Sprintf("%0*d%d/%s", historyIDDigitCount, page.HistoryId, page.Version, page.NextPageToken)
 }
 
 func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
@@ -71,10 +87,13 @@ func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv
 	if err != nil {
 		return nil, err
 	}
-	tokenVersion, position := splitPageToken(request.PageToken)
+	tokenHistoryID, tokenVersion, position := splitPageToken(request.PageToken)
 	response := &holdfastv1.ListResponse{Version: cmp.Or(request.Version, tokenVersion, snapshot.GetVersion())}
 	if response.Version > snapshot.GetVersion() {
 		return nil, newError(connect.CodeOutOfRange, "version is %d, expected at most the current version %d", response.Version, snapshot.GetVersion())
+	}
+	if err := s.checkHistoryID(tokenHistoryID, tokenVersion); err != nil {
+		return nil, err
 	}
 	response.Resources, response.NextPageToken, err = feed.List(snapshot, response.Version, filter, position, int(request.PageSize))
 	if err != nil {
@@ -101,7 +120,7 @@ func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv
 	}
 	trimPage(response)
 	if response.NextPageToken != "" {
-		response.NextPageToken = fmt.Sprintf("%d/%s", response.Version, response.NextPageToken)
+		response.NextPageToken = s.formatPageToken(response)
 	}
 	return connect.NewResponse(response), nil
 }
@@ -134,6 +153,14 @@ func (c *controller) getHistoryID(version uint64) uint64 {
 	return cmp.Or(uint64(c.machine.GetHistory().GetID(version)), unnamedHistoryID)
 }
 
+// checkHistoryID accepts 0.
+func (c *controller) checkHistoryID(historyID, version uint64) error {
+	if historyID != 0 && historyID != c.getHistoryID(version) {
+		return newError(connect.CodeOutOfRange, "history_id %d is not that of version %d: the cluster has been restored since", historyID, version)
+	}
+	return nil
+}
+
 func convertWatchError(err error) error {
 	if _, isCompacted := errors.AsType[*watch.CompactedError](err); isCompacted {
 		return connect.NewError(connect.CodeOutOfRange, err)
@@ -161,8 +188,8 @@ func (c *controller) startWatch(ctx context.Context, request *holdfastv1.WatchRe
 		version = currentVersion
 	case version > currentVersion:
 		err = newError(connect.CodeOutOfRange, "from_version is %d, expected at most the current version %d", version, currentVersion)
-	case request.HistoryId != 0 && request.HistoryId != c.getHistoryID(version):
-		err = newError(connect.CodeOutOfRange, "history_id %d is not that of version %d: the cluster has been restored since", request.HistoryId, version)
+	default:
+		err = c.checkHistoryID(request.HistoryId, version)
 	}
 	return filter, version, err
 }

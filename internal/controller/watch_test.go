@@ -103,4 +103,6 @@ func TestListPagesAndWatchesOfOneCluster(t *testing.T) {
 	f.requireContains(strings.ReplaceAll(line, " ", ""), fmt.Sprintf(`{"transactions":[{"version":"%d","changes":[{"kind":"network","id":"d","action":"update"`, changed), "10.1.0.0/24")
 	_, body := f.postJSON(first.httpClient, f.Controllers[0], api.IntentServiceWatchProcedure, `{"tenant": null}`)
 	f.requireContains(body, `{"error":`, "invalid_argument", "tenant", "is blank")
+	_, body = f.postJSON(first.httpClient, f.Controllers[0], api.IntentServiceWatchProcedure, `{"from_version": "99999999", "history_id": null}`)
+	f.requireContains(body, "history_id", "is blank")
 }

@@ -113,6 +113,9 @@ func CheckMessage(message protoreflect.Message, fields *Fields, allowsZeroValues
 		if err := written.rejectBlank("start at the current version", "from_version"); err != nil {
 			return err
 		}
+		if err := written.rejectBlank("continue even after a restore", "history_id"); err != nil {
+			return err
+		}
 		return checkFilters(typed.Labels, written, allowsZeroValues, "watch without this filter")
 	case *holdfastv1.ListRequest:
 		return checkFilters(typed.Labels, written, allowsZeroValues, "list without this filter")
