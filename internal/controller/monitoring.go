@@ -12,13 +12,14 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
 func (c *controller) newMonitorHandler() http.Handler {
 	return monitor.NewHandler(monitor.Config{
-		Metrics: c.metrics, History: &c.history, CheckHealth: c.checkHealth,
+		Name: c.config.Name, Metrics: c.metrics, History: &c.history, CheckHealth: c.checkHealth,
 		GetStatus:  func(ctx context.Context) *holdfastv1.GetStatusResponse { return c.getClusterStatus(ctx, math.MaxInt) },
 		CheckReady: func() error { return c.checkReady(c.node.GetStatus()) },
 	})
@@ -50,7 +51,10 @@ func (c *controller) sampleCluster(ctx context.Context) {
 	for _, result := range c.peers.GatherReports(ctx, false) {
 		reports[result.Member.Name] = result.Report
 	}
-	c.history.Record(now, reports)
+	// The calls of a non-member are denied, and those that a pause of this process has interrupted have expired.
+	if c.node.IsPeer(c.config.Name) && time.Since(now) < 2*peers.ReportTimeout {
+		c.history.Record(now, reports)
+	}
 	c.writes.Scheduler.SetClusterBacklogs(listBacklogAges(reports))
 }
 

@@ -9,7 +9,9 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
@@ -28,7 +30,10 @@ const (
 // peerService implements holdfast.peerapi.v1.PeerService.
 type peerService struct{ *controller }
 
-func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.GetReportRequest]) (*connect.Response[peerapi.Report], error) {
+func (s peerService) GetReport(ctx context.Context, call *connect.Request[peerapi.GetReportRequest]) (*connect.Response[peerapi.Report], error) {
+	if start := call.Msg.StoppingProcessStart; start != 0 {
+		s.history.RecordPlannedStop(time.Now(), apiserver.GetCaller(ctx).Name, time.Unix(0, start))
+	}
 	hub := s.hub.GetStatistics()
 	report := &peerapi.Report{
 		Status:             s.getLocalStatus(),
@@ -49,6 +54,15 @@ func (s peerService) GetReport(_ context.Context, call *connect.Request[peerapi.
 }
 
 func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error) {
+	if name := call.Msg.RelayTo; name != "" {
+		call.Msg.RelayTo = ""
+		response, err := peers.ForwardCall(ctx, s.peers, name, call.Msg, peers.Client.WaitForSwitches)
+		if err != nil {
+			return nil, err
+		}
+		response.IsRelayed = true
+		return connect.NewResponse(response), nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(call.Msg.TimeoutMs)*time.Millisecond)
 	defer cancel()
 	response := &peerapi.WaitForSwitchesResponse{Reached: s.hub.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}

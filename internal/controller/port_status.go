@@ -42,6 +42,15 @@ func (c *controller) initializePortStatus() {
 }
 
 func (s peerService) ListSwitchStates(ctx context.Context, call *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error) {
+	if name := call.Msg.RelayTo; name != "" {
+		call.Msg.RelayTo = ""
+		response, err := peers.ForwardCall(ctx, s.peers, name, call.Msg, peers.Client.ListSwitchStates)
+		if err != nil {
+			return nil, err
+		}
+		response.IsRelayed = true
+		return connect.NewResponse(response), nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, awaitedReportTimeout)
 	defer cancel()
 	s.hub.WaitForVersion(ctx, call.Msg.AwaitedVersion, call.Msg.AwaitedHypervisors)
@@ -81,7 +90,11 @@ func (c *controller) runSwitchStateRound() {
 		peers.CallMembers(members, func(member consensus.Member) error {
 			ctx, cancel := c.peers.LimitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= peers.SuspectReportTimeout })
 			defer cancel()
-			response, err := c.peers.GetClient(member).ListSwitchStates(ctx, connect.NewRequest(requests[member.Name]))
+			master := c.peers.GetRelayingClient(member)
+			response, err := master.ListSwitchStates(ctx, connect.NewRequest(requests[member.Name]))
+			if connect.CodeOf(err) == connect.CodeUnimplemented {
+				response, err = peers.AssembleSwitchStates(ctx, master)
+			}
 			if err == nil { // Otherwise the member's reports expire.
 				c.ports.tracker.RecordResponse(time.Now(), member.Name, requests[member.Name], response.Msg)
 			}

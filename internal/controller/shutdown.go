@@ -3,6 +3,12 @@ package controller
 import (
 	"context"
 	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 )
 
 const (
@@ -14,6 +20,8 @@ const (
 	maxSuccessorMisses = 4
 	// finalCheckpointTimeout bounds the checkpoint that shortens the next start.
 	finalCheckpointTimeout = 10 * time.Second
+	// announcementTimeout bounds the wait for a silent member that is not suspected.
+	announcementTimeout = 2 * time.Second
 	// callTimeout bounds the wait for the API calls in progress.
 	callTimeout = 5 * time.Second
 )
@@ -28,7 +36,23 @@ func (c *controller) handOver(ctx context.Context) {
 	checkpointContext, cancel := context.WithTimeout(ctx, finalCheckpointTimeout)
 	defer cancel()
 	c.node.PrepareStop(checkpointContext)
+	c.announceStop(ctx)
 	c.resignLeadership(ctx) // An election may have returned it.
+}
+
+// announceStop lets the other members' status pages tell this exit from a crash.
+func (c *controller) announceStop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+	defer cancel()
+	peers.CallMembers(c.node.GetStatus().Members, func(member consensus.Member) error {
+		if member.Name == c.config.Name {
+			return nil
+		}
+		ctx, cancel := c.peers.LimitCallToSuspect(ctx, member.Name, func() bool { return true })
+		defer cancel()
+		_, err := c.peers.GetClient(member).GetReport(ctx, connect.NewRequest(&peerapi.GetReportRequest{StoppingProcessStart: c.startedAt.UnixNano()}))
+		return err
+	})
 }
 
 func (c *controller) resignLeadership(ctx context.Context) {

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
@@ -25,6 +26,8 @@ var embeddedFiles embed.FS
 
 // Config connects the endpoint to a controller.
 type Config struct {
+	// Name is that of the controller. The status may come from another.
+	Name    string
 	Metrics *Metrics
 	History *History
 	// CheckHealth fails if a restart would help. CheckReady fails if requests should go elsewhere.
@@ -97,9 +100,10 @@ func (h *statusHandler) getDocument(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	samples, events := h.config.History.copySeries()
+	historyStart, historyEnd := h.config.History.getCoverage()
 	h.document, err = json.Marshal(map[string]any{
 		"time_ms": time.Now().UnixMilli(), "status": json.RawMessage(status), "samples": samples, "events": events,
-		"controller_states": states, "history_start_ms": h.config.History.getStart(time.Now()).UnixMilli(),
+		"controller_states": states, "history_start_ms": historyStart, "history_end_ms": historyEnd, "served_by": cmp.Or(h.config.Name, cluster.ReportedBy),
 	})
 	if err == nil {
 		h.expiry = time.Now().Add(statusCacheDuration)

@@ -84,17 +84,20 @@ func TestEventsOfTheQuorumVerdictsAndPlannedStops(t *testing.T) {
 	var history History
 	suspects := []*holdfastv1.Suspect{{Name: "b", Cause: "slow_disk"}}
 	for second, statuses := range [][2]*holdfastv1.LocalStatus{
-		{{}, {}}, {{Current: true}, {}}, {{Current: true, Suspects: suspects}, {}}, {{Current: true, Suspects: suspects}, {Draining: true}},
+		{{}, {}}, {{Current: true}, {}}, {{Current: true, Suspects: suspects}, {}}, {{Current: true, Suspects: suspects}, {Name: "b", Draining: true}},
 		{{Current: true, Suspects: suspects}, nil}, {{}, nil}, {{}, nil}, {{Current: true, Suspects: suspects}, nil},
 	} {
 		reports := map[string]*peerapi.Report{"a": {Status: statuses[0]}, "b": nil}
 		if statuses[1] != nil {
 			reports["b"] = &peerapi.Report{Status: statuses[1]}
 		}
+		if second == 4 {
+			history.RecordPlannedStop(time.Unix(4, 0), "b", time.Unix(0, 0))
+		}
 		history.Record(time.Unix(int64(second), 0), reports)
 	}
 	expected := []event{
-		{2000, "failover", "b is suspected (slow_disk)"}, {4000, "planned", "b stopped while it was drained"},
+		{2000, "failover", "b is suspected (slow_disk)"}, {4000, "planned", "b was stopped after its handover"},
 		{5000, "failover", "The quorum is lost"}, {7000, "return", "The quorum is back"},
 	}
 	if _, events := history.copySeries(); !slices.Equal(events, expected) {

@@ -29,8 +29,10 @@ const (
 type GetReportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IncludeAgents bool                   `protobuf:"varint,1,opt,name=include_agents,json=includeAgents,proto3" json:"include_agents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by a caller that has handed over and is about to exit: its started_at, in Unix nanoseconds.
+	StoppingProcessStart int64 `protobuf:"varint,40,opt,name=stopping_process_start,json=stoppingProcessStart,proto3" json:"stopping_process_start,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetReportRequest) Reset() {
@@ -68,6 +70,13 @@ func (x *GetReportRequest) GetIncludeAgents() bool {
 		return x.IncludeAgents
 	}
 	return false
+}
+
+func (x *GetReportRequest) GetStoppingProcessStart() int64 {
+	if x != nil {
+		return x.StoppingProcessStart
+	}
+	return 0
 }
 
 // The counters run from status.started_at.
@@ -246,8 +255,10 @@ type ListSwitchStatesRequest struct {
 	// The call briefly waits for these switches to report awaited_version.
 	AwaitedHypervisors []string `protobuf:"bytes,3,rep,name=awaited_hypervisors,json=awaitedHypervisors,proto3" json:"awaited_hypervisors,omitempty"`
 	AwaitedVersion     uint64   `protobuf:"varint,4,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If set, the called controller passes the request on to the member of this name.
+	RelayTo       string `protobuf:"bytes,40,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListSwitchStatesRequest) Reset() {
@@ -308,11 +319,20 @@ func (x *ListSwitchStatesRequest) GetAwaitedVersion() uint64 {
 	return 0
 }
 
+func (x *ListSwitchStatesRequest) GetRelayTo() string {
+	if x != nil {
+		return x.RelayTo
+	}
+	return ""
+}
+
 type ListSwitchStatesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ProcessId     uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	States        []*SwitchState         `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Sequence  uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	States    []*SwitchState         `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty"`
+	// Confirms relay_to, which the previous release ignores.
+	IsRelayed     bool `protobuf:"varint,40,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +386,13 @@ func (x *ListSwitchStatesResponse) GetStates() []*SwitchState {
 		return x.States
 	}
 	return nil
+}
+
+func (x *ListSwitchStatesResponse) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
 }
 
 type SwitchState struct {
@@ -552,8 +579,10 @@ type WaitForSwitchesRequest struct {
 	TimeoutMs   uint32                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// A switch also counts as reached if it reported version in a session that has ended.
 	IncludesEndedSessions bool `protobuf:"varint,4,opt,name=includes_ended_sessions,json=includesEndedSessions,proto3" json:"includes_ended_sessions,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If set, the called controller passes the request on to the member of this name.
+	RelayTo       string `protobuf:"bytes,40,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitForSwitchesRequest) Reset() {
@@ -614,13 +643,22 @@ func (x *WaitForSwitchesRequest) GetIncludesEndedSessions() bool {
 	return false
 }
 
+func (x *WaitForSwitchesRequest) GetRelayTo() string {
+	if x != nil {
+		return x.RelayTo
+	}
+	return ""
+}
+
 type WaitForSwitchesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reached []string               `protobuf:"bytes,1,rep,name=reached,proto3" json:"reached,omitempty"`
 	// The hypervisors whose identity two agents use. They are never in reached.
 	Duplicates []string `protobuf:"bytes,2,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	// The requested switches that report a hold, an error or their health.
-	Conditions    []*SwitchCondition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Conditions []*SwitchCondition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// Confirms relay_to, which the previous release ignores.
+	IsRelayed     bool `protobuf:"varint,40,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +712,13 @@ func (x *WaitForSwitchesResponse) GetConditions() []*SwitchCondition {
 		return x.Conditions
 	}
 	return nil
+}
+
+func (x *WaitForSwitchesResponse) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
 }
 
 type QuerySwitchesRequest struct {
@@ -1048,9 +1093,10 @@ var File_internal_controller_peerapi_peer_proto protoreflect.FileDescriptor
 
 const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
-	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"9\n" +
+	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"o\n" +
 	"\x10GetReportRequest\x12%\n" +
-	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\"\xe0\x03\n" +
+	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\x124\n" +
+	"\x16stopping_process_start\x18( \x01(\x03R\x14stoppingProcessStart\"\xe0\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
@@ -1064,18 +1110,21 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x0f_backlog_age_ms\"g\n" +
 	"\x14PresentedCertificate\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x123\n" +
-	"\x16not_after_unix_seconds\x18\x02 \x01(\x03R\x13notAfterUnixSeconds\"\xae\x01\n" +
+	"\x16not_after_unix_seconds\x18\x02 \x01(\x03R\x13notAfterUnixSeconds\"\xc9\x01\n" +
 	"\x17ListSwitchStatesRequest\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
 	"\x13awaited_hypervisors\x18\x03 \x03(\tR\x12awaitedHypervisors\x12'\n" +
-	"\x0fawaited_version\x18\x04 \x01(\x04R\x0eawaitedVersion\"\x8f\x01\n" +
+	"\x0fawaited_version\x18\x04 \x01(\x04R\x0eawaitedVersion\x12\x19\n" +
+	"\brelay_to\x18( \x01(\tR\arelayTo\"\xae\x01\n" +
 	"\x18ListSwitchStatesResponse\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x128\n" +
-	"\x06states\x18\x03 \x03(\v2 .holdfast.peerapi.v1.SwitchStateR\x06states\"\xc5\x01\n" +
+	"\x06states\x18\x03 \x03(\v2 .holdfast.peerapi.v1.SwitchStateR\x06states\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18( \x01(\bR\tisRelayed\"\xc5\x01\n" +
 	"\vSwitchState\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1088,13 +1137,14 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"D\n" +
 	"\x12FindCallerResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x18\n" +
-	"\arevoked\x18\x02 \x01(\bR\arevoked\"\xab\x01\n" +
+	"\arevoked\x18\x02 \x01(\bR\arevoked\"\xc6\x01\n" +
 	"\x16WaitForSwitchesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x126\n" +
-	"\x17includes_ended_sessions\x18\x04 \x01(\bR\x15includesEndedSessions\"\x99\x01\n" +
+	"\x17includes_ended_sessions\x18\x04 \x01(\bR\x15includesEndedSessions\x12\x19\n" +
+	"\brelay_to\x18( \x01(\tR\arelayTo\"\xb8\x01\n" +
 	"\x17WaitForSwitchesResponse\x12\x18\n" +
 	"\areached\x18\x01 \x03(\tR\areached\x12\x1e\n" +
 	"\n" +
@@ -1102,7 +1152,9 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"duplicates\x12D\n" +
 	"\n" +
 	"conditions\x18\x03 \x03(\v2$.holdfast.peerapi.v1.SwitchConditionR\n" +
-	"conditions\"\x81\x02\n" +
+	"conditions\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18( \x01(\bR\tisRelayed\"\x81\x02\n" +
 	"\x14QuerySwitchesRequest\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1f\n" +

@@ -28,6 +28,7 @@ func (m *GetReportRequest) CloneVT() *GetReportRequest {
 	}
 	r := new(GetReportRequest)
 	r.IncludeAgents = m.IncludeAgents
+	r.StoppingProcessStart = m.StoppingProcessStart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -127,6 +128,7 @@ func (m *ListSwitchStatesRequest) CloneVT() *ListSwitchStatesRequest {
 	r.ProcessId = m.ProcessId
 	r.Sequence = m.Sequence
 	r.AwaitedVersion = m.AwaitedVersion
+	r.RelayTo = m.RelayTo
 	if rhs := m.AwaitedHypervisors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -150,6 +152,7 @@ func (m *ListSwitchStatesResponse) CloneVT() *ListSwitchStatesResponse {
 	r := new(ListSwitchStatesResponse)
 	r.ProcessId = m.ProcessId
 	r.Sequence = m.Sequence
+	r.IsRelayed = m.IsRelayed
 	if rhs := m.States; rhs != nil {
 		tmpContainer := make([]*SwitchState, len(rhs))
 		for k, v := range rhs {
@@ -232,6 +235,7 @@ func (m *WaitForSwitchesRequest) CloneVT() *WaitForSwitchesRequest {
 	r.Version = m.Version
 	r.TimeoutMs = m.TimeoutMs
 	r.IncludesEndedSessions = m.IncludesEndedSessions
+	r.RelayTo = m.RelayTo
 	if rhs := m.Hypervisors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -253,6 +257,7 @@ func (m *WaitForSwitchesResponse) CloneVT() *WaitForSwitchesResponse {
 		return (*WaitForSwitchesResponse)(nil)
 	}
 	r := new(WaitForSwitchesResponse)
+	r.IsRelayed = m.IsRelayed
 	if rhs := m.Reached; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -430,6 +435,9 @@ func (this *GetReportRequest) EqualVT(that *GetReportRequest) bool {
 	if this.IncludeAgents != that.IncludeAgents {
 		return false
 	}
+	if this.StoppingProcessStart != that.StoppingProcessStart {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -583,6 +591,9 @@ func (this *ListSwitchStatesRequest) EqualVT(that *ListSwitchStatesRequest) bool
 	if this.AwaitedVersion != that.AwaitedVersion {
 		return false
 	}
+	if this.RelayTo != that.RelayTo {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -621,6 +632,9 @@ func (this *ListSwitchStatesResponse) EqualVT(that *ListSwitchStatesResponse) bo
 				return false
 			}
 		}
+	}
+	if this.IsRelayed != that.IsRelayed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -728,6 +742,9 @@ func (this *WaitForSwitchesRequest) EqualVT(that *WaitForSwitchesRequest) bool {
 	if this.IncludesEndedSessions != that.IncludesEndedSessions {
 		return false
 	}
+	if this.RelayTo != that.RelayTo {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -778,6 +795,9 @@ func (this *WaitForSwitchesResponse) EqualVT(that *WaitForSwitchesResponse) bool
 				return false
 			}
 		}
+	}
+	if this.IsRelayed != that.IsRelayed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1010,6 +1030,13 @@ func (m *GetReportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoppingProcessStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoppingProcessStart))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IncludeAgents {
 		i--
@@ -1249,6 +1276,15 @@ func (m *ListSwitchStatesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RelayTo) > 0 {
+		i -= len(m.RelayTo)
+		copy(dAtA[i:], m.RelayTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RelayTo)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.AwaitedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedVersion))
 		i--
@@ -1306,6 +1342,18 @@ func (m *ListSwitchStatesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRelayed {
+		i--
+		if m.IsRelayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.States) > 0 {
 		for iNdEx := len(m.States) - 1; iNdEx >= 0; iNdEx-- {
@@ -1521,6 +1569,15 @@ func (m *WaitForSwitchesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RelayTo) > 0 {
+		i -= len(m.RelayTo)
+		copy(dAtA[i:], m.RelayTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RelayTo)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.IncludesEndedSessions {
 		i--
 		if m.IncludesEndedSessions {
@@ -1582,6 +1639,18 @@ func (m *WaitForSwitchesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRelayed {
+		i--
+		if m.IsRelayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Conditions) > 0 {
 		for iNdEx := len(m.Conditions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1980,6 +2049,9 @@ func (m *GetReportRequest) SizeVT() (n int) {
 	if m.IncludeAgents {
 		n += 2
 	}
+	if m.StoppingProcessStart != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoppingProcessStart))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2088,6 +2160,10 @@ func (m *ListSwitchStatesRequest) SizeVT() (n int) {
 	if m.AwaitedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedVersion))
 	}
+	l = len(m.RelayTo)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2109,6 +2185,9 @@ func (m *ListSwitchStatesResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsRelayed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2192,6 +2271,10 @@ func (m *WaitForSwitchesRequest) SizeVT() (n int) {
 	if m.IncludesEndedSessions {
 		n += 2
 	}
+	l = len(m.RelayTo)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2219,6 +2302,9 @@ func (m *WaitForSwitchesResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsRelayed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2414,6 +2500,25 @@ func (m *GetReportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeAgents = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppingProcessStart", wireType)
+			}
+			m.StoppingProcessStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoppingProcessStart |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3016,6 +3121,38 @@ func (m *ListSwitchStatesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RelayTo = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3130,6 +3267,26 @@ func (m *ListSwitchStatesResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3621,6 +3778,38 @@ func (m *WaitForSwitchesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesEndedSessions = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RelayTo = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3770,6 +3959,26 @@ func (m *WaitForSwitchesResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,6 +55,8 @@ type Clients struct {
 
 	mutex   sync.Mutex
 	remotes map[string]remotePeer
+	// lastDirectProbes maps the name of each member whose calls are relayed to a time.Time.
+	lastDirectProbes sync.Map
 }
 
 type remotePeer struct {
@@ -125,6 +127,7 @@ func (p *Clients) RetainMembers(members []consensus.Member) {
 		if _, found := FindMember(members, name); !found {
 			remote.transport.CloseIdleConnections()
 			delete(p.remotes, name)
+			p.lastDirectProbes.Delete(name)
 		}
 	}
 }
@@ -206,7 +209,7 @@ func (p *Clients) CallMasters(ctx context.Context, hypervisors []string, call fu
 	for name, group := range groups {
 		var master Client
 		if member, found := FindMember(members, name); found {
-			master = p.GetClient(member)
+			master = p.GetRelayingClient(member)
 		}
 		calls.Go(func() {
 			ctx, cancel := p.LimitCallToSuspect(ctx, name, func() bool {

@@ -18,7 +18,19 @@ function formatPath(points) {
   return points.map((point, index) => (point ? `${points[index - 1] ? "L" : "M"}${point}h0` : "")).join("");
 }
 
+// Returns path data for the area between two lists of points, as one polygon for each run without null.
+function formatArea(tops, bottoms) {
+  let path = "";
+  for (let start = 0, end = 0; end <= tops.length; end++) {
+    if (tops[end]) continue;
+    path += formatPath([...tops.slice(start, end), ...bottoms.slice(start, end).reverse()]);
+    start = end + 1;
+  }
+  return path;
+}
+
 // Draws series ({name, color, getValue}) into card. getValue returns null for a sample without a value.
+// An unknown sample has no value in any series, so nothing is drawn across a gap.
 // The legend shows the sample that the pointer, a touch or the arrow keys select, or else the last one.
 export function drawChart(card, { samples, events, start, end }, series, { stacked = false, filled = stacked } = {}) {
   const svg = card.querySelector("svg");
@@ -26,7 +38,7 @@ export function drawChart(card, { samples, events, start, end }, series, { stack
   const baseline = samples.map(() => 0);
   const tops = [];
   for (const { getValue } of series) {
-    tops.push(samples.map((sample, index) => (stacked ? (tops.at(-1) ?? baseline)[index] + getValue(sample) : getValue(sample))));
+    tops.push(samples.map((sample, index) => (sample.unknown ? null : stacked ? (tops.at(-1) ?? baseline)[index] + getValue(sample) : getValue(sample))));
   }
   const step = chooseGridStep(Math.max(0, ...tops.flat()));
   const getX = (time) => margin.left + ((time - start) / (end - start)) * (width - margin.left - margin.right);
@@ -51,8 +63,8 @@ export function drawChart(card, { samples, events, start, end }, series, { stack
   series.forEach(({ color }, index) => {
     const points = getPoints(tops[index]);
     if (filled) {
-      const bottom = getPoints((stacked && tops[index - 1]) || baseline).reverse();
-      shapes.push(createShape("path", { d: formatPath([...points, ...bottom]), fill: color, "fill-opacity": stacked ? 0.7 : 0.12 }));
+      const bottom = getPoints((stacked && tops[index - 1]) || baseline);
+      shapes.push(createShape("path", { d: formatArea(points, bottom), fill: color, "fill-opacity": stacked ? 0.7 : 0.12 }));
     }
     if (!stacked) shapes.push(createShape("path", { class: "line", d: formatPath(points), stroke: color }));
   });
@@ -67,7 +79,7 @@ export function drawChart(card, { samples, events, start, end }, series, { stack
     const shown = hovered ?? samples.at(-1);
     cursor.replaceChildren(...(hovered ? [createVerticalLine("cursor", hovered.time_ms)] : []));
     const values = series.map(({ name, color, getValue }) => {
-      const value = shown ? getValue(shown) : null;
+      const value = shown && !shown.unknown ? getValue(shown) : null;
       return createElement("span", "", createSwatch(color), `${name} `, createElement("b", "", value === null ? "–" : formatNumber(value)));
     });
     updateChildren(card.querySelector(".legend"), [...values, createElement("span", "", shown ? `at ${formatTime(shown.time_ms)}` : "")]);

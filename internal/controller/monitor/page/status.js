@@ -4,6 +4,8 @@ import { createElement, createSwatch, formatNumber, formatTime, updateChildren, 
 
 const pollIntervalMilliseconds = 1000;
 const requestTimeoutMilliseconds = 3000;
+// An older sample is not the present.
+const maxSampleAgeMilliseconds = 3000;
 const maxVisibleNames = 10;
 const palette = ["#3b7ddd", "#1fa89a", "#e9a23b", "#8f6bdc", "#e0709f", "#6aa84f", "#58b7e6", "#b5835a", "#7d8aa0", "#d9714e"];
 
@@ -32,7 +34,7 @@ function createNameLists(lists) {
   return Object.entries(lists).filter(([, names]) => names.length > 0).map(([label, names]) => createNameList(label, names));
 }
 
-function renderSummary({ status, samples, time_ms: time }) {
+function renderSummary({ status, samples, time_ms: time, served_by: server }) {
   const { agents, warnings } = status;
   updateText(getElement("source"), `cluster ${status.cluster_id || "unknown"} · reported by ${status.reported_by}`);
   if (isOutdated) setHealth("bad", "No answer");
@@ -41,7 +43,7 @@ function renderSummary({ status, samples, time_ms: time }) {
   else setHealth("good", "Healthy");
 
   const ageSeconds = Math.round((Date.now() - lastReceived) / 1000);
-  const outdatedNotice = `${status.reported_by} does not answer. Its last report is from ${formatTime(time)}, ${ageSeconds} s ago. Open the page of another controller.`;
+  const outdatedNotice = `${server} does not answer. Its last report is from ${formatTime(time)}, ${ageSeconds} s ago. Open the page of another controller.`;
   const { stale, degraded, held, outdated, unconnected, duplicates: duplicate, unregistered, maintenance } = agents;
   const certificates = status.expiring_certificates.map(({ identity, not_after: notAfter }) => `${identity} (${notAfter.slice(0, 10)})`);
   updateChildren(getElement("warnings"), isOutdated ? [createElement("li", "", outdatedNotice)] : [
@@ -50,13 +52,13 @@ function renderSummary({ status, samples, time_ms: time }) {
   ]);
   updateChildren(getElement("notes"), isOutdated ? [] : createNameLists({ unregistered, maintenance }));
 
-  const latest = samples.at(-1);
+  const latest = samples.slice(-1).find((sample) => !sample.unknown && time - sample.time_ms <= maxSampleAgeMilliseconds);
   const figures = {
     Leader: status.leader || "none",
     "Agents connected": formatNumber(agents.connected_count),
     "Hypervisors registered": formatNumber(agents.registered_count),
     Version: formatNumber(status.version),
-    "Changes per second": formatNumber(Math.round(latest?.changes_per_second ?? 0)),
+    "Changes per second": latest ? formatNumber(Math.round(latest.changes_per_second)) : "–",
     "Commit latency p99": latest?.p99_ms ? `${formatNumber(latest.p99_ms)} ms` : "–",
   };
   updateChildren(getElement("summary"), Object.entries(figures).map(([label, value]) =>
@@ -90,7 +92,7 @@ function renderControllers({ status: { controllers }, controller_states: states 
   updateChildren(getElement("reasons"), isOutdated ? [] : reasons.map((text) => createElement("li", "", text)));
 }
 
-function renderHistory({ status, samples, events, time_ms: end, history_start_ms: historyStart }) {
+function renderHistory({ status, samples, events, time_ms: end, history_start_ms: historyStart, history_end_ms: historyEnd, served_by: server }) {
   const start = end - 1000 * Number(getElement("duration").value);
   const isVisible = (item) => item.time_ms >= start;
   const range = { start, end, samples: samples.filter(isVisible), events: events.filter(isVisible) };
@@ -108,7 +110,9 @@ function renderHistory({ status, samples, events, time_ms: end, history_start_ms
 
   const items = events.toReversed().map((event) =>
     createElement("li", "", createElement("time", "", formatTime(event.time_ms)), createElement("span", event.kind, event.text)));
-  const coverage = `${items.length > 0 ? "These are the events" : "No event"} from ${formatTime(historyStart)} to ${formatTime(end)}. ${status.reported_by} has no earlier record.`;
+  const missing = end - historyEnd > maxSampleAgeMilliseconds ? "earlier or later" : "earlier";
+  const coverage = historyStart === 0 ? `${server} has no record yet.` :
+    `${items.length > 0 ? "These are the events" : "No event"} from ${formatTime(historyStart)} to ${formatTime(historyEnd)}. ${server} has no ${missing} record.`;
   updateChildren(getElement("events"), [...items, createElement("li", "secondary", coverage)]);
 }
 

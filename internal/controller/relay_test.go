@@ -1,0 +1,121 @@
+package controller_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+)
+
+// proxyAPI restarts controller behind a proxy at its API address, which discards what the controller called blockedName sends.
+func (f *fixture) proxyAPI(controller *cluster.Controller, blockedName *atomic.Pointer[string]) {
+	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
+	f.requireNoError(err)
+	own, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: controller.Name})
+	f.requireNoError(err)
+	innerAddress, err := f.ReserveAddress()
+	f.requireNoError(err)
+	f.requireNoError(controller.Stop(f.ctx))
+	serverConfig := own.NewServerConfig()
+	serverConfig.NextProtos = []string{"h2", "http/1.1"}
+	listener, err := tls.Listen("tcp", controller.APIAddress, serverConfig)
+	f.requireNoError(err)
+	f.t.Cleanup(func() { listener.Close() })
+	forwardConnection := func(outer *tls.Conn) error {
+		defer outer.Close()
+		if err := outer.Handshake(); err != nil {
+			return err
+		}
+		caller, err := pki.GetPeerIdentity(outer.ConnectionState())
+		if err != nil {
+			return err
+		}
+		credentials, err := authority.Issue(caller)
+		if err != nil {
+			return err
+		}
+		clientConfig := credentials.NewClientConfig("")
+		clientConfig.NextProtos = strings.Fields(outer.ConnectionState().NegotiatedProtocol)
+		inner, err := tls.Dial("tcp", innerAddress, clientConfig)
+		if err != nil {
+			return err
+		}
+		defer inner.Close()
+		go func() { _, _ = io.Copy(outer, inner); outer.Close() }()
+		_, err = io.Copy(blockableWriter{inner, func() bool { return *blockedName.Load() == caller.Name }}, outer)
+		return err
+	}
+	go func() {
+		for outer, err := listener.Accept(); err == nil; outer, err = listener.Accept() {
+			go func() { _ = forwardConnection(outer.(*tls.Conn)) }() // The caller sees the closed connection.
+		}
+	}()
+	controller.Command = append(controller.Command, "--api-address", innerAddress)
+	f.requireNoError(controller.Start())
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+}
+
+type blockableWriter struct {
+	net.Conn
+	isBlocked func() bool
+}
+
+func (w blockableWriter) Write(data []byte) (int, error) {
+	if w.isBlocked() {
+		return len(data), nil
+	}
+	return w.Conn.Write(data)
+}
+
+func TestFollowerKnowsThePortsOfAFollowerThatItCannotReach(t *testing.T) {
+	t.Parallel()
+	const hypervisorCount = 3
+	f := startFixture(t, cluster.Options{VoterCount: 3})
+	var blockedNames [3]atomic.Pointer[string]
+	for index, controller := range f.Controllers {
+		blockedNames[index].Store(new(""))
+		f.proxyAPI(controller, &blockedNames[index])
+	}
+	f.startFleet(hypervisorCount)
+	version := f.apply(putPort(0))
+	// Under load the leader may change, so each attempt cuts the link between the current followers.
+	f.waitUntil(func() error {
+		for index := range blockedNames {
+			blockedNames[index].Store(new(""))
+		}
+		_, followers := f.findRoles()
+		asked, master := followers[0], followers[1]
+		agents := mustCall(f, f.client.Switches().ListAgents, &holdfastv1.ListAgentsRequest{}).Agents
+		if slices.ContainsFunc(agents, func(agent *holdfastv1.AgentStatus) bool { return agent.Master != master.Name }) {
+			for _, controller := range f.Controllers {
+				weight := map[bool]uint32{true: 100}[controller == master]
+				_ = getCallError(f, f.client.Cluster().SetWeight, &holdfastv1.SetWeightRequest{Controller: controller.Name, Weight: weight}) // The next attempt checks it.
+			}
+			return fmt.Errorf("not every agent has the master %s: %v", master.Name, agents)
+		}
+		blockedNames[master.Index].Store(&asked.Name)
+		stub := f.dial(asked)
+		waited, err := tryCall(f, stub.WaitForVersion, &holdfastv1.WaitForVersionRequest{Version: version, AllHypervisors: true})
+		if err != nil || !waited.Reached {
+			return errors.Join(fmt.Errorf("the wait ended with %v", waited), err)
+		}
+		listed, err := tryCall(f, stub.List, &holdfastv1.ListRequest{Kind: "port", IncludeStatus: true})
+		if err != nil || slices.ContainsFunc(listed.PortStatuses, func(status *holdfastv1.PortStatus) bool { return status.State != "active" }) {
+			return errors.Join(fmt.Errorf("the statuses are %v", listed.GetPortStatuses()), err)
+		}
+		require.Len(t, listed.PortStatuses, hypervisorCount)
+		require.Nil(t, findController(mustCall(f, stub.GetStatus, &holdfastv1.GetStatusRequest{}), master.Name).Status, "the link is not cut")
+		return nil
+	})
+}
