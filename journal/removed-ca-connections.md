@@ -2,12 +2,12 @@
 
 **Found by** an independent tester, a model.
 
-**Symptom.** 20 s after a CA had been removed from `ca.crt`, an open connection with its certificate could still apply transactions.
+**Symptom.** 20 s after a CA had been removed from `ca.crt`, an open connection with its certificate could still apply transactions. By reading, the connections of agents and peers lasted too.
 
 **Cause.** TLS verifies a certificate only during the handshake.
 
-**Fix.** Once a second, the API server verifies each connection that it has not yet verified against the current CAs, and closes those that fail.
+**Fix.** The API server, the agent listener, both ends of a peer connection and the agent register each peer with their credentials. Those examine the CA file once a second. After a change they verify every peer again, as of the time it connected so that an expired agent keeps its session, and close one connection per millisecond of those that fail. A first version covered only the API.
 
-**Cost.** One more verification of each API connection's chain. The connections of agents and peers are not closed: a rotation would end those of the whole fleet at once. Restart the controllers in turn after a CA has leaked.
+**Cost.** Removing a CA ends every connection that predates the new certificates, so it can cause an election and moves agents. Once the file has changed, each new connection is verified twice until the process restarts.
 
-**Test.** `TestRemovalOfACAClosesItsAPIConnections`.
+**Tests.** `TestRemovalOfACAClosesItsAPIConnections`, `TestRemovalOfACAClosesItsAgentConnections`, `TestPeerOfARemovedCAIsDisconnected` and `TestChangeOfTheCAEndsOldSessionsAndKeepsTheCluster`.

@@ -111,6 +111,7 @@ func (l *link) connect() (err error) {
 	if err != nil {
 		return err
 	}
+	context.AfterFunc(l.ctx, config.Credentials.WatchPeer(l.tls.ConnectionState(), func() { l.cancel(errors.New("the controller's CA has been removed")) }))
 	l.controller.Name, l.reader = identity.Name, protocol.NewReader(l.tls, protocol.MaxControllerFrameSize)
 	l.update(func(s *selector) { s.recordHandshake(l.contact, identity.Name) })
 	return nil

@@ -3,7 +3,7 @@ package controller_test
 import (
 	"crypto/tls"
 	"errors"
-	"io"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,11 +16,12 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func TestEveryNameOfACertificateCanBeRevoked(t *testing.T) {
@@ -83,23 +84,25 @@ func TestRemovalOfACAClosesItsAPIConnections(t *testing.T) {
 }
 
 func TestRemovalOfACAClosesItsAgentConnections(t *testing.T) {
-	knownbug.ExpectFailure(t, "the connection of the removed CA is still open", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		f := startFixture(t, cluster.Options{VoterCount: 1})
-		credentials, removeAuthority := f.addAuthority(pki.Identity{Role: pki.RoleAgent, Name: "hv-0"})
-		var connection *tls.Conn
-		f.waitUntil(func() (err error) {
-			if connection, err = tls.Dial("tcp", f.Controllers[0].AgentAddress, credentials.NewClientConfig("")); err != nil {
-				return err
-			}
-			t.Cleanup(func() { connection.Close() })
-			_, err = connection.Read(make([]byte, 1))
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	credentials, removeAuthority := f.addAuthority(pki.Identity{Role: pki.RoleAgent, Name: "hv-0"})
+	var connection *tls.Conn
+	f.waitUntil(func() (err error) {
+		if connection, err = tls.Dial("tcp", f.Controllers[0].AgentAddress, credentials.NewClientConfig("")); err != nil {
 			return err
-		})
-		removeAuthority()
-		f.requireNoError(connection.SetDeadline(time.Now().Add(3 * time.Second)))
-		_, err := io.Copy(io.Discard, connection)
-		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "the connection of the removed CA is still open")
+		}
+		t.Cleanup(func() { connection.Close() })
+		_, err = connection.Read(make([]byte, 1))
+		return err
+	})
+	removeAuthority()
+	// The probes keep the connection from timing out.
+	f.waitUntil(func() error {
+		if _, err := connection.Write(protocol.AppendMessage(nil, &protocol.Probe{})); err == nil {
+			return errors.New("the connection of the removed CA is still open")
+		}
+		return nil
 	})
 }
 
@@ -119,4 +122,86 @@ func TestStartingControllerGivesNoStatusToARevokedIdentity(t *testing.T) {
 		// Later, a controller that still knows no member must be able to say so.
 		require.False(t, outcome == "ok" && time.Since(startedAt) < 2*time.Second, "the status was served")
 	}
+}
+
+func TestChangeOfTheCAEndsOldSessionsAndKeepsTheCluster(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 3})
+	getFile := func(controller *cluster.Controller, flag string) string {
+		return controller.Command[slices.Index(controller.Command, flag)+1]
+	}
+	issueFiles := func(authority *pki.Authority, identity pki.Identity) pki.Files {
+		credentials, err := authority.Issue(identity)
+		f.requireNoError(err)
+		files, err := credentials.Save(t.TempDir())
+		f.requireNoError(err)
+		return files
+	}
+	replaceFile := func(destination string, sources ...string) {
+		var content []byte
+		for _, source := range sources {
+			part, err := os.ReadFile(source)
+			f.requireNoError(err)
+			content = append(content, part...)
+		}
+		f.requireNoError(os.WriteFile(destination+".new", content, 0o600))
+		f.requireNoError(os.Rename(destination+".new", destination))
+	}
+	oldAuthority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
+	f.requireNoError(err)
+	newAuthority, err := pki.NewAuthority()
+	f.requireNoError(err)
+	agent := pki.Identity{Role: pki.RoleAgent, Name: "hv-0"}
+	agentFiles, adminFiles := issueFiles(oldAuthority, agent), issueFiles(newAuthority, pki.Identity{Role: pki.RoleAdmin, Name: "carol"})
+	_, err = f.StartChild("agent", []string{
+		"agent", "--switch", "memory", "--controllers", f.Topology.FormatAgentSeeds(), "--listen", "",
+		"--ca-file", agentFiles.CAFile, "--certificate-file", agentFiles.CertificateFile, "--key-file", agentFiles.KeyFile,
+	})
+	f.requireNoError(err)
+	f.apply(putHypervisor(0), putNetwork("shared", "10.0.0.0/24"))
+	f.waitForStatus(f.Controllers[0], func(status *holdfastv1.GetStatusResponse) bool { return status.Agents.ConnectedCount == 1 })
+
+	caFile := getFile(f.Controllers[0], "--ca-file")
+	replaceFile(caFile, caFile, adminFiles.CAFile)
+	replaceFile(agentFiles.CAFile, caFile)
+	renewed := issueFiles(newAuthority, agent)
+	replaceFile(agentFiles.CertificateFile, renewed.CertificateFile)
+	replaceFile(agentFiles.KeyFile, renewed.KeyFile)
+	for _, controller := range f.Controllers {
+		renewed = issueFiles(newAuthority, pki.Identity{Role: pki.RoleController, Name: controller.Name})
+		replaceFile(getFile(controller, "--certificate-file"), renewed.CertificateFile)
+		replaceFile(getFile(controller, "--key-file"), renewed.KeyFile)
+	}
+	credentials, err := pki.LoadCredentials(adminFiles)
+	f.requireNoError(err)
+	admin, err := client.New(client.Config{Endpoints: []string{f.Controllers[0].GetAPIURL()}, TLS: credentials.NewClientConfig("")})
+	f.requireNoError(err)
+	defer admin.Close()
+	replaceFile(agentFiles.CAFile, adminFiles.CAFile)
+	replaceFile(caFile, adminFiles.CAFile)
+	// The old connections end within 2 s.
+	time.Sleep(2500 * time.Millisecond)
+	f.waitUntil(func() error {
+		version, err := admin.Apply(f.ctx, client.NewApplyRequest(putPort(0)))
+		if err != nil {
+			return err
+		}
+		response, err := tryCall(f, admin.Intent().WaitForVersion, &holdfastv1.WaitForVersionRequest{Version: version, AllHypervisors: true})
+		if err == nil && !response.Reached {
+			return fmt.Errorf("unexpected response %v", response)
+		}
+		return err
+	})
+
+	// An agent also leaves a master whose CA only it has removed.
+	foreignAuthority, err := pki.NewAuthority()
+	f.requireNoError(err)
+	replaceFile(agentFiles.CAFile, issueFiles(foreignAuthority, agent).CAFile)
+	f.waitUntil(func() error {
+		response, err := tryCall(f, admin.Switches().ListAgents, &holdfastv1.ListAgentsRequest{})
+		if err == nil && (len(response.UnreachableControllers) > 0 || response.Agents[0].State != "unconnected") {
+			return fmt.Errorf("unexpected response %v", response)
+		}
+		return err
+	})
 }

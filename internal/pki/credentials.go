@@ -31,6 +31,7 @@ type Credentials struct {
 	current  atomic.Pointer[material]
 	// agentExpiries maps a name, and callerExpiries an Identity, to an Expiry.
 	agentExpiries, callerExpiries sync.Map
+	peers                         peerTable
 
 	files          Files // zero for credentials issued in memory
 	reloadMutex    sync.Mutex
@@ -53,7 +54,7 @@ type fileStamp struct {
 }
 
 // LoadCredentials reads files. Each later handshake reads them again if they
-// changed; established connections are unaffected. Files that do not load, or
+// changed; established connections are unaffected, apart from WatchPeer. Files that do not load, or
 // that carry another identity, are logged and the previous ones stay in use.
 func LoadCredentials(files Files) (*Credentials, error) {
 	if files.CAFile == "" || files.CertificateFile == "" || files.KeyFile == "" {
@@ -65,7 +66,7 @@ func LoadCredentials(files Files) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials.identity = id
+	credentials.identity, credentials.peers.initialCAs = id, loaded.caPEM
 	credentials.current.Store(loaded)
 	return credentials, nil
 }
@@ -200,7 +201,7 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsa
 	if err != nil {
 		return Identity{}, err
 	}
-	chains, err := verifyChain(state, c.getMaterial().roots, usage)
+	chains, err := verifyChain(state, c.getMaterial().roots, usage, time.Time{})
 	if err != nil {
 		return Identity{}, fmt.Errorf("verify certificate of %s: %w", id, err)
 	}
@@ -210,21 +211,13 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsa
 	return id, nil
 }
 
-func verifyChain(state tls.ConnectionState, roots *x509.CertPool, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+// verifyChain takes the zero time for the present.
+func verifyChain(state tls.ConnectionState, roots *x509.CertPool, usage x509.ExtKeyUsage, at time.Time) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: at}
 	for _, intermediate := range state.PeerCertificates[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
 	return state.PeerCertificates[0].Verify(options)
-}
-
-// GetRoots returns the trusted CAs, after it has read the files again if they changed. Only that makes it return another pointer.
-func (c *Credentials) GetRoots() *x509.CertPool { return c.getMaterial().roots }
-
-// VerifyClient checks the client of an established connection against roots.
-func VerifyClient(state tls.ConnectionState, roots *x509.CertPool) error {
-	_, err := verifyChain(state, roots, x509.ExtKeyUsageClientAuth)
-	return err
 }
 
 // Save writes ca.crt, ROLE-NAME.crt and ROLE-NAME.key into directory, each

@@ -126,6 +126,7 @@ func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
 	err := c.register()
 	if err == nil {
 		connlimit.Protect(raw, c.hypervisor)
+		defer h.config.Credentials.WatchPeer(c.tls.ConnectionState(), cancel)()
 		err = c.readFrames()
 		c.unregister()
 	}

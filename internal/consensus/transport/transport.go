@@ -172,25 +172,29 @@ func (t *Transport) buildHello(purpose schema.Purpose, lane uint32) schema.Messa
 // connection is a TLS connection that closes with the transport.
 type connection struct {
 	*tls.Conn
-	stopWatching func() bool
+	stopWatching   func() bool
+	stopWatchingCA func()
 }
 
 // Close skips the TLS close alert, whose write could block.
 func (c connection) Close() error {
 	c.stopWatching()
+	c.stopWatchingCA()
 	return c.NetConn().Close()
 }
 
 // performHandshake completes the TLS handshake, and closes the connection if that fails.
 func (t *Transport) performHandshake(tlsConnection *tls.Conn) (connection, error) {
-	conn := connection{tlsConnection, context.AfterFunc(t.ctx, func() { tlsConnection.NetConn().Close() })}
+	conn := connection{tlsConnection, context.AfterFunc(t.ctx, func() { tlsConnection.NetConn().Close() }), func() {}}
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	err := conn.HandshakeContext(ctx)
 	if err != nil {
 		conn.Close()
+		return conn, err
 	}
-	return conn, err
+	conn.stopWatchingCA = t.Credentials.WatchPeer(conn.ConnectionState(), func() { tlsConnection.NetConn().Close() })
+	return conn, nil
 }
 
 // dial connects to the controller called name, or to any controller if name is empty.

@@ -52,6 +52,10 @@ func (e *endpoint) ReportSendFailure(string)       {}
 func startEndpoint(t *testing.T, authority *pki.Authority, role pki.Role, name string) *endpoint {
 	credentials, err := authority.Issue(pki.Identity{Role: role, Name: name})
 	require.NoError(t, err)
+	return startEndpointWith(t, credentials)
+}
+
+func startEndpointWith(t *testing.T, credentials *pki.Credentials) *endpoint {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	e := &endpoint{messages: make(chan receivedMessage, 100), disconnections: make(chan string, 100), bulkGate: make(chan struct{})}
@@ -177,6 +181,30 @@ func TestRevokedPeerIsDisconnectedAndRejected(t *testing.T) {
 	receiver.SetRevoked(nil)
 	_, err = sender.Discover(receiver.Listener.Addr().String())
 	require.NoError(t, err)
+}
+
+func TestPeerOfARemovedCAIsDisconnected(t *testing.T) {
+	saveCredentials := func(authority *pki.Authority) pki.Files {
+		credentials, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: "b"})
+		require.NoError(t, err)
+		files, err := credentials.Save(t.TempDir())
+		require.NoError(t, err)
+		return files
+	}
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	other, err := pki.NewAuthority()
+	require.NoError(t, err)
+	files := saveCredentials(authority)
+	credentials, err := pki.LoadCredentials(files)
+	require.NoError(t, err)
+	sender, receiver := startEndpoint(t, authority, pki.RoleController, "a"), startEndpointWith(t, credentials)
+	sender.SetMembership("test", &schema.Membership{Members: []*schema.Member{{Name: "b", PeerAddress: receiver.Listener.Addr().String(), Voter: true}}})
+	sender.sendToB(t, newRaftMessage(raftpb.MsgHeartbeat))
+	receiveValue(t, receiver.messages)
+
+	require.NoError(t, os.Rename(saveCredentials(other).CAFile, files.CAFile))
+	require.Equal(t, "a", receiveValue(t, receiver.disconnections))
 }
 
 func FuzzReadMessage(f *testing.F) {

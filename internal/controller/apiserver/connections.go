@@ -3,7 +3,6 @@ package apiserver
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"net"
 	"net/http"
 	"sync"
@@ -27,11 +26,10 @@ type connectionKey struct{}
 // connection caches the caller, so that a request parses no certificate.
 type connection struct {
 	getCaller func() (*Caller, error) // Valid once the handshake has completed.
-	// identity and expiryTimer are set by the first call of getCaller, under connectionTable.mutex.
+	// identity, expiryTimer and stopWatch are set by the first call of getCaller, under connectionTable.mutex.
 	identity    string
 	expiryTimer *time.Timer
-	// roots are the CAs that closeUntrusted has last verified the connection against, or nil.
-	roots *x509.CertPool
+	stopWatch   func()
 }
 
 // GetCaller returns the caller of the request whose context is ctx.
@@ -44,6 +42,7 @@ func GetCaller(ctx context.Context) *Caller {
 // expires or its CA is removed. TLS checks a certificate only during the handshake.
 type connectionTable struct {
 	onAuthenticated func(*Caller)
+	credentials     *pki.Credentials
 
 	mutex sync.Mutex
 	open  map[*tls.Conn]*connection
@@ -78,6 +77,7 @@ func (t *connectionTable) authenticateCaller(secured *tls.Conn) (*Caller, error)
 	if known := t.open[secured]; known != nil {
 		known.identity = caller.Text
 		known.expiryTimer = time.AfterFunc(time.Until(state.PeerCertificates[0].NotAfter), func() { abortConnection(secured) })
+		known.stopWatch = t.credentials.WatchPeer(state, func() { abortConnection(secured) })
 	}
 	return caller, nil
 }
@@ -89,6 +89,7 @@ func (t *connectionTable) recordState(raw net.Conn, state http.ConnState) {
 	if state == http.StateClosed {
 		if known != nil && known.expiryTimer != nil {
 			known.expiryTimer.Stop()
+			known.stopWatch()
 		}
 		delete(t.open, raw.(*tls.Conn))
 	}
@@ -110,23 +111,6 @@ func (t *connectionTable) closeCallers(identities map[string]bool) {
 	defer t.mutex.Unlock()
 	for secured, known := range t.open {
 		if identities[known.identity] {
-			abortConnection(secured)
-		}
-	}
-}
-
-// closeUntrusted closes the authenticated connections whose certificates no longer lead to one of roots.
-func (t *connectionTable) closeUntrusted(roots *x509.CertPool) {
-	var unverified []*tls.Conn
-	t.mutex.Lock()
-	for secured, known := range t.open {
-		if known.identity != "" && known.roots != roots {
-			known.roots, unverified = roots, append(unverified, secured)
-		}
-	}
-	t.mutex.Unlock()
-	for _, secured := range unverified {
-		if pki.VerifyClient(secured.ConnectionState(), roots) != nil {
 			abortConnection(secured)
 		}
 	}

@@ -24,7 +24,6 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
-	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // Policy says who may call a procedure, and when.
@@ -62,9 +61,6 @@ const (
 	maxUndelayedRejectionRate = 1000
 	rejectionDelay            = 250 * time.Millisecond
 )
-
-// rootsCheckInterval is how often the open connections are checked against the CA file.
-const rootsCheckInterval = time.Second
 
 // Config configures a Server.
 type Config struct {
@@ -120,6 +116,7 @@ func New(config Config) *Server {
 	}
 	s.rejectionLimiter = rate.NewLimiter(maxUndelayedRejectionRate, maxUndelayedRejectionRate)
 	s.connections.open, s.connections.onAuthenticated = map[*tls.Conn]*connection{}, config.OnAuthenticated
+	s.connections.credentials = config.Credentials
 	s.streamContext, s.endStreams = context.WithCancel(context.Background())
 	s.revoked.Store(&map[string]bool{})
 	s.server = &http.Server{
@@ -148,13 +145,6 @@ func New(config Config) *Server {
 
 // Serve accepts connections until Shutdown, after which it returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	ctx, cancel := context.WithCancel(s.streamContext)
-	defer cancel()
-	go func() {
-		for wait.Sleep(ctx, rootsCheckInterval) == nil {
-			s.connections.closeUntrusted(s.config.Credentials.GetRoots())
-		}
-	}()
 	if err := s.server.ServeTLS(lossrepair.WrapListener(listener), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
