@@ -76,3 +76,28 @@ A lower share means more coalescing and up to 400 ms of latency, not lost change
   A verdict during a site loss gives the rest more agents than their links carry, and changes are late until the site returns.
 - An agent stays in a transfer queue that advances, even if its standby is idle.
 - Seven of the limiter's rules can be reverted without failing a test of its model. Some were added for the runs above, and none was removed again to measure it alone.
+
+## Verdicts and handshakes on overloaded links
+
+The logs of the runs that still failed had two more loops.
+
+1. While all survivors were overloaded, one of them got a verdict, mostly because TCP had delayed its padded probes. Nobody could take its agents.
+   Each probe now says whether its sender's link is overloaded. While most of a group say so, a slow member gets no verdict, and a stalled one only after a second.
+2. In the second after the loss, a survivor tried to send 36,000 TCP segments on a link for 13,000, and accepted 1,700 connections. The present agents lost
+   their deltas, and dialed too. Handshakes now get as many packets as the deltas, and TCP gets no tail loss probes there.
+   The second reader showed in a model that the listener's queue then grows to the agents' timeout, so that 158 of 1,500 handshakes succeed. It is now cut at 3 s.
+
+Single runs with seed 2, each with the changes above it, on a build with [speed work that was left out](abandoned-speed-work.md). The first row at 15,000 also had two verdicts at the start of the load, which neither change prevents, so it overstates the second row's gain.
+
+| Packets/s | Change | Convergence | Fault p99, ms | Late changes | False failovers |
+|---|---|---|---|---|---|
+| 15,000 | None | 11.2 s | 24,651 | 2,595 | 7,008 |
+| | No move onto overloaded links | At once | 3,882 | 0 | 777 |
+| | Paced handshakes, no tail loss probes | At once | 2,469 | 0 | 0 |
+| 13,000 | None | 14.8 s | 28,648 | 3,530 | 5,870 |
+| | No move onto overloaded links | 11.9 s | 25,958 | 3,210 | 4,161 |
+| | Paced handshakes, no tail loss probes | 12.7 s | 26,573 | 2,353 | 4,571 |
+
+**At 13,000 the survivors still do not recover until the site returns.** Replication and one cycle of deltas need about 85% of that link. What fills the rest is what the
+controller does not limit: the kernel's SYN-ACKs and acknowledgements, and answers to agents that ask for a `Status`, 2,000 a second, each with all unacknowledged deltas.
+A load that starts at once still causes a verdict within about 150 ms, before any limiter has noticed it.

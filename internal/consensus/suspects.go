@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
@@ -38,9 +37,12 @@ func (n *Node) ReportTransfer(byteCount int) {
 	n.submit(func() { n.replica.ReportTransfer(byteCount) })
 }
 
-// ReportFullLink tells the failure detector that the process's own traffic of unknown size queues on its link for duration.
-func (n *Node) ReportFullLink(duration time.Duration) {
-	n.submit(func() { n.replica.ReportFullLink(duration) })
+// ReportOverload is replica.Replica.ReportOverload.
+func (n *Node) ReportOverload(isFillingLink bool) {
+	select {
+	case n.inputs <- func() { n.replica.ReportOverload(isFillingLink) }:
+	default: // The caller repeats it, and must not block.
+	}
 }
 
 // publishSuspects runs in the Raft loop.

@@ -111,7 +111,7 @@ func runOnce(ctx context.Context, config Config) error {
 		DatagramSocket: openDatagramSocket(&config, sockets.agent), Egress: egressScheduler,
 		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.GetHistory, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
-		ReportFullLink: c.node.ReportFullLink, GetBacklog: func() time.Duration { return c.node.GetReplicaLag().Backlog },
+		ReportOverload: c.node.ReportOverload, GetBacklog: func() time.Duration { return c.node.GetReplicaLag().Backlog },
 	})
 	c.writes = commit.NewPipeline(commit.Config{
 		Machine: c.machine, StartProposals: c.node.StartProposals, WaitForRead: c.waitForRead, GetReplicaLag: c.node.GetReplicaLag,

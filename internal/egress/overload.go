@@ -10,6 +10,8 @@ const (
 	maxRandomLoss = 0.25
 	// bulkPacketSize is the payload of a full segment at an MTU of 1,500.
 	bulkPacketSize = 1448
+	// Without an adjustment for feedbackTimeout, the agents have left or are idle.
+	feedbackTimeout = 3 * time.Second
 )
 
 // overloadState tells a link that is too slow for the deltas from noise. A stall or a longer path
@@ -31,13 +33,14 @@ func (l *PacketLimiter) IsOverloaded() bool {
 	return l.isOverloaded
 }
 
-// IsFillingLink reports whether the link has a queue that the deltas have probably caused.
-// That excludes the start of an overload, which may follow a fault of the link.
-func (l *PacketLimiter) IsFillingLink(now time.Time) bool {
+// GetRecentOverload reports whether the rate is still lowered after an overload, unless the feedback has ended. isFillingLink means that the link
+// also has a queue that the deltas have probably caused. That excludes the start of an overload, which may follow a fault of the link.
+func (l *PacketLimiter) GetRecentOverload(now time.Time) (isOverloaded, isFillingLink bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isCongested := (l.congestedCount > 0 || l.hasQueue) && now.Sub(l.intervalStart) < OverloadQueueTime
-	return l.isOverloaded && isCongested && now.Sub(l.lastPeak) > OverloadQueueTime
+	feedbackAge := now.Sub(l.intervalStart)
+	isCongested := (l.congestedCount > 0 || l.hasQueue) && feedbackAge < OverloadQueueTime
+	return l.isOverloaded && feedbackAge < feedbackTimeout, l.isOverloaded && isCongested && now.Sub(l.lastPeak) > OverloadQueueTime
 }
 
 // detectOverload reports whether the link's queue overflows, grows even at the lowest rate, or has starved bulk

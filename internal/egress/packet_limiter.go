@@ -114,6 +114,13 @@ func (l *PacketLimiter) getRate() float64 {
 	return max(l.packetRate, l.getFloorRate())
 }
 
+// GetRate returns the current limit in packets per second.
+func (l *PacketLimiter) GetRate() float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getRate()
+}
+
 // GetSlowdown returns the ratio of the peak rate to the current limit.
 func (l *PacketLimiter) GetSlowdown() float64 {
 	l.mutex.Lock()

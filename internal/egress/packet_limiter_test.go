@@ -118,9 +118,11 @@ func TestOtherTrafficThatFillsTheLinkDoesNotBecomeTheBaseline(t *testing.T) {
 	b := newBottleneck()
 	b.packetRate, b.otherRate = 20_000, 25_000
 	b.run(100 * time.Millisecond)
-	require.False(t, b.limiter.IsFillingLink(b.now), "the start of an overload may be a fault of the link")
+	_, isFillingLink := b.limiter.GetRecentOverload(b.now)
+	require.False(t, isFillingLink, "the start of an overload may be a fault of the link")
 	b.run(900 * time.Millisecond)
-	require.True(t, b.limiter.IsFillingLink(b.now))
+	_, isFillingLink = b.limiter.GetRecentOverload(b.now)
+	require.True(t, isFillingLink)
 	throughput, _, _ := b.run(5 * time.Second)
 	require.Less(t, throughput, 800/OverloadQueueTime.Seconds())
 

@@ -333,7 +333,7 @@ func (c *connection) end(refusal *protocol.Refusal) {
 
 // write sends frames without blocking, over TCP, and reports success. A loss is repaired in a round trip.
 func (c *connection) write(frames []byte) bool {
-	defer c.repair.ScheduleTailLossProbe(lossrepair.MinTailLossProbeDelay)
+	defer c.scheduleTailLossProbe()
 	return c.stream.WriteReliably(frames)
 }
 

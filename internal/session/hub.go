@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,8 +53,8 @@ type Config struct {
 	GetReplicaLag func() (staleness, currentFor time.Duration)
 	// GetBacklog, unless nil, returns protocol.Status.BacklogMs.
 	GetBacklog func() time.Duration
-	// ReportFullLink, unless nil, is told that deltas will fill the link for duration.
-	ReportFullLink func(duration time.Duration)
+	// ReportOverload, unless nil, is called every 10 ms while the link is too slow for the deltas. See egress.PacketLimiter.GetRecentOverload.
+	ReportOverload func(isFillingLink bool)
 	// ProposeAcquire commits the requests as one log entry. After an error it is called again.
 	ProposeAcquire func(ctx context.Context, requests []Acquire) error
 	// DatagramSocket has the port of the listener, and Serve closes it. If it is nil, sessions use only TCP.
@@ -99,6 +98,8 @@ type Hub struct {
 	leaveLimiter     *rate.Limiter
 	receiptLimiter   *rate.Limiter
 	handshakeLimiter *rate.Limiter
+	// isLinkOverloaded is that of egress.PacketLimiter.GetRecentOverload, at the last scan.
+	isLinkOverloaded atomic.Bool
 	acquireSignal    chan struct{}
 	// processID is Welcome.process_id.
 	processID    uint64
@@ -149,7 +150,7 @@ func NewHub(config Config) *Hub {
 		returnLimiter:    rate.NewLimiter(handoverRate, handoverRate/50),
 		leaveLimiter:     rate.NewLimiter(handoverRate, handoverRate/50),
 		receiptLimiter:   rate.NewLimiter(receiptRate, receiptBurst),
-		handshakeLimiter: rate.NewLimiter(rate.Limit(min(maxHandshakeRate, handshakeRatePerCore*runtime.GOMAXPROCS(0))), handshakeBurst),
+		handshakeLimiter: rate.NewLimiter(getPeakHandshakeRate(), handshakeBurst),
 		processID:        rand.Uint64() | 1,
 		switchWrites:     writeCounter{reports: map[string][]*protocol.WriteReport{}},
 		acquireSignal:    make(chan struct{}, 1),
@@ -176,9 +177,11 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) error {
 	if h.config.DatagramSocket != nil {
 		group.Go(func() { h.receiveDatagrams(ctx) })
 	}
-	for h.handshakeLimiter.Wait(ctx) == nil {
+	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		switch {
+		case err == nil && !h.admitHandshake(ctx, raw):
+			raw.Close()
 		case err == nil:
 			group.Go(func() { h.serveConnection(ctx, raw) })
 		case ctx.Err() != nil:

@@ -74,18 +74,30 @@ func TestChangeOfHealthAddsNoHeartbeatsToAnOverloadedLink(t *testing.T) {
 func TestFullLinkIsReportedOnlyWhileAnOverloadPersists(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub := newTestHub()
-		var reportCount atomic.Int64
-		hub.config.ReportFullLink = func(time.Duration) { reportCount.Add(1) }
+		var overloadCount, reportCount atomic.Int64
+		hub.config.ReportOverload = func(isFillingLink bool) {
+			overloadCount.Add(1)
+			if isFillingLink {
+				reportCount.Add(1)
+			}
+		}
 		go hub.sender.run(t.Context())
 		overloadLink(t, hub, egress.OverloadQueueTime)
 		require.Zero(t, reportCount.Load(), "the detector must first have time for a verdict")
 		overloadLink(t, hub, egress.OverloadQueueTime)
 		require.Positive(t, reportCount.Load())
+		require.Less(t, hub.handshakeLimiter.Limit(), getPeakHandshakeRate()/2)
 
 		time.Sleep(egress.OverloadQueueTime)
 		reportCount.Store(0)
 		time.Sleep(time.Second)
 		require.Zero(t, reportCount.Load(), "the agents have left, so no feedback ends the overload")
+
+		time.Sleep(2 * time.Second)
+		require.Positive(t, overloadCount.Swap(0))
+		time.Sleep(time.Second)
+		require.Zero(t, overloadCount.Load())
+		require.InDelta(t, float64(getPeakHandshakeRate()), float64(hub.handshakeLimiter.Limit()), 0)
 	})
 }
 

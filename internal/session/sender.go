@@ -10,7 +10,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
@@ -85,8 +84,8 @@ func (s *sender) run(ctx context.Context) {
 			return
 		}
 		now := time.Now()
-		if report := s.hub.config.ReportFullLink; report != nil && !now.Before(s.nextScan) && s.hub.packetLimiter.IsFillingLink(now) {
-			report(egress.MaxQueueTime)
+		if !now.Before(s.nextScan) {
+			s.hub.observeLink(now)
 		}
 		hasBacklog := s.prepareRound(now)
 		s.writeRound()
@@ -219,7 +218,7 @@ func (s *sender) writeRound() {
 			output.needsLossProbe = !c.stream.Send(now, s.frames[output.start:output.end], output.delivery, s.policy, batch).IsZero()
 			// Datagrams repair their own stream, and on TCP the next delta reveals the loss of one.
 			if output.delivery == datagram.DeliveryReliable && !c.stream.IsActive() {
-				c.repair.ScheduleTailLossProbe(lossrepair.MinTailLossProbeDelay)
+				c.scheduleTailLossProbe()
 			}
 		}
 		s.hub.flushBatch(batch)

@@ -79,7 +79,7 @@ func (d *Detector) measureSelf(progress Progress) {
 	report.SchedulingDelay = updateAverage(report.SchedulingDelay, int64(min(lateness, maxSchedulingSample)),
 		min(elapsed, probeInterval+maxSchedulingSample), averageTimeConstant)
 	report.CpuCores = updateAverage(report.CpuCores, float32(cpuTime-d.cpuTime)/float32(elapsed), elapsed, averageTimeConstant)
-	d.cpuTime, d.canVote, report.IsTransferring = cpuTime, progress.CanVote, progress.IsTransferring
+	d.cpuTime, d.canVote, report.IsTransferring, report.IsOverloaded = cpuTime, progress.CanVote, progress.IsTransferring, progress.IsOverloaded
 
 	maxLossScore := report.LossScore
 	if d.hasNewLoss {

@@ -196,3 +196,30 @@ func TestTransferDoesNotDelayTheVerdictOnALeaderThatIsLostWithItsSite(t *testing
 	s.nodes[1].setBlocked(true)
 	require.Less(t, s.runUntil(time.Second, s.nodes[0].isSuspected), 100*ms)
 }
+
+func TestOnlyAnUnresponsiveMemberIsSuspectedWhileMostAreOverloaded(t *testing.T) {
+	for name, injected := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			measureDetection := func(overloadedCount int) time.Duration {
+				s := newSimulation(1, 5, 0, func(s *simulation) {
+					for _, n := range s.nodes[:overloadedCount] {
+						n.progress.IsOverloaded = true
+					}
+				})
+				injected.inject(s.nodes[0])
+				return s.runUntil(3*time.Second, s.nodes[0].isSuspected)
+			}
+			usual, actual := measureDetection(0), measureDetection(3)
+			require.Equal(t, usual, measureDetection(2), "the others can take the agents")
+			switch {
+			case injected.cause == CauseSilent:
+				require.Equal(t, usual, actual)
+			case injected.cause == CauseBulkStalled || name == "cannot_hear":
+				require.InDelta(t, usual+connectTimeout, actual, float64(200*ms))
+			default:
+				require.GreaterOrEqual(t, actual, max(usual+ms, connectTimeout))
+			}
+		})
+	}
+}

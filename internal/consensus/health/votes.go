@@ -96,12 +96,19 @@ func (d *Detector) castVotes() (hasChanged bool) {
 
 // chooseSuspects fills the slots of g.
 func (d *Detector) chooseSuspects(g *group) (candidates []*member) {
-	faultyCount := 0
+	faultyCount, servingCount, overloadedCount := 0, 0, 0
 	for _, m := range g.members {
 		if m.observedFault.cause != "" {
 			faultyCount++
 		}
+		if !m.isSuspected && d.isReportCurrent(m) {
+			servingCount++
+			if m.report.IsOverloaded {
+				overloadedCount++
+			}
+		}
 	}
+	isOverloaded := overloadedCount > max(1, servingCount/2)
 	// Stalls of single hosts grow with the group, so a fault of a small part of it must last longer.
 	var persistence time.Duration
 	if faultyCount*nonVotersPerInterval < len(g.members) {
@@ -111,9 +118,13 @@ func (d *Detector) chooseSuspects(g *group) (candidates []*member) {
 		if d.now-m.failedAt >= m.holdDown {
 			m.heldCause = ""
 		}
-		// Many slow members have a common cause, and the rest could not take their agents.
-		canMove := m.observedFault.isUnresponsive || faultyCount <= g.maxFaultyCount
-		if m != d.self && (m.heldCause != "" || (d.isConfirmed(m, max(m.observedFault.backoff, persistence)) && canMove)) {
+		// Many slow or overloaded members have a common cause, and the rest could not take their agents.
+		f := m.observedFault
+		canMove := f.isUnresponsive || faultyCount <= g.maxFaultyCount
+		if isOverloaded && f.cause != CauseSilent { // A full link delays full-size probes by several of TCP's timeouts.
+			canMove = f.isUnresponsive && d.now-f.causeStartedAt >= connectTimeout
+		}
+		if m != d.self && (m.heldCause != "" || (d.isConfirmed(m, max(f.backoff, persistence)) && canMove)) {
 			candidates = append(candidates, m)
 		}
 	}

@@ -47,10 +47,10 @@ type suspicionState struct {
 	// attempts are the last two attempts to replace a leader, oldest first.
 	attempts [2]replacementAttempt
 
-	transferringUntil   time.Duration
-	fullLinkUntil       time.Duration
-	transferByteCount   uint64
-	checkpointSendCount int
+	transferringUntil              time.Duration
+	fullLinkUntil, overloadedUntil time.Duration
+	transferByteCount              uint64
+	checkpointSendCount            int
 }
 
 type replacementAttempt struct {
@@ -106,6 +106,7 @@ func (r *Replica) measureProgress() health.Progress {
 	return health.Progress{
 		SyncDelay: r.getWriteAge(), ApplyDelay: r.getBacklogAge(), ReplicationDelay: r.getReplicationDelay(),
 		IsTransferring: r.now < max(r.transferringUntil, r.fullLinkUntil) || r.hasBulkTraffic(tickInterval),
+		IsOverloaded:   r.now < r.overloadedUntil,
 		CanVote:        r.raft != nil && r.isVotingMember(),
 	}
 }
@@ -134,9 +135,14 @@ func (r *Replica) ReportTransfer(byteCount int) {
 	r.transferringUntil = min(max(r.transferringUntil, r.now)+time.Duration(byteCount)*linkTimePerByte, r.now+transferGracePeriod)
 }
 
-// ReportFullLink tells the detector that the member's own traffic fills its link for duration.
-func (r *Replica) ReportFullLink(duration time.Duration) {
-	r.fullLinkUntil = r.now + duration
+// ReportOverload tells the detector that the member's link can take no further agents,
+// and whether the member's own traffic queues on it. The caller repeats it while that holds.
+func (r *Replica) ReportOverload(isFillingLink bool) {
+	const validity = 80 * time.Millisecond
+	r.overloadedUntil = r.now + validity
+	if isFillingLink {
+		r.fullLinkUntil = r.overloadedUntil
+	}
 }
 
 func (r *Replica) setSuspects(suspects []health.Suspect) {

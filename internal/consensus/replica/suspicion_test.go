@@ -259,14 +259,17 @@ func TestFullLinkDefersASlowLinkVerdictForItsDuration(t *testing.T) {
 	s, leader, followers := startSteadySimulation(t, 1, nil)
 	hasVerdict := func() bool { return len(followers[0].replica.GetSuspects()) > 0 }
 	leader.runStep(func() {
-		leader.replica.ReportFullLink(2 * time.Second)
+		leader.replica.ReportOverload(true)
 		leader.replica.ReportTransfer(1) // Its bound, transferGracePeriod, must not apply to the full link.
 	})
 	s.runFor(20 * time.Millisecond)
 	for _, n := range followers {
 		s.getLink(leader, n).extraDelay = 40 * time.Millisecond
 	}
-	require.False(t, s.runUntil(1900*time.Millisecond, hasVerdict))
+	for range 190 {
+		leader.runStep(func() { leader.replica.ReportOverload(true) })
+		require.False(t, s.runUntil(10*time.Millisecond, hasVerdict))
+	}
 	require.True(t, s.runUntil(500*time.Millisecond, hasVerdict))
 	require.Equal(t, []health.Suspect{{Name: leader.name, Cause: health.CauseSlowLink}}, followers[0].replica.GetSuspects())
 }
@@ -274,7 +277,7 @@ func TestFullLinkDefersASlowLinkVerdictForItsDuration(t *testing.T) {
 func TestReadRequestsFollowRelaysOnAFullLink(t *testing.T) {
 	s, leader, followers := startSimulation(t, 1, nil)
 	proposer := followers[0]
-	proposer.runStep(func() { proposer.replica.ReportFullLink(time.Second) })
+	proposer.runStep(func() { proposer.replica.fullLinkUntil = proposer.replica.now + time.Second })
 	s.getLink(proposer, leader).dropsLargePackets = true
 	s.propose(proposer, nil)
 	s.runFor(5 * time.Millisecond)

@@ -2170,8 +2170,10 @@ type HealthProbe struct {
 	IsIsolated bool `protobuf:"varint,13,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	// The time since the sender last had every committed entry, as a leader confirmed it.
 	ReplicationDelay int64 `protobuf:"varint,14,opt,name=replication_delay,json=replicationDelay,proto3" json:"replication_delay,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender's link is too slow for its present agents.
+	IsOverloaded  bool `protobuf:"varint,15,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthProbe) Reset() {
@@ -2300,6 +2302,13 @@ func (x *HealthProbe) GetReplicationDelay() int64 {
 		return x.ReplicationDelay
 	}
 	return 0
+}
+
+func (x *HealthProbe) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
 }
 
 // SuspicionVote is one voter's vote to suspect a member.
@@ -2595,7 +2604,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\x04R\n" +
 	"expectedId\x12.\n" +
-	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId\"\xa6\x04\n" +
+	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId\"\xcb\x04\n" +
 	"\vHealthProbe\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10echoed_timestamp\x18\x02 \x01(\x06R\x0fechoedTimestamp\x12\x1d\n" +
@@ -2617,7 +2626,8 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x05votes\x18\f \x03(\v2$.holdfast.consensus.v1.SuspicionVoteR\x05votes\x12\x1f\n" +
 	"\vis_isolated\x18\r \x01(\bR\n" +
 	"isIsolated\x12+\n" +
-	"\x11replication_delay\x18\x0e \x01(\x03R\x10replicationDelay\"Z\n" +
+	"\x11replication_delay\x18\x0e \x01(\x03R\x10replicationDelay\x12#\n" +
+	"\ris_overloaded\x18\x0f \x01(\bR\fisOverloaded\"Z\n" +
 	"\rSuspicionVote\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1f\n" +

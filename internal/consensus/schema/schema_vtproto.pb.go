@@ -706,6 +706,7 @@ func (m *HealthProbe) CloneVT() *HealthProbe {
 	r.IsTransferring = m.IsTransferring
 	r.IsIsolated = m.IsIsolated
 	r.ReplicationDelay = m.ReplicationDelay
+	r.IsOverloaded = m.IsOverloaded
 	if rhs := m.Votes; rhs != nil {
 		tmpContainer := make([]*SuspicionVote, len(rhs))
 		for k, v := range rhs {
@@ -2038,6 +2039,9 @@ func (this *HealthProbe) EqualVT(that *HealthProbe) bool {
 		return false
 	}
 	if this.ReplicationDelay != that.ReplicationDelay {
+		return false
+	}
+	if this.IsOverloaded != that.IsOverloaded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3926,6 +3930,16 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOverloaded {
+		i--
+		if m.IsOverloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.ReplicationDelay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicationDelay))
 		i--
@@ -4964,6 +4978,9 @@ func (m *HealthProbe) SizeVT() (n int) {
 	}
 	if m.ReplicationDelay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicationDelay))
+	}
+	if m.IsOverloaded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9604,6 +9621,26 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverloaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

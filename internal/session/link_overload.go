@@ -1,0 +1,56 @@
+package session
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
+)
+
+const (
+	// A new connection takes about that many of the controller's packets.
+	packetsPerHandshake = 16
+	// maxAcceptDelay bounds the wait in the listener's queue, which leaves a handshake 2 s of the agent's timeout.
+	// The queue would otherwise grow to that timeout, and every turn would go to a connection that is about to close.
+	maxAcceptDelay = 3 * time.Second
+)
+
+func getPeakHandshakeRate() rate.Limit {
+	return rate.Limit(min(maxHandshakeRate, handshakeRatePerCore*runtime.GOMAXPROCS(0)))
+}
+
+// observeLink gives handshakes no more of an overloaded link than the deltas have. They would
+// otherwise displace the present agents' packets, and those agents would start to dial too.
+func (h *Hub) observeLink(now time.Time) {
+	handshakeRate := getPeakHandshakeRate()
+	isOverloaded, isFillingLink := h.packetLimiter.GetRecentOverload(now)
+	h.isLinkOverloaded.Store(isOverloaded)
+	if isOverloaded {
+		handshakeRate = min(handshakeRate, rate.Limit(h.packetLimiter.GetRate()/packetsPerHandshake))
+		if h.config.ReportOverload != nil {
+			h.config.ReportOverload(isFillingLink)
+		}
+	}
+	h.handshakeLimiter.SetLimit(handshakeRate)
+}
+
+// admitHandshake waits for the turn of an accepted connection.
+// One that its agent has closed in the listener's queue, or that has exceeded maxAcceptDelay there, gets none.
+func (h *Hub) admitHandshake(ctx context.Context, accepted net.Conn) bool {
+	info, err := tcpinfo.Get(lossrepair.Wrap(accepted).GetSocket())
+	isExpired := err == nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || time.Duration(info.Last_data_recv)*time.Millisecond > maxAcceptDelay)
+	return !isExpired && h.handshakeLimiter.Wait(ctx) == nil
+}
+
+// scheduleTailLossProbe does nothing on an overloaded link, whose queue would make every write seem lost.
+func (c *connection) scheduleTailLossProbe() {
+	if !c.hub.isLinkOverloaded.Load() {
+		c.repair.ScheduleTailLossProbe(lossrepair.MinTailLossProbeDelay)
+	}
+}
