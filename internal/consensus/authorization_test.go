@@ -19,8 +19,8 @@ func (m *testMember) removeOrigin() {
 }
 
 func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
-	const earlierFoundingName = "member_of_an_earlier_founding_initialized_again"
-	for name, isMember := range map[string]bool{"spare": false, "member_initialized_again": true, earlierFoundingName: true} {
+	const earlierFoundingName, raisedName = "member_of_an_earlier_founding_initialized_again", "the_same_after_a_raise"
+	for name, isMember := range map[string]bool{"spare": false, "member_initialized_again": true, earlierFoundingName: true, raisedName: true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, 3, useFrequentCheckpoints)
@@ -43,15 +43,17 @@ func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
 			}
 			c.acknowledged = nil
 			for _, voter := range voters {
-				if name == earlierFoundingName {
+				if name == earlierFoundingName || name == raisedName {
 					voter.removeOrigin()
 				}
 				voter.start()
-				voter.AllowOriginAssignment()
+				if name == raisedName {
+					voter.AllowOriginAssignment()
+				}
 			}
 			c.propose(voters[0], 5)
 			for _, voter := range voters {
-				waitUntil(t, "the membership has an origin", func() bool { return voter.GetStatus().Origin != 0 })
+				waitUntil(t, "the membership has an origin", func() bool { return name == earlierFoundingName || voter.GetStatus().Origin != 0 })
 			}
 
 			foreign.start()

@@ -40,7 +40,7 @@ func (r *diskRecovery) receiveUnlisted(from *peer, control *schema.Control) {
 		r.receiveReport(from, report)
 	case r.newestMembership == nil && (len(r.Seeds) == 0 || r.now >= r.discoveryEndsAt):
 		r.receiveReport(from, report) // An empty disk has no other source if no seed names the members.
-	case reported.Index > r.newestMembership.GetIndex() && reported.FindPeer(r.Name) != nil:
+	case reported.Index > r.newestMembership.GetIndex() && reported.FindPeer(r.Name) != nil && !r.isOtherFounding(reported):
 		from.unverifiedMembership, from.unverifiedAt = reported, r.now
 	}
 }
@@ -65,7 +65,7 @@ func (r *Replica) CheckCheckpoint(name string, message *raftpb.Message) error {
 	metadata, membership := message.Snapshot.GetMetadata(), mustDecodeMembership(message.Snapshot)
 	err := r.findContradiction(schema.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()}, membership)
 	// As in admitMembership, the side with fewer voters is taken for the fork.
-	if err != nil && message.GetTerm() >= r.term && len(membership.GetVoters()) >= len(r.membership.GetVoters()) && !membership.HasOtherOrigin(r.membership.GetOrigin()) {
+	if err != nil && message.GetTerm() >= r.term && len(membership.GetVoters()) >= len(r.membership.GetVoters()) && !r.isOtherFounding(membership) {
 		r.recovery.markDiverged("the leader's checkpoint was refused, because " + err.Error())
 	}
 	return err

@@ -101,3 +101,45 @@ func TestCheckpointThatContradictsTheCommittedLogIsRefused(t *testing.T) {
 	require.Error(t, check(leader, end.Index, end.Term+1, r.membership))
 	require.True(t, r.state.IsDiverged)
 }
+
+func TestDivergedVoterWithTheLongerLogAnswersNoRead(t *testing.T) {
+	s := newSimulation(1, 3, 0)
+	restored, holder, lagging := s.nodes[0], s.nodes[1], s.nodes[2]
+	restored.isForked, holder.isForked = true, true // The history is that after the false confirmation.
+	oldDisk := restored.disk
+	startNodes(restored, holder)
+	s.runFor(time.Second)
+	holder.writeToFork(20)
+	holder.crash(true)
+	restored.powerOff()
+	restored.disk, restored.isForked = oldDisk, false
+	startNodes(restored, lagging)
+	s.runFor(time.Second)
+	restored.runStep(restored.replica.ConfirmDisks)
+	requireResumed(t, s, restored)
+
+	holder.start()
+	requireWaiting(t, s, holder, "diverged")
+	require.False(t, holder.replica.GetReplicaLag().IsValid)
+	require.NoError(t, s.proposeAndWait(lagging))
+}
+
+// The seed was initialized with the cluster's ID at a later feature version, and the cluster has no origin.
+func TestSeedOfAnotherFoundingIsNoEvidence(t *testing.T) {
+	s := newSimulation(1, 3, 0)
+	voters := s.nodes
+	s.addEmptyNodes(4)
+	startNodes(voters...)
+	requireResumed(t, s, voters[0])
+	spare, foreign := s.nodes[3], voters[0].disk.membership.CloneVT()
+	foreign.Index, foreign.Members = 2, append(foreign.Members, &schema.Member{Name: spare.name, PeerAddress: spare.getPeerAddress(), Id: 4, Voter: true})
+	foreign.SetOrigin()
+	spare.disk = simulatedDisk{state: NewFoundingState("simulated", foreign.Members[3], 2, 1), membership: foreign}
+	for _, n := range voters {
+		n.powerOff()
+	}
+	s.startAll()
+	requireWaiting(t, s, voters[0], "waiting for peer address "+spare.getPeerAddress())
+	voters[0].runStep(voters[0].replica.ConfirmDisks)
+	requireResumed(t, s, voters[0])
+}

@@ -33,7 +33,7 @@ func (r *diskRecovery) probeNonMembers() {
 // admitMembership handles a committed membership that a peer reported. It
 // returns false if the peer has another history, whose reports are not evidence.
 func (r *diskRecovery) admitMembership(clusterID string, reported *schema.Membership) bool {
-	if r.state.ClusterId != "" && reported.HasOtherOrigin(r.newestMembership.GetOrigin()) {
+	if r.isOtherFounding(reported) {
 		return false
 	}
 	if r.membership == nil || reported.GetIndex() <= r.membership.Index {
@@ -98,4 +98,23 @@ func (r *diskRecovery) markDiverged(evidence string) {
 func (r *diskRecovery) conflictsWithCommittedEntry(entry schema.Position) bool {
 	return entry.Index > 0 && entry.Index >= r.log.compactedIndex && entry.Index <= min(r.committedIndex, r.log.lastIndex) &&
 		r.log.getTerm(entry.Index) != entry.Term
+}
+
+// precedesCommittedEntries reports whether this log has committed an entry of an earlier term at or
+// after index. A leader of term confirms only an index whose entry has at least that term.
+func (r *diskRecovery) precedesCommittedEntries(index, term uint64) bool {
+	return index <= min(r.committedIndex, r.log.lastIndex) && r.log.getTerm(max(index, r.log.compactedIndex)) < term
+}
+
+// isOtherFounding reports whether reported belongs to a cluster that was founded separately with the same ID.
+func (r *Replica) isOtherFounding(reported *schema.Membership) bool {
+	if r.state.ClusterId == "" {
+		return false
+	}
+	if reported.HasOtherOrigin(r.newestMembership.GetOrigin()) {
+		return true
+	}
+	// A cluster without an origin gets one only in a membership that descends from its own.
+	return r.membership != nil && r.newestMembership.Origin == 0 && reported.GetOrigin() != 0 && reported.Index > r.newestMembership.Index &&
+		reported.ListsAllAncestors() && !reported.DescendsFrom(r.membership) && !reported.DescendsFrom(r.newestMembership)
 }

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -36,6 +38,8 @@ type readRound struct {
 	startedAt time.Duration
 	// index is 0 until the leader has answered.
 	index uint64
+	// term is that of the leader that was asked.
+	term uint64
 }
 
 // ReplicaLag describes the last completed round, in the time base of SetTime.
@@ -97,7 +101,7 @@ func (r *Replica) startReadRound(isTick bool) {
 		return
 	}
 	r.lastRoundSequence++
-	r.readRounds = append(r.readRounds, readRound{sequence: r.lastRoundSequence, startedAt: r.realNow})
+	r.readRounds = append(r.readRounds, readRound{sequence: r.lastRoundSequence, startedAt: r.realNow, term: r.term})
 	request := &schema.ReadRequest{Nonce: r.nonce, Sequence: r.lastRoundSequence, Urgent: r.needsReadRound, HasBacklog: r.getBacklogAge() > backlogThreshold}
 	r.downstream.FillRequest(r.getDownstreamState(), request)
 	r.needsReadRound = false
@@ -114,6 +118,12 @@ func (r *Replica) startReadRound(isTick bool) {
 // receiveReadResponse also answers all earlier rounds, which started before this one.
 func (r *Replica) receiveReadResponse(response *schema.ReadResponse) {
 	if response.Nonce != r.nonce {
+		return
+	}
+	// Raft never compares entries below the commit index, so nothing else exposes a diverged log that is longer than the leader's.
+	position := slices.IndexFunc(r.readRounds, func(round readRound) bool { return round.sequence == response.Sequence })
+	if position >= 0 && r.recovery.precedesCommittedEntries(response.Index, r.readRounds[position].term) {
+		r.recovery.markDiverged(fmt.Sprintf("the leader of term %d has committed only index %d", r.readRounds[position].term, response.Index))
 		return
 	}
 	r.downstream.ConfirmIndex(response.Index)

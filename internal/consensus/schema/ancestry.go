@@ -47,6 +47,19 @@ func (m *Membership) FindRemoved(name string) *Member {
 	return (&Membership{Members: slices.Concat(m.GetOutgoing(), m.GetRemoved())}).FindMember(name)
 }
 
+// ListsAllAncestors reports whether no digest has been dropped from AncestorDigests for its length.
+func (m *Membership) ListsAllAncestors() bool { return len(m.GetAncestorDigests()) < maxAncestorCount }
+
+// ListFoundingNonVoters returns the names of the non-voters if m is the first membership of its origin.
+func (m *Membership) ListFoundingNonVoters() (names []string) {
+	for _, member := range m.GetMembers() {
+		if m.Origin != 0 && len(m.AncestorDigests) == 0 && !member.Voter && !member.Promote {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 // DescendsFrom reports whether m is ancestor, or is known to have been derived from it.
 func (m *Membership) DescendsFrom(ancestor *Membership) bool {
 	if m == nil || ancestor == nil {

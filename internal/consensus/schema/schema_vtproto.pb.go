@@ -319,6 +319,11 @@ func (m *Hello) CloneVT() *Hello {
 	r.AcceptsHealthProbes = m.AcceptsHealthProbes
 	r.AcceptsCompression = m.AcceptsCompression
 	r.Origin = m.Origin
+	if rhs := m.FoundingNonVoters; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FoundingNonVoters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1433,6 +1438,15 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	}
 	if this.Origin != that.Origin {
 		return false
+	}
+	if len(this.FoundingNonVoters) != len(that.FoundingNonVoters) {
+		return false
+	}
+	for i, vx := range this.FoundingNonVoters {
+		vy := that.FoundingNonVoters[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2847,6 +2861,15 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FoundingNonVoters) > 0 {
+		for iNdEx := len(m.FoundingNonVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FoundingNonVoters[iNdEx])
+			copy(dAtA[i:], m.FoundingNonVoters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FoundingNonVoters[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if m.Origin != 0 {
 		i -= 8
@@ -4531,6 +4554,12 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.Origin != 0 {
 		n += 9
+	}
+	if len(m.FoundingNonVoters) > 0 {
+		for _, s := range m.FoundingNonVoters {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7007,6 +7036,38 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingNonVoters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FoundingNonVoters = append(m.FoundingNonVoters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
