@@ -9,7 +9,7 @@
 **Fix.**
 
 - `get` fails if its output would omit a field or a kind. It lists all kinds in one call, so it sees a kind that it does not know.
-- The Go client states its schema version in a header. A controller rejects a put that would erase a field of a later schema version. It checks after admission and a read barrier, and commits the rejection, so a `request_id` keeps one outcome. `TestEveryResourceFieldHasASchemaVersion` fails for a new field until it has a version.
+- The Go client states its schema version in a header. A controller rejects a put that would erase a field of a later schema version. From feature version 4 the command carries the schema version, and the state machine checks it in log order. Before that, the controller checks after a read barrier and commits the rejection, so a `request_id` keeps one outcome. The first version of the fix did that at every feature version, which missed a field that a concurrent write had set. `TestEveryResourceFieldHasASchemaVersion` fails for a new field until it has a version.
 
 The released clients send no header, and the requests of `abd0186` and `7c16761` are the same bytes. Options for them:
 
@@ -22,8 +22,8 @@ The released clients send no header, and the requests of `abd0186` and `7c16761`
 
 A request that sets any field of version 3 shows that its client knows them, and is not guarded. A put that moves a port to its `migration_target` completes the migration, and may omit that field. Below feature version 4 only puts with a `version` are guarded, so that an upgrade of the controllers alone changes nothing for a program that writes its own intent.
 
-**Tests.** `TestCommandLineOfAnEarlierReleaseErasesNoField`, `TestEarlierClientErasesNoField`, `TestFieldCanBeClearedOnPurpose`, `TestGetRefusesToOmitWhatItDoesNotKnow`.
+**Tests.** `TestCommandLineOfAnEarlierReleaseErasesNoField`, `TestEarlierClientErasesNoField`, `TestCommandOfAnEarlierClientErasesNoFieldInLogOrder`, `TestFieldCanBeClearedOnPurpose`, `TestGetRefusesToOmitWhatItDoesNotKnow`.
 
-**Cost.** A client of `7c16761` cannot clear a resource's last field of version 3, for example to cancel a migration, unless the request has another such field. It needs an upgrade. Each guarded transaction waits for one read barrier; that was not measured.
+**Cost.** A client of `7c16761` cannot clear a resource's last field of version 3, for example to cancel a migration, unless the request has another such field. It needs an upgrade. Each guarded put exports its old form, and below feature version 4 waits for one read barrier; neither was measured.
 
-**Remaining.** The check is not part of the state machine, so an unconditional put of an earlier client still replaces a field that is set while that put is being committed. `get all` of `abd0186` still omits floating IPs: it asks for each kind that it knows, and applying its output deletes none.
+**Remaining.** Below feature version 4, an earlier client's put without a `version` is not guarded, and its `--force` or `import` can replace a field that is set while it is being committed. `get all` of `abd0186` still omits floating IPs: it asks for each kind that it knows, and applying its output deletes none.

@@ -22,7 +22,7 @@ func (f *fixture) dialWithoutSchemaVersion(controller *cluster.Controller, optio
 
 func TestEarlierClientErasesNoField(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 3})
-	leader, followers := f.findRoles()
+	_, followers := f.findRoles()
 	earlier, labels := f.dialWithoutSchemaVersion(followers[0]), map[string]string{"owner": "billing"}
 	f.apply(putHypervisor(0), putHypervisor(1), putNetwork("shared", "10.0.0.0/24"), intenttest.Put(&holdfastv1.SecurityGroup{Id: "g", Tenant: "acme"}))
 	putRule := intenttest.Put(&holdfastv1.SecurityRule{Id: "r", SecurityGroup: "g", Direction: "ingress", Protocol: "icmp"})
@@ -63,9 +63,12 @@ func TestEarlierClientErasesNoField(t *testing.T) {
 		mustCall(f, earlier.Apply, client.NewApplyRequest(tested.plain))
 	}
 
-	leader.Kill()
-	followers[1].Kill()
-	f.requireOutcome(getCallError(f, earlier.Apply, client.NewApplyRequest(putRouter)), "no_majority")
+	// A large transaction is uploaded, and executed speculatively.
+	labeled := intenttest.PutHypervisors(5000)
+	plain := client.NewApplyRequest(labeled...).CloneVT()
+	labeled[4999].GetPut().GetHypervisor().Labels = labels
+	f.apply(labeled...)
+	f.requireOutcome(getCallError(f, earlier.Apply, plain), "failed_precondition", "operations[4999]", "would be erased")
 }
 
 func TestFieldCanBeClearedOnPurpose(t *testing.T) {

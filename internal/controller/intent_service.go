@@ -74,7 +74,7 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	})
 	if err == nil {
 		requestID, operations = request.RequestId, describeOperations(request.Operations)
-		transaction.SetErasureCheck(s.writes.NewErasureCheck(request, schemaVersion))
+		err = transaction.SetErasureCheck(s.writes.NewErasureCheck(request, schemaVersion))
 	}
 	return transaction, err
 }

@@ -108,7 +108,9 @@ type Command struct {
 	Caller string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Feature version 4, for a transaction without issued_at. From this elapsed log time on, the
 	// outcome of another attempt may have been evicted, so this one is not executed.
-	ExpiresAtMs   int64 `protobuf:"varint,7,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	ExpiresAtMs int64 `protobuf:"varint,7,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Feature version 4. If set, the transaction fails if a put would erase a field of a later schema version.
+	SchemaVersion uint32 `protobuf:"varint,20,opt,name=schema_version,json=schemaVersion,proto3" json:"schema_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *Command) GetCaller() string {
 func (x *Command) GetExpiresAtMs() int64 {
 	if x != nil {
 		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *Command) GetSchemaVersion() uint32 {
+	if x != nil {
+		return x.SchemaVersion
 	}
 	return 0
 }
@@ -1210,7 +1219,7 @@ var File_internal_intent_command_proto protoreflect.FileDescriptor
 
 const file_internal_intent_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb3\x03\n" +
+	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\x03\n" +
 	"\aCommand\x12=\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.holdfast.v1.ApplyRequestH\x00R\vtransaction\x12G\n" +
 	"\racquire_batch\x18\x02 \x01(\v2 .holdfast.intent.v1.AcquireBatchH\x00R\facquireBatch\x12M\n" +
@@ -1218,7 +1227,8 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\fupload_slice\x18\x04 \x01(\v2\x1f.holdfast.intent.v1.UploadSliceH\x00R\vuploadSlice\x12G\n" +
 	"\rcommit_upload\x18\x05 \x01(\v2 .holdfast.intent.v1.CommitUploadH\x00R\fcommitUpload\x12\x16\n" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\x12\"\n" +
-	"\rexpires_at_ms\x18\a \x01(\x03R\vexpiresAtMsB\x06\n" +
+	"\rexpires_at_ms\x18\a \x01(\x03R\vexpiresAtMs\x12%\n" +
+	"\x0eschema_version\x18\x14 \x01(\rR\rschemaVersionB\x06\n" +
 	"\x04kind\"\x88\x01\n" +
 	"\vUploadSlice\x12!\n" +
 	"\fupload_index\x18\x01 \x01(\x04R\vuploadIndex\x12!\n" +

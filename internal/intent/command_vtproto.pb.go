@@ -29,6 +29,7 @@ func (m *Command) CloneVT() *Command {
 	r := new(Command)
 	r.Caller = m.Caller
 	r.ExpiresAtMs = m.ExpiresAtMs
+	r.SchemaVersion = m.SchemaVersion
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isCommand_Kind }).CloneVT()
 	}
@@ -453,6 +454,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.ExpiresAtMs != that.ExpiresAtMs {
+		return false
+	}
+	if this.SchemaVersion != that.SchemaVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1117,6 +1121,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.SchemaVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SchemaVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ExpiresAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
@@ -2107,6 +2118,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.ExpiresAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
 	}
+	if m.SchemaVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SchemaVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2827,6 +2841,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiresAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchemaVersion", wireType)
+			}
+			m.SchemaVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SchemaVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

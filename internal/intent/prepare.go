@@ -14,6 +14,7 @@ type Prepared struct {
 	identity   requestIdentity
 	// These copies spare ApplyPrepared the cache misses of reading command.
 	isTransaction, isDryRun bool
+	schemaVersion           uint32
 	// writesTargets says that an operation names a resource of a target kind.
 	writesTargets bool
 	// references is the buffer for those of the operations.
@@ -50,6 +51,7 @@ func (p *Prepared) Prepare(command *Command) {
 	}
 	p.identity = newRequestIdentity(request.RequestId, request.IssuedAt, p.parser.canonical.buffer)
 	p.identity.caller, p.identity.expiresAtMs = command.Caller, command.ExpiresAtMs
+	p.schemaVersion = command.SchemaVersion
 	if marker, isMarker := findMarkerInOperations(p.operations); isMarker {
 		p.identity.callerPayloadHash = marker.payloadHash
 	}

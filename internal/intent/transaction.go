@@ -201,6 +201,9 @@ func (t *transaction) loadOldForms() *Error {
 		if err := t.chargeWork(countWork(current.Old)); err != nil {
 			return err.attributeTo(current)
 		}
+		if err := t.checkErasure(current, t.prepared.schemaVersion); err != nil {
+			return err.attributeTo(current)
+		}
 		current.retained = (retainedKeys{})
 		if !t.prepared.writesTargets {
 			current.retained = current.findRetainedKeys()

@@ -8,19 +8,22 @@ import (
 )
 
 // A put replaces a resource whole, so it erases the fields that its client does not know.
-// A controller commits a rejection instead. See journal/erased-fields.md.
+// From feature version 4 the state machine rejects it. Before that, a controller checks it
+// in advance, and commits a rejection instead. See journal/erased-fields.md.
 
 // ErasureCheck selects the puts of one request that must not erase a later field. The zero value selects none.
 type ErasureCheck struct {
 	schemaVersion uint32
 	// indexes are those of the operations.
 	indexes []int
+	// isReplicated says that the state machine can make the check.
+	isReplicated bool
 }
 
 // NewErasureCheck takes the schema version that the client has stated. A later field in request raises it.
 // Below feature version 4 it selects only puts with a version, which show that the client has read the resource.
 func (p *Pipeline) NewErasureCheck(request *holdfastv1.ApplyRequest, schemaVersion uint32) ErasureCheck {
-	check, featureVersion := ErasureCheck{schemaVersion: schemaVersion}, p.config.Machine.GetSettings().FeatureVersion
+	check := ErasureCheck{schemaVersion: schemaVersion, isReplicated: p.config.Machine.GetSettings().FeatureVersion >= intent.FeatureVersion4}
 	for index, operation := range request.Operations {
 		if check.schemaVersion >= holdfastv1.SchemaVersion {
 			break
@@ -28,7 +31,7 @@ func (p *Pipeline) NewErasureCheck(request *holdfastv1.ApplyRequest, schemaVersi
 		if put := operation.GetPut(); put != nil {
 			writtenVersion, _ := put.FindLatestField()
 			check.schemaVersion = max(check.schemaVersion, writtenVersion)
-			if put.Version != 0 || featureVersion >= intent.FeatureVersion4 {
+			if put.Version != 0 || check.isReplicated {
 				check.indexes = append(check.indexes, index)
 			}
 		}
@@ -42,27 +45,23 @@ func (p *Pipeline) NewErasureCheck(request *holdfastv1.ApplyRequest, schemaVersi
 // FindRejection returns nil unless a selected put of request would erase a field in snapshot.
 func (c ErasureCheck) FindRejection(request *holdfastv1.ApplyRequest, snapshot *intent.Snapshot) *intent.Error {
 	for _, index := range c.indexes {
-		put := request.Operations[index].GetPut()
-		kind, id := intent.IdentifyPut(put)
-		stored, found := snapshot.Get(kind, id)
-		if !found {
-			continue
-		}
-		if port := stored.GetPort(); port != nil && port.MigrationTarget == put.GetPort().GetHypervisor() {
-			port.MigrationTarget = "" // The put completes the migration.
-		}
-		if storedVersion, name := stored.FindLatestField(); storedVersion > c.schemaVersion {
-			return &intent.Error{
-				Code: intent.Code_FAILED_PRECONDITION, OperationIndex: new(uint32(index)), Kind: kind.String(), Id: id, Field: "field", Value: name,
-				Reason: "would be erased by a client that may not know it: upgrade the client, or send " + holdfastv1.SchemaVersionHeader,
-			}
+		if rejection := snapshot.CheckErasure(index, request.Operations[index].GetPut(), c.schemaVersion); rejection != nil {
+			return rejection
 		}
 	}
 	return nil
 }
 
 // SetErasureCheck must precede the submission of the transaction.
-func (t *Transaction) SetErasureCheck(check ErasureCheck) { t.erasureCheck = check }
+func (t *Transaction) SetErasureCheck(check ErasureCheck) error {
+	if !check.isReplicated || len(check.indexes) == 0 {
+		t.erasureCheck = check
+		return nil
+	}
+	field, err := (&intent.Command{SchemaVersion: check.schemaVersion}).MarshalVT()
+	t.command = append(t.command, field...)
+	return err
+}
 
 // startAfterErasureCheck starts transaction, or its rejection if it would erase a field in the current state.
 func (p *Pipeline) startAfterErasureCheck(transaction *Transaction) {
