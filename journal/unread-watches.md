@@ -6,7 +6,9 @@
 
 **Cause.** Only unary responses were counted. A status watcher held its whole first batch, and a watcher three buffers of its largest change. An agent's connections could each hold a frame of 64 MiB.
 
-**Fix.** A watch reserves its current message and its unread batch among the unsent responses, and returns them as it proceeds. The pool's existing rule then ends stalled streams when others need their memory. A watcher keeps no large buffer between reads. The hub counts the bytes of incomplete frames as they arrive, for each agent and in all, and limits the size of a probe, which it retains.
+**Fix.** A watch reserves its current message and its first batch among the unsent responses, and returns them as it proceeds. The pool's existing rule then ends stalled streams when others need their memory. A watcher keeps no large buffer between reads. The hub counts the bytes of incomplete frames as they arrive, for each agent and in all, and limits the size of a probe, which it retains.
+
+The first version also charged the later batches, which all watchers share. A second tester, a model, ended 200 of 500 filtered watches with one large transaction. A watcher now ends instead once the table has dropped the events that it has yet to read (`TestWatcherIsNotChargedForTheTablesEvents`).
 
 With 1,000 unread status streams, the controller's peak went from 403 to 1,041 MiB.
 

@@ -25,7 +25,7 @@ type Watcher struct {
 	batch      []event
 	version    uint64
 	eventIndex int
-	// batchCapacity is that of the array of the first batch, and the length of a later one, which shares the table's.
+	// batchCapacity is that of the first batch until it has been read. A later one shares the table's array.
 	batchCapacity int
 }
 
@@ -71,12 +71,25 @@ func (w *Watcher) readFirstBatch(ctx context.Context, filter intent.Filter, from
 	return nil
 }
 
-// GetRetainedBytes returns the memory of the batch that is being read.
+// GetRetainedBytes returns the memory that only this watcher holds.
 func (w *Watcher) GetRetainedBytes() int { return w.batchCapacity * int(unsafe.Sizeof(event{})) }
+
+// holdsDroppedEvents reports whether a later batch keeps an array alive that the table no longer needs.
+func (w *Watcher) holdsDroppedEvents() bool {
+	if w.batchCapacity > 0 || len(w.batch) == 0 {
+		return false
+	}
+	w.table.mutex.Lock()
+	defer w.table.mutex.Unlock()
+	return w.eventIndex-len(w.batch) < w.table.droppedEventCount
+}
 
 // Read returns the next response, without a history ID, and a channel that is closed once there may be more.
 // The first batch ends with the first response that is not incomplete. The error is ErrWatcherTooSlow.
 func (w *Watcher) Read() (response *holdfastv1.WatchPortStatusResponse, more <-chan struct{}, err error) {
+	if w.holdsDroppedEvents() {
+		return nil, nil, ErrWatcherTooSlow
+	}
 	response = new(holdfastv1.WatchPortStatusResponse)
 	for ; len(w.batch) > 0; w.batch = w.batch[1:] {
 		if len(response.Statuses) == maxStatusesPerResponse {
@@ -101,7 +114,7 @@ func (w *Watcher) Read() (response *holdfastv1.WatchPortStatusResponse, more <-c
 		return nil, nil, ErrWatcherTooSlow
 	}
 	w.batch, w.version, w.eventIndex = t.events[w.eventIndex-t.droppedEventCount:], t.version, t.droppedEventCount+len(t.events)
-	w.batchCapacity = len(w.batch)
+	w.batchCapacity = 0
 	if len(w.batch) > 0 {
 		return response, watch.ClosedChannel, nil
 	}
