@@ -120,5 +120,5 @@ func (c *Client) Switches() holdfastv1connect.SwitchServiceClient {
 
 func newStub[Stub any](client *Client, construct func(connect.HTTPClient, string, ...connect.ClientOption) Stub) Stub {
 	// failoverTransport replaces the URL's host.
-	return construct(failoverTransport{client}, "https://holdfast.invalid", connectOptions)
+	return construct(failoverTransport{client}, "https://holdfast.invalid", connectOptions, connect.WithInterceptors(connect.UnaryInterceptorFunc(restoreOutcome)))
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -36,6 +37,19 @@ type failoverTransport struct{ client *Client }
 
 // Do implements connect.HTTPClient.
 func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
+	outcome, isRecorded := request.Context().Value(transportErrorKey{}).(*atomic.Pointer[error])
+	if !isRecorded {
+		return t.sendRequest(request)
+	}
+	outcome.Store(new(newUnknownOutcomeError(errors.New("the response was not read"))))
+	response, err := t.sendRequest(request)
+	if err != nil {
+		outcome.Store(&err)
+	}
+	return response, err
+}
+
+func (t failoverTransport) sendRequest(request *http.Request) (*http.Response, error) {
 	body, err := readRequestBody(request)
 	if err != nil {
 		return nil, err

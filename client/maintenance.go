@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -27,6 +28,29 @@ var maintenanceCalls = []string{
 // isSentOnce reports whether a stub repeats procedure only after a refusal. A stub's Apply may have no request_id either.
 func isSentOnce(procedure string) bool {
 	return procedure == api.IntentServiceApplyProcedure || slices.Contains(maintenanceCalls, procedure)
+}
+
+// transportErrorKey has the error that a call ends with if its context ends before it returns.
+type transportErrorKey struct{}
+
+// restoreOutcome is an interceptor. Once the context has ended, Connect replaces the
+// result of the transport by the context's error, which does not say whether the call was sent.
+func restoreOutcome(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if !isSentOnce(request.Spec().Procedure) {
+			return next(ctx, request)
+		}
+		var transportError atomic.Pointer[error]
+		response, err := next(context.WithValue(ctx, transportErrorKey{}, &transportError), request)
+		cause := transportError.Load()
+		if err == nil || ctx.Err() == nil || cause == nil {
+			return response, err
+		}
+		if errors.Is(*cause, ctx.Err()) {
+			return nil, connect.NewError(connect.CodeOf(err), *cause)
+		}
+		return nil, connect.NewError(connect.CodeOf(err), fmt.Errorf("%w: %w", ctx.Err(), *cause))
+	}
 }
 
 // exchangeMaintenanceCall sends request with a fence that it has just read. Any result other than a refusal ends the call.

@@ -78,3 +78,21 @@ func TestStubDoesNotRepeatAnApplyWithAnUnknownOutcome(t *testing.T) {
 	require.Len(t, cluster.getAttempts(), 1)
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 }
+
+func TestInterruptedMaintenanceCallSaysWhetherItCanTakeEffect(t *testing.T) {
+	cluster := startFakeCluster(t, 1)
+	service := cluster.newUnaryClient(t, false).Cluster()
+	ctx, cancel := context.WithCancel(t.Context())
+	cluster.setBehavior(func(attempt context.Context) error {
+		cancel()
+		<-attempt.Done()
+		return nil
+	})
+	_, err := service.Revoke(ctx, connect.NewRequest(&holdfastv1.RevokeRequest{}))
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.ErrorIs(t, err, context.Canceled)
+
+	_, err = service.Revoke(ctx, connect.NewRequest(&holdfastv1.RevokeRequest{}))
+	require.ErrorIs(t, err, context.Canceled)
+	require.NotErrorIs(t, err, client.ErrOutcomeUnknown, "nothing was sent")
+}
