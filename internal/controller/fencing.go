@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -28,25 +29,46 @@ const (
 	maxConflictBackoff = 20 * time.Millisecond
 )
 
-// needsFence reports whether request belongs to a maintenance call that changes state.
-func needsFence(request any) bool {
+// controllersKey is written by each call whose checks depend on the members, their weights or their drains.
+const controllersKey = "controllers"
+
+func getIdentityKey(identity string) string { return "identity/" + identity }
+
+// listWrittenKeys returns the keys of the fence of request. It returns nil unless that is a maintenance call that changes state.
+func listWrittenKeys(request any) (keys []string) {
 	switch request := request.(type) {
 	case *holdfastv1.AdoptRequest:
-		return !request.Preview
+		if !request.Preview {
+			return []string{"adoption"}
+		}
+	case *holdfastv1.SetMaintenanceRequest:
+		for _, hypervisor := range request.Hypervisors {
+			keys = append(keys, "maintenance/"+hypervisor)
+		}
+	case *holdfastv1.SetQuotaRequest:
+		return []string{"quota/" + request.Name + "/" + request.GetTenant()}
+	case *holdfastv1.RevokeRequest:
+		keys = []string{getIdentityKey(request.Role + "/" + request.Name)}
+		if request.Role == string(pki.RoleController) {
+			keys = append(keys, controllersKey)
+		}
 	case *holdfastv1.RaiseFeatureVersionRequest:
-		return !request.DryRun
-	case *holdfastv1.DrainRequest, *holdfastv1.SetWeightRequest, *holdfastv1.RevokeRequest, *holdfastv1.SetQuotaRequest, *holdfastv1.SetMaintenanceRequest,
+		if !request.DryRun {
+			return []string{controllersKey}
+		}
+	case *holdfastv1.DrainRequest, *holdfastv1.SetWeightRequest,
 		*holdfastv1.AddMemberRequest, *holdfastv1.PromoteMemberRequest, *holdfastv1.RemoveMemberRequest, *holdfastv1.ReplaceMemberRequest:
-		return true
+		return []string{controllersKey}
 	}
-	return false
+	return keys
 }
 
 // fenceCalls is an interceptor. After a conflict, a caller that has sent holdfastv1.FenceHeader
 // repeats the call itself, which proves that it is still waiting. For any other, the controller does.
 func (c *controller) fenceCalls(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if !needsFence(request.Any()) {
+		writtenKeys := listWrittenKeys(request.Any())
+		if writtenKeys == nil {
 			return next(ctx, request)
 		}
 		callerFence, err := parseFenceHeader(request.Header().Get(holdfastv1.FenceHeader))
@@ -61,7 +83,7 @@ func (c *controller) fenceCalls(next connect.UnaryFunc) connect.UnaryFunc {
 				c.auditCall(ctx, path.Base(request.Spec().Procedure), err)
 				return nil, err
 			}
-			fenced, fence := consensus.WithFence(ctx, min(callerFence, index))
+			fenced, fence := consensus.WithFence(ctx, min(callerFence, index), writtenKeys, []string{getIdentityKey(apiserver.GetCaller(ctx).Text)})
 			response, err := next(fenced, request)
 			if err == nil && !fence.IsAdvanced() {
 				err = c.commitFence(fenced) // A call that has found nothing to change must exclude earlier ones too.

@@ -67,7 +67,11 @@ func TestDelayedMaintenanceCallIsRefusedAfterALaterOne(t *testing.T) {
 	delayed, target := f.dial(followers[0], newFenceOption(fence)), followers[1].Name
 	quotas := api.NewQuotaServiceClient(delayed.httpClient, followers[0].GetAPIURL(), newFenceOption(fence))
 
-	// The later call finds nothing to change.
+	// The later calls find nothing to change.
+	mustCall(f, f.client.Cluster().Revoke, &holdfastv1.RevokeRequest{Role: "operator", Name: "alice", Undo: true})
+	mustCall(f, f.client.Quotas().SetQuota, &holdfastv1.SetQuotaRequest{Tenant: new("acme"), Name: "resources", Action: &holdfastv1.SetQuotaRequest_Inherit{Inherit: true}})
+	mustCall(f, f.client.Switches().SetMaintenance, &holdfastv1.SetMaintenanceRequest{Hypervisors: []string{"hv-0"}, Undo: true})
+	mustCall(f, f.client.Switches().Adopt, &holdfastv1.AdoptRequest{})
 	mustCall(f, f.client.Cluster().AddMember, &holdfastv1.AddMemberRequest{Member: spare})
 	for name, err := range map[string]error{
 		"Revoke":         getCallError(f, delayed.Revoke, &holdfastv1.RevokeRequest{Role: "operator", Name: "alice"}),
@@ -88,16 +92,40 @@ func TestDelayedMaintenanceCallIsRefusedAfterALaterOne(t *testing.T) {
 	require.False(t, findController(status, target).Drained)
 	require.EqualValues(t, intent.DefaultWeight, findController(status, target).Weight)
 
+	// A call also depends on its caller.
+	carol := f.dialAs(followers[0], pki.Identity{Role: pki.RoleAdmin, Name: "carol"}, newFenceOption(fence))
+	for _, isUndone := range []bool{false, true} {
+		mustCall(f, f.dial(followers[0]).Revoke, &holdfastv1.RevokeRequest{Role: "admin", Name: "carol", Undo: isUndone})
+	}
+	f.requireOutcome(getCallError(f, carol.Revoke, &holdfastv1.RevokeRequest{Role: "operator", Name: "dave"}), "conflict")
+
 	// A new leader does not know which entries had a fence.
 	mustCall(f, f.client.Cluster().RemoveMember, &holdfastv1.RemoveMemberRequest{Name: "spare"})
+	leader, _ = f.findRoles()
+	if leader == followers[0] {
+		quotas = api.NewQuotaServiceClient(delayed.httpClient, followers[1].GetAPIURL(), newFenceOption(fence))
+		followers[0] = followers[1]
+	}
 	leader.Kill()
 	f.waitUntil(func() error {
-		if err := getCallError(f, quotas.SetQuota, newQuotaRequest("acme", 100)); apiserver.GetOutcome(err) != "conflict" {
+		if err := getCallError(f, quotas.SetQuota, newQuotaRequest("initech", 100)); apiserver.GetOutcome(err) != "conflict" {
 			return fmt.Errorf("expected a conflict, got %w", err)
 		}
 		return nil
 	})
-	require.NotEqualValues(t, 100, f.getResourceQuota(f.dialQuotas(followers[0]), "acme"))
+	require.NotEqualValues(t, 100, f.getResourceQuota(f.dialQuotas(followers[0]), "initech"))
+}
+
+func TestMaintenanceCallOnAnotherObjectIsNoConflict(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	slow := f.dial(f.Controllers[0], newFenceOption(f.apply(putHypervisor(0))))
+	mustCall(f, f.client.Quotas().SetQuota, newQuotaRequest("acme", 100))
+	mustCall(f, f.client.Switches().SetMaintenance, &holdfastv1.SetMaintenanceRequest{Hypervisors: []string{"hv-0"}})
+	mustCall(f, slow.Revoke, &holdfastv1.RevokeRequest{Role: "operator", Name: "alice"})
+	mustCall(f, slow.Revoke, &holdfastv1.RevokeRequest{Role: "operator", Name: "bob"})
+	mustCall(f, slow.SetWeight, &holdfastv1.SetWeightRequest{Controller: f.Controllers[0].Name, Weight: 7})
+	mustCall(f, slow.Adopt, &holdfastv1.AdoptRequest{})
 }
 
 func TestResumedLeaderDoesNotUndoALaterMaintenanceCall(t *testing.T) {
@@ -150,11 +178,11 @@ func TestConcurrentMaintenanceCallsAllSucceed(t *testing.T) {
 	var calls errgroup.Group
 	for index := range 32 {
 		calls.Go(func() error {
-			return getCallError(f, services[index%2].SetQuota, newQuotaRequest(strconv.Itoa(index), 100))
+			return getCallError(f, services[index%2].SetQuota, newQuotaRequest(strconv.Itoa(index%3), 100))
 		})
 	}
 	f.requireNoError(calls.Wait())
-	for index := range 32 {
+	for index := range 3 {
 		require.EqualValues(t, 100, f.getResourceQuota(services[0], strconv.Itoa(index)))
 	}
 }

@@ -30,10 +30,7 @@ type batchState struct {
 	// batchEndIndexes has the last index of the latest batches, oldest first.
 	batchEndIndexes [maxEagerBatches]uint64
 	lastBatchLength int
-	// minFence is at or after each entry that had a fence, or that an earlier leader appended.
-	minFence uint64
-	// hasFencedProposal is set from the admission of such a proposal until minFence covers it.
-	hasFencedProposal bool
+	fences          fenceState
 }
 
 type acceptedRelay struct {
@@ -55,7 +52,7 @@ func (r *Replica) receiveRelay(from *peer, relay *schema.Relay) {
 	for i, proposal := range relay.Proposals {
 		accepted.proposals = relay.Proposals[i : i+1]
 		switch {
-		case proposal.Fence != 0 && !r.admitFence(proposal.Fence):
+		case proposal.Fence != 0 && !r.admitFence(proposal):
 			r.refuseRelay(accepted, schema.Reason_REASON_STALE_FENCE, "")
 		case proposal.Change == nil:
 			commands.proposals = append(commands.proposals, proposal)
@@ -88,7 +85,7 @@ func (r *Replica) refuseBatch() {
 	for _, relay := range append(r.batch, r.changes...) {
 		r.refuseRelay(relay, schema.Reason_REASON_RETRY, "")
 	}
-	r.batchState = batchState{minFence: r.state.LastIndex}
+	r.batchState = batchState{fences: fenceState{minFence: r.state.LastIndex}}
 }
 
 // appendBatch appends the batch if it is due, and returns the next deadline of proposals.

@@ -2,32 +2,67 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
 // ErrStaleFence is exported and documented by package consensus.
-var ErrStaleFence = errors.New("another maintenance call or an election has intervened")
+var ErrStaleFence = errors.New("another call on the same object, or an election, has intervened")
 
-// admitFence reports whether the leader may append a proposal with fence.
-func (r *Replica) admitFence(fence uint64) bool {
-	if r.hasFencedProposal || fence < r.minFence {
+const (
+	// maxFenceKeyCount bounds fenceState.writeIndexes. Beyond it, all earlier fences are stale.
+	maxFenceKeyCount = 1 << 16
+	// pendingWriteIndex is above every fence.
+	pendingWriteIndex = math.MaxUint64
+)
+
+// fenceState is what a leader knows about the keys of fenced proposals.
+type fenceState struct {
+	// minFence is at or after each entry whose keys are unknown, such as those of earlier leaders.
+	minFence uint64
+	// writeIndexes has, for each key, an index at or after the last entry that wrote it.
+	writeIndexes map[uint64]uint64
+	// admitted has the proposals whose keys have pendingWriteIndex.
+	admitted []*schema.RelayedProposal
+}
+
+// admitFence reports whether the leader may append proposal, which has a fence.
+func (r *Replica) admitFence(proposal *schema.RelayedProposal) bool {
+	state := &r.fences
+	isWrittenLater := func(key uint64) bool { return state.writeIndexes[key] > proposal.Fence }
+	if proposal.Fence < state.minFence || slices.ContainsFunc(proposal.WrittenKeys, isWrittenLater) || slices.ContainsFunc(proposal.ReadKeys, isWrittenLater) {
 		return false
 	}
-	r.hasFencedProposal = true
+	if state.writeIndexes == nil {
+		state.writeIndexes = map[uint64]uint64{}
+	}
+	for _, key := range proposal.WrittenKeys {
+		state.writeIndexes[key] = pendingWriteIndex
+	}
+	state.admitted = append(state.admitted, proposal)
 	return true
 }
 
-// advanceFence raises minFence once the admitted proposal has been appended or refused.
+// advanceFence dates the keys of the admitted proposals that have been appended or refused.
 func (r *Replica) advanceFence() {
-	if !r.hasFencedProposal || slices.ContainsFunc(r.batch, acceptedRelay.hasFence) || slices.ContainsFunc(r.changes, acceptedRelay.hasFence) {
+	state := &r.fences
+	if len(state.admitted) == 0 {
 		return
 	}
 	r.processReady()
-	r.minFence, r.hasFencedProposal = r.state.LastIndex, false
-}
-
-func (a acceptedRelay) hasFence() bool {
-	return slices.ContainsFunc(a.proposals, func(proposal *schema.RelayedProposal) bool { return proposal.Fence != 0 })
+	state.admitted = slices.DeleteFunc(state.admitted, func(proposal *schema.RelayedProposal) bool {
+		hasProposal := func(relay acceptedRelay) bool { return slices.Contains(relay.proposals, proposal) }
+		if slices.ContainsFunc(r.batch, hasProposal) || slices.ContainsFunc(r.changes, hasProposal) {
+			return false
+		}
+		for _, key := range proposal.WrittenKeys {
+			state.writeIndexes[key] = r.state.LastIndex
+		}
+		return true
+	})
+	if len(state.admitted) == 0 && len(state.writeIndexes) > maxFenceKeyCount {
+		*state = fenceState{minFence: r.state.LastIndex}
+	}
 }

@@ -35,8 +35,9 @@ func Refuse(cause error) error { return fmt.Errorf("%w: %w", ErrRefused, cause) 
 type Proposal struct {
 	Command []byte
 	Change  *schema.Change
-	// Fence is schema.RelayedProposal.Fence.
-	Fence uint64
+	// These are the fields of schema.RelayedProposal.
+	Fence                 uint64
+	WrittenKeys, ReadKeys []uint64
 	// Finish is called exactly once: by the replica with an error, or by the host
 	// with the state machine's result. It must not block.
 	Finish func(result []byte, err error)
@@ -96,7 +97,10 @@ func (r *Replica) dispatchRelay() {
 			break
 		}
 		sequence := r.firstSequence + uint64(len(r.inflight)+len(relay.Proposals))
-		relay.Proposals = append(relay.Proposals, &schema.RelayedProposal{Sequence: sequence, Command: proposal.Command, Change: proposal.Change, Fence: proposal.Fence})
+		relay.Proposals = append(relay.Proposals, &schema.RelayedProposal{
+			Sequence: sequence, Command: proposal.Command, Change: proposal.Change,
+			Fence: proposal.Fence, WrittenKeys: proposal.WrittenKeys, ReadKeys: proposal.ReadKeys,
+		})
 	}
 	if r.leader != r.self && !r.sendControl(r.leader, &schema.Control{Body: &schema.Control_Relay{Relay: relay}}) {
 		r.dispatchAt = r.now + retryInterval

@@ -1134,8 +1134,11 @@ type RelayedProposal struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Command  []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	Change   *Change                `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
-	// If not 0, the proposal is appended only if no other proposal with a fence can follow that log index.
-	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// If not 0, the proposal is appended only if no entry after that log index can have written one of its keys.
+	Fence uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Hashes of what a proposal with a fence changes, and of what else it depends on.
+	WrittenKeys   []uint64 `protobuf:"fixed64,5,rep,packed,name=written_keys,json=writtenKeys,proto3" json:"written_keys,omitempty"`
+	ReadKeys      []uint64 `protobuf:"fixed64,6,rep,packed,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,6 +1199,20 @@ func (x *RelayedProposal) GetFence() uint64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *RelayedProposal) GetWrittenKeys() []uint64 {
+	if x != nil {
+		return x.WrittenKeys
+	}
+	return nil
+}
+
+func (x *RelayedProposal) GetReadKeys() []uint64 {
+	if x != nil {
+		return x.ReadKeys
+	}
+	return nil
 }
 
 // Relay carries proposals to the leader, which appends them only in term.
@@ -2523,12 +2540,14 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x03add\x18\x01 \x01(\v2\x1d.holdfast.consensus.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\x02 \x01(\tH\x00R\apromote\x12\x18\n" +
 	"\x06remove\x18\x03 \x01(\tH\x00R\x06removeB\b\n" +
-	"\x06action\"\x94\x01\n" +
+	"\x06action\"\xd4\x01\n" +
 	"\x0fRelayedProposal\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +
 	"\x06change\x18\x03 \x01(\v2\x1d.holdfast.consensus.v1.ChangeR\x06change\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fence\"w\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12!\n" +
+	"\fwritten_keys\x18\x05 \x03(\x06R\vwrittenKeys\x12\x1b\n" +
+	"\tread_keys\x18\x06 \x03(\x06R\breadKeys\"w\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12D\n" +

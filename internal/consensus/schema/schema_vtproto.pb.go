@@ -394,6 +394,16 @@ func (m *RelayedProposal) CloneVT() *RelayedProposal {
 		copy(tmpBytes, rhs)
 		r.Command = tmpBytes
 	}
+	if rhs := m.WrittenKeys; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WrittenKeys = tmpContainer
+	}
+	if rhs := m.ReadKeys; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReadKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1560,6 +1570,24 @@ func (this *RelayedProposal) EqualVT(that *RelayedProposal) bool {
 	}
 	if this.Fence != that.Fence {
 		return false
+	}
+	if len(this.WrittenKeys) != len(that.WrittenKeys) {
+		return false
+	}
+	for i, vx := range this.WrittenKeys {
+		vy := that.WrittenKeys[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ReadKeys) != len(that.ReadKeys) {
+		return false
+	}
+	for i, vx := range this.ReadKeys {
+		vy := that.ReadKeys[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3047,6 +3075,24 @@ func (m *RelayedProposal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReadKeys) > 0 {
+		for iNdEx := len(m.ReadKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadKeys[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReadKeys)*8))
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.WrittenKeys) > 0 {
+		for iNdEx := len(m.WrittenKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WrittenKeys[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WrittenKeys)*8))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Fence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
@@ -4629,6 +4675,12 @@ func (m *RelayedProposal) SizeVT() (n int) {
 	}
 	if m.Fence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
+	}
+	if len(m.WrittenKeys) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.WrittenKeys)*8)) + len(m.WrittenKeys)*8
+	}
+	if len(m.ReadKeys) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ReadKeys)*8)) + len(m.ReadKeys)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7382,6 +7434,110 @@ func (m *RelayedProposal) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.WrittenKeys = append(m.WrittenKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.WrittenKeys) == 0 {
+					m.WrittenKeys = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.WrittenKeys = append(m.WrittenKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenKeys", wireType)
+			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ReadKeys = append(m.ReadKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ReadKeys) == 0 {
+					m.ReadKeys = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ReadKeys = append(m.ReadKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadKeys", wireType)
 			}
 		default:
 			iNdEx = preIndex
