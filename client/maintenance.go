@@ -46,10 +46,13 @@ func restoreOutcome(next connect.UnaryFunc) connect.UnaryFunc {
 		if err == nil || ctx.Err() == nil || cause == nil {
 			return response, err
 		}
-		if errors.Is(*cause, ctx.Err()) {
-			return nil, connect.NewError(connect.CodeOf(err), *cause)
+		switch coded, _ := errors.AsType[*connect.Error](*cause); {
+		case !errors.Is(*cause, ctx.Err()):
+			return nil, connect.NewError(connect.CodeOf(err), fmt.Errorf("%w: %w", ctx.Err(), *cause))
+		case errors.Is(*cause, ErrOutcomeUnknown):
+			return nil, coded
 		}
-		return nil, connect.NewError(connect.CodeOf(err), fmt.Errorf("%w: %w", ctx.Err(), *cause))
+		return nil, connect.NewError(connect.CodeOf(err), *cause)
 	}
 }
 
