@@ -54,6 +54,16 @@ func TestPeerServiceAdmitsOnlyMembers(t *testing.T) {
 	f.waitForStatus(removed, func(status *holdfastv1.GetStatusResponse) bool {
 		return status.HasQuorum && strings.Contains(strings.Join(status.Warnings, " "), removed.Name+", which was asked, is not a member")
 	})
+	mustCall(f, f.dial(voter).Revoke, &holdfastv1.RevokeRequest{Role: "reader", Name: "bob"})
+	revoked := f.dialAs(removed, pki.Identity{Role: pki.RoleReader, Name: "bob"})
+	f.waitUntil(func() error {
+		status, err := tryCall(f, revoked.GetStatus, &holdfastv1.GetStatusRequest{})
+		require.False(t, status.GetHasQuorum(), "a revoked identity got the status of a member")
+		if connect.CodeOf(err) != connect.CodePermissionDenied {
+			return fmt.Errorf("the revoked identity was not denied: %w", err)
+		}
+		return nil
+	})
 }
 
 func TestReplacementTakesTheRoleOfANonVoter(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/buildinfo"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -32,9 +33,14 @@ func (s clusterService) GetStatus(ctx context.Context, _ *connect.Request[holdfa
 	if err := s.checkCallerBeforeCatchUp(ctx); err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(s.sharedStatus.getResult(func(ctx context.Context) *holdfastv1.GetStatusResponse {
+	status := s.sharedStatus.getResult(func(ctx context.Context) *holdfastv1.GetStatusResponse {
 		return s.getClusterStatus(ctx, maxListedAgents)
-	})), nil
+	})
+	// A status from another member has the revocations that this controller does not replicate.
+	if caller := apiserver.GetCaller(ctx).Text; slices.Contains(status.RevokedIdentities, caller) {
+		return nil, apiserver.NewRevocationError(caller)
+	}
+	return connect.NewResponse(status), nil
 }
 
 func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
