@@ -178,6 +178,7 @@ func (r *Responder) announcePlacements(local *localView, isTick bool) (err error
 			err = errors.Join(err, r.confirmHolders(local, network, local.host.TunnelIP), r.sendToHosts(local, network, r.listDomainHosts(network), encodeProbe(0)))
 		}
 	}
+	maps.DeleteFunc(r.hasArrived, func(migration entry.PortMigration, _ bool) bool { return !slices.Contains(local.migrations, migration) })
 	for _, migration := range local.migrations {
 		if migration.IsArriving {
 			r.arrivalAges[migration.Network] = 0

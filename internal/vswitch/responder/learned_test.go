@@ -84,3 +84,40 @@ func TestOnlyTheLastMACOfAnAddressIsAnnounced(t *testing.T) {
 	require.NoError(t, f.HandleWrite([]NeighborChange{{Neighbor{1, last.IP, remoteMAC + 1}, true}, {last, false}}))
 	require.Equal(t, [][]byte{encodeARPRequest(last, last.IP)}, f.frames)
 }
+
+func TestReplyOfAnotherSwitchCountsOnlyWithoutAHolder(t *testing.T) {
+	f := newFixture()
+	f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
+	const operationOffset = 21
+	reply := encodeARPRequest(Neighbor{1, virtualIP, remoteMAC}, localIP)
+	reply[operationOffset] = flow.ARPReply
+	f.exchange(t, flow.RequestResolve, []byte("waiting packet"))
+	f.exchange(t, flow.RequestProviderARP, reply)
+	require.Equal(t, []entry.MAC{remoteMAC}, f.flows[virtualKey], "the holder's agent may be down")
+
+	f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, virtualIP, localMAC}, virtualIP))
+	f.exchange(t, flow.RequestProviderARP, reply)
+	require.Equal(t, []entry.MAC{localMAC}, f.flows[virtualKey])
+}
+
+func TestPairTakesNoLocalFloatingIP(t *testing.T) {
+	f := newFixture()
+	f.addRecord(entry.PartitionLocalPorts, entry.FloatingIP{Network: 1, IP: virtualIP, PortNetwork: 2, PortIP: localIP}.Encode())
+	require.Empty(t, f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, virtualIP, localMAC}, virtualIP)))
+	require.Empty(t, f.flows)
+}
+
+func TestArrivedGuestOverridesTheDeliveriesOfItsSource(t *testing.T) {
+	const formerMAC, currentMAC, sourceOffset = 0x02aa00000001, 0x02aa00000002, 6
+	f, key := newFixture(), flow.LearnedKey{Network: 1, IP: virtualIP, Slot: 1}
+	f.addRecord(entry.PartitionLocalPorts, entry.PortMigration{Slot: 1, Network: 1, MAC: localMAC, IsArriving: true}.Encode())
+	delivery := encodeARPRequest(Neighbor{1, virtualIP, formerMAC}, 0)
+	copy(delivery[sourceOffset:], localMAC.AsSlice())
+	f.exchange(t, flow.RequestTunnelARP, delivery)
+	require.Equal(t, []entry.MAC{formerMAC}, f.flows[key])
+
+	f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, virtualIP, currentMAC}, virtualIP))
+	f.runTicks(t, 1)
+	f.exchange(t, flow.RequestTunnelARP, delivery)
+	require.Equal(t, []entry.MAC{currentMAC}, f.flows[key])
+}

@@ -16,7 +16,8 @@ func (r *Responder) learnFromProvider(packet *Packet) (err error) {
 	}
 	network := r.readNetworkView(sender.Network)
 	// A reply for a virtual IP is not the guest's, but from a learned flow of another switch, which may be outdated.
-	isSwitchReply := decodeLayer[*layers.ARP](packet.Frame).Operation == layers.ARPReply && network.isCandidate(sender.IP, sender.MAC)
+	// It counts only while no holder is known, because the holder's agent may be down.
+	isSwitchReply := r.learned[key.Network][key] != nil && decodeLayer[*layers.ARP](packet.Frame).Operation == layers.ARPReply && network.isCandidate(sender.IP, sender.MAC)
 	if network.getFixedHolder(sender.IP) != 0 || isSwitchReply {
 		return nil
 	}

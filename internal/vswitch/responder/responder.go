@@ -61,6 +61,8 @@ type Responder struct {
 	placements map[placement]placementState
 	// arrivalAges has, by network, the ticks since a port was last migrating to this hypervisor.
 	arrivalAges map[uint32]int
+	// hasArrived has the migrations whose guest has sent ARP here, so that the source's deliveries are outdated.
+	hasArrived map[entry.PortMigration]bool
 	// forgottenAges has the ticks since the holder of an address was deleted, whose MAC guests may still have cached.
 	forgottenAges map[flow.LearnedKey]int
 	// segments has the provider networks as they were last seen.
@@ -73,6 +75,7 @@ func New(target Switch, readView vswitch.ViewReader, learned []flow.Rule) *Respo
 	r := &Responder{
 		target: target, cache: viewCache{reader: readView}, learned: map[uint32]map[flow.LearnedKey]*learnedFlow{},
 		queries: map[flow.LearnedKey]*query{}, arrivalAges: map[uint32]int{}, forgottenAges: map[flow.LearnedKey]int{},
+		hasArrived: map[entry.PortMigration]bool{},
 	}
 	r.cache.reset()
 	r.adoptLearned(learned)

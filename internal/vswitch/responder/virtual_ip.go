@@ -47,8 +47,14 @@ func (r *Responder) learnFromPort(packet *Packet) error {
 		return nil
 	}
 	sender, target := decodeARP(port.network, packet.Frame)
-	if !r.readNetworkView(port.network).isCandidate(sender.IP, port.mac) {
+	isFloating := slices.ContainsFunc(local.floatingIPs, func(floating entry.FloatingIP) bool {
+		return floating.Network == port.network && floating.IP == sender.IP
+	})
+	if isFloating || !r.readNetworkView(port.network).isCandidate(sender.IP, port.mac) {
 		return nil
+	}
+	if port.migration.IsArriving {
+		r.hasArrived[port.migration] = true
 	}
 	holder, err := Neighbor{port.network, sender.IP, port.mac}, r.putDelivery(local, port, sender)
 	var askers []entry.IP
@@ -81,7 +87,7 @@ func (r *Responder) learnFromTunnel(packet *Packet) error {
 		return r.answerProbe(local, network, flow.LearnedKey{Network: sender.Network, IP: target}, host)
 	case target == 0:
 		port := local.findPort(sender.Network, entry.NewMAC(decodeLayer[*layers.Ethernet](packet.Frame).SrcMAC))
-		if port == nil || !port.migration.IsArriving || !network.isCandidate(sender.IP, port.mac) {
+		if port == nil || !port.migration.IsArriving || r.hasArrived[port.migration] || !network.isCandidate(sender.IP, port.mac) {
 			return nil
 		}
 		return r.putDelivery(local, port, sender)
