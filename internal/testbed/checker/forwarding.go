@@ -29,7 +29,7 @@ const (
 // entries to flows, so only this check can find a fault in that mapping. It
 // compiles the tables here, and recompileTables shows that the switches hold them.
 func (c *checker) checkForwarding(final *intent.Snapshot) {
-	expected, views := c.buildReachability(final), view.NewComputer(final)
+	expected, views := c.buildReachability(), view.NewComputer(final)
 	var hypervisors []string
 	for _, hypervisor := range c.run.Hypervisors {
 		if len(expected.portsByHypervisor[hypervisor]) > 0 {

@@ -26,14 +26,23 @@ type reachability struct {
 	// portsByHypervisor is in ID order. Unbound ports are under "".
 	portsByHypervisor map[string][]*holdfastv1.Port
 	floatingByPort    map[string][]*holdfastv1.FloatingIP
-	// final only gives the feature version, and says which ports have an alias, which depends on their history.
-	final *intent.Snapshot
+	featureVersion    uint32
+	// hasAlias is by port ID. It depends on the port's history.
+	hasAlias map[string]bool
 }
 
 // buildReachability folds the acknowledged operations into the final intent.
-func (c *checker) buildReachability(final *intent.Snapshot) *reachability {
+func (c *checker) buildReachability() *reachability {
 	resources := map[resourceKey]*holdfastv1.Resource{}
+	featureVersion, hasAlias := cmp.Or(c.run.InitialFeatureVersion, intent.SupportedFeatureVersion), map[string]bool{}
 	for _, index := range c.transactions {
+		featureVersion = max(featureVersion, c.run.Calls[index].FeatureVersion)
+		formerPorts := map[string]*holdfastv1.Port{}
+		for _, operation := range c.run.Calls[index].Operations {
+			if port := operation.GetPut().GetPort(); port.GetTenant() != "" {
+				formerPorts[port.Id] = resources[resourceKey{intent.KindPort, port.Id}].GetPort()
+			}
+		}
 		for _, operation := range c.run.Calls[index].Operations {
 			if put := operation.GetPut(); put != nil {
 				resources[getResourceKey(put)] = put
@@ -41,11 +50,14 @@ func (c *checker) buildReachability(final *intent.Snapshot) *reachability {
 				delete(resources, resourceKey{kind, operation.GetDelete().GetId()})
 			}
 		}
+		if featureVersion >= intent.FeatureVersion4 {
+			updateAliases(hasAlias, resources, formerPorts)
+		}
 	}
 	r := &reachability{
 		map[string]*holdfastv1.Network{}, map[string]*holdfastv1.Router{}, map[string][]*holdfastv1.SecurityRule{},
 		map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{},
-		map[string][]*holdfastv1.FloatingIP{}, final,
+		map[string][]*holdfastv1.FloatingIP{}, featureVersion, hasAlias,
 	}
 	var ports []*holdfastv1.Port
 	for _, resource := range resources {
