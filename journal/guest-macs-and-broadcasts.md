@@ -14,3 +14,7 @@
 **Not chosen.** A flow for each pair's MAC would not serve `port_security_disabled`, and a VRRP MAC belongs to several ports.
 
 **Cost.** Two flows for each port with pairs, and a second learned flow for each address with its own MAC in a provider network. If a guest uses such an address without having announced it, the reply to its first ARP request can precede that flow, and it asks again. A guest's ARP requests for addresses of wide pairs now share the meter of the physical network's.
+
+**Bugs of these fixes,** found by another tester, a model. The switch answered a guest's probe and announcement for its own address; a third flow for each port with pairs now drops those. The agent still announced a local floating IP for a wide pair (`TestPairTakesNoLocalFloatingIP`).
+
+**What remains.** A /32 pair can announce a bound port's IP or a floating IP to a physical network; only the network's own tenant can list one. A port's own IP does not work from another MAC there.

@@ -14,7 +14,7 @@
 | The MAC of a physical machine | The intent cannot know those. A foreign port of a provider network gets an alias from its first IP, and two tables convert between that and the guest's MAC. |
 | A next hop, a DNS server, an address of a pair | Refused in either order. At feature version 3 the controller refuses it before it proposes. |
 | The IP of a member of another tenant's group | Before the rules, table 31 looks up the tenant of the remote address and loads it into `reg1`, which the members' flows match. |
-| A virtual IP as the source of a packet from outside | The same lookup clears `reg1` for an outside source in the routing domain's CIDRs. |
+| A virtual IP as the source of a packet from outside | Table 48 drops any source in the routing domain's CIDRs, which no reply could reach. A first version only kept it from the remote groups; a tester showed that a migration's copy loses that mark. |
 
 **Not chosen.** The destination check alone stops the leak, but the physical switches would still learn the gateway's MAC on the wrong link. Requiring a MAC prefix would refuse programs that work today. Adding the owner to each member's flow would rewrite all of them, and end `remote_group` between provider networks that a physical router connects.
 
@@ -22,4 +22,4 @@
 
 **Cost.** Each foreign IP has one more flow on every switch of its routing domain, which the `entries` quota does not count. A packet's first passage has one more lookup for each port; its time was not measured. A port's stored form can have one more field. At feature version 3, a transaction with a router, a pair, DNS servers or a port's `tenant` is executed twice, and large ones of those one at a time.
 
-**What remains.** A port from before the raise keeps its MAC on the physical network, because changing it would interrupt its traffic. If that is the gateway's, it gets no packet of others, but can still interrupt them until it is deleted. The network's own tenant is trusted: it controls the router and DHCP, and may disable port security.
+**What remains.** A port from before the raise keeps its MAC on the physical network, because changing it would interrupt its traffic. If that is the gateway's, it gets no packet of others, but can still interrupt them until it is deleted. The network's own tenant is trusted: it controls the router and DHCP, and may disable port security. A source behind a floating IP still passes for a member that has its IP in another routing domain, because members in provider networks legitimately arrive that way.

@@ -17,8 +17,13 @@ func newTenantLookup(direction, side Match, rules Table) Rule {
 	}}
 }
 
-// matchOutsideLookup selects the lookup for a packet that has arrived at a floating IP from a physical network.
-var matchOutsideLookup = []Match{matchRouted, matchTenantLookup, matchFromProvider}
+var matchDomainLookup = matchExact(RegisterLookup, lookupDomain)
+
+// newErrorExemption skips the lookup in the domain, because an outside router may have any address, and an error needs a connection.
+func newErrorExemption(icmpType uint64) Rule {
+	return Rule{TableInbound, priorityGuard + 2, []Match{matchIPv4, matchICMP, matchExact(RegisterRouted, 0), matchExact(FieldICMPType, icmpType)},
+		[]Action{SetField{RegisterRouted, 1}, Resubmit{TableInbound}}}
+}
 
 // foreignPortFeature keeps the addresses of a port in another tenant's network, a
 // foreign port, from attracting the packets of others or passing their rules.
@@ -32,9 +37,17 @@ var foreignPortFeature = feature{
 		{TableResolved, priorityGuard, []Match{matchTenantLookup}, nil},
 		// Only some hypervisors have the neighbor of a floating IP, so it must not count as another tenant's.
 		{TableResolved, priorityGuard + 2, []Match{matchNoOwner, matchTenantLookup}, nil},
-		// An outside source in a CIDR of the routing domain is forged, such as a virtual IP that no port reserves.
-		{TableDomainNetwork, priorityDefault + 1, matchOutsideLookup, nil},
-		{TableNeighbors, priorityGuard, matchOutsideLookup, []Action{SetField{RegisterTenant, 0}}},
+
+		// A source in a CIDR of the floating IP's routing domain is forged, such as a virtual IP that no port reserves, and no
+		// reply could reach it. The lookup gives it an owner. A packet that is already routed is from a local floating IP.
+		{TableInbound, priorityGuard + 1, []Match{matchIPv4, matchExact(RegisterRouted, 0), matchNoOwner}, []Action{
+			Push{RegisterNetwork}, SetField{RegisterLookup, lookupDomain}, Resubmit{TableDomainRouter},
+			SetField{RegisterLookup, lookupNone}, Pop{RegisterNetwork}, SetField{RegisterRouted, 1}, Resubmit{TableInbound},
+		}},
+		newErrorExemption(ICMPUnreachable), newErrorExemption(ICMPTimeExceeded), newErrorExemption(ICMPParameterProblem),
+		{TableDomainRouter, priorityDefault + 1, []Match{matchDomainLookup}, nil},
+		{TableDomainNetwork, priorityDefault + 1, []Match{matchDomainLookup}, nil},
+		{TableNeighbors, priorityGuard, []Match{matchDomainLookup}, []Action{SetField{RegisterOwner, 1}}},
 	},
 	templates: map[shape]template{
 		shapeForeignReceiver: func(slot, _, _ uint64) Rule {

@@ -39,6 +39,10 @@ var guestMACFeature = feature{
 			return newMACRewrite(Rule{TableOutput, priorityGuard + 1, []Match{matchExact(RegisterSlot, slot), matchExact(FieldEthDestination, operands>>1)},
 				[]Action{SetField{FieldEthDestination, interfaceMAC}, Resubmit{TableOutput}}}, operands&1, SetField{FieldARPTargetMAC, interfaceMAC})
 		},
+		// A guest would take the answer to its own probe or announcement for an address conflict.
+		shapeOwnPairARP: func(slot, mac, _ uint64) Rule {
+			return Rule{TableLocalSwitch, priorityGuard, []Match{matchARP, matchExact(RegisterSlot, slot), matchFromProvider, matchExact(FieldEthDestination, mac)}, nil}
+		},
 		shapeAliasRARP: func(slot, interfaceMAC, alias uint64) Rule {
 			return Rule{TablePortSecurity, priorityNormal + 1, []Match{matchExact(FieldEthType, EthTypeRARP), matchExact(RegisterSlot, slot), matchExact(FieldEthSource, interfaceMAC)},
 				[]Action{SetField{FieldEthSource, alias}, Resubmit{TablePortSecurity}}}

@@ -76,6 +76,7 @@ const (
 	shapeAliasRARP
 	shapeFragmentStart
 	shapeFragmentTracked
+	shapeOwnPairARP
 )
 
 const shapeShift = 56

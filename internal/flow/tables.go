@@ -66,7 +66,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableOutput:         {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
 	TableProviderInput:  {"provider input", "the frame from the physical network is neither IPv4 nor ARP"},
 	TableOutbound:       {"floating IP: outbound", "the destination is outside the provider network, which has no dhcp.gateway"},
-	TableInbound:        {"floating IP: inbound", "the source is the IP of a port in the floating IP's routing domain"},
+	TableInbound:        {"floating IP: inbound", "the source is in a CIDR of the floating IP's routing domain"},
 	TableLearned:        {"learned addresses", "the address has not been learned"},
 	TableCopy:           {"migration copy", "the copy is for this hypervisor"},
 	TableFragments:      {"floating IP: fragments", "conntrack could not translate the fragmented datagram"},
@@ -125,6 +125,7 @@ const (
 	lookupOwner
 	lookupRouter
 	lookupTenant
+	lookupDomain
 )
 
 // Values of RegisterOrigin.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
@@ -27,11 +28,22 @@ var (
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestPacketsFollowTheIntent(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, intent.SupportedFeatureVersion)
+}
+
+// An upgraded cluster stays at feature version 3 until it is raised.
+func TestFeatureVersion3FollowsTheIntent(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, intent.FeatureVersion3)
+}
+
+func runSeeds(t *testing.T, featureVersion uint32) {
 	require.GreaterOrEqual(t, *stepCount, 4, "-steps")
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			qemutest.RunOnBothDatapaths(t, func(t *testing.T) { runSeed(t, seed) }, clustertest.GetBinaryVariable(t))
+			qemutest.RunOnBothDatapaths(t, func(t *testing.T) { runSeed(t, seed, featureVersion) }, clustertest.GetBinaryVariable(t))
 		})
 	}
 }
@@ -45,8 +57,8 @@ type run struct {
 	changeLog []string
 }
 
-func runSeed(t *testing.T, seed uint64) {
-	s, empty := newSite(t), world{}.clone()
+func runSeed(t *testing.T, seed uint64, featureVersion uint32) {
+	s, empty := newSite(t, featureVersion), world{hasGuards: featureVersion >= intent.FeatureVersion4}.clone()
 	r := &run{
 		checker: &checker{fabric: s.fabric, permitted: map[delivery]int{}, sent: map[uint16]sentProbe{},
 			oracle: &oracle{worlds: []world{empty}, connections: map[connectionKey]connectionState{},

@@ -60,12 +60,15 @@ func (w world) findFloatingIP(network string, address netip.Addr) netip.Addr {
 // findInboundPath is listPaths for a packet from uplink, while nothing changes.
 func (w world) findInboundPath(uplink vif, p packet) path {
 	port := w.ports[w.floatingIPs[p.server.Addr().String()].GetPort()]
-	_, gateway := w.findGateway(port.GetNetwork())
-	if gateway == nil || port.Hypervisor != uplink.getHypervisor() && port.MigrationTarget != uplink.getHypervisor() || w.findOwner(w.getTenant(port), p.client.Addr()) != nil {
+	router, gateway := w.findGateway(port.GetNetwork())
+	isInside := slices.ContainsFunc(router.GetInterfaces(), func(other *holdfastv1.RouterInterface) bool { return w.containsAddress(other.Network, p.client.Addr()) })
+	if !w.hasGuards {
+		isInside = w.findOwner(w.getTenant(port), p.client.Addr()) != nil
+	}
+	if gateway == nil || port.Hypervisor != uplink.getHypervisor() && port.MigrationTarget != uplink.getHypervisor() || isInside {
 		return path{}
 	}
 	p.server, p.sourceMAC, p.destinationMAC = netip.AddrPortFrom(getFirstAddress(port), p.server.Port()), gateway.Mac, port.Mac
-	p.isFromUplink = true
 	return path{endpoint{vif: uplink, isUnfiltered: true}, w.findReceiver(port.Network, port.Mac), p}
 }
 
@@ -81,11 +84,15 @@ func (t *traffic) generateFloatingPackets(w world) (inbound []probe, replies [2]
 			fragmented, forged := sent, sent
 			fragmented.client, fragmented.payloadSize = netip.AddrPortFrom(client, sent.client.Port()+20000), 4000
 			forged.client = netip.AddrPortFrom(virtualAddress, sent.client.Port())
-			inbound = append(inbound, sent, fragmented, forged)
-			for index, request := range []probe{sent, fragmented} {
+			requests := []probe{sent, fragmented}
+			if !w.hasGuards {
+				requests = requests[:1] // The userspace datapath corrupts the fragments.
+			}
+			inbound = append(append(inbound, requests...), forged)
+			for index, request := range requests {
 				if found := w.findInboundPath(request.vif, request.packet); found.receiver != (endpoint{}) && !slices.Contains(addresses, client) {
 					reply := found.delivered
-					reply.tuple, reply.sourceMAC, reply.destinationMAC, reply.isFromUplink = reply.reverse(), reply.destinationMAC, reply.sourceMAC, false
+					reply.tuple, reply.sourceMAC, reply.destinationMAC = reply.reverse(), reply.destinationMAC, reply.sourceMAC
 					replies[index] = append(replies[index], probe{found.receiver.vif, reply})
 				}
 			}

@@ -53,8 +53,6 @@ type packet struct {
 	id uint16
 	// payloadSize is the even number of bytes in a UDP datagram.
 	payloadSize int
-	// isFromUplink is set once a floating IP has translated the destination.
-	isFromUplink bool
 }
 
 func (p packet) String() string {

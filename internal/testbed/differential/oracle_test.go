@@ -280,9 +280,6 @@ func (o *oracle) applyRules(portID string, isEgress bool, connection tuple, p pa
 	direction := map[bool]string{true: "egress", false: "ingress"}[isEgress]
 	for _, w := range o.worlds {
 		rules := w.findAdmittingRules(portID, direction, connection)
-		if p.isFromUplink && p.client.Addr() == virtualAddress {
-			rules = slices.DeleteFunc(rules, func(rule *holdfastv1.SecurityRule) bool { return rule.RemoteGroup != "" })
-		}
 		result.mayPass = result.mayPass || len(rules) > 0
 		if o.isUserspace && (p.getFrameCount() > 1 || p.protocol == "sctp") {
 			// Open vSwitch 3.1 gives SCTP and later fragments no port.

@@ -52,10 +52,10 @@ func (s *site) renewContext() {
 	s.ctx = ctx
 }
 
-func newSite(t *testing.T) *site {
+func newSite(t *testing.T, featureVersion uint32) *site {
 	s := &site{fabric: newFabric(t)}
 	var err error
-	s.Deployment, err = ovscluster.New(clustertest.Start(t, cluster.Options{VoterCount: ovscluster.GetVoterCount()}))
+	s.Deployment, err = ovscluster.New(clustertest.Start(t, cluster.Options{VoterCount: ovscluster.GetVoterCount(), FeatureVersion: featureVersion}))
 	require.NoError(t, err)
 	t.Cleanup(func() { s.Client.Close() })
 	operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Network{Id: "sentinel", Tenant: "sentinel", Cidrs: []string{"10.9.0.0/16"}})}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -219,6 +220,15 @@ func TestPairsInAProviderNetwork(t *testing.T) {
 		s.addPair(t, guest, "198.51.100.64/28", "")
 		guest.MustRun(t, "ip address add 198.51.100.65/24 dev eth0")
 		neighbor.requireConnection(t, &machine{ip: netip.MustParseAddr("198.51.100.65"), port: guest.port}, 80)
+	})
+	t.Run("a guest's announcement of its own address gets no answer", func(t *testing.T) {
+		mac, err := net.ParseMAC(guest.port.Mac)
+		require.NoError(t, err)
+		// An answer has the address as both its sender and its target, and the guest's MAC as its target.
+		address := netip.MustParseAddr("198.51.100.65").AsSlice()
+		stop := guest.countFrames(t, slices.Concat([]byte{0, 2}, mac, address, mac, address))
+		guest.MustRun(t, "busybox arping -U -c 2 -I eth0 198.51.100.65")
+		require.Zero(t, stop())
 	})
 	t.Run("further MACs reach a physical machine", func(t *testing.T) {
 		s.addPair(t, guest, "198.51.100.100/32", "02:aa:00:00:00:01")

@@ -1,7 +1,9 @@
 package ovscluster
 
 import (
+	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -86,4 +88,42 @@ func TestForeignPortGetsNoTrafficOrAccessOfOthers(t *testing.T) {
 	owner.MustRun(t, "ip route add %s via %s", otherIP, foreign.ip)
 	require.True(t, owner.canSendDatagram(t, owner.ip, foreign, deliveryTimeout))
 	require.False(t, owner.canSendDatagram(t, owner.ip, &machine{Namespace: foreign.Namespace, ip: otherIP}, silenceDuration))
+}
+
+func TestOutsideSourceIsNoMemberDuringAMigration(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newProviderSite(t)
+	member := newPort("red-1", netip.MustParseAddr("10.0.1.11"), "", "members")
+	member.AllowedAddressPairs = []*holdfastv1.AddressPair{{Cidr: virtualIP.String() + "/32"}}
+	s.applyIntent(t, append(newGroup("red", "members", &holdfastv1.SecurityRule{Direction: "ingress", RemoteGroup: "members"},
+		&holdfastv1.SecurityRule{Direction: "ingress", RemoteCidr: "203.0.113.0/24"}), intenttest.Put(member))...)
+	guest := s.addMobileMachine(t, "red-1", "10.0.1.10", "members")
+	floating := s.putFloatingIP(t, "198.51.100.10", guest)
+	s.outside.MustRun(t, "ip address add %s/32 dev lo", virtualIP)
+	admitted, forged, receiver := s.outside.openEndpoint(t, remoteAddress, 5000), s.outside.openEndpoint(t, virtualIP, 5000), guest.openEndpoint(t, guest.ip, 5000)
+	receiver.address = netip.AddrPortFrom(floating.ip, 5000)
+	// The physical switch keeps sending to the source, which translates and sends a copy to the target.
+	s.outside.MustRun(t, "ip neighbor replace %s lladdr 0e:46:c6:33:64:0a dev eth0", floating.ip)
+	s.outside.MustRun(t, "bridge fdb replace 0e:46:c6:33:64:0a dev host0 master static sticky")
+	guest.port.MigrationTarget = "hv-1"
+	s.applyIntent(t, intenttest.Put(guest.port))
+	guest.switchHypervisor(t)
+	require.True(t, admitted.canReach(t, receiver, deliveryTimeout))
+	require.False(t, forged.canReach(t, receiver, silenceDuration))
+}
+
+func TestErrorOfAnOutsideRouterWithAnInsideAddressPasses(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newProviderSite(t)
+	guest := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
+	floating := s.putFloatingIP(t, "198.51.100.10", guest)
+	guest.waitForPing(t, s.outside)
+	require.NoError(t, s.outside.Enter(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) }))
+	s.outside.MustRun(t, "ip address add 10.0.2.77/32 dev lo")
+	s.outside.MustRun(t, "ip route add %s dev eth0 src 10.0.2.77", floating.ip)
+	s.outside.MustRun(t, "ip route add prohibit 192.0.2.0/24")
+	ovstest.WaitUntil(t, "the guest gets the error", func() bool {
+		output, err := guest.Run("ping -n -c 1 -W 1 192.0.2.1")
+		return strings.Contains(fmt.Sprint(output, err), "From 10.0.2.77")
+	})
 }

@@ -100,6 +100,32 @@ func TestConnectionToAFloatingIPEndsWithItsPort(t *testing.T) {
 	})
 }
 
+func TestOutsideSourceIsNoMemberOfAnotherRoutingDomain(t *testing.T) {
+	knownbug.ExpectFailure(t, "the outside source has passed for a member", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newProviderSite(t)
+		s.applyIntent(t, append(newGroup("red", "members", &holdfastv1.SecurityRule{Direction: "ingress", RemoteGroup: "members"}),
+			intenttest.Put(&holdfastv1.Network{Id: "unrelated", Tenant: "red", Cidrs: []string{"203.0.113.0/24"}}), intenttest.Put(newPort("unrelated", remoteAddress, "", "members")))...)
+		guest := s.addMachine(t, 0, "red-1", "10.0.1.10", "members")
+		receiver := guest.openEndpoint(t, guest.ip, 5000)
+		receiver.address = netip.AddrPortFrom(s.putFloatingIP(t, "198.51.100.10", guest).ip, 5000)
+		require.False(t, s.outside.openEndpoint(t, remoteAddress, 5000).canReach(t, receiver, 10*time.Second), "the outside source has passed for a member")
+	})
+}
+
+func TestPortUsesItsOwnIPFromAnotherMACInAProviderNetwork(t *testing.T) {
+	knownbug.ExpectFailure(t, "the guest cannot reach the gateway", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newProviderSite(t)
+		guest := s.addMachine(t, 0, "public", "198.51.100.20")
+		guest.port.PortSecurityDisabled = true
+		s.applyIntent(t, intenttest.Put(guest.port))
+		guest.MustRun(t, "ip link set eth0 address 02:aa:00:00:00:01")
+		_, err := guest.dialTCP(s.outside.ip, 80, 5*time.Second)
+		require.NoError(t, err, "the guest cannot reach the gateway")
+	})
+}
+
 func TestPortRangeFromZeroAdmitsNoFragmentOfAnotherPort(t *testing.T) {
 	knownbug.ExpectFailure(t, "fragments of the cut connection", func(t *testing.T) {
 		clustertest.RunInParallel(t)
