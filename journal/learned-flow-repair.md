@@ -8,10 +8,10 @@
 **Cause.** The responder read the learned flows once per connection and then trusted its copy. The agent ignored their updates in the flow monitor, a missing delivery
 flow sends no packet to the agent, and `ovs-ctl` restores its flows after the agent has connected.
 
-**Fix.** The agent remembers the learned flows across connections, and compares them with the switch at the next tick after the flow monitor has shown any
+**Fix.** The agent remembers the learned flows across connections and, in its runtime directory, across its own restarts. It compares them with the switch at the next tick after the flow monitor has shown any
 change of one. A dump at every tick failed `TestControllerFailoverDumpsNoTable`. It writes those that are missing or
 changed. If the switch has others, the responder starts again with them, and so confirms or deletes them. The three outages were then 0.2 s at most, in one run each.
 
 **Test.** `TestLearnedFlowsAreRepaired`.
 
-**Cost.** Up to one dump of the learned flows per second while they change, and fewer if it takes over 50 ms. They are still lost if the agent and the switch restart together.
+**Cost.** Up to one dump of the learned flows per second while they change, and fewer if it takes over 50 ms. Each second with a change also rewrites the file.

@@ -39,6 +39,11 @@ func TestLearnedFlowsAreRepaired(t *testing.T) {
 	host.KillSwitch()
 	require.NoError(t, host.StartSwitch())
 	waitForRepair("a restart")
+	s.Agents[0].Kill()
+	host.KillSwitch()
+	require.NoError(t, host.StartSwitch())
+	require.NoError(t, s.Agents[0].Start())
+	waitForRepair("a restart of the agent and the switch")
 
 	// ovs-ctl restores flows after the agent has connected. This one is for an address that no port may hold.
 	stale := strings.Replace(strings.Join(strings.Fields(expected), ","), "=0xa0001", "=0xa0009", 1)

@@ -36,9 +36,10 @@ type observation struct {
 type duty string
 
 const (
-	dutyStateFile duty = "save the switch's epoch and version"
-	dutyZoneFile  duty = "save the owners of the conntrack zones"
-	dutyMeters    duty = "limit the ports' requests to the agent"
+	dutyStateFile   duty = "save the switch's epoch and version"
+	dutyZoneFile    duty = "save the owners of the conntrack zones"
+	dutyLearnedFile duty = "save the learned flows"
+	dutyMeters      duty = "limit the ports' requests to the agent"
 )
 
 // reportDuty takes the result of each attempt.

@@ -2,10 +2,17 @@ package ovs
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 )
@@ -21,13 +28,59 @@ type learnedTable struct {
 	nextCheck time.Time
 	// monitor is the link whose flow monitor has run since before the last check.
 	monitor *link
+	// isIncomplete means that the switch lacks some of rules, which the agent could not write yet.
+	isIncomplete bool
+	// path keeps rules for a restart of both the agent and ovs-vswitchd.
+	path                     string
+	isUnsaved, hasReadSwitch bool
+}
+
+// savedFlow is one element of the file at learnedTable.path.
+type savedFlow struct {
+	Key  flow.LearnedKey
+	MACs []entry.MAC
+}
+
+// loadLearnedTable returns an empty table together with an error.
+func loadLearnedTable(config Config) (*learnedTable, error) {
+	t := &learnedTable{rules: map[openflow.FlowID]flow.Rule{}, path: filepath.Join(config.RuntimeDirectory, "learned-"+config.Bridge+".json")}
+	content, err := os.ReadFile(t.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return t, nil
+	}
+	var saved []savedFlow
+	if err == nil {
+		err = json.Unmarshal(content, &saved)
+	}
+	if err != nil {
+		return t, fmt.Errorf("read %s: %w", t.path, err)
+	}
+	for _, current := range saved {
+		rule := current.Key.NewRule(current.MACs)
+		t.rules[openflow.EncodeRule(rule).ComputeID()] = rule
+	}
+	return t, nil
+}
+
+func (t *learnedTable) saveRules() error {
+	if !t.isUnsaved {
+		return nil
+	}
+	var saved []savedFlow
+	for _, rule := range t.rules {
+		key, macs := flow.ParseLearned(rule)
+		saved = append(saved, savedFlow{key, macs})
+	}
+	err := writeRuntimeFile(t.path, saved)
+	t.isUnsaved = err != nil
+	return err
 }
 
 // PutLearned implements responder.Switch.
 func (t *learnedTable) PutLearned(rule flow.Rule) error {
 	err := t.Connection.PutLearned(rule)
 	if err == nil {
-		t.rules[openflow.EncodeRule(rule).ComputeID()] = rule
+		t.rules[openflow.EncodeRule(rule).ComputeID()], t.isUnsaved = rule, true
 	}
 	return err
 }
@@ -35,6 +88,7 @@ func (t *learnedTable) PutLearned(rule flow.Rule) error {
 // DeleteLearned implements responder.Switch.
 func (t *learnedTable) DeleteLearned(rule flow.Rule) error {
 	delete(t.rules, openflow.EncodeRule(rule).ComputeID())
+	t.isUnsaved = true
 	return t.Connection.DeleteLearned(rule)
 }
 
@@ -42,14 +96,17 @@ func (t *learnedTable) listRules() []flow.Rule { return slices.Collect(maps.Valu
 
 // repairFlowsIfDue is repairFlows if monitor, which may be nil, has shown a change. It shows the responder's own ones too.
 func (t *learnedTable) repairFlowsIfDue(monitor *link, mayWrite bool) (isChanged bool, err error) {
-	if monitor == nil || time.Now().Before(t.nextCheck) || !monitor.TakeLearnedChange() && monitor == t.monitor {
+	if monitor == nil || time.Now().Before(t.nextCheck) {
+		return false, nil
+	}
+	if isDue := monitor.TakeLearnedChange() || monitor != t.monitor || t.isIncomplete && mayWrite; !isDue {
 		return false, nil
 	}
 	t.monitor = monitor
 	return t.repairFlows(mayWrite)
 }
 
-// repairFlows writes the remembered flows that the switch lacks, or forgets them unless mayWrite. It remembers
+// repairFlows writes the remembered flows that the switch lacks, if mayWrite. It remembers
 // the switch's other flows, and reports whether a Responder must therefore start again from listRules.
 func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
 	start := time.Now()
@@ -58,6 +115,11 @@ func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
 		return false, err
 	}
 	t.nextCheck = start.Add(learnedCheckFactor * time.Since(start))
+	// If the switch has kept its flows while the agent was down, they are newer than the file.
+	if !t.hasReadSwitch && len(installed) > 0 {
+		clear(t.rules)
+	}
+	t.hasReadSwitch = true
 	missing := maps.Clone(t.rules)
 	for _, rule := range installed {
 		encoded := openflow.EncodeRule(rule)
@@ -68,12 +130,14 @@ func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
 			delete(missing, id)
 		}
 	}
+	t.isIncomplete = len(missing) > 0 && !mayWrite
 	for id, rule := range missing {
 		// After a failure, the next packet or announcement has the flow learned again.
-		if !mayWrite || t.PutLearned(rule) != nil {
+		if mayWrite && t.PutLearned(rule) != nil {
 			delete(t.rules, id)
 			isChanged = true
 		}
 	}
+	t.isUnsaved = t.isUnsaved || isChanged
 	return isChanged, nil
 }

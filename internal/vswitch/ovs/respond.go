@@ -34,7 +34,10 @@ func (s *Switch) readView(isSelected func(entry.PartitionID) bool, visit func(en
 }
 
 func (s *Switch) respondContinuously(ctx context.Context) {
-	learned := &learnedTable{rules: map[openflow.FlowID]flow.Rule{}}
+	learned, err := loadLearnedTable(s.config)
+	if err != nil {
+		s.logger.Warn("discarding the saved learned flows", "error", err)
+	}
 	for wait.Sleep(ctx, reconnectInterval) == nil {
 		// followSwitch reports why there is no connection.
 		if s.liveLink.Load() != nil && s.viewReader.Load() != nil {
@@ -99,6 +102,7 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 				handler = responder.New(learned, s.readView, learned.listRules())
 			}
 			err = errors.Join(err, handler.Tick())
+			s.reportDuty(dutyLearnedFile, learned.saveRules())
 		}
 		if err != nil && ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
 			lastWarning = time.Now()

@@ -108,3 +108,18 @@ func (f stateFile) saveState(state storedState) error {
 	_, err = f.WriteAt(append(content, bytes.Repeat([]byte{' '}, stateLength-len(content))...), 0)
 	return err
 }
+
+// writeRuntimeFile replaces the file at path atomically with value as JSON. Like stateFile, it needs no fsync.
+func writeRuntimeFile(path string, value any) error {
+	content, err := json.Marshal(value)
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o700)
+	}
+	if err == nil {
+		err = os.WriteFile(path+".tmp", content, 0o600)
+	}
+	if err == nil {
+		err = os.Rename(path+".tmp", path)
+	}
+	return err
+}

@@ -52,16 +52,7 @@ func (f *zoneOwnerFile) saveOwners(owners zoneOwners) error {
 	if f.owners != nil && !f.isUnsaved && maps.Equal(f.owners, owners) {
 		return nil
 	}
-	content, err := json.Marshal(owners)
-	if err == nil {
-		err = os.MkdirAll(filepath.Dir(f.path), 0o700)
-	}
-	if err == nil {
-		err = os.WriteFile(f.path+".tmp", content, 0o600)
-	}
-	if err == nil {
-		err = os.Rename(f.path+".tmp", f.path)
-	}
+	err := writeRuntimeFile(f.path, owners)
 	f.owners, f.isUnsaved = owners, err != nil
 	return err
 }
