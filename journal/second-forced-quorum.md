@@ -6,7 +6,7 @@
 
 **Cause.** An answer from another incarnation counted as silence. Nothing compared the clusters of a client's endpoints, and with the same `--cluster-id` nothing could.
 
-**Fix.** The command refuses if a member answers from any other incarnation. It cannot ask a stopped one, so each forced quorum also has a random [origin](non-member-leader.md), which `LocalStatus` reports. `status` warns of a member in another cluster. While two endpoints have a majority in different clusters, the Go client sends only status calls, and `holdfast status` exits with 7.
+**Fix.** The command refuses if a member answers from any other incarnation. Its message advises no emptying, because either side may be the later one. It cannot ask a stopped one, so each forced quorum also has a random [origin](non-member-leader.md), which `LocalStatus` reports. `status` warns of a member in another cluster. While two endpoints have a majority in different clusters, the Go client sends only status calls, and `holdfast status` exits with 7.
 
 **Cost.** A new client waits up to 250 ms for a silent endpoint that the first answer does not list as a voter. A client that reaches only one side, or that is not the Go client, still writes to it.
 

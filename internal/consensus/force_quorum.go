@@ -64,8 +64,7 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 		reports, silentNames = queryMembers(options.Credentials, directory.disk.State, write.Membership)
 		for _, report := range reports {
 			if report.ClusterId != directory.disk.State.ClusterId || report.Membership.HasOtherOrigin(directory.disk.Membership.Origin) {
-				return nil, fmt.Errorf("%w: %s runs in cluster %q; start this controller with an empty data directory to join it, or stop %s if that cluster is obsolete",
-					ErrOtherIncarnation, report.Name, report.ClusterId, report.Name)
+				return nil, newOtherIncarnationError(report, directory.disk.State.ClusterId)
 			}
 			if report.IsLeader {
 				return nil, fmt.Errorf("%w: %s is its leader", ErrHasQuorum, report.Name)
@@ -74,6 +73,13 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 		return write, replica.CheckBestLog(directory.disk, reports, options.LostNames)
 	})
 	return silentNames, err
+}
+
+// newOtherIncarnationError advises nothing that discards a disk, because either incarnation may be the later one.
+func newOtherIncarnationError(other *schema.Report, ownClusterID string) error {
+	return fmt.Errorf("%w: %s runs in cluster %q with a log that ends at index %d, and this controller belongs to %q. "+
+		"If that cluster is obsolete, stop %s and repeat the command. If a quorum has already been forced there, do not force another",
+		ErrOtherIncarnation, other.Name, other.ClusterId, other.LastIndex, ownClusterID, other.Name)
 }
 
 // queryMembers returns the reports of the other members that run in any incarnation, and the names of the rest.

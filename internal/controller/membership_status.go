@@ -80,6 +80,9 @@ func (c *controller) requestLocalStatus(ctx context.Context, member consensus.Me
 // describeMembership adds to status what the list of members does not show: members that run in another cluster, and an unfinished change of voters.
 func (c *controller) describeMembership(status *holdfastv1.GetStatusResponse, reports []peers.MemberReport) {
 	for _, result := range reports {
+		if connect.CodeOf(result.Err) == connect.CodePermissionDenied {
+			replaceSilenceWarning(status, result.Member.Name, fmt.Sprintf("%s answers, but denies the calls of %s. It may not know the current members: check its `peers`.", result.Member.Name, c.config.Name))
+		}
 		other, isOther := errors.AsType[*peers.OtherClusterError](result.Err)
 		if !isOther {
 			continue
@@ -88,7 +91,7 @@ func (c *controller) describeMembership(status *holdfastv1.GetStatusResponse, re
 		if other.Status.HasMajority() {
 			warning += " That cluster accepts writes: stop the controllers of the obsolete one, and start them with empty data directories."
 		}
-		status.Warnings = append(slices.DeleteFunc(status.Warnings, func(text string) bool { return text == describeSilence(result.Member.Name) }), warning)
+		replaceSilenceWarning(status, result.Member.Name, warning)
 	}
 	outgoing := c.node.GetStatus().OutgoingVoters
 	if len(outgoing) == 0 {
@@ -104,3 +107,7 @@ func (c *controller) describeMembership(status *holdfastv1.GetStatusResponse, re
 }
 
 func describeSilence(name string) string { return name + " does not answer." }
+
+func replaceSilenceWarning(status *holdfastv1.GetStatusResponse, name, warning string) {
+	status.Warnings = append(slices.DeleteFunc(status.Warnings, func(text string) bool { return text == describeSilence(name) }), warning)
+}

@@ -13,7 +13,7 @@ import (
 // A certificate proves only a name. A controller whose name no known membership lists is answered
 // when it asks for a report, and otherwise ignored. It may have joined while this replica was away,
 // so it is probed, and becomes listed once a newer membership is accepted from a listed
-// controller, from a seed, or from any controller if it descends from the known one.
+// controller, from a seed, or from any controller if it descends from the known one; see also isPlausibleSuccessor.
 
 // isListed reports whether p is a member or an outgoing voter in the applied membership, the newest one, or one in the log.
 func (r *Replica) isListed(p *peer) bool {
@@ -40,9 +40,23 @@ func (r *diskRecovery) receiveUnlisted(from *peer, control *schema.Control) {
 		r.receiveReport(from, report)
 	case r.newestMembership == nil && (len(r.Seeds) == 0 || r.now >= r.discoveryEndsAt):
 		r.receiveReport(from, report) // An empty disk has no other source if no seed names the members.
+	case r.isPlausibleSuccessor(reported):
+		r.receiveReport(from, report)
 	case reported.Index > r.newestMembership.GetIndex() && reported.FindPeer(r.Name) != nil && !r.isOtherFounding(reported):
 		from.unverifiedMembership, from.unverifiedAt = reported, r.now
 	}
+}
+
+// isPlausibleSuccessor reports whether a replica that finds no leader among the controllers it knows accepts
+// a membership whose ancestors are not recorded, because an earlier release wrote them or they are too many.
+// The membership must follow the whole committed log and list this replica's ID. A voter is never demoted.
+func (r *diskRecovery) isPlausibleSuccessor(reported *schema.Membership) bool {
+	self := reported.FindMember(r.Name)
+	if r.membership == nil || !self.HasID(r.state.MemberId) || (r.self.isVoter && !self.Voter) || r.isOtherFounding(reported) {
+		return false
+	}
+	knowsOfLeader := r.leader != nil || slices.ContainsFunc(r.peers, func(p *peer) bool { return r.hasFreshReport(p) && p.report.HasLeader })
+	return reported.Index > max(r.committedIndex, r.newestMembership.Index) && !knowsOfLeader && r.now-r.majoritySeenAt >= discoveryPeriod
 }
 
 // listUnverifiedPeers returns the controllers that have recently reported a later membership that nothing confirms.

@@ -143,3 +143,26 @@ func TestSeedOfAnotherFoundingIsNoEvidence(t *testing.T) {
 	voters[0].runStep(voters[0].replica.ConfirmDisks)
 	requireResumed(t, s, voters[0])
 }
+
+func TestLaggingMemberAcceptsLaterMembersWithoutRecordedAncestors(t *testing.T) {
+	s := newSimulation(1, 3, 0)
+	s.addEmptyNodes(5)
+	lagging := s.nodes[0]
+	lagging.seeds = nil
+	s.startAll()
+	requireResumed(t, s, lagging)
+	lagging.crash(true)
+	for index, old := range s.nodes[1:3] {
+		s.runFor(time.Second)
+		added := s.nodes[3+index]
+		member := &schema.Member{Name: added.name, PeerAddress: added.getPeerAddress(), Promote: true, Replaces: old.name}
+		require.NoError(t, s.waitForOutcome(s.propose(s.findLeader(), &schema.Change{Action: &schema.Change_Add{Add: member}})))
+		s.runFor(time.Second)
+		old.crash(true)
+	}
+	for _, n := range s.nodes[3:] { // As a leader of an earlier release leaves them.
+		n.replica.membership.AncestorDigests = nil
+	}
+	lagging.start()
+	requireResumed(t, s, lagging)
+}

@@ -98,6 +98,12 @@ var (
 			{"two old disks without a reboot", hideIntactCopy(2, false, false)}, {"an old disk with its runtime directory", hideIntactCopy(1, false, true)},
 			{"resume after a reboot", resumeAfterReboot},
 		}},
+		{name: "default-recovery", options: cluster.Options{Disk: unsyncedWritesAreLost}, savesAgentState: true, faults: []faultStep{
+			{"wipe a disk", wipeDisk}, {"corrupt a disk", corruptDisk}, {"restore a minority", restoreMinority},
+			{"cut the power", cutPower}, {"cut the power, lose one and resume", cutPowerAndResume}, {"restore all but one", restoreAllButOne},
+			{"two old disks without a reboot", hideIntactCopy(2, false, false)}, {"an old disk with its runtime directory", hideIntactCopy(1, false, true)},
+			{"resume after a reboot", resumeAfterReboot}, {"cut the power beside two old disks", cutPowerWithOldDisks},
+		}},
 		{name: "three-voters", options: cluster.Options{VoterCount: 3, Disk: unsyncedWritesAreLost}, faults: []faultStep{
 			{"kill the leader", killLeader}, {"pause a majority", pauseMajority}, {"wipe a disk", wipeDisk}, {"restore a minority", restoreMinority},
 			{"cut the power", cutPower}, {"restore all but one", restoreAllButOne}, {"resume after a reboot", resumeAfterReboot},

@@ -55,6 +55,22 @@ func cutPowerAndLoseOne(r *run) {
 	r.start(c[0])
 }
 
+// cutPowerAndResume must answer nothing on four of five voters until an operator resumes.
+func cutPowerAndResume(r *run) {
+	c := r.drawAnyControllers()
+	endOutage := r.beginOutage()
+	r.powerOff(c...)
+	r.start(c[1:]...)
+	for _, controller := range c[1:] {
+		r.waitForAPI(controller)
+	}
+	r.holdMajorityLoss(recoveryAllowance, c[1:])
+	r.runCommand(0, "resume", "--disks-not-restored")
+	endOutage(0)
+	r.waitUntilReady(c[1:]...)
+	r.start(c[0])
+}
+
 // powerOffWithHypervisors leaves the agents only the receipts that they have saved.
 func (r *run) powerOffWithHypervisors() {
 	r.powerOff(r.cluster.Controllers...)
