@@ -6,8 +6,10 @@
 
 **Cause.** The leader served at most two non-voters, whatever the others could reach.
 
-**Fix.** The leader also serves a non-voter after four upstreams in a row were late or had no connection, or when it avoids every other. One delivery resets the count, so a congested upstream does not move its subscribers to the leader. The non-voter tries another upstream every 250 ms, and so leaves the leader when the links return.
+**Fix.** A non-voter is *unserved* after four upstreams in a row were late or had no connection, or if it is behind and has none left. The leader gives its two subscriptions to those, the shortest log first, and each keeps its turn until it has caught up. One delivery from an upstream resets the count.
 
-**Cost.** In such a partition the leader sends one copy of the log for each of them. In the simulation, with 6 and 24 non-voters, the longest lag is 284 ms on silent links and 22 ms without connections.
+The first version served all of them at once. Its longest lag in the simulation was 284 ms, but it gave up the limit on the leader's copies, which a second reader rejected.
 
-**Tests.** `TestNonVotersThatReachOnlyTheLeaderKeepReplicating`, `TestLeaderServesMembersThatAvoidAllOthers`. `checkTree` exempts such members from the leader's limit.
+**Cost.** Between its turns a non-voter is not current. The longest lag in the simulation is 0.5 s with 6 such members and 1.1 s with 24. That needs reads of the real size: with the simulation's default of 8 entries for each read, 24 members fell behind without end. So will any number whose sum of log rates exceeds the rate of one catch-up.
+
+**Tests.** `TestNonVotersThatReachOnlyTheLeaderKeepReplicating`, `TestLeaderServesUnservedMembersInTurns`.

@@ -19,7 +19,7 @@ import (
 const (
 	// FanOut is the number of copies of the log that a member sends, as the leader of five voters does.
 	FanOut = 4
-	// LeaderFanOut is the number of non-voters that the leader serves when other upstreams fail. It also serves each that no other upstream does.
+	// LeaderFanOut is the number of non-voters that the leader serves when other upstreams fail.
 	LeaderFanOut = 2
 	// catchUpWeight counts a member that is behind for more than one copy; see Window.
 	catchUpWeight = 2
@@ -88,17 +88,32 @@ func Plan(leaderName string, members []Member) {
 		nodes[i] = &node{Member: &members[i], isAttached: members[i].IsVoter, freeCapacity: FanOut}
 		nodesByName[members[i].Name] = nodes[i]
 	}
-	// A member that has failed with so many upstreams in a row may reach only the leader, or reject the others' entries.
-	for _, n := range nodes {
-		if !n.IsVoter && n.TimeoutCount >= FanOut && !slices.Contains(n.AvoidedUpstreams, leaderName) {
-			n.attachTo(leader)
-		}
-	}
+	attachInTurns(leader, nodes)
 	attachLevels(selectNodes(nodes, func(n *node) bool { return n.IsVoter && n.isHealthy() }),
-		selectNodes(nodes, func(n *node) bool { return !n.IsVoter && n.isHealthy() && n.TimeoutCount == 0 }))
+		selectNodes(nodes, func(n *node) bool { return !n.isAttached && n.isHealthy() && n.TimeoutCount == 0 }))
 	// What made one upstream late may affect every follower, so the rest form a tree under the leader.
 	attachLevels([]*node{leader}, selectNodes(nodes, func(n *node) bool { return !n.isAttached && n.isHealthy() }))
 	attachRemainder(leader, nodes, nodesByName)
+}
+
+// attachInTurns gives the leader's capacity to the members that no other upstream has served: they may reach
+// only the leader, or reject the others' entries. The shortest log goes first, so each gets its turn.
+func attachInTurns(leader *node, nodes []*node) {
+	waiting := selectNodes(nodes, func(n *node) bool {
+		isUnserved := n.TimeoutCount >= FanOut || (n.IsBehind && n.Upstream == "" && len(n.AvoidedUpstreams) > 0)
+		return !n.IsVoter && isUnserved && !slices.Contains(n.AvoidedUpstreams, leader.Name)
+	})
+	if len(waiting) == 0 {
+		return
+	}
+	slices.SortStableFunc(waiting, func(a, b *node) int { return cmp.Compare(a.CommitIndex, b.CommitIndex) })
+	// A turn lasts until its member has caught up, because a move would repeat a checkpoint transfer.
+	catchingUp := selectNodes(nodes, func(n *node) bool { return !n.IsVoter && n.IsBehind && n.Upstream == leader.Name })
+	for _, n := range slices.Concat(catchingUp, waiting) {
+		if !n.isAttached && n.canAttachTo(leader) {
+			n.attachTo(leader)
+		}
+	}
 }
 
 // attachLevels builds a tree breadth-first under parents, and spreads each level evenly.
@@ -155,10 +170,6 @@ func attachRemainder(leader *node, nodes []*node, nodesByName map[string]*node) 
 func chooseSpareParent(n, leader *node, nodes []*node) *node {
 	ahead := selectNodes(nodes, func(other *node) bool { return other.CommitIndex >= n.CommitIndex })
 	member, fallback := cmp.Or(n.findParent(selectNodes(nodes, (*node).isHealthy)), n.findParent(ahead)), n.findParent([]*node{leader})
-	isUntried := func(other *node) bool { return other.isAttached && !slices.Contains(n.AvoidedUpstreams, other.Name) }
-	if len(n.AvoidedUpstreams) > 0 && isUntried(leader) && !slices.ContainsFunc(nodes, isUntried) {
-		fallback = leader
-	}
 	if !n.IsBehind && n.TimeoutCount > 0 {
 		return cmp.Or(fallback, n.findParent(selectNodes(nodes, func(other *node) bool { return other.TimeoutCount > 0 && !other.IsBehind })), member)
 	}

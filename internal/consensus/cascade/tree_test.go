@@ -34,11 +34,7 @@ func checkTree(t *testing.T, members []Member) (maxDepth, unservedCount int) {
 			continue
 		}
 		require.NotContains(t, member.AvoidedUpstreams, member.Upstream)
-		// The limit does not apply to a member for which the leader is the last resort.
-		hasOtherVoter := slices.ContainsFunc(members, func(other Member) bool { return other.IsVoter && !slices.Contains(member.AvoidedUpstreams, other.Name) })
-		if member.Upstream != leaderName || (member.TimeoutCount < FanOut && (hasOtherVoter || len(member.AvoidedUpstreams) == 0)) {
-			loads[member.Upstream] += (&node{Member: &member}).getWeight()
-		}
+		loads[member.Upstream] += (&node{Member: &member}).getWeight()
 		require.LessOrEqual(t, loads[member.Upstream], FanOut)
 		depth := 0
 		for ancestor := member; !ancestor.IsVoter; ancestor = membersByName[ancestor.Upstream] {
@@ -65,14 +61,16 @@ func TestPlanHasTheLeastDepth(t *testing.T) {
 	}
 }
 
-func TestLeaderServesMembersThatAvoidAllOthers(t *testing.T) {
-	members := newMembers(1, 3)
-	for index := range members[1:] {
-		members[index+1].AvoidedUpstreams, members[index+1].IsBehind = []string{"member-0", "member-1", "member-2", "member-3"}, true
+func TestLeaderServesUnservedMembersInTurns(t *testing.T) {
+	members := newMembers(2, 6)
+	for index := range members[2:] {
+		members[index+2].TimeoutCount, members[index+2].CommitIndex = FanOut, uint64(100-index)
 	}
 	Plan(leaderName, members)
-	_, unservedCount := checkTree(t, members)
-	require.Zero(t, unservedCount)
+	checkTree(t, members)
+	for index, member := range members {
+		require.Equal(t, index >= len(members)-LeaderFanOut, member.Upstream == leaderName, member.Name)
+	}
 }
 
 func TestLossOfOneNonVoterMovesFewMembers(t *testing.T) {

@@ -18,7 +18,7 @@ func TestNonVotersThatReachOnlyTheLeaderKeepReplicating(t *testing.T) {
 					t.Skip("the simulation is too slow under the race detector")
 				}
 				t.Parallel()
-				s := startCascade(t, nonVoterCount, nil)
+				s := startCascade(t, nonVoterCount, func(s *simulation) { s.maxEntriesPerLoad = 4096 })
 				leader := s.findLeader()
 				setLinks := func(isBlocked bool) {
 					for _, n := range s.nonVoters {
