@@ -20,6 +20,8 @@ type attempt struct {
 	start  time.Duration
 	// leaderTerm is 0 unless target was the leader at start.
 	leaderTerm uint64
+	// requiredIncarnation is set if the cluster may have been restored since the call started, and its version would then be another.
+	requiredIncarnation *holdfastv1.LocalStatus
 	// isAbandoned is set once the call no longer waits for the result.
 	isAbandoned atomic.Bool
 	// cancelRequest is nil while the attempt has no HTTP request of its own.

@@ -64,7 +64,7 @@ func (t failoverTransport) sendRequest(request *http.Request) (*http.Response, e
 	}
 	if path == api.IntentServiceWaitForVersionProcedure {
 		_, timeout := decodeWait(body)
-		state.waitDeadline = getMonotonicTime() + timeout
+		state.waitDeadline, state.waitIncarnation = getMonotonicTime()+timeout, t.client.pool.lastIncarnation.Load()
 	}
 	switch result := state.run(); {
 	case result != nil:
@@ -107,6 +107,8 @@ func (a *attempt) sendStubRequest(elapsed time.Duration) {
 		a.finish(attemptResult{outcome: classifyAttempt(err), err: err})
 	case response.StatusCode == http.StatusServiceUnavailable || isUnimplemented(response):
 		a.finish(attemptResult{outcome: outcomeRefused, stubResponse: response})
+	case a.requiredIncarnation != nil:
+		a.finish(a.checkIncarnation(response))
 	default:
 		a.finish(attemptResult{stubResponse: response})
 	}

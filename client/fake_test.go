@@ -29,11 +29,12 @@ type applyBehavior func(ctx context.Context) error
 type fakeController struct {
 	holdfastv1connect.UnimplementedIntentServiceHandler
 	holdfastv1connect.UnimplementedClusterServiceHandler
-	cluster  *fakeCluster
-	member   *holdfastv1.Member
-	server   *http.Server
-	behavior atomic.Pointer[applyBehavior]
-	isPaused atomic.Bool
+	cluster   *fakeCluster
+	member    *holdfastv1.Member
+	server    *http.Server
+	behavior  atomic.Pointer[applyBehavior]
+	isPaused  atomic.Bool
+	clusterID atomic.Pointer[string]
 
 	// routing feeds the controller's WatchRouting streams.
 	routing chan *holdfastv1.Routing
@@ -196,6 +197,9 @@ func (c *fakeController) Get(ctx context.Context, _ *connect.Request[holdfastv1.
 
 func (c *fakeController) GetLocalStatus(ctx context.Context, _ *connect.Request[holdfastv1.GetLocalStatusRequest]) (*connect.Response[holdfastv1.LocalStatus], error) {
 	status := &holdfastv1.LocalStatus{Name: c.member.Name, Leader: "controller-0", Ready: true, Current: true}
+	if clusterID := c.clusterID.Load(); clusterID != nil {
+		status.ClusterId = *clusterID
+	}
 	for _, controller := range c.cluster.controllers {
 		status.Members = append(status.Members, controller.member)
 	}

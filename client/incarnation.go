@@ -2,8 +2,12 @@ package client
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 )
 
@@ -49,4 +53,19 @@ func (c *call) checkEndpoints() error {
 		return nil
 	}
 	return c.client.CheckEndpoints()
+}
+
+// checkIncarnation returns the result of an attempt that has received response, unless its controller now belongs to another cluster.
+func (a *attempt) checkIncarnation(response *http.Response) attemptResult {
+	ctx, cancel := a.newContext()
+	defer cancel()
+	status, err := a.target.clusterStub.GetLocalStatus(ctx, connect.NewRequest(&holdfastv1.GetLocalStatusRequest{}))
+	switch required := a.requiredIncarnation; {
+	case err != nil && response.StatusCode == http.StatusOK:
+		return attemptResult{outcome: outcomeRefused, err: err}
+	case err == nil && status.Msg.IsInOtherCluster(required.ClusterId, required.Origin):
+		return attemptResult{err: connect.NewError(connect.CodeOutOfRange, fmt.Errorf(
+			"cluster %q has been restored or forced as %q during the wait, and may lack the version: read the resources", required.ClusterId, status.Msg.ClusterId))}
+	}
+	return attemptResult{stubResponse: response}
 }

@@ -136,3 +136,17 @@ func TestListFailsIfAControllerIgnoresAFilter(t *testing.T) {
 		require.ErrorContains(t, err, "cannot filter")
 	}
 }
+
+func TestWaitForVersionDoesNotContinueInARestoredCluster(t *testing.T) {
+	cluster := startFakeCluster(t, 1)
+	cluster.controllers[0].clusterID.Store(new("original"))
+	stub := cluster.newClient(t, false).Intent()
+	cluster.setBehavior(func(ctx context.Context) error {
+		cluster.controllers[0].clusterID.Store(new("restored"))
+		cluster.setBehavior(func(context.Context) error { return nil })
+		return refuseWithReason("shutting_down")(ctx)
+	})
+	_, err := stub.WaitForVersion(t.Context(), connect.NewRequest(&holdfastv1.WaitForVersionRequest{TimeoutMs: 60_000}))
+	require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(err), "%v", err)
+	require.ErrorContains(t, err, `"restored"`)
+}

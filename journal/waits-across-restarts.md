@@ -6,8 +6,8 @@
 
 **Causes.** Connect gives a reset connection the code `canceled`, which the wait took for final. A stub's call had one round, so a controller that it had left once was never used again. Only `unavailable` moved a call. Only voters became endpoints.
 
-**Fix.** A stub reports a failed connection as `unavailable`. `WaitForVersion` starts further rounds until its `timeout_ms`. `unimplemented` moves a call or a watch to another controller, also to one that is still connecting. Non-voters become endpoints once every other has failed to connect; using them always would move reads to replicas that lag more.
+**Fix.** A stub reports a failed connection as `unavailable`. `WaitForVersion` starts further rounds until its `timeout_ms`. A repeated wait also checks that its answer comes from the same incarnation: a tester showed that it otherwise reported a version as live that a restored cluster had reused. `unimplemented` moves a call or a watch to another controller, also to one that is still connecting. Non-voters become endpoints once every other has failed to connect; using them always would move reads to replicas that lag more.
 
-**Tests.** `TestConnectionResetIsUnavailableAndEndsNoWait`, `TestWaitForVersionLastsUntilItsTimeout`, `TestCallLeavesAControllerThatLacksItsProcedure`, `TestClientUsesANonVoterOnceItReachesNoVoter`.
+**Tests.** `TestConnectionResetIsUnavailableAndEndsNoWait`, `TestWaitForVersionLastsUntilItsTimeout`, `TestWaitForVersionDoesNotContinueInARestoredCluster`, `TestCallLeavesAControllerThatLacksItsProcedure`, `TestClientUsesANonVoterOnceItReachesNoVoter`.
 
 **Cost.** Without a majority, a wait fails at its timeout instead of at once.
