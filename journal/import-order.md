@@ -6,7 +6,7 @@
 
 **Cause.** The stages predate floating IPs. Ports, floating IPs, rules and routers shared one, whose batches ran in file order, four at a time.
 
-**Fix.** Each stage is sorted by rank: rules and routers, ports, floating IPs, deletes of ports. Batches run concurrently only while their items have one rank. Separate stages would have been simpler, but a small file that changes a port's IP and its floating IP together needs them in one transaction, as before. If a file has both deletes of ports and puts of floating IPs, `import` reads those floating IPs, and deletes the ports that they refer to last.
+**Fix.** Each stage is sorted by rank: rules and routers, ports, floating IPs, deletes of ports. Batches run concurrently only while their items have one rank. Separate stages would have been simpler, but a small file that changes a port's IP and its floating IP together needs them in one transaction, as before. `import` also lists the cluster's floating IPs. One that moves to another port or IP forms a unit with the operations on its old and new port and with their other floating IPs, and a unit is one transaction unless it exceeds a limit. The first version of the fix only deferred the old port's delete; a tester showed that in a large file it separated a port's new IP from its floating IP.
 
 **Tests.** `TestAnyShuffledExportImportsIntoAnEmptyCluster` (20 seeded intents of all kinds, imported and deleted again), `TestImportMovesAFloatingIPBeforeItDeletesItsPort`, `TestImportPutsRulesBeforeTheirPorts`.
 

@@ -48,7 +48,7 @@ get writes into a file.`,
 		Args:    cobra.NoArgs,
 	}
 	paths := addFileFlag(command.Flags())
-	batchSize := command.Flags().Int("batch-size", 1000, "most operations per transaction")
+	batchSize := command.Flags().Int("batch-size", 1000, "most operations per transaction, unless a floating IP and its ports need more")
 	var wait waitOptions
 	wait.addFlags(command.Flags(), time.Minute)
 	return defineOperatorCommand(command, operatorOptions{disableHedging: true}, func(o *operator, _ []string) error {
@@ -66,11 +66,12 @@ get writes into a file.`,
 		if err != nil {
 			return exitError{exitInvalid, err}
 		}
-		if err := o.deferReferencedDeletes(&stages); err != nil {
+		floatingIPs, err := o.readFloatingIPs(stages[stagePutDependents])
+		if err != nil {
 			return err
 		}
 		progress := newProgressBar(o.command.ErrOrStderr(), len(content.Items))
-		result, err := o.importStages(stages, *batchSize, progress)
+		result, err := o.importStages(buildImportUnits(stages, floatingIPs), *batchSize, progress)
 		_ = progress.Clear() // Progress output is best effort.
 		if err != nil {
 			return fmt.Errorf("%w\nimport stopped with %d of %d operations applied", err, result.OperationCount, len(content.Items))
@@ -118,54 +119,28 @@ func planImport(content intentfile.Content) (stages [stageCount][]intentfile.Ite
 		}
 		stages[stage] = append(stages[stage], item)
 	}
-	for _, items := range stages {
-		slices.SortStableFunc(items, func(a, b intentfile.Item) int { return getImportRank(a) - getImportRank(b) })
-	}
 	return stages, nil
 }
 
-// getImportRank orders a stage. Rules and routers precede the ports, because after them a
-// single one can exceed a budget. A transaction may span ranks, so a small stage is atomic.
+// The ranks order a stage. Rules and routers precede the ports, because after them a single
+// one can exceed a budget. A transaction may span ranks, so a small stage is atomic.
+const (
+	rankFirst = iota
+	rankPutPort
+	rankPutFloatingIP
+	rankDeletePort
+)
+
 func getImportRank(item intentfile.Item) int {
 	switch put, deleted := item.Operation.GetPut(), item.Operation.GetDelete(); {
 	case put.GetPort() != nil:
-		return 1
+		return rankPutPort
 	case put.GetFloatingIp() != nil:
-		return 2
+		return rankPutFloatingIP
 	case strings.EqualFold(deleted.GetKind(), "port"):
-		return 3
+		return rankDeletePort
 	}
-	return 0
-}
-
-// deferReferencedDeletes moves the delete of a port behind the put of the floating IP that still refers to it.
-func (o *operator) deferReferencedDeletes(stages *[stageCount][]intentfile.Item) error {
-	isPortDelete := func(item intentfile.Item) bool { return intentfile.GetTargetName(item.Operation).Kind == "port" }
-	if !slices.ContainsFunc(stages[stageDeleteDependents], isPortDelete) {
-		return nil
-	}
-	floatingIPs := slices.DeleteFunc(slices.Clone(stages[stagePutDependents]), func(item intentfile.Item) bool { return item.Operation.GetPut().GetFloatingIp() == nil })
-	if len(floatingIPs) == 0 {
-		return nil
-	}
-	current, err := o.readTargets(floatingIPs)
-	if err != nil {
-		return err
-	}
-	isReferenced := map[intentfile.Name]bool{}
-	for _, resource := range current {
-		isReferenced[intentfile.Name{Kind: "port", ID: resource.GetFloatingIp().GetPort()}] = true
-	}
-	var retained []intentfile.Item
-	for _, item := range stages[stageDeleteDependents] {
-		if isReferenced[intentfile.GetTargetName(item.Operation)] {
-			stages[stagePutDependents] = append(stages[stagePutDependents], item)
-		} else {
-			retained = append(retained, item)
-		}
-	}
-	stages[stageDeleteDependents] = retained
-	return nil
+	return rankFirst
 }
 
 // checkValues runs the controllers' stateless validation.
@@ -183,7 +158,7 @@ func checkValues(items []intentfile.Item) error {
 
 // importStages stops at the first error, but lets the transactions in flight
 // finish, so that the returned operation count is exact.
-func (o *operator) importStages(stages [stageCount][]intentfile.Item, batchSize int, progress *progressbar.ProgressBar) (result writeResult, err error) {
+func (o *operator) importStages(stages [stageCount][]importUnit, batchSize int, progress *progressbar.ProgressBar) (result writeResult, err error) {
 	var mutex sync.Mutex
 	recordBatch := func(version uint64, operationCount int) {
 		mutex.Lock()
@@ -192,8 +167,8 @@ func (o *operator) importStages(stages [stageCount][]intentfile.Item, batchSize 
 		result.OperationCount += operationCount
 		_ = progress.Add(operationCount) // Progress output is best effort.
 	}
-	for _, items := range stages {
-		for _, batches := range groupIndependentBatches(splitBatches(items, batchSize)) {
+	for _, units := range stages {
+		for _, batches := range groupIndependentBatches(splitBatches(units, batchSize)) {
 			transactions, ctx := errgroup.WithContext(o.command.Context())
 			transactions.SetLimit(importConcurrency)
 			for _, batch := range batches {
@@ -207,49 +182,56 @@ func (o *operator) importStages(stages [stageCount][]intentfile.Item, batchSize 
 	return result, nil
 }
 
-// groupIndependentBatches puts consecutive batches into one group if all their items have the same rank.
-func groupIndependentBatches(batches iter.Seq[[]intentfile.Item]) (groups [][][]intentfile.Item) {
+// groupIndependentBatches puts consecutive batches into one group if all their units have the same rank.
+func groupIndependentBatches(batches iter.Seq[[]importUnit]) (groups [][][]importUnit) {
 	for batch := range batches {
-		if last := len(groups) - 1; last >= 0 && getImportRank(groups[last][0][0]) == getImportRank(batch[len(batch)-1]) {
+		if last := len(groups) - 1; last >= 0 && groups[last][0][0].getRank() == batch[len(batch)-1].getRank() {
 			groups[last] = append(groups[last], batch)
 		} else {
-			groups = append(groups, [][]intentfile.Item{batch})
+			groups = append(groups, [][]importUnit{batch})
 		}
 	}
 	return groups
 }
 
-// splitBatches limits each batch to batchSize items, maximumBatchBytes and intent.BatchWork.
-func splitBatches(items []intentfile.Item, batchSize int) iter.Seq[[]intentfile.Item] {
-	return func(yield func([]intentfile.Item) bool) {
-		start, byteCount, totalWork := 0, 0, 0
-		for index, item := range items {
-			size, work := item.Operation.SizeVT(), intent.EstimateWork(item.Operation)
-			if index > start && (index-start == batchSize || byteCount+size > maximumBatchBytes || totalWork+work > intent.BatchWork) {
-				if !yield(items[start:index]) {
+// splitBatches limits each batch of several units to batchSize operations, maximumBatchBytes and intent.BatchWork.
+func splitBatches(units []importUnit, batchSize int) iter.Seq[[]importUnit] {
+	return func(yield func([]importUnit) bool) {
+		start, operationCount, byteCount, totalWork := 0, 0, 0, 0
+		for index, unit := range units {
+			size, work := countBytes(unit), 0
+			for _, item := range unit {
+				work += intent.EstimateWork(item.Operation)
+			}
+			if index > start && (operationCount+len(unit) > batchSize || byteCount+size > maximumBatchBytes || totalWork+work > intent.BatchWork) {
+				if !yield(units[start:index]) {
 					return
 				}
-				start, byteCount, totalWork = index, 0, 0
+				start, operationCount, byteCount, totalWork = index, 0, 0, 0
 			}
-			byteCount, totalWork = byteCount+size, totalWork+work
+			operationCount, byteCount, totalWork = operationCount+len(unit), byteCount+size, totalWork+work
 		}
-		if start < len(items) {
-			yield(items[start:])
+		if start < len(units) {
+			yield(units[start:])
 		}
 	}
 }
 
-// importBatch halves a batch that exceeds a budget, which also depends on the
-// resources that it replaces and on their referrers. At a quota, that ends with the first operation above it.
-func (o *operator) importBatch(ctx context.Context, batch []intentfile.Item, recordBatch func(version uint64, operationCount int)) error {
+// importBatch halves a batch that exceeds a budget, which also depends on the resources that it replaces and on
+// their referrers. It divides a unit only if that is alone. At a quota, that ends with the first operation above it.
+func (o *operator) importBatch(ctx context.Context, batch []importUnit, recordBatch func(version uint64, operationCount int)) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	response, err := o.applyDespiteOverload(ctx, batch)
+	items := slices.Concat(batch...)
+	response, err := o.applyDespiteOverload(ctx, items)
 	switch {
 	case err == nil:
-		recordBatch(response.GetVersion(), len(batch))
-	case connect.CodeOf(err) == connect.CodeResourceExhausted && len(batch) > 1:
+		recordBatch(response.GetVersion(), len(items))
+	case connect.CodeOf(err) == connect.CodeResourceExhausted && len(items) > 1:
+		if len(batch) == 1 {
+			batch = []importUnit{items[:len(items)/2], items[len(items)/2:]}
+		}
 		if err = o.importBatch(ctx, batch[:len(batch)/2], recordBatch); err == nil {
 			err = o.importBatch(ctx, batch[len(batch)/2:], recordBatch)
 		}

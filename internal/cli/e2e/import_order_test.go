@@ -85,9 +85,16 @@ func TestImportMovesAFloatingIPBeforeItDeletesItsPort(t *testing.T) {
 	runWithInput(t, running, formatPort(1, 1)+`- network: {id: web, tenant: acme, cidrs: [10.0.0.0/24]}
 - network: {id: public, tenant: operator, cidrs: [198.51.100.0/24], provider: {physical_network: internet}}`, "import", "-f", "-")
 	runWithInput(t, running, formatPort(2, 2)+"- delete: {kind: port, id: p1}", "import", "-f", "-", "--batch-size=1")
-	// Changes that depend on each other succeed if they fit into one transaction.
-	runWithInput(t, running, formatPort(2, 3), "import", "-f", "-")
-	runWithInput(t, running, formatPort(3, 3)+"- delete: {kind: port, id: p2}", "import", "-f", "-")
+	// No order of these operations is valid, so each file needs one transaction.
+	runWithInput(t, running, formatPort(2, 3), "import", "-f", "-", "--batch-size=1")
+	runWithInput(t, running, formatPort(3, 3)+"- delete: {kind: port, id: p2}", "import", "-f", "-", "--batch-size=1")
+	formatBindings := func(first, second string) string {
+		return fmt.Sprintf(`- floating_ip: {id: f, network: public, ip: 198.51.100.10, port: %s}
+- floating_ip: {id: g, network: public, ip: 198.51.100.11, port: %s}
+- port: {id: p4, network: web, mac: "02:00:00:00:00:04", ips: [10.0.0.4]}`, first, second)
+	}
+	runWithInput(t, running, formatBindings("p3", "p4"), "import", "-f", "-", "--batch-size=1")
+	runWithInput(t, running, formatBindings("p4", "p3"), "import", "-f", "-", "--batch-size=1")
 }
 
 // A rule that follows its ports would bring the whole remote group to every hypervisor in one operation.
