@@ -22,32 +22,41 @@ import (
 // reusedRequestIDPattern matches the rejection of such an attempt. A controller of the previous release omits the outcome.
 var reusedRequestIDPattern = regexp.MustCompile(`was already used for a request with a different payload(, which was (?:rejected|applied at version (\d+)))?$`)
 
-// errEarlierAttemptRejected means that an earlier run of the command has used the attempt's request ID without an effect.
-var errEarlierAttemptRejected = errors.New("an earlier attempt was rejected")
-
-// applyAttempt sends selected as attempt number attemptIndex of request, whose operations are items.
+// applyAttempt sends selected as attempt number attemptIndex of request, whose operations are items. If an earlier run of the command has
+// made that attempt with other operations, it returns that run's outcome, and sends only probes, so that a failed command stays failed.
 func (o *operator) applyAttempt(request *holdfastv1.ApplyRequest, items, selected []intentfile.Item, attemptIndex int) (writeResult, error) {
+	for isProbing := false; ; isProbing, selected, attemptIndex = true, newProbe(items), attemptIndex+1 {
+		attempt := &holdfastv1.ApplyRequest{RequestId: deriveRequestID(request.RequestId, items, attemptIndex), IssuedAt: request.IssuedAt, DryRun: request.DryRun}
+		response, err := o.applyItems(attempt, selected)
+		if isProbing && isVersionConflict(err) {
+			return writeResult{}, newExitError(exitInvalid, "the earlier command with --request-id %s has failed and deleted nothing; use another request ID", request.RequestId)
+		} else if connect.CodeOf(err) != connect.CodeInvalidArgument {
+			return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, err
+		}
+		switch match := reusedRequestIDPattern.FindStringSubmatch(err.Error()); {
+		case match == nil:
+			return writeResult{}, err
+		case match[1] == "":
+			return writeResult{}, newExitError(exitOutcomeUnknown, "an earlier attempt with --request-id %s has an outcome that the controller's release does not report: read the resources", request.RequestId)
+		case match[2] != "":
+			version, err := strconv.ParseUint(match[2], 10, 64)
+			return writeResult{Version: version}, err
+		}
+	}
+}
+
+func deriveRequestID(requestID string, items []intentfile.Item, attemptIndex int) string {
 	digest := sha256.New()
-	fmt.Fprintf(digest, "%q %d", request.RequestId, attemptIndex)
+	fmt.Fprintf(digest, "%q %d", requestID, attemptIndex)
 	for _, item := range items {
 		fmt.Fprint(digest, intentfile.GetTargetName(item.Operation))
 	}
-	requestID := fmt.Sprintf("%.200s/%.8x", request.RequestId, digest.Sum(nil))
-	response, err := o.applyItems(&holdfastv1.ApplyRequest{RequestId: requestID, IssuedAt: request.IssuedAt, DryRun: request.DryRun}, selected)
-	if connect.CodeOf(err) != connect.CodeInvalidArgument {
-		return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, err
-	}
-	switch match := reusedRequestIDPattern.FindStringSubmatch(err.Error()); {
-	case match == nil:
-		return writeResult{}, err
-	case match[1] == "":
-		return writeResult{}, newExitError(exitOutcomeUnknown, "an earlier attempt with --request-id %s has an outcome that the controller's release does not report: read the resources", request.RequestId)
-	case match[2] == "":
-		return writeResult{}, errEarlierAttemptRejected
-	default:
-		version, err := strconv.ParseUint(match[2], 10, 64)
-		return writeResult{Version: version}, err
-	}
+	return fmt.Sprintf("%.200s/%.8x", requestID, digest.Sum(nil))
+}
+
+// newProbe returns items with a version that no resource has. It changes nothing, and gives its request ID an outcome.
+func newProbe(items []intentfile.Item) []intentfile.Item {
+	return withExpectedVersions(items, func(int) uint64 { return math.MaxUint64 })
 }
 
 // withExpectedVersions returns items, each with the expected_version that getVersion returns for its index.
@@ -69,8 +78,7 @@ func isVersionConflict(err error) bool {
 
 // deleteAllOrFail deletes the targets of items only in a state in which all of them exist.
 func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []intentfile.Item, mayBeRepeated bool) (writeResult, error) {
-	// No resource has this version, so a probe changes nothing.
-	probe := withExpectedVersions(items, func(int) uint64 { return math.MaxUint64 })
+	probe := newProbe(items)
 	if mayBeRepeated {
 		// The probe fails with invalid_argument if the request ID has an outcome for other operations, perhaps for items.
 		if _, err := o.applyItems(request, probe); connect.CodeOf(err) == connect.CodeInvalidArgument {
@@ -94,7 +102,6 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 			}
 		}
 		switch result, err := o.applyAttempt(request, items, selected, attemptIndex); {
-		case errors.Is(err, errEarlierAttemptRejected):
 		case !isVersionConflict(err):
 			return result, err
 		case notFound != nil:

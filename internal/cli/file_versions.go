@@ -55,11 +55,10 @@ func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items
 			return writeResult{}, fmt.Errorf("%w\nthe resource has changed since the file was written: get it again, or pass --force to discard that change", conflict)
 		}
 		result, err := o.applyAttempt(request, items, pending, attemptIndex)
-		if isFileVersionConflict(err) {
-			conflict, rejectedCount = err, len(pending)
-		} else if !errors.Is(err, errEarlierAttemptRejected) {
+		if !isFileVersionConflict(err) {
 			return result, err
 		}
+		conflict, rejectedCount = err, len(pending)
 	}
 }
 

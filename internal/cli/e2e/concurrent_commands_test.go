@@ -68,6 +68,30 @@ func TestRepeatedDeleteReturnsItsFirstOutcome(t *testing.T) {
 	require.Equal(t, 3, strings.Count(runWithInput(t, running, "", "get", "security_groups"), "acme"))
 }
 
+func TestFailedDeleteStaysFailedWhenItIsRepeated(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	requireExitCode := func(expected int, input string, arguments ...string) {
+		t.Helper()
+		exitCode, output := tryWithInput(running, input, append([]string{"delete"}, arguments...)...)
+		require.Equal(t, expected, exitCode, output)
+	}
+	requireExitCode(3, "", "security_group", "a", "--request-id=missing")
+	runWithInput(t, running, formatGroups("a", "b", "c"), "apply", "-f", "-")
+	export := runWithInput(t, running, "", "get", "all", "-o", "yaml")
+	runWithInput(t, running, formatGroups("c")+"- security_rule: {id: r, security_group: b, direction: ingress}", "apply", "-f", "-")
+	requireExitCode(2, "", "security_group", "b", "--request-id=referenced")
+	requireExitCode(2, export, "-f", "-", "--request-id=changed")
+	runWithInput(t, running, "- delete: {kind: security_rule, id: r}\n- delete: {kind: security_group, id: c}", "apply", "-f", "-")
+	requireExitCode(2, export, "-f", "-", "--request-id=changed")
+	runWithInput(t, running, formatGroups("b"), "apply", "-f", "-")
+	for range 2 {
+		requireExitCode(2, "", "security_group", "a", "--request-id=missing")
+		requireExitCode(2, "", "security_group", "b", "--request-id=referenced")
+	}
+	require.Equal(t, 2, strings.Count(runWithInput(t, running, "", "get", "security_groups"), "acme"))
+}
+
 func TestApplyReportsOnlyAStateThatExisted(t *testing.T) {
 	t.Parallel()
 	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
