@@ -31,7 +31,7 @@ const exitCodeHelp = `Exit codes:
   2  invalid usage, file or transaction
   3  resource not found
   4  cluster unavailable; a transaction was refused and never takes effect
-  5  outcome of a transaction or another change unknown
+  5  outcome of a transaction or another change unknown; also a refusal with --request-id
   6  permission denied
   7  check failed: --wait timed out, tables differ, packet dropped, unsafe to stop`
 

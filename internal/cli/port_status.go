@@ -23,7 +23,7 @@ The exit code is 7 if that has not happened within --timeout.`,
 		Example: "  holdfast wait web-1 --timeout 2m && start-the-service",
 		Args:    cobra.ExactArgs(1),
 	}
-	return defineOperatorCommand(command, operatorOptions{timeout: time.Minute}, func(o *operator, arguments []string) error {
+	defineOperatorCommand(command, operatorOptions{timeout: time.Minute}, func(o *operator, arguments []string) error {
 		ctx, cancel := o.newCallContext()
 		defer cancel()
 		status, err := o.client.WaitForPort(ctx, arguments[0])
@@ -35,6 +35,8 @@ The exit code is 7 if that has not happened within --timeout.`,
 		}
 		return cmp.Or(o.printSummary(status, "%s", describePortStatus(status)), err)
 	})
+	command.Flags().Lookup("timeout").Usage = "timeout of the whole wait"
+	return command
 }
 
 func describePortStatus(status *holdfastv1.PortStatus) string {
