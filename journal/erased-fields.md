@@ -26,4 +26,4 @@ A request that sets any field of version 3 shows that its client knows them, and
 
 **Cost.** A client of `7c16761` cannot clear a resource's last field of version 3, for example to cancel a migration, unless the request has another such field. It needs an upgrade. Each guarded put exports its old form, and below feature version 4 waits for one read barrier; neither was measured.
 
-**Remaining.** Below feature version 4, an earlier client's put without a `version` is not guarded, and its `--force` or `import` can replace a field that is set while it is being committed. `get all` of `abd0186` still omits floating IPs: it asks for each kind that it knows, and applying its output deletes none.
+**Remaining.** Below feature version 4, an earlier client's put without a `version` is not guarded, and its `--force` or `import` can replace a field that is set while it is being committed. `get all` of `abd0186` still omits floating IPs: it asks for each kind that it knows, and applying its output deletes none. `TestEarlierPutWithoutAVersionErasesNoFieldBeforeTheRaise` and `TestExportOfAnEarlierCommandLineIsCompleteOrFails` are expected to fail.

@@ -16,4 +16,6 @@ Two more of the kind: the error with which a daemon exits was written directly, 
 
 **Tests.** `TestDaemonsSurviveAFailedLogSinkAndSIGHUP`, `TestFailedDaemonExitsDespiteABlockedLogSink`, `TestUnitsRestartAPanicButNoUsageError`, `TestStalledSinkDelaysFlushOnce`.
 
-**Cost.** A killed agent can lose its last 20 ms of log lines. A daemon that was started in a terminal outlives it. The Go runtime still writes a panic directly to standard error.
+**Cost.** A killed agent can lose its last 20 ms of log lines. A daemon that was started in a terminal outlives it.
+
+**Remaining.** The Go runtime writes a panic directly to descriptor 2, so a daemon that crashes while its sink is blocked exits only when that is read again (`TestCrashedDaemonExitsDespiteABlockedLogSink`). A nonblocking copy of the descriptor exists for a pipe, but not for journald's socket; no fix was tried.

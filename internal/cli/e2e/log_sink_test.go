@@ -21,6 +21,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // openFailedSink returns a pipe whose reader has closed it or, if isBlocked is set, has let it fill up.
@@ -127,4 +128,22 @@ func TestFailedDaemonExitsDespiteABlockedLogSink(t *testing.T) {
 		clustertest.GetBinary(t), "agent", "--switch=memory", "--controllers=127.0.0.1:1", "--ca-file", missing, "--certificate-file", missing, "--key-file", missing,
 	})
 	require.EqualError(t, daemon.Wait(), "exit status 1")
+}
+
+// SIGABRT makes the Go runtime write its stack traces and exit, as a panic does.
+func TestCrashedDaemonExitsDespiteABlockedLogSink(t *testing.T) {
+	knownbug.ExpectFailure(t, "the crashed daemon has not exited", func(t *testing.T) {
+		running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+		ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+		defer cancel()
+		controller := running.Controllers[0]
+		require.NoError(t, controller.Stop(ctx))
+		daemon := startWithSink(ctx, t, openFailedSink(t, true), controller.Command)
+		require.NoError(t, cluster.WaitUntil(ctx, func() error {
+			return exec.CommandContext(ctx, running.Binary, "get", "all", "--config", running.ClientConfigFile).Run()
+		}))
+		require.NoError(t, daemon.Process.Signal(syscall.SIGABRT))
+		defer time.AfterFunc(5*time.Second, cancel).Stop()
+		require.EqualError(t, daemon.Wait(), "exit status 2", "the crashed daemon has not exited")
+	})
 }
