@@ -17,6 +17,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
@@ -123,6 +124,43 @@ func TestPortUsesItsOwnIPFromAnotherMACInAProviderNetwork(t *testing.T) {
 		guest.MustRun(t, "ip link set eth0 address 02:aa:00:00:00:01")
 		_, err := guest.dialTCP(s.outside.ip, 80, 5*time.Second)
 		require.NoError(t, err, "the guest cannot reach the gateway")
+	})
+}
+
+func TestPortWithTheGatewayMACFromBeforeTheRaiseInterruptsNobody(t *testing.T) {
+	knownbug.ExpectFailure(t, "the gateway is unreachable", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s, marker := newProviderSiteWithOptions(t, cluster.Options{FeatureVersion: intent.FeatureVersion3}), []byte("a datagram for the gateway")
+		s.shareNetwork(t)
+		sender, foreign := s.addMachine(t, 0, "public", "198.51.100.20", "red-open"), s.addMachine(t, 0, "public", "198.51.100.66")
+		sender.waitForPing(t, s.outside)
+		s.makeForeign(t, foreign, "02:00:00:00:ff:01", "blue-open")
+		s.waitForCommand(t, 0, "raised", "feature-version raise 4")
+		s.applyIntent(t, intenttest.Put(foreign.port))
+		stop := foreign.countFrames(t, marker)
+		_, err := sender.listenUDP(t, sender.ip).WriteToUDPAddrPort(marker, netip.AddrPortFrom(s.outside.ip, 9))
+		require.NoError(t, err)
+		isReachable := sender.canSendDatagram(t, sender.ip, s.outside, 5*time.Second)
+		require.Zero(t, stop(), "frames at the other tenant's port")
+		require.True(t, isReachable, "the gateway is unreachable")
+	})
+}
+
+func TestServerGetsTheErrorsOfAGatewayPort(t *testing.T) {
+	knownbug.ExpectFailure(t, "no error has reached the server", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s, marker := newSite(t), []byte("a quoted datagram")
+		s.applyIntent(t, newTenant("red")...)
+		server, gateway := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+		client := s.addClientBehind(t, gateway, server)
+		clientEnd, serverEnd := client.openEndpoint(t, client.ip, 5000), server.openEndpoint(t, server.ip, 5000)
+		clientEnd.requireExchange(t, serverEnd)
+		gateway.MustRun(t, "ip route replace prohibit %s", client.ip)
+		stop := server.countFrames(t, marker)
+		_, err := serverEnd.WriteToUDPAddrPort(marker, clientEnd.address)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, 2, stop(), "no error has reached the server, which sees its own datagram too")
 	})
 }
 

@@ -22,6 +22,12 @@ func testPathMTUDiscoveryOfAServer(t *testing.T) {
 	s := newSite(t)
 	s.applyIntent(t, append(newTenant("red"), newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "tcp", PortMin: 80, PortMax: 80})...)...)
 	server, gateway := s.addMachine(t, 0, "red-1", "10.0.1.10", "server"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+	client := s.addClientBehind(t, gateway, server)
+	require.NoError(t, exchangeData(client.requireConnection(t, server, 80), 50000, deliveryTimeout))
+}
+
+// addClientBehind returns a machine that gateway connects to server, with a path MTU of 1200.
+func (s *site) addClientBehind(t *testing.T, gateway, server *machine) *machine {
 	s.addPair(t, gateway, "192.168.0.0/24", "")
 	client := &machine{Namespace: ovstest.NewNamespace(t), ip: netip.MustParseAddr("192.168.0.2")}
 	gateway.MustRun(t, "ip link add inner up type veth peer name eth0 mtu 1400 netns %s", client.GetPath())
@@ -33,5 +39,5 @@ func testPathMTUDiscoveryOfAServer(t *testing.T) {
 	client.MustRun(t, "ip address add %s/24 dev eth0", client.ip)
 	client.MustRun(t, "ip route add default via 192.168.0.1")
 	server.MustRun(t, "ip route add 192.168.0.0/24 via %s", gateway.ip)
-	require.NoError(t, exchangeData(client.requireConnection(t, server, 80), 50000, deliveryTimeout))
+	return client
 }

@@ -13,6 +13,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
@@ -28,7 +29,11 @@ type providerSite struct {
 var remoteAddress = netip.MustParseAddr("203.0.113.1")
 
 func newProviderSite(t *testing.T) *providerSite {
-	s := &providerSite{newSiteWithoutAgents(t), &machine{Namespace: ovstest.NewNamespace(t), ip: netip.MustParseAddr("198.51.100.1"), port: &holdfastv1.Port{Id: "outside"}}}
+	return newProviderSiteWithOptions(t, cluster.Options{})
+}
+
+func newProviderSiteWithOptions(t *testing.T, options cluster.Options) *providerSite {
+	s := &providerSite{newSiteWithOptions(t, options), &machine{Namespace: ovstest.NewNamespace(t), ip: netip.MustParseAddr("198.51.100.1"), port: &holdfastv1.Port{Id: "outside"}}}
 	s.outside.MustRun(t, "ip link add eth0 up address 02:00:00:00:ff:01 type bridge")
 	s.outside.MustRun(t, "ip address add %s/24 dev eth0", s.outside.ip)
 	s.outside.MustRun(t, "ip address add %s/32 dev lo", remoteAddress)
