@@ -10,6 +10,8 @@
 
 The first version also charged the later batches, which all watchers share. A second tester, a model, ended 200 of 500 filtered watches with one large transaction. A watcher now ends instead once the table has dropped the events that it has yet to read (`TestWatcherIsNotChargedForTheTablesEvents`).
 
+It also reserved a first batch only after building it, and a refused watcher kept its batch while it waited for the table's mutex. On 4 cores that tester still ran a controller out of memory. The batch is now counted, reserved and allocated once, in that order (`TestFirstBatchIsAllocatedOnlyAfterItsReservation`).
+
 With 1,000 unread status streams, the controller's peak went from 403 to 1,041 MiB.
 
 **Cost.** At 220,000 ports, about 15 unfiltered status watches can be in their first batch at once on one controller. Another is refused as `overloaded`. A watcher that catches up allocates its buffers for each message.

@@ -37,6 +37,9 @@ func (c *controller) initializePortStatus() {
 	c.ports.source = portstatus.Source{
 		Feed: c.machine.Feed, Tracker: &c.ports.tracker, ShareSnapshot: c.machine.ShareSnapshot,
 		RefreshTracker: func() { c.refreshSwitchStates(listHypervisors) }, WaitForRead: c.waitForRead,
+		ReserveMemory: func(ctx context.Context, byteCount int) error {
+			return apiserver.ReserveStreamResponse(ctx, 0, byteCount)
+		},
 	}
 	c.ports.tables = portstatus.NewTables(c.ports.source)
 }
@@ -175,7 +178,9 @@ func (s intentService) WatchPortStatus(ctx context.Context, call *connect.Reques
 		return newError(connect.CodeInvalidArgument, "kind is %q, expected port or none", call.Msg.Kind)
 	}
 	watcher, err := s.ports.tables.NewWatcher(ctx, filter, call.Msg.FromVersion)
-	if err != nil {
+	if holdfastv1.FindRefusal(err) != nil {
+		return err
+	} else if err != nil {
 		return convertWatchError(err)
 	}
 	defer watcher.Close()

@@ -28,6 +28,8 @@ type Source struct {
 	RefreshTracker func()
 	// WaitForRead returns once Feed has every transaction that was committed before its call.
 	WaitForRead func(context.Context) error
+	// ReserveMemory, unless it is nil, precedes the allocation of a watcher's first batch. It must not block.
+	ReserveMemory func(ctx context.Context, byteCount int) error
 }
 
 // FindSuperseded returns the ports in filter that have changed after version. A report that was read before

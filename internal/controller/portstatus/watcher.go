@@ -56,18 +56,33 @@ func (w *Watcher) readFirstBatch(ctx context.Context, filter intent.Filter, from
 			changed[id] = true
 		}
 	}
-	for _, h := range t.hosts {
-		for id, port := range h.ports {
-			if (fromVersion == nil || port.state != StateActive || changed[id]) && w.filter.Matches(port.terms) {
-				w.batch = append(w.batch, event{id: id, after: port})
-				delete(changed, id)
+	scanSelected := func(yield func(string, *record) bool) {
+		for _, h := range t.hosts {
+			for id, port := range h.ports {
+				if (fromVersion == nil || port.state != StateActive || changed[id]) && w.filter.Matches(port.terms) && !yield(id, port) {
+					return
+				}
 			}
 		}
+	}
+	w.batchCapacity = len(changed)
+	for range scanSelected {
+		w.batchCapacity++
+	}
+	if reserve := t.source.ReserveMemory; reserve != nil {
+		if err := reserve(ctx, w.GetRetainedBytes()); err != nil {
+			return err
+		}
+	}
+	w.batch = make([]event, 0, w.batchCapacity)
+	for id, port := range scanSelected {
+		w.batch = append(w.batch, event{id: id, after: port})
+		delete(changed, id)
 	}
 	for id := range changed {
 		w.batch = append(w.batch, event{id: id, before: w.filter})
 	}
-	w.version, w.eventIndex, w.batchCapacity = t.version, t.droppedEventCount+len(t.events), cap(w.batch)
+	w.version, w.eventIndex = t.version, t.droppedEventCount+len(t.events)
 	return nil
 }
 
@@ -123,6 +138,7 @@ func (w *Watcher) Read() (response *holdfastv1.WatchPortStatusResponse, more <-c
 
 // Close must be called once.
 func (w *Watcher) Close() {
+	w.batch = nil // Its reservation may have ended, and the mutex can take long.
 	w.table.mutex.Lock()
 	defer w.table.mutex.Unlock()
 	w.table.watcherCount, w.table.lastUse = w.table.watcherCount-1, time.Now()

@@ -1,9 +1,17 @@
 package portstatus
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/controller/watch"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 )
 
 func TestWatcherIsNotChargedForTheTablesEvents(t *testing.T) {
@@ -18,4 +26,32 @@ func TestWatcherIsNotChargedForTheTablesEvents(t *testing.T) {
 	shared.events, shared.droppedEventCount = shared.events[1:], 1
 	_, _, err = watcher.Read()
 	require.ErrorIs(t, err, ErrWatcherTooSlow)
+}
+
+func TestFirstBatchIsAllocatedOnlyAfterItsReservation(t *testing.T) {
+	const portCount = 100
+	state, tenant := intent.NewState(), intenttest.Tenant{Name: "acme", HypervisorCount: 1, GroupCount: 1}
+	operations := slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets(), tenant.PutPorts(0, portCount))
+	require.Nil(t, intenttest.Apply(state, intenttest.NewRequest(operations...)).Result.Error)
+	snapshot, feed := state.Snapshot(), watch.NewFeed(watch.DefaultRetainedBytes)
+	feed.Reset(snapshot)
+	refusal, reservedBytes := errors.New("overloaded"), 0
+	tables := NewTables(Source{
+		Feed: feed, Tracker: new(Tracker), ShareSnapshot: func() (*intent.Snapshot, func()) { return snapshot, func() {} },
+		WaitForRead: func(context.Context) error { return nil }, RefreshTracker: func() { time.Sleep(time.Millisecond) },
+		ReserveMemory: func(_ context.Context, byteCount int) error {
+			reservedBytes = byteCount
+			return refusal
+		},
+	})
+	_, err := tables.NewWatcher(t.Context(), intent.Filter{}, nil)
+	require.ErrorIs(t, err, refusal)
+
+	refusal = nil
+	watcher, err := tables.NewWatcher(t.Context(), intent.Filter{}, nil)
+	require.NoError(t, err)
+	require.Equal(t, portCount, cap(watcher.batch))
+	require.Equal(t, watcher.GetRetainedBytes(), reservedBytes)
+	watcher.Close()
+	require.Nil(t, watcher.batch)
 }
