@@ -8,7 +8,7 @@
 
 **Fix.** From feature version 4 the command names its caller, and the state machine denies it, also as an upload. The denial is not recorded under the request ID, so another identity can still submit that request. Maintenance calls check the caller after their read barrier, under their [fence](delayed-maintenance-call.md).
 
-Before the raise the log cannot carry the caller. A replica then trusts its revocations only while its staleness is below 500 ms, and otherwise passes a read barrier first. `Revoke` returns 550 ms after its commit. A barrier for every write would have cost each a round trip.
+Before the raise the log cannot carry the caller. A replica then trusts its revocations only while its staleness is below 500 ms, and otherwise passes a read barrier first. `Revoke` returns 550 ms after its commit. It also waits until 550 ms after the raise: a second tester, a model, wrote through a follower that still lacked the raise (`TestRevocationOutlastsTheLeasesFromBeforeARaise`). A barrier for every write would have cost each a round trip.
 
 **Cost.** Each transaction's log entry grows by its caller's name and 2 bytes. Below feature version 4, `pki revoke` takes 550 ms longer.
 

@@ -15,10 +15,12 @@ const authorizationLease = 500 * time.Millisecond
 
 // GetRevocationDelay returns the time after the commit of a revocation from which no new transaction of its identity can take effect.
 func (p *Pipeline) GetRevocationDelay() time.Duration {
-	if p.config.Machine.GetSettings().FeatureVersion >= intent.FeatureVersion4 {
-		return 0
+	const delay = authorizationLease + authorizationLease/10 // The margin covers the rates of two clocks.
+	if p.config.Machine.GetSettings().FeatureVersion < intent.FeatureVersion4 {
+		return delay
 	}
-	return authorizationLease + authorizationLease/10 // The margin covers the rates of two clocks.
+	// Another replica may still lack the raise, and hold a lease from before it.
+	return max(0, delay-p.config.Machine.GetFeatureVersionAge())
 }
 
 // authorizeTransaction is for feature versions below 4. It fails if the caller of transaction is revoked, or arranges for a later check.

@@ -112,3 +112,16 @@ func TestRecordedOutcomesLimitTheHeavyTenantsRate(t *testing.T) {
 		require.False(t, isRateLimitedAfter(0), "the outcomes have expired")
 	})
 }
+
+func TestRevocationOutlastsTheLeasesFromBeforeARaise(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLocalLog(t, intent.FeatureVersion3, 0)
+		time.Sleep(time.Minute)
+		raise, err := intent.NewRaiseCommand(intent.FeatureVersion4).MarshalVT()
+		require.NoError(t, err)
+		l.applyCommand(raise)
+		require.Greater(t, l.GetRevocationDelay(), authorizationLease)
+		time.Sleep(time.Second)
+		require.Zero(t, l.GetRevocationDelay())
+	})
+}

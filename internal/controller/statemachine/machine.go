@@ -26,6 +26,8 @@ type Machine struct {
 	transactionCount, speculationHitCount, speculationMissCount atomic.Uint64
 	// requestBytes and attemptExpiry are State.EstimateRequestBytes and State.GetAttemptExpiry.
 	requestBytes, attemptExpiry atomic.Int64
+	// raisedAt is when this replica first had its feature version. It is stored before settings.
+	raisedAt atomic.Pointer[time.Time]
 	// lastStamp is nil until a command has been applied.
 	lastStamp atomic.Pointer[logStamp]
 	// uploadCount is the length of uploads.
@@ -82,6 +84,9 @@ func (m *Machine) Attach(observers Observers) {
 
 func (m *Machine) publishSettings() {
 	settings := m.state.Peek().GetSettings()
+	if settings.FeatureVersion != m.settings.Load().GetFeatureVersion() {
+		m.raisedAt.Store(new(time.Now()))
+	}
 	m.settings.Store(settings)
 	if m.observers.OnSettings != nil {
 		m.observers.OnSettings(settings)

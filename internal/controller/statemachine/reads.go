@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"time"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
@@ -11,6 +13,9 @@ const maxLookupsPerLock = 64
 
 // GetSettings returns those of the local replica, which must not be modified. It takes no lock.
 func (m *Machine) GetSettings() *intent.Settings { return m.settings.Load() }
+
+// GetFeatureVersionAge returns how long the local replica has had its feature version. It takes no lock.
+func (m *Machine) GetFeatureVersionAge() time.Duration { return time.Since(*m.raisedAt.Load()) }
 
 // GetHistory returns the history of at least the published versions. It takes no lock.
 func (m *Machine) GetHistory() *loghistory.Table { return m.history.Load() }
