@@ -125,3 +125,12 @@ func TestRevocationOutlastsTheLeasesFromBeforeARaise(t *testing.T) {
 		require.Zero(t, l.GetRevocationDelay())
 	})
 }
+
+func TestRejectionMarkerKeepsTheCallerAndTheExpiry(t *testing.T) {
+	transaction := newLocalLog(t, intent.FeatureVersion4, 0).prepareGroup("rejected")
+	require.NoError(t, transaction.replaceWithRejection(&intent.Error{Code: intent.Code_RESOURCE_EXHAUSTED}))
+	var marker intent.Command
+	require.NoError(t, marker.UnmarshalVT(transaction.command))
+	require.Equal(t, "operator/test", marker.Caller)
+	require.Positive(t, marker.ExpiresAtMs)
+}

@@ -60,11 +60,14 @@ func (p *Pipeline) startAfterPreflight(transaction *Transaction) {
 
 // replaceWithRejection makes the commit record rejection for its request_id, unless that already has an outcome.
 func (t *Transaction) replaceWithRejection(rejection *intent.Error) error {
-	request, err := t.decodeRequest()
+	var original intent.Command
+	err := original.UnmarshalVT(t.command)
 	if err != nil {
-		return err
+		return connect.NewError(connect.CodeInternal, err)
 	}
-	t.command, err = intent.NewRejectionCommand(request, rejection).MarshalVT()
+	marker := intent.NewRejectionCommand(original.GetTransaction(), rejection)
+	marker.Caller, marker.ExpiresAtMs = original.Caller, original.ExpiresAtMs
+	t.command, err = marker.MarshalVT()
 	return err
 }
 
