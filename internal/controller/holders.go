@@ -21,26 +21,28 @@ import (
 // may hold an earlier form of it. A transaction that repeats an earlier one
 // affects no switch, so its version alone does not lead to those that lag.
 // It covers the switches that findUnexplainedSwitches does not return afterwards.
-func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference) (map[string]bool, error) {
+// areNew says that the withdrawals have the whole history of each resource.
+func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference) (holders map[string]bool, areNew bool, err error) {
 	if len(references) > intent.MaxOperations {
-		return nil, newError(connect.CodeInvalidArgument, "resources has %d elements, expected at most %d", len(references), intent.MaxOperations)
+		return nil, false, newError(connect.CodeInvalidArgument, "resources has %d elements, expected at most %d", len(references), intent.MaxOperations)
 	}
 	search := view.HolderSearch{Holders: map[string]bool{}}
 	if len(references) == 0 {
-		return search.Holders, nil
+		return search.Holders, false, nil
 	}
 	// isLocated says that the resource exists or that its deletion is on record.
 	isLocated := make(map[view.ResourceKey]bool, len(references))
-	inspectedVersion := uint64(0)
+	inspectedVersion, keys := uint64(0), make([]view.ResourceKey, 0, len(references))
 	for _, reference := range references {
 		kind, err := intent.ParseKind(reference.GetKind())
 		if err != nil {
-			return nil, apiserver.ConvertError(err)
+			return nil, false, apiserver.ConvertError(err)
 		}
 		if ctx.Err() != nil {
-			return nil, ctx.Err()
+			return nil, false, ctx.Err()
 		}
 		key := view.NewResourceKey(kind, reference.GetId())
+		keys = append(keys, key)
 		if isLocated[key] {
 			continue
 		}
@@ -58,10 +60,10 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 	// The withdrawals of an entry are published after its execution.
 	if inspectedVersion > c.machine.Withdrawals.GetVersion() {
 		if err := c.waitForRead(ctx); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	c.searchHolders(&search, isLocated)
+	isNew := c.searchHolders(&search, isLocated)
 	if slices.Contains(slices.Collect(maps.Values(isLocated)), false) {
 		// The resource may have been anywhere that an agent has ever run.
 		for _, hypervisor := range listHypervisors(snapshot) {
@@ -70,11 +72,13 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 			}
 		}
 	}
-	return search.Holders, nil
+	return search.Holders, !slices.ContainsFunc(keys, func(key view.ResourceKey) bool { return !isNew[key] }), nil
 }
 
 // searchHolders completes search through the current views and the withdrawals, starting with those of the keys of isLocated.
-func (c *controller) searchHolders(search *view.HolderSearch, isLocated map[view.ResourceKey]bool) {
+// isNew has the resources whose first withdrawal is their creation.
+func (c *controller) searchHolders(search *view.HolderSearch, isLocated map[view.ResourceKey]bool) (isNew map[view.ResourceKey]bool) {
+	isNew = map[view.ResourceKey]bool{}
 	for keys := maps.Clone(isLocated); len(keys)+len(search.Pending) > 0; {
 		// The views come first: an edge that they lose meanwhile is in the log by then.
 		c.hub.FindHolders(search)
@@ -86,20 +90,24 @@ func (c *controller) searchHolders(search *view.HolderSearch, isLocated map[view
 		for _, withdrawal := range withdrawals {
 			if withdrawal.Resource.GetPartition() == 0 {
 				isLocated[withdrawal.Resource] = true
+				if _, isSeen := isNew[withdrawal.Resource]; !isSeen {
+					isNew[withdrawal.Resource] = withdrawal.Container == view.Creation
+				}
 			}
 			if partition := withdrawal.Container.GetPartition(); partition != 0 {
 				search.Pending = append(search.Pending, partition)
-			} else if withdrawal.Container != 0 {
+			} else if withdrawal.Container != 0 && withdrawal.Container != view.Creation {
 				keys[withdrawal.Container] = true
 			}
 		}
 	}
+	return isNew
 }
 
 // findUnexplainedSwitches returns the hypervisors other than holders that may lack the result of references until they
 // confirm requiredVersion: the oldest one that the withdrawals cover, or that of a tunnel IP, which every switch has.
 func (c *controller) findUnexplainedSwitches(
-	snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference, holders map[string]bool,
+	snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference, holders map[string]bool, areNew bool,
 ) (unexplained map[string]bool, requiredVersion uint64) {
 	if len(references) == 0 {
 		return nil, 0
@@ -112,7 +120,7 @@ func (c *controller) findUnexplainedSwitches(
 	}
 	return c.machine.Withdrawals.FindUnexplained(slices.DeleteFunc(listHypervisors(snapshot), func(hypervisor string) bool {
 		return holders[hypervisor] || tunnelVersion == 0 && !snapshot.MayHaveHadAgent(hypervisor)
-	}), tunnelVersion)
+	}), tunnelVersion, areNew)
 }
 
 // runConfirmationRound removes from unexplained the hypervisors that have ever reported version, or do so within timeout.

@@ -204,3 +204,20 @@ func TestRestoreKeepsAwaitingHypervisorsWhoseAgentsAreDown(t *testing.T) {
 	f.requireOutcome(err, "failed_precondition", "hv-0 (no agent is connected), hv-1 (no agent is connected)")
 	require.NotContains(t, err.Error(), "hv-2")
 }
+
+func TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	f.startFleet(2)
+	f.fleet.Kill()
+	f.restoreOnlyController()
+	created := putNetwork("new", "10.1.0.0/24")
+	require.Empty(t, f.listAwaited(f.apply(created), false, created))
+	changed := putNetwork("new", "10.2.0.0/24")
+	require.Empty(t, f.listAwaited(f.apply(changed), true, changed))
+
+	// The switches may hold an earlier form of a resource that the controller has not seen created.
+	deletion, unbound := intenttest.Delete(intent.KindPort, "port-1"), intenttest.Put(&holdfastv1.Port{Id: "port-1", Network: "new", Mac: "02:00:00:00:00:01"})
+	f.apply(deletion)
+	require.Equal(t, []string{"hv-0", "hv-1"}, f.listAwaited(f.apply(unbound), true, unbound))
+}

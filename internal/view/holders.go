@@ -31,13 +31,20 @@ func (k ResourceKey) GetPartition() entry.PartitionID {
 }
 
 // Withdrawal says that a switch with an earlier version may have Resource through Container: a partition that
-// it contributed to, the former parent of a partition, or the port of a floating IP. Container is 0 for a deletion.
+// it contributed to, the former parent of a partition, or the port of a floating IP. Container is 0 for a deletion,
+// and Creation for the start of the resource's history.
 type Withdrawal struct{ Resource, Container ResourceKey }
+
+// Creation is a Withdrawal.Container.
+const Creation ResourceKey = resourceKeyFlag
 
 // appendWithdrawals takes what change removes from the views.
 func appendWithdrawals(withdrawals []Withdrawal, change intent.Change, records []entry.Record, dependencies []Dependency) []Withdrawal {
+	if change.Old == nil {
+		return append(withdrawals, Withdrawal{NewResourceKey(change.New.GetKind(), change.New.GetMetadata().ID), Creation})
+	}
 	floating, isFloating := change.Old.(*intent.FloatingIP)
-	if change.Old == nil || change.New != nil && len(records)+len(dependencies) == 0 && !isFloating {
+	if change.New != nil && len(records)+len(dependencies) == 0 && !isFloating {
 		return withdrawals
 	}
 	key, start := NewResourceKey(change.Old.GetKind(), change.Old.GetMetadata().ID), len(withdrawals)
@@ -103,8 +110,8 @@ type WithdrawalLog struct {
 	mutex sync.Mutex
 	// The elements of a segment are never overwritten.
 	segments []withdrawalSegment
-	// version is that of the last update, and horizon the last one with a dropped withdrawal.
-	version, horizon uint64
+	// version is that of the last update, startVersion that of Reset, and horizon the last one with a dropped withdrawal.
+	version, startVersion, horizon uint64
 	// horizons has the hypervisors whose switches the log explains only from a later version.
 	horizons map[string]uint64
 	// rootVersions has the last version that registered or deleted each hypervisor, or changed its tunnel IP.
@@ -122,7 +129,7 @@ type withdrawalSegment struct {
 func (l *WithdrawalLog) Reset(version uint64, hypervisors iter.Seq[string]) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.segments, l.version, l.horizon, l.horizons = nil, version, 0, map[string]uint64{}
+	l.segments, l.version, l.startVersion, l.horizon, l.horizons = nil, version, version, 0, map[string]uint64{}
 	for hypervisor := range hypervisors {
 		l.horizons[hypervisor] = version
 	}
@@ -196,12 +203,17 @@ func (l *WithdrawalLog) ConfirmVersion(version uint64, hypervisors []string) {
 
 // FindUnexplained returns those of hypervisors whose switches may precede minVersion, or the log, in
 // which case they may hold any resource. A switch at requiredVersion precedes neither.
-func (l *WithdrawalLog) FindUnexplained(hypervisors []string, minVersion uint64) (unexplained map[string]bool, requiredVersion uint64) {
+// With areNew, the resources were created within the log, so a switch from before it has no form of them.
+func (l *WithdrawalLog) FindUnexplained(hypervisors []string, minVersion uint64, areNew bool) (unexplained map[string]bool, requiredVersion uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	unexplained = map[string]bool{}
 	for _, hypervisor := range hypervisors {
-		if version := max(minVersion, l.horizon, l.horizons[hypervisor]); l.confirmedVersions[hypervisor] < version {
+		horizon := max(l.horizon, l.horizons[hypervisor])
+		if areNew && horizon <= max(l.horizon, l.startVersion) {
+			horizon = 0
+		}
+		if version := max(minVersion, horizon); l.confirmedVersions[hypervisor] < version {
 			unexplained[hypervisor], requiredVersion = true, max(requiredVersion, version)
 		}
 	}

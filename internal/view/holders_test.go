@@ -11,7 +11,7 @@ import (
 func TestWithdrawalLogExplainsOnlySwitchesThatHaveReachedIt(t *testing.T) {
 	var log WithdrawalLog
 	findUnexplained := func() []string {
-		unexplained, _ := log.FindUnexplained([]string{"earlier", "later"}, 0)
+		unexplained, _ := log.FindUnexplained([]string{"earlier", "later"}, 0, false)
 		return slices.Sorted(maps.Keys(unexplained))
 	}
 	log.Reset(10, slices.Values([]string{"earlier"}))
