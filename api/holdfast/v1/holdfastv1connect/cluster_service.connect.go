@@ -73,7 +73,8 @@ const (
 // ClusterServiceClient is a client for the holdfast.v1.ClusterService service.
 type ClusterServiceClient interface {
 	// GetStatus describes the whole cluster as the called controller sees it. It
-	// answers within a second, also with unreachable members and without a quorum.
+	// answers within a second, also with unreachable members and without a quorum,
+	// except in the controller's first 2 s.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// GetLocalStatus describes the called controller and contacts no other.
 	GetLocalStatus(context.Context, *connect.Request[v1.GetLocalStatusRequest]) (*connect.Response[v1.LocalStatus], error)
@@ -286,7 +287,8 @@ func (c *clusterServiceClient) Resume(ctx context.Context, req *connect.Request[
 // ClusterServiceHandler is an implementation of the holdfast.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// GetStatus describes the whole cluster as the called controller sees it. It
-	// answers within a second, also with unreachable members and without a quorum.
+	// answers within a second, also with unreachable members and without a quorum,
+	// except in the controller's first 2 s.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// GetLocalStatus describes the called controller and contacts no other.
 	GetLocalStatus(context.Context, *connect.Request[v1.GetLocalStatusRequest]) (*connect.Response[v1.LocalStatus], error)
