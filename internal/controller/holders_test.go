@@ -17,6 +17,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
@@ -220,4 +221,17 @@ func TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart(t *testing
 	deletion, unbound := intenttest.Delete(intent.KindPort, "port-1"), intenttest.Put(&holdfastv1.Port{Id: "port-1", Network: "new", Mac: "02:00:00:00:00:01"})
 	f.apply(deletion)
 	require.Equal(t, []string{"hv-0", "hv-1"}, f.listAwaited(f.apply(unbound), true, unbound))
+}
+
+func TestWaitAwaitsTheHolderOfAResourceThatWasDeletedBeforeTheControllersStart(t *testing.T) {
+	knownbug.ExpectFailure(t, "it still has the deleted port", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		f := startFixture(t, cluster.Options{VoterCount: 1})
+		f.startFleet(2)
+		f.fleet.Kill()
+		f.apply(intenttest.Delete(intent.KindPort, "port-1"))
+		f.restoreOnlyController()
+		recreated := intenttest.Put(&holdfastv1.Port{Id: "port-1", Network: "shared", Mac: "02:00:00:00:00:01"})
+		require.Contains(t, f.listAwaited(f.apply(recreated), true, recreated), "hv-1", "it still has the deleted port")
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/statemachine"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // localLog applies each proposal at once, with the time of a leader whose clock has leaderOffset.
@@ -133,4 +134,20 @@ func TestRejectionMarkerKeepsTheCallerAndTheExpiry(t *testing.T) {
 	require.NoError(t, marker.UnmarshalVT(transaction.command))
 	require.Equal(t, "operator/test", marker.Caller)
 	require.Positive(t, marker.ExpiresAtMs)
+}
+
+func TestRecordedOutcomesOfManyLightTenantsAreBounded(t *testing.T) {
+	knownbug.ExpectFailure(t, "the recorded outcomes keep growing", func(t *testing.T) {
+		l := newLocalLog(t, intent.FeatureVersion4, 0)
+		l.maxRequestBytes = 5_000
+		go l.Run(t.Context(), nil)
+		for index := range 1_000 {
+			name := fmt.Sprint("tenant-", index)
+			request := intenttest.NewRequest(intenttest.Put(&holdfastv1.SecurityGroup{Id: name, Tenant: name}))
+			if transaction, err := l.PrepareTransaction(t.Context(), request, l.EstimateCharges("operator/"+name, request)[0], nil); err == nil {
+				_, _ = l.CommitTransaction(transaction) // A refusal is the correct behavior.
+			}
+		}
+		require.Less(t, l.config.Machine.GetRequestBytes(), 10*l.maxRequestBytes, "the recorded outcomes keep growing")
+	})
 }
