@@ -14,7 +14,9 @@ bridge's `external_ids`, which are foreign too. Evidence is a flow, a meter, an 
 survive a reboot that the agent has never seen. The switch checks again at the first write, and the agent turns a refusal there into a hold.
 The preview now lists meters, patch ports, the fragment mode, reassembly and the conntrack zones.
 
-**Tests.** `TestForeignBridgeNeedsAdoptionAfterAReboot`, `TestPreviewListsMetersFragmentModeAndPatchPorts`,
+A second tester found that a deleted bridge stayed held until the next snapshot. The agent now writes to its empty replacement at once.
+
+**Tests.** `TestDeletionOfAForeignBridgeEndsItsHold`, `TestForeignBridgeNeedsAdoptionAfterAReboot`, `TestPreviewListsMetersFragmentModeAndPatchPorts`,
 `TestHeldBridgeStaysHeldWhileItIsEmpty` and `TestSwitchThatProvesForeignAtTheFirstWriteIsHeld`.
 
 **Cost.** Deleting the foreign flows by hand no longer ends a hold; `adopt` or a new bridge does. An empty bridge without any of the

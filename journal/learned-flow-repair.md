@@ -12,6 +12,9 @@ flow sends no packet to the agent, and `ovs-ctl` restores its flows after the ag
 change of one. A dump at every tick failed `TestControllerFailoverDumpsNoTable`. It writes those that are missing or
 changed. If the switch has others, the responder starts again with them, and so confirms or deletes them. The three outages were then 0.2 s at most, in one run each.
 
+The first version also remembered a flow that had been altered while the agent was down, and restored it for ever; a second tester found that.
+A flow with the cookie that the agent would not write is now deleted.
+
 **Test.** `TestLearnedFlowsAreRepaired`.
 
 **Cost.** Up to one dump of the learned flows per second while they change, and fewer if it takes over 50 ms. Each second with a change also rewrites the file.

@@ -13,3 +13,7 @@ can take it, and it counts in neither figure. The delta then took 0.5 s, in one 
 **Tests.** `TestSilentReceiversDelayNoOtherAndStillGetTheirTurn` and `TestSilentSessionsAreNoBacklog`.
 
 **Cost.** In the first 1.5 s after a cut, dead sessions still take turns. An agent whose probes are late waits behind the others.
+
+**Left open.** A second tester showed that 780 agents that lose only large packets still delay the others by about 6 s. They keep probing, and only
+a turn reveals them. A larger window after such stalls would also grow under congestion, where they look the same; that was not attempted.
+`TestReceiversBehindABlackHoleDelayNoOther` is an expected failure.

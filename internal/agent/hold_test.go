@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,6 +26,7 @@ type refusingSwitch struct {
 	installedCount int
 }
 
+func (s *refusingSwitch) GetForeignOrigin() string              { return "it had a flow" }
 func (s *refusingSwitch) SetViewReader(vswitch.ViewReader)      {}
 func (s *refusingSwitch) SetInstalledBindings(vswitch.Bindings) { s.installedCount++ }
 func (s *refusingSwitch) SetRequirements(vswitch.Requirements)  {}
@@ -76,16 +78,15 @@ func TestAdoptionTakesTheSwitchBackFromAnotherWriter(t *testing.T) {
 	requireAdoption(t, fenced, source.version)
 }
 
-func TestFencedAgentWritesAgainOnlyInASession(t *testing.T) {
+func TestFencedAgentRetainsNoInputUntilItsMasterConfirmsIt(t *testing.T) {
 	directory := t.TempDir()
 	fenced, target, source := newRefusedTable(t, directory, vswitch.ErrFenced)
-	fenced.detach()
 	target.refusal = nil // The switch has restarted, and has forgotten the later agent.
 	fenced.repair()
 	require.Zero(t, target.GetState().FlowCount)
 	require.False(t, openTestTable(t, directory).input.GetFence().IsPinned())
 
-	require.NoError(t, receiveFrames(fenced, source.encodeSnapshot()))
+	fenced.confirmedTime.Store(new(time.Now().Add(time.Millisecond)))
 	fenced.flush(true)
 	require.Equal(t, source.version, target.GetState().Fence.Version)
 	require.Equal(t, source.version, openTestTable(t, directory).input.GetFence().Version)

@@ -77,10 +77,40 @@ func (t *table) adopt(nonce uint64) (vswitch.Difference, error) {
 	if t.preview == nil {
 		return t.reclaimSwitch(nonce)
 	}
+	difference, err := t.writePreview(vswitch.Adopt)
+	if err != nil {
+		return difference, err
+	}
+	t.lastAdoption = adoption{nonce, difference}
+	t.logger.Warn("adopted", "cluster", t.input.GetFence().Cluster,
+		"adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
+	return difference, nil
+}
+
+// releaseHold ends the hold of a foreign bridge that has been replaced by an empty one. The caller holds writeLock and mutex.
+func (t *table) releaseHold() {
+	if t.host == nil || t.preview == nil || !t.preview.IsStreaming() || t.getFence().IsPinned() || t.target.GetState().FlowCount > 0 || t.host.GetForeignOrigin() != "" {
+		return
+	}
+	if _, err := t.writePreview(vswitch.Fenced); err == nil {
+		t.logger.Info("the hold has ended, because the foreign bridge was deleted")
+	} else if errors.Is(err, vswitch.ErrForeign) {
+		t.switchError.Store(nil)
+	}
+}
+
+// retainWholeInput requires mutex. The file may lack the first frames of the next delta, so that is saved as a whole input too.
+func (t *table) retainWholeInput() {
+	t.retained.save(t.input, &reconcile.Change{})
+	t.retained.close()
+}
+
+// writePreview makes the preview the input, and ends the hold, if the switch accepts it.
+func (t *table) writePreview(mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
 	held := t.input
 	t.input = t.preview
 	t.needsSynchronize.Store(true)
-	difference, err := t.performWrite(t.takeWrite(), vswitch.Adopt)
+	difference, err := t.performWrite(t.takeWrite(), mode)
 	if err != nil {
 		t.input = held
 		if t.host != nil {
@@ -88,25 +118,23 @@ func (t *table) adopt(nonce uint64) (vswitch.Difference, error) {
 		}
 		return difference, err
 	}
-	t.preview, t.lastAdoption = nil, adoption{nonce, difference}
-	t.retained.save(t.input, &reconcile.Change{})
-	t.retained.close() // The first frames of the next delta may have gone to the preview, so that is saved as a whole input.
+	t.preview = nil
+	t.retainWholeInput()
 	t.setRolledBack(false)
 	t.holdReason.Store(nil)
-	t.logger.Warn("adopted", "cluster", t.input.GetFence().Cluster,
-		"adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
 	return difference, nil
 }
 
 // reclaimSwitch is adopt for a table that is not held. It writes only if another writer has fenced the agent out.
 func (t *table) reclaimSwitch(nonce uint64) (vswitch.Difference, error) {
-	if !t.isFenced {
+	if t.fenceTime.IsZero() {
 		return vswitch.Difference{}, nil
 	}
 	t.needsSynchronize.Store(true)
 	difference, err := t.performWrite(t.takeWrite(), vswitch.Adopt)
 	if err == nil {
 		t.lastAdoption = adoption{nonce, difference}
+		t.retainWholeInput()
 		t.logger.Warn("took the switch back from another writer", "adds", difference.Adds, "modifies", difference.Modifies, "deletes", difference.Deletes)
 	}
 	return difference, err

@@ -40,6 +40,8 @@ type session struct {
 	// was first sent, and echoedWriteCount that of the last echoed nonce: the master was alive after those writes.
 	probedNonce, probedWriteCount, echoedWriteCount uint64
 	isStarting                                      bool
+	// probedTime is when probedNonce was first sent.
+	probedTime time.Time
 }
 
 func newSession(l *link, isLastResort bool) *session {
@@ -139,7 +141,7 @@ func (s *session) fillProbe(probe *protocol.Probe) (isAwaited bool) {
 	state := a.config.Switch.GetState()
 	a.mutex.Lock()
 	if probe.Nonce > s.probedNonce {
-		s.probedNonce, s.probedWriteCount = probe.Nonce, countWrites(state)
+		s.probedNonce, s.probedWriteCount, s.probedTime = probe.Nonce, countWrites(state), time.Now()
 	}
 	echoedWriteCount := s.echoedWriteCount
 	probe.DuplicateIdentity = a.hasDuplicate()
@@ -162,6 +164,9 @@ func (s *session) handleStatus(status *protocol.Status) {
 	}
 	if status.Nonce == s.probedNonce {
 		s.echoedWriteCount = s.probedWriteCount
+		if s.isSwept.Load() && !s.agent.table.isHeld() {
+			s.agent.table.confirmedTime.Store(new(s.probedTime.Add(-status.GetStaleness())))
+		}
 	}
 	if status.RequestsProbe {
 		s.background.Go(s.reportWrite)

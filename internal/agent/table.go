@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
@@ -38,8 +39,10 @@ type table struct {
 	// rolledBack stays set until adoption: the cluster's index will pass the switch's
 	// version again, and before feature version 2 no history ID tells the logs apart.
 	rolledBack bool
-	// isFenced means that the switch's fence has rejected a write since the last accepted one. writeLock guards it.
-	isFenced bool
+	// fenceTime is when the switch's fence last rejected a write, or zero after an accepted one. writeLock guards it.
+	fenceTime time.Time
+	// confirmedTime is a time at which the master was current and had not ended the session. It may be nil.
+	confirmedTime atomic.Pointer[time.Time]
 	// lastAdoption lets a query whose reply was lost be repeated through the next master.
 	lastAdoption adoption
 	// changeSignal wakes writeContinuously.

@@ -81,8 +81,11 @@ func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (differe
 }
 
 func (t *table) recordResult(err error) {
-	t.isFenced = errors.Is(err, vswitch.ErrFenced) || t.isFenced && err != nil
+	if errors.Is(err, vswitch.ErrFenced) {
+		t.fenceTime = time.Now()
+	}
 	if err == nil {
+		t.fenceTime = time.Time{}
 		t.switchError.Store(nil)
 		return
 	}
@@ -99,21 +102,31 @@ func (t *table) recordResult(err error) {
 func (t *table) flush(isRetry bool) (difference vswitch.Difference) {
 	t.writeLock <- struct{}{}
 	defer func() { <-t.writeLock }()
-	if isRetry || t.switchError.Load() == nil {
+	if !isRetry && t.switchError.Load() != nil {
+		return difference
+	}
+	t.mutex.Lock()
+	if isRetry {
+		t.releaseHold()
+	}
+	var next *write
+	wasFenced := !t.fenceTime.IsZero()
+	// A later agent may have written newer flows, and a restart of the switch forgets that. A master
+	// that was current after the rejection would have seen that agent's epoch, and ended the session.
+	if confirmed := t.confirmedTime.Load(); wasFenced && (confirmed == nil || !confirmed.After(t.fenceTime)) {
+		t.retained.remove()
+	} else {
+		next = t.takeWrite()
+	}
+	t.mutex.Unlock()
+	difference, err := t.performWrite(next, vswitch.Fenced) // switchError reports a failure.
+	if errors.Is(err, vswitch.ErrForeign) {
+		t.holdForeignSwitch(err.Error())
+	}
+	if wasFenced && t.fenceTime.IsZero() {
 		t.mutex.Lock()
-		var next *write
-		// A later agent may have written newer flows. A restart of the switch forgets that, so only a session shows that the input is current.
-		if t.isFenced && !t.input.IsStreaming() {
-			t.retained.remove()
-		} else {
-			next = t.takeWrite()
-		}
+		t.retainWholeInput()
 		t.mutex.Unlock()
-		var err error
-		difference, err = t.performWrite(next, vswitch.Fenced) // switchError reports a failure.
-		if errors.Is(err, vswitch.ErrForeign) {
-			t.holdForeignSwitch(err.Error())
-		}
 	}
 	return difference
 }

@@ -136,3 +136,15 @@ func TestHeldBridgeStaysHeldWhileItIsEmpty(t *testing.T) {
 	s.waitForCommand(t, 0, "adopted 1 switch", "adopt --yes")
 	s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
 }
+
+func TestDeletionOfAForeignBridgeEndsItsHold(t *testing.T) {
+	t.Parallel()
+	s := newSiteWithoutAgents(t)
+	s.addForeignBridge(t, 0)
+	s.startAgents(t)
+	s.waitForCommand(t, 0, "held (1): hv-0", "status")
+	// The flows would survive del-br if the bridge were back before ovs-vswitchd notices.
+	s.hosts[0].MustRun(t, "ovs-ofctl del-flows br-int")
+	s.hosts[0].MustRun(t, "ovs-vsctl del-br br-int")
+	s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
+}

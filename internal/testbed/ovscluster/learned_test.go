@@ -50,4 +50,11 @@ func TestLearnedFlowsAreRepaired(t *testing.T) {
 	require.Contains(t, stale, "=0xa0009")
 	host.MustRun(t, "ovs-ofctl -O OpenFlow14 add-flow br-int %s", stale)
 	waitForRepair("the restoration of a stale flow")
+
+	host.MustRun(t, "ovs-ofctl -O OpenFlow14 add-flow br-int table=51,cookie=0x484c000000000000,priority=60000,actions=NORMAL")
+	waitForRepair("the addition of a foreign flow with the cookie")
+	s.Agents[0].Kill()
+	host.MustRun(t, "ovs-ofctl -O OpenFlow14 mod-flows br-int %s,actions=drop", learned)
+	require.NoError(t, s.Agents[0].Start())
+	client.waitForHolder(t, virtualIP, holder)
 }

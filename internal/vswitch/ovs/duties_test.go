@@ -183,3 +183,15 @@ func TestLargeKernelTableIsFlushedInOneWalk(t *testing.T) {
 		require.Less(t, takeWalkCount(), busyPortCount)
 	})
 }
+
+func TestRestartAfterAFailedSaveOfTheOwnersFlushesNoZoneInUse(t *testing.T) {
+	t.Parallel()
+	f, flows := newFixture(t), newPortContexts(1, 4, 1)
+	f.synchronizeTable(newFence(1, 1), flows[:1])
+	require.NoError(t, os.Mkdir(filepath.Join(f.config.RuntimeDirectory, "zones-br-int.json.tmp"), 0o700))
+	f.synchronizeTable(newFence(1, 2), flows)
+	f.commitConnections()
+	f.reopenSwitch()
+	f.synchronizeTable(newFence(1, 2), flows)
+	f.requireUsedZones(1, 2, 3, 4)
+}

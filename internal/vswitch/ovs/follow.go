@@ -65,6 +65,11 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 	}
 	s.bridgePin.Store(new(parsePin(bridge.ExternalIDs)))
 	s.reportDatabase(database, true)
+	// ovs-vswitchd keeps the flows and connections of a bridge that is back before it has noticed the deletion.
+	if origin := s.origin.Load(); origin != nil && origin.BridgeUUID != bridge.UUID && s.liveLink.Load() != nil {
+		_ = s.recountUnpinnedFlows() // The next connection counts them.
+		s.requestReadBack()
+	}
 	wait.Signal(s.maintenanceSignal)
 	if s.isOwned.Load() {
 		if err := s.applyChanges(database, planProtocol(bridge)); err != nil {

@@ -28,7 +28,7 @@ type learnedTable struct {
 	nextCheck time.Time
 	// monitor is the link whose flow monitor has run since before the last check.
 	monitor *link
-	// isIncomplete means that the switch lacks some of rules, which the agent could not write yet.
+	// isIncomplete means that the switch differs from rules, and that the agent could not write yet.
 	isIncomplete bool
 	// path keeps rules for a restart of both the agent and ovs-vswitchd.
 	path                     string
@@ -106,11 +106,11 @@ func (t *learnedTable) repairFlowsIfDue(monitor *link, mayWrite bool) (isChanged
 	return t.repairFlows(mayWrite)
 }
 
-// repairFlows writes the remembered flows that the switch lacks, if mayWrite. It remembers
+// repairFlows writes the remembered flows that the switch lacks and deletes invalid ones, if mayWrite. It remembers
 // the switch's other flows, and reports whether a Responder must therefore start again from listRules.
 func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
 	start := time.Now()
-	installed, err := t.ListLearned()
+	installed, hasInvalid, err := t.ListValidLearned()
 	if err != nil {
 		return false, err
 	}
@@ -130,7 +130,11 @@ func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
 			delete(missing, id)
 		}
 	}
-	t.isIncomplete = len(missing) > 0 && !mayWrite
+	t.isIncomplete = (len(missing) > 0 || hasInvalid) && !mayWrite
+	if hasInvalid && mayWrite {
+		t.isUnsaved = t.isUnsaved || isChanged
+		return isChanged, t.ReplaceLearned(t.listRules())
+	}
 	for id, rule := range missing {
 		// After a failure, the next packet or announcement has the flow learned again.
 		if mayWrite && t.PutLearned(rule) != nil {

@@ -65,7 +65,7 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	defer context.AfterFunc(ctx, connection.Close)()
 	learned.Connection, learned.monitor = connection, s.liveLink.Load()
 	if _, err := learned.repairFlows(s.isOwned.Load()); err != nil {
-		return
+		learned.monitor = nil // The first tick repeats it, unless the connection has ended.
 	}
 	handler, ticks := responder.New(learned, s.readView, learned.listRules()), time.Tick(responder.TickInterval)
 	var lastWarning time.Time

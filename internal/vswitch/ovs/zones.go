@@ -29,7 +29,7 @@ type zoneOwnerFile struct {
 	owners zoneOwners
 	// used has the owners that the table assigns. It is nil until the agent's first write of them.
 	used zoneOwners
-	// isUnsaved means that the file is older than owners. After a restart, that only repeats flushes.
+	// isUnsaved means that the last save has failed, and has left no file.
 	isUnsaved bool
 }
 
@@ -53,6 +53,10 @@ func (f *zoneOwnerFile) saveOwners(owners zoneOwners) error {
 		return nil
 	}
 	err := writeRuntimeFile(f.path, owners)
+	if err != nil {
+		// An older file would make a restarted agent flush the zones of the ports that it lacks.
+		err = errors.Join(err, os.RemoveAll(f.path))
+	}
 	f.owners, f.isUnsaved = owners, err != nil
 	return err
 }

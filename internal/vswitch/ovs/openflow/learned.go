@@ -1,6 +1,7 @@
 package openflow
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -27,6 +28,38 @@ func (c *Connection) modifyLearned(command uint8, rule flow.Rule) error {
 	encoded.Cookie = learnedCookie
 	request.add(typeFlowMod, appendFlowMod(nil, command, encoded))
 	return c.runWithBarrier(request)
+}
+
+// ReplaceLearned atomically replaces all flows that IsLearned reports with rules.
+func (c *Connection) ReplaceLearned(rules []flow.Rule) error {
+	puts := make([]Flow, len(rules))
+	for index, rule := range rules {
+		puts[index] = EncodeRule(rule)
+		puts[index].Cookie = learnedCookie
+	}
+	if err := c.StageBundle([]Flow{{Table: uint8(flow.TableLearned), Cookie: learnedCookie, SelectsByCookie: true}}, puts); err != nil {
+		return err
+	}
+	return c.CommitBundle()
+}
+
+// ListValidLearned is ListLearned without the flows that no flow.LearnedKey produces. It reports whether there are any.
+func (c *Connection) ListValidLearned() (rules []flow.Rule, hasInvalid bool, err error) {
+	flows, err := c.DumpFlows(learnedCookie, math.MaxUint64)
+	for _, current := range flows {
+		if !current.IsLearned() {
+			continue
+		}
+		decoded, _ := current.decodeRule()
+		key, macs := flow.ParseLearned(decoded)
+		rule := key.NewRule(macs)
+		if encoded := EncodeRule(rule); encoded.ComputeID() == current.ComputeID() && bytes.Equal(encoded.Instructions, current.Instructions) && (len(macs) > 0 || key.IP == flow.VRRPGroup) {
+			rules = append(rules, rule)
+		} else {
+			hasInvalid = true
+		}
+	}
+	return rules, hasInvalid, err
 }
 
 // ListLearned returns the rules that PutLearned has written on any connection.
