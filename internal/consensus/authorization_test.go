@@ -19,8 +19,8 @@ func (m *testMember) removeOrigin() {
 }
 
 func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
-	const earlierFoundingName, raisedName = "member_of_an_earlier_founding_initialized_again", "the_same_after_a_raise"
-	for name, isMember := range map[string]bool{"spare": false, "member_initialized_again": true, earlierFoundingName: true, raisedName: true} {
+	const earlierFoundingName = "member_of_an_earlier_founding_initialized_again"
+	for name, isMember := range map[string]bool{"spare": false, "member_initialized_again": true, earlierFoundingName: true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, 3, useFrequentCheckpoints)
@@ -43,18 +43,12 @@ func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
 			}
 			c.acknowledged = nil
 			for _, voter := range voters {
-				if name == earlierFoundingName || name == raisedName {
+				if name == earlierFoundingName {
 					voter.removeOrigin()
 				}
 				voter.start()
-				if name == raisedName {
-					voter.AllowOriginAssignment()
-				}
 			}
 			c.propose(voters[0], 5)
-			for _, voter := range voters {
-				waitUntil(t, "the membership has an origin", func() bool { return name == earlierFoundingName || voter.GetStatus().Origin != 0 })
-			}
 
 			foreign.start()
 			for startedAt := time.Now(); time.Since(startedAt) < time.Second; {

@@ -41,10 +41,6 @@ func (n *Node) GetLeader() (Member, bool) {
 // cut itself off from the leader that would tell it of a later reinstatement.
 func (n *Node) SetRevoked(names []string) { n.transport.SetRevoked(names) }
 
-// AllowOriginAssignment lets this node, as the leader, give an origin to a cluster that an earlier release founded.
-// No member may run release 7c16761 any more: it would drop the origin, and the next one would differ. It does not block.
-func (n *Node) AllowOriginAssignment() { n.mayAssignOrigin.Store(true) }
-
 // IsPeer reports whether the newest known membership has name as a member or an outgoing voter. It is lock-free.
 func (n *Node) IsPeer(name string) bool { return n.membership.Load().FindPeer(name) != nil }
 

@@ -54,7 +54,6 @@ type Node struct {
 	replicaLag                 atomic.Pointer[replica.ReplicaLag]
 	clusterID                  atomic.Pointer[string]
 	membership                 atomic.Pointer[schema.Membership]
-	mayAssignOrigin            atomic.Bool
 	leader                     atomic.Pointer[schema.Member]
 	lastStatus                 atomic.Pointer[replica.Status]
 	membersChanged             atomic.Pointer[chan struct{}]
@@ -114,7 +113,6 @@ func Start(config Config) (*Node, error) {
 		FailureTimeout:      config.FailureTimeout,
 		HoldDown:            config.HoldDown,
 		Seeds:               config.Seeds,
-		MayAssignOrigin:     n.mayAssignOrigin.Load,
 		ResumeOnReceipts:    config.ResumeOnReceipts,
 		IsPromotable:        (&promotionChecker{Node: n, checks: map[string]*promotionCheck{}}).isPromotable,
 	}, n.directory.disk, record)

@@ -17,6 +17,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
@@ -191,4 +192,32 @@ func TestStatusAndClientNoticeTwoForcedQuorums(t *testing.T) {
 
 	survivors[1].Kill()
 	f.apply(putNetwork("after", "10.0.0.0/24"))
+}
+
+func TestDiskFromBeforeAnUpgradeRejoinsAfterTheRaise(t *testing.T) {
+	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinary(t)
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 3, Binary: releasedBinary})
+	restored, rebooted := f.Controllers[0], f.Controllers[1]
+	restored.Kill()
+	restoreDisk := f.copyDirectory(restored.DataDirectory)
+	f.startControllers(restored)
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+
+	// The rejoin changes the membership under a leader that records no ancestors.
+	f.powerOff(rebooted)
+	f.startControllers(rebooted)
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+	for _, controller := range f.Controllers {
+		f.requireNoError(f.ReplaceBinary(f.ctx, controller, currentBinary))
+	}
+	f.waitUntil(func() error {
+		return getCallError(f, f.dial(rebooted).RaiseFeatureVersion, &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: intent.FeatureVersion4})
+	})
+	f.apply(putNetwork("shared", "10.0.0.0/24"), putHypervisor(0), putPort(0))
+
+	f.powerOff(restored)
+	restoreDisk()
+	f.startControllers(restored)
+	f.requirePort(restored, "port-0")
 }

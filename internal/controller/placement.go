@@ -34,9 +34,6 @@ func (c *controller) applySettings(settings *intent.Settings) {
 	c.hub.SetFeatureVersion(settings.FeatureVersion)
 	c.api.SetRevoked(settings.RevokedIdentities)
 	c.hub.SetRevoked(names[pki.RoleAgent])
-	if settings.FeatureVersion >= intent.FeatureVersion4 {
-		c.node.AllowOriginAssignment()
-	}
 	c.node.SetRevoked(names[pki.RoleController])
 	wait.Signal(c.settingsChanged)
 }

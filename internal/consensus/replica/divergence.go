@@ -114,7 +114,7 @@ func (r *Replica) isOtherFounding(reported *schema.Membership) bool {
 	if reported.HasOtherOrigin(r.newestMembership.GetOrigin()) {
 		return true
 	}
-	// A cluster without an origin gets one only in a membership that descends from its own.
+	// Only a founder sets an origin. If this cluster's founders ran both releases, such a membership descends from this one.
 	return r.membership != nil && r.newestMembership.Origin == 0 && reported.GetOrigin() != 0 && reported.Index > r.newestMembership.Index &&
 		reported.ListsAllAncestors() && !reported.DescendsFrom(r.membership) && !reported.DescendsFrom(r.newestMembership)
 }

@@ -110,12 +110,6 @@ func (r *Replica) reconcileMembership() {
 		r.proposeMembership(schema.EntryHeader{}, &schema.Membership{Members: r.membership.Members})
 		return
 	}
-	if r.membership.Origin == 0 && r.MayAssignOrigin != nil && r.MayAssignOrigin() {
-		next := r.membership.CloneVT()
-		next.SetOrigin()
-		r.proposeMembership(schema.EntryHeader{}, next)
-		return
-	}
 	for i := range r.membership.Members {
 		if next := r.planMemberStep(i); next != nil && next.Validate() == nil {
 			r.proposeMembership(schema.EntryHeader{}, next)

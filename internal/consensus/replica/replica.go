@@ -74,8 +74,6 @@ type Config struct {
 	Seeds []string
 	// ResumeOnReceipts is that of consensus.Config.
 	ResumeOnReceipts bool
-	// MayAssignOrigin, if set, reports whether this leader may add an origin to a membership without one.
-	MayAssignOrigin func() bool
 	// IsPromotable, if set, must agree before this leader gives a vote to a member that has caught up. It must not block.
 	IsPromotable func(*schema.Member) bool
 }

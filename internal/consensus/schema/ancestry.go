@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"cmp"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -23,13 +22,13 @@ func (m *Membership) ComputeDigest() uint64 {
 	return hash.Sum64()
 }
 
-// SetOrigin names the incarnation after the members of m. The origin omits the index, which depends on the founder's feature version.
+// SetOrigin makes m the first membership of an incarnation. The origin omits the index, which depends on the founder's feature version.
 func (m *Membership) SetOrigin() { m.Origin = (&Membership{Members: m.Members}).ComputeDigest() }
 
 // SetParent records that m directly follows parent.
 func (m *Membership) SetParent(parent *Membership) {
 	kept := parent.AncestorDigests[max(0, len(parent.AncestorDigests)+1-maxAncestorCount):]
-	m.AncestorDigests, m.Origin = append(slices.Clip(kept), parent.ComputeDigest()), cmp.Or(m.Origin, parent.Origin)
+	m.AncestorDigests, m.Origin = append(slices.Clip(kept), parent.ComputeDigest()), parent.Origin
 	m.Removed = slices.DeleteFunc(slices.Clone(parent.Removed), func(member *Member) bool { return m.FindMember(member.Name) != nil })
 	for _, member := range parent.Members {
 		if m.FindMember(member.Name) == nil {

@@ -303,7 +303,7 @@ type Membership struct {
 	Outgoing []*Member `protobuf:"bytes,3,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
 	// The digests of the preceding memberships, oldest first. A leader of release 7c16761 adds none, and may drop all.
 	AncestorDigests []uint64 `protobuf:"fixed64,4,rep,packed,name=ancestor_digests,json=ancestorDigests,proto3" json:"ancestor_digests,omitempty"`
-	// A digest of the incarnation's first members, or of those at the raise to feature version 4 if release 7c16761 founded it or dropped the field. Until then it is 0.
+	// A digest of the incarnation's first members, or 0 if release 7c16761 founded it or dropped the field.
 	Origin uint64 `protobuf:"fixed64,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The name and the voter flag of the latest removed members, oldest first. Like ancestor_digests, it may have gaps.
 	Removed       []*Member `protobuf:"bytes,6,rep,name=removed,proto3" json:"removed,omitempty"`
