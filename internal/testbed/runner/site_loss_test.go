@@ -7,13 +7,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
-// Each survivor can send 15 packets per second and agent, beside the replication of the full load.
+// Replication and one cycle of deltas need about 85% of a survivor's link.
 func TestSiteLossOnPacketLimitedLinksDelaysNoChange(t *testing.T) {
 	if os.Getenv("HOLDFAST_TEST_FULL_SIZE") == "" {
-		t.Skip("needs HOLDFAST_TEST_FULL_SIZE=1, 12 GiB and 8 idle cores")
+		t.Skip("needs HOLDFAST_TEST_FULL_SIZE=1, 32 idle cores and 32 GiB")
 	}
 	knownbug.ExpectIntermittentFailure(t, "P1 late_change", func(t *testing.T) {
-		runOnUnderlay(t, "--profile", "nalora", "--agent-fraction", "0.25", "--non-voters", "5", "--voter-weight", "0",
-			"--scenario", "site-partition", "--link-rate", "300", "--packet-rate", "5000", "--seed", "2")
+		runOnUnderlay(t, "--profile", "nalora", "--non-voters", "5", "--voter-weight", "0",
+			"--scenario", "site-partition", "--link-rate", "300", "--packet-rate", "13000", "--seed", "2")
 	})
 }
