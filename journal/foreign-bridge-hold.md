@@ -21,3 +21,6 @@ A second tester found that a deleted bridge stayed held until the next snapshot.
 
 **Cost.** Deleting the foreign flows by hand no longer ends a hold; `adopt` or a new bridge does. An empty bridge without any of the
 evidence is still taken at once, because provisioning tools create such bridges for the agent.
+
+**Left open.** If a meter is the only evidence and the bridge lacks OpenFlow 1.4, the agent adds that protocol before it sees the meter and holds the bridge.
+Holding every such bridge would stop the provisioning of empty ones. `TestForeignBridgeWithOnlyAMeterKeepsItsProtocols` is an expected failure.

@@ -11,7 +11,9 @@
 If the count is wrong it reads the table, deletes the leftovers by cookie even if that is its own, and adds its flows of that cookie again in
 the same bundle. A flow that is still there is a write error, which `status` shows.
 
-**Test.** `TestForeignFlowWhoseMatchOpenFlowCannotExpressIsDeleted`.
+At first that error also undid the agent's side of a committed adoption, whose repetition then counted no adds; a second tester found that.
+
+**Tests.** `TestForeignFlowWhoseMatchOpenFlowCannotExpressIsDeleted` and `TestFailureAfterTheCommitCompletesAnAdoption`.
 
 **Cost.** One aggregate request after each read-back that changed something. A foreign flow that copies the agent's cookie and has such a match
 makes it rewrite a sixteenth of one table, atomically.

@@ -8,8 +8,9 @@
 | Without `ovsdb-server`, `netdev` forwarded nothing, but `wait` or `trace` succeeded for 34 s; `status` then named `ovs-vswitchd` | `ovs-vswitchd` skips its main loop without its database lock, and still answers `version`. The maintenance pass then blocked in an OpenFlow request. | The database's follower reports the outage itself, with scope `switch` for `netdev`. It lasts until `ovs-vswitchd` has reconnected. The maintenance pass sends no OpenFlow request meanwhile. |
 | After a restart of `ovsdb-server`, a down port was active, and another was bound to its stale interface and back | `link_state` is ephemeral, and an empty value counted as up | The last known state stands in. Without one, the bindings are incomplete and the port is unusable. |
 
-A paused `ovsdb-server` blocked the agent's probe for ever. It is now reported after 5 s.
+A paused `ovsdb-server` blocked the agent's probe for ever. It is now reported after 5 s. A second tester showed that a link that went down
+meanwhile stayed active, so the agent then reads the link states over OpenFlow.
 
 **Tests.** `port_state_test.go` in `internal/vswitch/ovs` and in `internal/testbed/ovscluster`, and `TestBindingsCountAsInstalledOnlyAfterTheirWrite`.
 
-**Cost.** A port becomes active one write later. With the kernel datapath, which forwards without the database, ports keep their last status during the outage.
+**Cost.** A port becomes active one write later. With the kernel datapath, which forwards without the database, ports keep their last status during the outage: neither daemon answers then. `TestLinkThatGoesDownWithoutTheDatabaseIsNoticed` is an expected failure.

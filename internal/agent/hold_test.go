@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -22,6 +23,8 @@ type refusingSwitch struct {
 	vswitch.Switch
 	vswitch.Host
 	refusal error
+	// lateFailure follows an accepted write.
+	lateFailure error
 	// installedCount counts the calls of SetInstalledBindings.
 	installedCount int
 }
@@ -38,7 +41,8 @@ func (s *refusingSwitch) Synchronize(fence vswitch.Fence, desired []flow.Flow, m
 	if s.refusal != nil {
 		return vswitch.Difference{}, s.refusal
 	}
-	return s.Switch.Synchronize(fence, desired, mode)
+	difference, err := s.Switch.Synchronize(fence, desired, mode)
+	return difference, errors.Join(err, s.lateFailure)
 }
 
 // newRefusedTable has received a snapshot, whose write has failed with refusal.
@@ -118,4 +122,14 @@ func TestBindingsCountAsInstalledOnlyAfterTheirWrite(t *testing.T) {
 	target.refusal = nil
 	failed.repair()
 	require.Equal(t, 1, target.installedCount)
+}
+
+func TestFailureAfterTheCommitCompletesAnAdoption(t *testing.T) {
+	held, target, _ := newRefusedTable(t, "", vswitch.ErrForeign)
+	target.lateFailure = errors.New("a foreign flow has returned")
+	reply := held.answerQuery(&protocol.Query{Kind: protocol.Query_KIND_ADOPT})
+	require.Empty(t, reply.Error+reply.HoldReason)
+	require.Equal(t, target.GetState().FlowCount, reply.Writes.Adds)
+	_, switchError := held.getAlarms()
+	require.Equal(t, target.lateFailure.Error(), switchError)
 }

@@ -111,7 +111,8 @@ func (t *table) writePreview(mode vswitch.SynchronizeMode) (vswitch.Difference, 
 	t.input = t.preview
 	t.needsSynchronize.Store(true)
 	difference, err := t.performWrite(t.takeWrite(), mode)
-	if err != nil {
+	// After a commit the switch is the agent's, and switchError reports what has failed since.
+	if err != nil && difference == (vswitch.Difference{}) {
 		t.input = held
 		if t.host != nil {
 			t.host.SetRequirements(collectRequirements(held.Select(hasRequirements)))

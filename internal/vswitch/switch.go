@@ -19,6 +19,7 @@ type Switch interface {
 	Apply(batch *Batch) error
 	// Synchronize reads the table back and atomically writes only its
 	// difference from desired, which it returns. Flows of other origin are deleted.
+	// An error together with a difference means that the difference was written, and that a later step failed.
 	Synchronize(fence Fence, desired []flow.Flow, mode SynchronizeMode) (Difference, error)
 	// GetState returns the fence and the counters, without waiting for a write.
 	GetState() State

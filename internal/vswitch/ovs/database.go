@@ -66,6 +66,8 @@ type database struct {
 	changed    chan struct{}
 	// isClosed means that the replica is no longer updated.
 	isClosed atomic.Bool
+	// isPaused means that the last probe got no answer.
+	isPaused atomic.Bool
 	// previousLinkStates is from the previous connection.
 	previousLinkStates map[string]*string
 }

@@ -54,6 +54,7 @@ func (s *Switch) reportDatabase(database *database, isAnswering bool) {
 	if bridge == nil {
 		return
 	}
+	database.isPaused.Store(!isAnswering)
 	var problems []vswitch.Problem
 	switch outage := database.explainOutage(bridge); {
 	case outage != "" && bridge.getDatapathType() == userspaceDatapath:
@@ -76,4 +77,22 @@ func (s *Switch) probeDatabase(ctx context.Context, database *database) error {
 	}
 	s.reportDatabase(database, ctx.Err() == nil)
 	return nil
+}
+
+// correctLinkStates marks the interfaces that have gone down while ovsdb-server is paused. ovs-vswitchd still answers then.
+func (s *Switch) correctLinkStates(link *link, observed *observation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	numbers, err := link.ListPortsWithLink()
+	if err != nil {
+		observed.addProblem(vswitch.ScopeSwitch, "cannot read the link states: %v", err)
+		return
+	}
+	for index, row := range observed.interfaces {
+		if row.getPortID() != "" && !slices.Contains(numbers, row.getNumber()) {
+			corrected := *row.interfaceRow
+			corrected.LinkState = new("down")
+			observed.interfaces[index].interfaceRow = &corrected
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -95,4 +96,17 @@ func TestForeignFlowWhoseMatchOpenFlowCannotExpressIsDeleted(t *testing.T) {
 			require.EqualValues(t, len(flows), f.GetState().FlowCount)
 		}
 	}
+}
+
+// The agent can list meters only with OpenFlow 1.4, which it adds to a bridge that shows no other evidence.
+func TestForeignBridgeWithOnlyAMeterKeepsItsProtocols(t *testing.T) {
+	knownbug.ExpectFailure(t, "the protocols have changed", func(t *testing.T) {
+		f := newFixtureWithBridge(t)
+		f.host.MustRun(t, "ovs-vsctl set Bridge br-int protocols=OpenFlow13")
+		f.host.MustRun(t, "ovs-ofctl -O OpenFlow13 add-meter br-int meter=1,kbps,band=type=drop,rate=1000000")
+		f.reopenSwitch()
+		_, err := f.Synchronize(newFence(1, 1), newNeighbors(3), vswitch.Fenced)
+		require.ErrorIs(t, err, vswitch.ErrForeign)
+		require.NotContains(t, f.host.MustRun(t, "ovs-vsctl get Bridge br-int protocols"), "OpenFlow14", "the protocols have changed")
+	})
 }

@@ -75,6 +75,9 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 		if !hasOutage {
 			findings = s.maintainDatapath(link, bridge, isComplete)
 		}
+		if !hasOutage && database.isPaused.Load() && findings.canTrace {
+			s.correctLinkStates(link, observed)
+		}
 		observed.problems, observed.blockedPorts = append(observed.problems, findings.problems...), findings.blockedPorts
 		tunnel, found := findTunnel(observed.interfaces)
 		if !found {

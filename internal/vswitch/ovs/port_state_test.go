@@ -3,7 +3,6 @@ package ovs_test
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
@@ -22,9 +22,9 @@ func (f *fixture) addInterface(number int, portID, state string) {
 	f.host.MustRun(f.t, "ovs-vsctl wait-until Interface vif%d link_state=%s", number, state)
 }
 
-func (f *fixture) waitForUnusableSlots(expected ...uint16) {
+func (f *fixture) waitUntilPortsAreUsable() {
 	f.t.Helper()
-	ovstest.WaitUntil(f.t, "the unusable slots are as expected", func() bool { return slices.Equal(expected, f.GetHealth().UnusableSlots) })
+	ovstest.WaitUntil(f.t, "no slot is unusable", func() bool { return len(f.GetHealth().UnusableSlots) == 0 })
 }
 
 func TestPortIsUnusableUntilItsInterfaceHasFlows(t *testing.T) {
@@ -35,7 +35,7 @@ func TestPortIsUnusableUntilItsInterfaceHasFlows(t *testing.T) {
 	ovstest.WaitUntil(t, "the interface is bound", func() bool { return len(f.GetBindings()) == 1 })
 	require.Equal(t, []uint16{1}, f.Inspect(newRequirements(1)).UnusableSlots)
 	f.SetInstalledBindings(f.GetBindings())
-	f.waitForUnusableSlots()
+	f.waitUntilPortsAreUsable()
 
 	f.host.KillSwitch()
 	f.waitForProblem(vswitch.ScopeSwitch, "not connected")
@@ -65,14 +65,32 @@ func TestRestartOfTheDatabaseChangesNoBindingOrLinkState(t *testing.T) {
 func TestPausedDatabaseIsReported(t *testing.T) {
 	t.Parallel()
 	f := newOwnedFixture(t, newRequirements(1))
+	f.addInterface(3, "port-1", "up")
+	f.waitUntilPortsAreUsable()
 	content, err := os.ReadFile(filepath.Join(f.host.Directory, "ovsdb-server.pid"))
 	require.NoError(t, err)
 	processID, err := strconv.Atoi(strings.TrimSpace(string(content)))
 	require.NoError(t, err)
 	require.NoError(t, syscall.Kill(processID, syscall.SIGSTOP))
 	f.waitForProblem(vswitch.ScopeSetup, "ovsdb-server does not answer")
+	f.host.MustRun(t, "ovs-appctl netdev-dummy/set-admin-state vif3 down")
+	require.Equal(t, []uint16{1}, f.Inspect(newRequirements(1)).UnusableSlots)
 	require.NoError(t, syscall.Kill(processID, syscall.SIGCONT))
+	f.host.MustRun(t, "ovs-vsctl del-port vif3")
 	f.addInterface(4, "port-1", "up")
-	f.waitForUnusableSlots()
+	f.waitUntilPortsAreUsable()
 	f.waitUntilHealthy()
+}
+
+// The dummy datapath is reported like the kernel's, which forwards without the database. Neither daemon answers then.
+func TestLinkThatGoesDownWithoutTheDatabaseIsNoticed(t *testing.T) {
+	knownbug.ExpectFailure(t, "the port is still usable", func(t *testing.T) {
+		f := newOwnedFixture(t, newRequirements(1))
+		f.addInterface(4, "port-1", "up")
+		f.waitUntilPortsAreUsable()
+		f.host.KillDatabase()
+		f.waitForProblem(vswitch.ScopeSetup, "not connected to ovsdb-server")
+		f.host.MustRun(t, "ovs-appctl netdev-dummy/set-admin-state vif4 down")
+		require.NotEmpty(t, f.Inspect(newRequirements(1)).UnusableSlots, "the port is still usable")
+	})
 }

@@ -75,7 +75,7 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 		}
 		if len(current) > 0 && (len(current) != len(desired) || !change.isEmpty()) {
 			if err := s.deleteLeftovers(fence, desired); err != nil {
-				return vswitch.Difference{}, err
+				return change.difference, err
 			}
 		}
 		s.link.needsSynchronize = false

@@ -41,8 +41,19 @@ func (c *Connection) ResetFragmentMode() (isChanged bool, err error) {
 }
 
 // ListBlockedPorts returns the numbers of the ports on which `ovs-ofctl mod-port` has set no-receive or no-forward.
-func (c *Connection) ListBlockedPorts() (numbers []uint32, err error) {
-	const configOffset, minLength, noReceive, noForward = 32, 40, 1 << 2, 1 << 5 // Of struct ofp_port.
+func (c *Connection) ListBlockedPorts() ([]uint32, error) {
+	const noReceive, noForward = 1 << 2, 1 << 5
+	return c.listPorts(func(config, _ uint32) bool { return config&(noReceive|noForward) != 0 })
+}
+
+// ListPortsWithLink returns the numbers of the ports whose link is up.
+func (c *Connection) ListPortsWithLink() ([]uint32, error) {
+	const linkDown = 1
+	return c.listPorts(func(_, state uint32) bool { return state&linkDown == 0 })
+}
+
+func (c *Connection) listPorts(isSelected func(config, state uint32) bool) (numbers []uint32, err error) {
+	const configOffset, stateOffset, minLength = 32, 36, 40 // Of struct ofp_port.
 	replies, err := c.call(typeMultipartRequest, newMultipartHeader(multipartPorts))
 	for _, body := range replies {
 		for len(body) > 0 {
@@ -53,7 +64,7 @@ func (c *Connection) ListBlockedPorts() (numbers []uint32, err error) {
 			if length < minLength || length > len(body) {
 				return nil, errTruncated
 			}
-			if wire.Uint32(body[configOffset:])&(noReceive|noForward) != 0 {
+			if isSelected(wire.Uint32(body[configOffset:]), wire.Uint32(body[stateOffset:])) {
 				numbers = append(numbers, wire.Uint32(body))
 			}
 			body = body[length:]
