@@ -181,7 +181,7 @@ func receiveStream[Response any](ctx context.Context, owner *pool, target *endpo
 			}
 		}
 	}()
-	stream, err := open(ctx, newIntentStub(target))
+	stream, err := open(ctx, owner.newWatchStub(target))
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,8 @@ Three related wrong answers were fixed with it:
 
 - A page exceeded 3 MiB, and gRPC's limit, because the statuses were added after it was cut. It is now cut again.
 - A controller ignored a binary filter that it did not know, and listed everything. It now rejects the request, and the client rejects a page without the requested labels.
-- At feature version 1, `history_id` was 0, which means "do not check", so a watch continued silently in a restored cluster. It is now 1.
+- At feature version 1, `history_id` was 0, which means "do not check", so a watch continued silently in a restored cluster. It is now 1. The previous release rejects that, so the Go client sends 0 to it; another client has to list again when its watch moves there.
 
-**Tests.** `TestPageOfAVersionThatIsGoneFails`, `TestPageTokenOfAnotherHistoryFails`, `TestListFailsIfAControllerIgnoresAFilter`, `TestPageWithStatusStaysWithinItsSizeLimit`, `TestUnknownFilterIsRejected`, `TestWatchFromAnUnnamedHistoryDoesNotContinueInANamedOne`.
+**Tests.** `TestPageOfAVersionThatIsGoneFails`, `TestPageTokenOfAnotherHistoryFails`, `TestListFailsIfAControllerIgnoresAFilter`, `TestPageWithStatusStaysWithinItsSizeLimit`, `TestWatchOfAnUnnamedHistoryResumesOnThePreviousRelease`, `TestUnknownFilterIsRejected`, `TestWatchFromAnUnnamedHistoryDoesNotContinueInANamedOne`.
 
 **Cost.** A token now expires, so a program that pages slowly must handle `out_of_range`. `get` holds the listing in memory. Below feature version 4, only the caller can notice a restore between two pages.

@@ -149,8 +149,7 @@ func trimPage(page *holdfastv1.ListResponse) {
 
 // getHistoryID never returns 0, which a request cannot tell from an omitted history_id.
 func (c *controller) getHistoryID(version uint64) uint64 {
-	const unnamedHistoryID = 1
-	return cmp.Or(uint64(c.machine.GetHistory().GetID(version)), unnamedHistoryID)
+	return cmp.Or(uint64(c.machine.GetHistory().GetID(version)), holdfastv1.UnnamedHistoryID)
 }
 
 // checkHistoryID accepts 0.

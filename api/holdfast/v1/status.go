@@ -24,3 +24,6 @@ func (x *ControllerStatus) DescribeState() string {
 	}
 	return "current"
 }
+
+// UnnamedHistoryID is the history_id of a version that has none, as at feature version 1. In a request, 0 means "do not check".
+const UnnamedHistoryID = 1
