@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
@@ -98,4 +99,19 @@ func TestPageDrawsNothingAcrossAGap(t *testing.T) {
 	require.Contains(t, document, "a has no record yet")
 	require.NotContains(t, document, "No event")
 	require.Contains(t, renderHistory(recordPause(time.Now().Add(-time.Minute))), "a has no earlier or later record")
+}
+
+func TestVerdictOnAStoppedProcessIsNoFaultOfItsSuccessor(t *testing.T) {
+	var history History
+	history.Record(time.Unix(0, 0), newRound("abc", "a", 1))
+	history.RecordPlannedStop(time.Unix(0, 0), "c", time.Unix(0, 0))
+	for second, isSuspected := range []bool{true, false, true} {
+		reports := newRound("abc", "a", 1)
+		reports["c"].Status.StartedAt = timestamppb.New(time.Unix(1, 0))
+		if isSuspected {
+			reports["a"].Status.Suspects = []*holdfastv1.Suspect{{Name: "c", Cause: "silent"}}
+		}
+		history.Record(time.Unix(int64(second+1), 0), reports)
+	}
+	requireEvents(t, &history, event{0, "planned", "c was stopped after its handover"}, event{1000, "return", "c restarted"}, event{3000, "failover", "c is suspected (silent)"})
 }

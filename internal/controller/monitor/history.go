@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 )
 
@@ -62,7 +63,7 @@ type History struct {
 	hasSkippedRound bool
 	// hasHadQuorum and lacksQuorum spare a starting cluster an event.
 	hasHadQuorum, lacksQuorum bool
-	// plannedStops has the start time of each member's last process that has announced its stop.
+	// plannedStops has the start time of each member's last process that has announced its stop, until its successor is not suspected.
 	plannedStops map[string]time.Time
 	// suspects has the cause of each current verdict.
 	suspects map[string]string
@@ -233,10 +234,15 @@ func (h *History) recordQuorum(now time.Time, reports map[string]*peerapi.Report
 	}
 	for _, name := range slices.Sorted(maps.Keys(suspects)) {
 		// A controller that does not answer has an event already.
-		if h.suspects[name] == "" && reports[name] != nil && h.hasHadQuorum && !h.isStopPlanned(reports[name]) {
+		// The verdict on a process that was stopped also meets its successor.
+		_, wasStopped := h.plannedStops[name]
+		if h.suspects[name] == "" && reports[name] != nil && h.hasHadQuorum && (!wasStopped || suspects[name] != string(health.CauseSilent)) {
 			h.addEvent(now, "failover", fmt.Sprintf("%s is suspected (%s)", name, suspects[name]))
 		}
 	}
+	maps.DeleteFunc(h.plannedStops, func(name string, _ time.Time) bool {
+		return reports[name] != nil && !h.isStopPlanned(reports[name]) && suspects[name] == ""
+	})
 	h.hasHadQuorum, h.suspects = true, suspects
 }
 
