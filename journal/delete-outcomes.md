@@ -13,8 +13,10 @@
 
 A precondition "must exist" in the API would be simpler, but needs a new feature version, and would not help `delete -f`.
 
-`apply` confirms its reads with one dry run that expects all their versions, and rejects a put together with a delete.
+`apply` reads the resources, and then applies the changes since the start of its reads from a watch, which gives their state at one version. It rejects a put together with a delete.
 
-**Tests.** `TestOneOfConcurrentDeletesSucceeds`, `TestRepeatedDeleteReturnsItsFirstOutcome`, `TestFailedDeleteStaysFailedWhenItIsRepeated`, `TestApplyReportsOnlyAStateThatExisted`, `TestApplyRejectsAPutAndADeleteOfOneResource`.
+A tester found three more defects in the first version. `apply` confirmed its reads with a dry run, which any identical put failed. `delete` read 3,000 targets again after each conflict, and never finished beside 20 puts per second; its retries now use the watch too, and it took 3.4 s. And a repetition did not recognize a rejection whose cause the cluster had not kept; it now looks for its attempts with probes.
 
-**Cost.** `delete KIND ID --request-id` leaves one rejected probe in the audit log, and the ID of its transaction has a suffix. It fails if a target keeps changing for all of `--timeout`. Against a controller of the previous release, a repetition may exit with 5 instead of the first outcome.
+**Tests.** `TestOneOfConcurrentDeletesSucceeds`, `TestRepeatedDeleteReturnsItsFirstOutcome`, `TestFailedDeleteStaysFailedWhenItIsRepeated`, `TestCommandsSucceedWhileTheirTargetsArePutAgain`, `TestRepeatedDeleteFindsItsOutcomeBehindARejectionWithoutACause`, `TestApplyReportsOnlyAStateThatExisted`, `TestApplyRejectsAPutAndADeleteOfOneResource`.
+
+**Cost.** `delete KIND ID --request-id` leaves one rejected probe in the audit log, and the ID of its transaction has a suffix. It fails if, for all of `--timeout`, some target changes during each attempt. Against a controller of the previous release, a repetition may exit with 5 instead of the first outcome.

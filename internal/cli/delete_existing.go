@@ -8,11 +8,13 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
@@ -28,7 +30,7 @@ func (o *operator) applyAttempt(request *holdfastv1.ApplyRequest, items, selecte
 	for isProbing := false; ; isProbing, selected, attemptIndex = true, newProbe(items), attemptIndex+1 {
 		attempt := &holdfastv1.ApplyRequest{RequestId: deriveRequestID(request.RequestId, items, attemptIndex), IssuedAt: request.IssuedAt, DryRun: request.DryRun}
 		response, err := o.applyItems(attempt, selected)
-		if isProbing && isVersionConflict(err) {
+		if isProbing && (isVersionConflict(err) || hasLostItsCause(err)) {
 			return writeResult{}, newExitError(exitInvalid, "the earlier command with --request-id %s has failed and deleted nothing; use another request ID", request.RequestId)
 		} else if connect.CodeOf(err) != connect.CodeInvalidArgument {
 			return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, err
@@ -76,6 +78,22 @@ func isVersionConflict(err error) bool {
 	return found && versionConflictPattern.MatchString(rejection.Error())
 }
 
+// hasLostItsCause reports whether err repeats a rejection by the state, of which the cluster has kept only the code.
+func hasLostItsCause(err error) bool {
+	rejection, found := errors.AsType[*connect.Error](err)
+	return found && rejection.Code() == connect.CodeFailedPrecondition && strings.HasSuffix(rejection.Message(), intent.ReasonCauseNotKept)
+}
+
+// resolveLostRejection returns the result of the attempt that an earlier run may have made after rejection, or else rejection.
+// That may have been final, so it sends only probes.
+func (o *operator) resolveLostRejection(request *holdfastv1.ApplyRequest, items []intentfile.Item, rejection error) (writeResult, error) {
+	result, err := o.applyAttempt(request, items, newProbe(items), 0)
+	if isVersionConflict(err) || hasLostItsCause(err) {
+		return writeResult{}, rejection
+	}
+	return result, err
+}
+
 // deleteAllOrFail deletes the targets of items only in a state in which all of them exist.
 func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []intentfile.Item, mayBeRepeated bool) (writeResult, error) {
 	probe := newProbe(items)
@@ -84,12 +102,18 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 		if _, err := o.applyItems(request, probe); connect.CodeOf(err) == connect.CodeInvalidArgument {
 			response, err := o.applyItems(request, items)
 			return writeResult{Version: response.GetVersion()}, err
-		} else if !isVersionConflict(err) {
+		} else if !isVersionConflict(err) && !hasLostItsCause(err) {
 			return writeResult{}, err
 		}
 	}
 	for attemptIndex, deadline := 0, time.Now().Add(o.timeout); ; attemptIndex++ {
-		current, err := o.readTargets(items)
+		var current []*holdfastv1.Resource
+		var err error
+		if attemptIndex == 0 {
+			current, err = o.readTargets(items)
+		} else { // The targets are being written, so the reads must be recent.
+			current, _, err = o.readTargetsAtOneVersion(items)
+		}
 		if err != nil {
 			return writeResult{}, err
 		}
@@ -102,6 +126,8 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 			}
 		}
 		switch result, err := o.applyAttempt(request, items, selected, attemptIndex); {
+		case notFound != nil && hasLostItsCause(err):
+			return result, notFound
 		case !isVersionConflict(err):
 			return result, err
 		case notFound != nil:

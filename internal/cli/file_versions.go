@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
@@ -23,7 +24,8 @@ const readConcurrency = 16
 // file, although its first run has changed the versions.
 func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items []intentfile.Item, mayBeRepeated bool) (writeResult, error) {
 	response, conflict := o.applyItems(request, items)
-	if !isFileVersionConflict(conflict) {
+	isCauseLost := hasLostItsCause(conflict)
+	if !isFileVersionConflict(conflict) && !isCauseLost {
 		return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, conflict
 	}
 	hasPut := slices.ContainsFunc(items, func(item intentfile.Item) bool { return item.Operation.GetPut() != nil })
@@ -33,7 +35,7 @@ func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items
 		rejectedCount++ // An earlier run may have found fewer.
 	}
 	for attemptIndex := 0; ; attemptIndex++ {
-		current, err := o.readTargets(items)
+		current, version, err := o.readTargetsAtOneVersion(items)
 		if err != nil {
 			return writeResult{}, err
 		}
@@ -45,13 +47,12 @@ func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items
 			}
 		}
 		if len(pending) == 0 {
-			// Each read had its own version. The dry run finds one at which all of them hold.
-			response, err := o.applyItems(&holdfastv1.ApplyRequest{DryRun: true}, withExpectedVersions(items, func(index int) uint64 { return current[index].GetVersion() }))
-			if !isVersionConflict(err) {
-				return writeResult{Version: response.GetVersion(), Unchanged: true}, err
-			}
+			return writeResult{Version: version, Unchanged: true}, nil
 		}
-		if len(pending) == 0 || hasPut || len(pending) >= rejectedCount {
+		if isCauseLost {
+			return o.resolveLostRejection(request, items, conflict)
+		}
+		if hasPut || len(pending) >= rejectedCount {
 			return writeResult{}, fmt.Errorf("%w\nthe resource has changed since the file was written: get it again, or pass --force to discard that change", conflict)
 		}
 		result, err := o.applyAttempt(request, items, pending, attemptIndex)
@@ -86,6 +87,52 @@ func (o *operator) readTargets(items []intentfile.Item) ([]*holdfastv1.Resource,
 		})
 	}
 	return resources, reads.Wait()
+}
+
+var errCaughtUp = errors.New("the watch has reached the version")
+
+// readTargetsAtOneVersion is readTargets with the changes since its start applied. So the result is the
+// state at the returned version, which is recent however long the reads have taken.
+func (o *operator) readTargetsAtOneVersion(items []intentfile.Item) (resources []*holdfastv1.Resource, version uint64, err error) {
+	versionRequest := &holdfastv1.ListRequest{Kind: "hypervisor", PageSize: 1}
+	start, err := callAPI(o, o.client.Intent().List, versionRequest)
+	if err != nil {
+		return nil, 0, err
+	}
+	resources, err = o.readTargets(items)
+	if err != nil {
+		return nil, 0, err
+	}
+	indexes := map[intentfile.Name][]int{}
+	for index, item := range items {
+		name := intentfile.GetTargetName(item.Operation)
+		indexes[name] = append(indexes[name], index)
+	}
+	end, err := callAPI(o, o.client.Intent().List, versionRequest)
+	if err != nil || end.Version == start.Version {
+		return resources, end.GetVersion(), err
+	}
+	ctx, cancel := o.newCallContext()
+	defer cancel()
+	err = o.client.Watch(ctx, &holdfastv1.WatchRequest{FromVersion: &start.Version, HistoryId: start.HistoryId}, func(response *holdfastv1.WatchResponse) error {
+		for _, transaction := range response.Transactions {
+			for _, change := range transaction.Changes {
+				for _, index := range indexes[intentfile.Name{Kind: change.Kind, ID: change.Id}] {
+					resources[index] = change.Resource
+				}
+			}
+		}
+		if version = response.Version; version < end.Version {
+			return nil
+		}
+		return errCaughtUp
+	})
+	if errors.Is(err, client.ErrCompacted) { // A controller has restarted meanwhile.
+		return nil, 0, newExitError(exitUnavailable, "the resources could not be read at one version: %w", err)
+	} else if !errors.Is(err, errCaughtUp) {
+		return nil, 0, err
+	}
+	return resources, version, nil
 }
 
 // isSameResource ignores the versions, and the spellings that the controllers normalize. nil is a missing resource.

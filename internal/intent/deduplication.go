@@ -169,6 +169,9 @@ func (s *State) checkAttempt(request requestIdentity) *Error {
 	return nil
 }
 
+// ReasonCauseNotKept is the reason of a repeated rejection of which only the code was recorded.
+const ReasonCauseNotKept = "was rejected before, when too many rejections were recorded to keep the cause; a dry run shows it"
+
 // repeatOutcome returns the outcome in recorded for request, which has the same request_id.
 func (s *State) repeatOutcome(request requestIdentity, recorded requestRecord) *Result {
 	result := &Result{Version: recorded.version, Duplicate: true}
@@ -182,7 +185,7 @@ func (s *State) repeatOutcome(request requestIdentity, recorded requestRecord) *
 			result.Error, isSameRequest = marker.rejection, marker.payloadHash == request.callerPayloadHash
 		} else if result.Error.Field == "" && result.Error.Reason == "" {
 			result.Error.Field, result.Error.Value = "request_id", truncateValue(request.id)
-			result.Error.Reason = "was rejected before, when too many rejections were recorded to keep the cause; a dry run shows it"
+			result.Error.Reason = ReasonCauseNotKept
 		}
 	default:
 		result.Error = s.current.retention.newIssuedAtError(recorded)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -138,4 +139,37 @@ func TestApplyRejectsAPutAndADeleteOfOneResource(t *testing.T) {
 		require.Contains(t, output, "is also defined at")
 	}
 	runWithInput(t, running, deletion+deletion+formatGroups("b", "b"), "apply", "-f", "-")
+}
+
+// Each put raises the version of a target, and changes nothing else.
+func TestCommandsSucceedWhileTheirTargetsArePutAgain(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	config, err := client.LoadConfig(running.ClientConfigFile)
+	require.NoError(t, err)
+	writer, err := client.New(config)
+	require.NoError(t, err)
+	defer writer.Close()
+	var ids []string
+	for index := range 1000 {
+		ids = append(ids, fmt.Sprint("g", index))
+	}
+	runWithInput(t, running, formatGroups(ids...), "apply", "-f", "-")
+	export := runWithInput(t, running, "", "get", "all", "-o", "yaml")
+	runWithInput(t, running, formatGroups(ids...), "apply", "-f", "-")
+	ctx, cancel := context.WithCancel(t.Context())
+	var puts sync.WaitGroup
+	defer puts.Wait()
+	defer cancel()
+	puts.Go(func() {
+		for ctx.Err() == nil {
+			started := time.Now()
+			_, _ = writer.Apply(ctx, client.NewApplyRequest(intenttest.Put(&holdfastv1.SecurityGroup{Id: "g0", Tenant: "acme"}))) // It only disturbs.
+			time.Sleep(20*time.Millisecond + 10*time.Since(started))
+		}
+	})
+	for range 5 {
+		require.Contains(t, runWithInput(t, running, export, "apply", "-f", "-"), "nothing to apply")
+	}
+	runWithInput(t, running, "", append([]string{"delete", "--timeout=5m", "security_group"}, ids...)...)
 }
