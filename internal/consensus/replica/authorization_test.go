@@ -166,3 +166,20 @@ func TestLaggingMemberAcceptsLaterMembersWithoutRecordedAncestors(t *testing.T) 
 	lagging.start()
 	requireResumed(t, s, lagging)
 }
+
+// This founder was initialized by an earlier release, and the others by this one.
+func TestFounderWithoutAnOriginRecognizesItsCluster(t *testing.T) {
+	_, _, followers := startSimulation(t, 1, nil)
+	r := followers[0].replica
+	founding := r.membership.CloneVT()
+	founding.SetOrigin()
+	founding.Index++
+	require.True(t, r.isOtherFounding(founding), "a member was initialized again at a later feature version")
+
+	// A leader of the earlier release keeps the origin at an addition, and records no ancestor.
+	extended := founding.CloneVT()
+	extended.Members = append(extended.Members, &schema.Member{Name: "node-09", PeerAddress: "node-09:1"})
+	require.False(t, r.isOtherFounding(extended))
+	extended.SetOrigin()
+	require.True(t, r.isOtherFounding(extended))
+}

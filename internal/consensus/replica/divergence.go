@@ -114,7 +114,10 @@ func (r *Replica) isOtherFounding(reported *schema.Membership) bool {
 	if reported.HasOtherOrigin(r.newestMembership.GetOrigin()) {
 		return true
 	}
-	// Only a founder sets an origin. If this cluster's founders ran both releases, such a membership descends from this one.
+	// Only a founder sets an origin. If this cluster's founders ran both releases, this disk may have their first membership without it.
+	if origin := reported.GetOrigin(); origin == r.membership.ComputeOrigin() && origin != reported.ComputeOrigin() {
+		return false
+	}
 	return r.membership != nil && r.newestMembership.Origin == 0 && reported.GetOrigin() != 0 && reported.Index > r.newestMembership.Index &&
 		reported.ListsAllAncestors() && !reported.DescendsFrom(r.membership) && !reported.DescendsFrom(r.newestMembership)
 }

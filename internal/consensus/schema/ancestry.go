@@ -23,7 +23,12 @@ func (m *Membership) ComputeDigest() uint64 {
 }
 
 // SetOrigin makes m the first membership of an incarnation. The origin omits the index, which depends on the founder's feature version.
-func (m *Membership) SetOrigin() { m.Origin = (&Membership{Members: m.Members}).ComputeDigest() }
+func (m *Membership) SetOrigin() { m.Origin = m.ComputeOrigin() }
+
+// ComputeOrigin returns the origin that m would have as a first membership.
+func (m *Membership) ComputeOrigin() uint64 {
+	return (&Membership{Members: m.GetMembers()}).ComputeDigest()
+}
 
 // SetParent records that m directly follows parent.
 func (m *Membership) SetParent(parent *Membership) {
