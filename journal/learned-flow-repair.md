@@ -15,6 +15,9 @@ changed. If the switch has others, the responder starts again with them, and so 
 The first version also remembered a flow that had been altered while the agent was down, and restored it for ever; a second tester found that.
 A flow with the cookie that the agent would not write is now deleted.
 
+A third tester found that a restored holder stayed for 30 s if its address had moved while the switch was down. After a restart, only the flows of local
+ports are now restored, and holders are asked for again (`TestNewConnectionRestoresDeliveriesButNoHolders`).
+
 **Test.** `TestLearnedFlowsAreRepaired`.
 
 **Cost.** Up to one dump of the learned flows per second while they change, and fewer if it takes over 50 ms. Each second with a change also rewrites the file.

@@ -32,18 +32,26 @@ func TestLearnedFlowsAreRepaired(t *testing.T) {
 	waitForRepair := func(fault string) {
 		ovstest.WaitUntil(t, "the learned flows are repaired after "+fault, func() bool { return dumpLearned() == expected })
 	}
+	// A restart restores no holder. The client needs its flow only when it sends an ARP request.
+	relearnHolder := func() {
+		ovstest.WaitUntil(t, "the holder is learned again", func() bool {
+			client.MustRun(t, "ip neighbor flush all")
+			_, _ = client.Run("ping -c 1 -W 1 %s", virtualIP) // The dump shows the result.
+			return dumpLearned() == expected
+		})
+	}
 	host.MustRun(t, "ovs-ofctl -O OpenFlow14 mod-flows br-int %s,actions=drop", learned)
 	waitForRepair("a modification")
 	host.MustRun(t, "ovs-ofctl -O OpenFlow14 del-flows br-int %s", learned)
 	waitForRepair("a deletion")
 	host.KillSwitch()
 	require.NoError(t, host.StartSwitch())
-	waitForRepair("a restart")
+	relearnHolder()
 	s.Agents[0].Kill()
 	host.KillSwitch()
 	require.NoError(t, host.StartSwitch())
 	require.NoError(t, s.Agents[0].Start())
-	waitForRepair("a restart of the agent and the switch")
+	relearnHolder()
 
 	// ovs-ctl restores flows after the agent has connected. This one is for an address that no port may hold.
 	stale := strings.Replace(strings.Join(strings.Fields(expected), ","), "=0xa0001", "=0xa0009", 1)

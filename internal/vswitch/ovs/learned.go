@@ -145,3 +145,12 @@ func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
 	t.isUnsaved = t.isUnsaved || isChanged
 	return isChanged, nil
 }
+
+// forgetHolders precedes the first check on a connection. An address may have moved while the switch was
+// down, and a packet without a holder's flow has the agent ask for the holder. The flows of local ports stay.
+func (t *learnedTable) forgetHolders() {
+	maps.DeleteFunc(t.rules, func(_ openflow.FlowID, rule flow.Rule) bool {
+		key, _ := flow.ParseLearned(rule)
+		return key.Slot == 0
+	})
+}

@@ -64,6 +64,7 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
 	learned.Connection, learned.monitor = connection, s.liveLink.Load()
+	learned.forgetHolders()
 	if _, err := learned.repairFlows(s.isOwned.Load()); err != nil {
 		learned.monitor = nil // The first tick repeats it, unless the connection has ended.
 	}
