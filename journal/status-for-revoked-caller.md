@@ -6,8 +6,10 @@
 
 **Cause.** The status must work without a quorum, so it was served before the replica had replayed the revocations.
 
-**Fix.** A controller that has not caught up holds the call until 300 ms after its start. It then asks the members that it knows, and denies the caller if one that has caught up says so. Until 2 s after its start it keeps waiting if it knows no member, or one is silent. A first version always waited those 2 s.
+**Fix.** In its first 2 s, a controller that has not caught up holds the call until it has. After that it asks the members that it knows, and denies the caller if one that has caught up says so.
 
-**Cost.** `status` can take 2 s just after a start in those two cases, and otherwise 250 ms more while the controller has not caught up. A controller that reaches no such member still answers, from its own disk's revocations. `GetLocalStatus`, which every client probes, is unchanged.
+**Undone.** A second version asked the members after 300 ms. An independent tester, a model, showed that after a crash of all controllers it believed members that were still replaying their logs, and answered a revoked identity for about a second.
+
+**Cost.** Without a quorum, `status` can take 2 s just after a start, and 250 ms more later. A controller that reaches no such member still answers, from its own disk's revocations. `GetLocalStatus`, which every client probes, is unchanged.
 
 **Test.** `TestStartingControllerGivesNoStatusToARevokedIdentity`.

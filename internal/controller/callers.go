@@ -100,46 +100,30 @@ func (c *controller) findCaller(ctx context.Context, identity pki.Identity, resp
 	slices.Sort(response.UnreachableControllers)
 }
 
-const (
-	// A controller normally catches up within minStartupWait of its start. Until maxStartupWait, it also
-	// waits for the revocations if it knows no member, or if one has neither answered nor refused the connection.
-	minStartupWait = 300 * time.Millisecond
-	maxStartupWait = 2 * time.Second
-)
+// startupRevocationTimeout is the time after its start for which a controller expects to catch up.
+const startupRevocationTimeout = 2 * time.Second
 
 // checkCallerBeforeCatchUp is for a call that is served before the replica knows the revocations. It
 // waits for them briefly, and then asks the members. Without any that has caught up, it admits the caller.
 func (c *controller) checkCallerBeforeCatchUp(ctx context.Context) error {
 	const pollInterval = 10 * time.Millisecond
 	caller := apiserver.GetCaller(ctx).Text
-	for isRevoked, isDecided := false, false; ; {
-		age := time.Since(c.startedAt)
-		if c.hasCaughtUp() {
-			isDecided = true
-		} else if age >= minStartupWait {
-			isRevoked, isDecided = c.askForRevocation(ctx, caller)
-		}
-		if isRevoked || c.machine.GetSettings().IsRevoked(caller) {
-			return apiserver.NewRevocationError(caller)
-		}
-		if isDecided || time.Since(c.startedAt) >= maxStartupWait {
-			return nil
-		}
+	for !c.hasCaughtUp() && time.Since(c.startedAt) < startupRevocationTimeout {
 		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
-}
-
-// askForRevocation reports whether a member has revoked identity. isComplete is false if there is no member, or one did not react in time.
-func (c *controller) askForRevocation(ctx context.Context, identity string) (isRevoked, isComplete bool) {
-	ctx, cancel := context.WithTimeout(ctx, peers.ReportTimeout/2)
-	defer cancel()
-	answers := peers.CallMembers(c.node.GetStatus().Members, func(member consensus.Member) bool {
-		answer, err := c.peers.GetClient(member).FindCaller(ctx, connect.NewRequest(&peerapi.FindCallerRequest{Identity: identity}))
-		return err == nil && answer.Msg.Revoked
-	})
-	deadline, _ := ctx.Deadline()
-	// A member learns the deadline in whole milliseconds, and may end the call just before it.
-	return slices.Contains(answers, true), len(answers) > 0 && time.Until(deadline) > 10*time.Millisecond
+	isRevoked := c.machine.GetSettings().IsRevoked(caller)
+	if !isRevoked && !c.hasCaughtUp() {
+		ctx, cancel := context.WithTimeout(ctx, peers.ReportTimeout/2)
+		defer cancel()
+		isRevoked = slices.Contains(peers.CallMembers(c.node.GetStatus().Members, func(member consensus.Member) bool {
+			answer, err := c.peers.GetClient(member).FindCaller(ctx, connect.NewRequest(&peerapi.FindCallerRequest{Identity: caller}))
+			return err == nil && answer.Msg.Revoked
+		}), true)
+	}
+	if isRevoked {
+		return apiserver.NewRevocationError(caller)
+	}
+	return nil
 }

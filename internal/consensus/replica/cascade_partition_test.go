@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func TestNonVotersThatReachOnlyTheLeaderKeepReplicating(t *testing.T) {
@@ -44,4 +45,21 @@ func TestNonVotersThatReachOnlyTheLeaderKeepReplicating(t *testing.T) {
 			})
 		}
 	}
+}
+
+// With the simulation's default size of a load, a turn is too short to catch up.
+func TestManyNonVotersThatReachOnlyTheLeaderStayCurrent(t *testing.T) {
+	knownbug.ExpectFailure(t, "the non-voters fall behind", func(t *testing.T) {
+		if isRaceDetectorEnabled() {
+			t.Skip("the simulation is too slow under the race detector")
+		}
+		s := startCascade(t, 24, nil)
+		leader := s.findLeader()
+		for _, n := range s.nonVoters {
+			for _, other := range s.nodes {
+				s.getLink(n, other).isBlocked, s.getLink(other, n).isBlocked = other != leader, other != leader
+			}
+		}
+		require.Less(t, s.measureLag(7*time.Second, s.nonVoters), 2*time.Second, "the non-voters fall behind")
+	})
 }
