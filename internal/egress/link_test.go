@@ -50,11 +50,13 @@ type link struct {
 
 	mutex sync.Mutex
 	linkConfig
-	random      *rand.Rand
-	queueSize   float64
-	lastWrite   time.Time
-	sentSize    int
-	queueDelays []time.Duration
+	// receiverRandom is separate from lossRandom, so the sequence of receivers, and with it
+	// the offered load, does not depend on how the goroutines' writes interleave.
+	receiverRandom, lossRandom *rand.Rand
+	queueSize                  float64
+	lastWrite                  time.Time
+	sentSize                   int
+	queueDelays                []time.Duration
 }
 
 type linkOutcome struct {
@@ -65,7 +67,10 @@ type linkOutcome struct {
 
 // newLink keeps transferCount transfers of transferSize bytes going until ctx ends.
 func newLink(ctx context.Context, config linkConfig, transferCount, transferSize int) *link {
-	l := &link{scheduler: NewScheduler(), linkConfig: config, random: rand.New(rand.NewPCG(1, 2)), lastWrite: time.Now()}
+	l := &link{
+		scheduler: NewScheduler(), linkConfig: config, lastWrite: time.Now(),
+		receiverRandom: rand.New(rand.NewPCG(1, 2)), lossRandom: rand.New(rand.NewPCG(1, 2)),
+	}
 	l.scheduler.freeTurnCount = modelTurnCount
 	for range transferCount {
 		go func() {
@@ -79,9 +84,9 @@ func newLink(ctx context.Context, config linkConfig, transferCount, transferSize
 
 func (l *link) runTransfer(ctx context.Context, size int) {
 	l.mutex.Lock()
-	socket := &modelSocket{link: l, roundTrip: l.roundTrips[l.random.IntN(len(l.roundTrips))], isDead: l.random.Float64() < l.deadShare}
-	maxTurnDuration, random := l.maxTurnDuration, rand.New(rand.NewPCG(l.random.Uint64(), 0))
-	if l.random.Float64() < l.slowShare {
+	socket := &modelSocket{link: l, roundTrip: l.roundTrips[l.receiverRandom.IntN(len(l.roundTrips))], isDead: l.receiverRandom.Float64() < l.deadShare}
+	maxTurnDuration, random := l.maxTurnDuration, rand.New(rand.NewPCG(l.receiverRandom.Uint64(), 0))
+	if l.receiverRandom.Float64() < l.slowShare {
 		socket.readDelay = 2 * time.Second
 	}
 	l.mutex.Unlock()
@@ -162,7 +167,7 @@ func (s *modelSocket) write(size int) {
 		if index >= 2 {
 			segment.acknowledgedAt = segment.acknowledgedAt.Add(l.socketDelay)
 		}
-		switch isLost := l.random.Float64() < l.lossRatio; {
+		switch isLost := l.lossRandom.Float64() < l.lossRatio; {
 		case isLost && size <= segmentSize:
 			segment.acknowledgedAt = segment.acknowledgedAt.Add(retransmissionTimeout)
 		case isLost:
