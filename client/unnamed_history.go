@@ -9,12 +9,17 @@ import (
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 )
 
-// newWatchStub returns the stub for a watch on target.
-func (p *pool) newWatchStub(target *endpoint) api.IntentServiceClient {
+// isOfEarlierRelease reports whether the last status of target shows a release before feature version 4.
+func (p *pool) isOfEarlierRelease(target *endpoint) bool {
 	const firstSupportingVersion = 4
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if target.status != nil && target.status.SupportedFeatureVersion < firstSupportingVersion {
+	return target.status != nil && target.status.SupportedFeatureVersion < firstSupportingVersion
+}
+
+// newWatchStub returns the stub for a watch on target.
+func (p *pool) newWatchStub(target *endpoint) api.IntentServiceClient {
+	if p.isOfEarlierRelease(target) {
 		return previousReleaseStub{newIntentStub(target)}
 	}
 	return newIntentStub(target)

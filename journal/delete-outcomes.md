@@ -19,4 +19,4 @@ A tester found three more defects in the first version. `apply` confirmed its re
 
 **Tests.** `TestOneOfConcurrentDeletesSucceeds`, `TestRepeatedDeleteReturnsItsFirstOutcome`, `TestFailedDeleteStaysFailedWhenItIsRepeated`, `TestCommandsSucceedWhileTheirTargetsArePutAgain`, `TestRepeatedDeleteFindsItsOutcomeBehindARejectionWithoutACause`, `TestApplyReportsOnlyAStateThatExisted`, `TestApplyRejectsAPutAndADeleteOfOneResource`.
 
-**Cost.** `delete KIND ID --request-id` leaves one rejected probe in the audit log, and the ID of its transaction has a suffix. It fails if, for all of `--timeout`, some target changes during each attempt. Against a controller of the previous release, a repetition may exit with 5 instead of the first outcome.
+**Cost.** `delete KIND ID --request-id` leaves one rejected probe in the audit log, and the ID of its transaction has a suffix. It fails if, for all of `--timeout`, some target changes during each attempt. [Later fixes](repeated-command-outcomes.md) cover a command with nothing to apply, and earlier controllers.

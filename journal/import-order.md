@@ -11,3 +11,13 @@
 **Tests.** `TestAnyShuffledExportImportsIntoAnEmptyCluster` (20 seeded intents of all kinds, imported and deleted again), `TestImportMovesAFloatingIPBeforeItDeletesItsPort`, `TestImportPutsRulesBeforeTheirPorts`.
 
 **Cost.** A few more points at which an import waits for its transactions. It is still not atomic.
+
+## The addresses of a deleted port
+
+**Found** by another tester (a model), in the fix above. A file deleted a floating IP's old port and gave its IP to another port. 3 of 6 imports stopped with "is already used".
+
+**Cause.** The unit moved the delete from the first stage among the puts of ports, whose batches run concurrently.
+
+**Fix.** `import` reads each old port that it deletes. The ports and routers that take one of its addresses join its unit. Running such units first would not do: one may need an address that another frees.
+
+**Test.** `TestImportReusesTheAddressesOfAFloatingIPsDeletedPort`. **Cost.** One `Get` for each such port.

@@ -18,33 +18,57 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
-// A delete whose operations depend on what exists is a sequence of attempts, each after a read. An attempt's request ID
+// A command whose outcome depends on what exists is a sequence of attempts, each after a read. An attempt's request ID
 // derives from the command's, so a repeated command finds their outcomes, although its operations then differ.
+// A command that ends without a transaction records that as its last attempt: with a probe if it fails, and with a marker if it succeeds.
 
 // reusedRequestIDPattern matches the rejection of such an attempt. A controller of the previous release omits the outcome.
 var reusedRequestIDPattern = regexp.MustCompile(`was already used for a request with a different payload(, which was (?:rejected|applied at version (\d+)))?$`)
 
+var errOutcomeNotReported = errors.New("has an outcome that the controller's release does not report: read the resources")
+
 // applyAttempt sends selected as attempt number attemptIndex of request, whose operations are items. If an earlier run of the command has
 // made that attempt with other operations, it returns that run's outcome, and sends only probes, so that a failed command stays failed.
+// The result is Unchanged, without a version, if that run had nothing to apply.
 func (o *operator) applyAttempt(request *holdfastv1.ApplyRequest, items, selected []intentfile.Item, attemptIndex int) (writeResult, error) {
 	for isProbing := false; ; isProbing, selected, attemptIndex = true, newProbe(items), attemptIndex+1 {
 		attempt := &holdfastv1.ApplyRequest{RequestId: deriveRequestID(request.RequestId, items, attemptIndex), IssuedAt: request.IssuedAt, DryRun: request.DryRun}
 		response, err := o.applyItems(attempt, selected)
-		if isProbing && (isVersionConflict(err) || hasLostItsCause(err)) {
-			return writeResult{}, newExitError(exitInvalid, "the earlier command with --request-id %s has failed and deleted nothing; use another request ID", request.RequestId)
-		} else if connect.CodeOf(err) != connect.CodeInvalidArgument {
-			return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, err
-		}
-		switch match := reusedRequestIDPattern.FindStringSubmatch(err.Error()); {
+		match := matchReusedRequestID(err)
+		switch {
+		case isProbing && mayBeVersionConflict(err):
+			return writeResult{}, newExitError(exitInvalid, "the earlier command with --request-id %s has failed and changed nothing; use another request ID", request.RequestId)
 		case match == nil:
-			return writeResult{}, err
-		case match[1] == "":
-			return writeResult{}, newExitError(exitOutcomeUnknown, "an earlier attempt with --request-id %s has an outcome that the controller's release does not report: read the resources", request.RequestId)
+			return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, err
 		case match[2] != "":
 			version, err := strconv.ParseUint(match[2], 10, 64)
 			return writeResult{Version: version}, err
 		}
+		// The ID has an outcome, so no request with it is executed. One with the recorded operations gets that outcome.
+		if _, err = o.applyItems(attempt, newUnchangedMarker(items)); mayBeVersionConflict(err) {
+			return writeResult{Unchanged: true, isEarlierOutcome: true}, nil
+		} else if match[1] == "" {
+			for _, candidate := range [][]intentfile.Item{newProbe(items), items} {
+				if matchReusedRequestID(err) != nil {
+					response, err = o.applyItems(attempt, candidate)
+				}
+			}
+			if matchReusedRequestID(err) != nil {
+				return writeResult{}, newExitError(exitOutcomeUnknown, "an earlier attempt with --request-id %s %w", request.RequestId, errOutcomeNotReported)
+			}
+		}
+		if matchReusedRequestID(err) == nil && !mayBeVersionConflict(err) {
+			return writeResult{Version: response.GetVersion()}, err
+		}
 	}
+}
+
+// matchReusedRequestID returns the submatches of reusedRequestIDPattern in err, or nil.
+func matchReusedRequestID(err error) []string {
+	if connect.CodeOf(err) != connect.CodeInvalidArgument {
+		return nil
+	}
+	return reusedRequestIDPattern.FindStringSubmatch(err.Error())
 }
 
 func deriveRequestID(requestID string, items []intentfile.Item, attemptIndex int) string {
@@ -59,6 +83,11 @@ func deriveRequestID(requestID string, items []intentfile.Item, attemptIndex int
 // newProbe returns items with a version that no resource has. It changes nothing, and gives its request ID an outcome.
 func newProbe(items []intentfile.Item) []intentfile.Item {
 	return withExpectedVersions(items, func(int) uint64 { return math.MaxUint64 })
+}
+
+// newUnchangedMarker is newProbe with another payload, which records that the command had nothing to apply.
+func newUnchangedMarker(items []intentfile.Item) []intentfile.Item {
+	return withExpectedVersions(items, func(int) uint64 { return math.MaxUint64 - 1 })
 }
 
 // withExpectedVersions returns items, each with the expected_version that getVersion returns for its index.
@@ -84,14 +113,26 @@ func hasLostItsCause(err error) bool {
 	return found && rejection.Code() == connect.CodeFailedPrecondition && strings.HasSuffix(rejection.Message(), intent.ReasonCauseNotKept)
 }
 
-// resolveLostRejection returns the result of the attempt that an earlier run may have made after rejection, or else rejection.
-// That may have been final, so it sends only probes.
-func (o *operator) resolveLostRejection(request *holdfastv1.ApplyRequest, items []intentfile.Item, rejection error) (writeResult, error) {
-	result, err := o.applyAttempt(request, items, newProbe(items), 0)
-	if isVersionConflict(err) || hasLostItsCause(err) {
-		return writeResult{}, rejection
+func mayBeVersionConflict(err error) bool { return isVersionConflict(err) || hasLostItsCause(err) }
+
+// recordOutcome sends a probe or a marker as attempt number attemptIndex, and returns result and failure,
+// unless an earlier run of the command has had another outcome.
+func (o *operator) recordOutcome(request *holdfastv1.ApplyRequest, items []intentfile.Item, attemptIndex int, result writeResult, failure error) (writeResult, error) {
+	record := newProbe(items)
+	if failure == nil {
+		record = newUnchangedMarker(items)
 	}
-	return result, err
+	earlier, err := o.applyAttempt(request, items, record, attemptIndex)
+	if mayBeVersionConflict(err) || failure == nil && (earlier.Unchanged || errors.Is(err, errOutcomeNotReported)) {
+		return result, failure
+	}
+	return earlier, err
+}
+
+// canReportOutcomes reports whether the controller names the outcome of a reused request ID. It assumes so without a status.
+func (o *operator) canReportOutcomes() bool {
+	status, err := callAPI(o, o.client.Cluster().GetLocalStatus, &holdfastv1.GetLocalStatusRequest{})
+	return err != nil || status.SupportedFeatureVersion >= intent.FeatureVersion4
 }
 
 // deleteAllOrFail deletes the targets of items only in a state in which all of them exist.
@@ -102,10 +143,11 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 		if _, err := o.applyItems(request, probe); connect.CodeOf(err) == connect.CodeInvalidArgument {
 			response, err := o.applyItems(request, items)
 			return writeResult{Version: response.GetVersion()}, err
-		} else if !isVersionConflict(err) && !hasLostItsCause(err) {
+		} else if !mayBeVersionConflict(err) {
 			return writeResult{}, err
 		}
 	}
+	isGuarded := o.canReportOutcomes()
 	for attemptIndex, deadline := 0, time.Now().Add(o.timeout); ; attemptIndex++ {
 		var current []*holdfastv1.Resource
 		var err error
@@ -117,7 +159,10 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 		if err != nil {
 			return writeResult{}, err
 		}
-		selected := withExpectedVersions(items, func(index int) uint64 { return current[index].GetVersion() })
+		selected := items // From the previous release, a repetition gets the outcome only with the same operations.
+		if isGuarded {
+			selected = withExpectedVersions(items, func(index int) uint64 { return current[index].GetVersion() })
+		}
 		var notFound error
 		if index := slices.Index(current, nil); index >= 0 {
 			selected, notFound = probe, connect.NewError(connect.CodeNotFound, fmt.Errorf("%s does not exist", intentfile.GetTargetName(items[index].Operation)))

@@ -24,43 +24,62 @@ const readConcurrency = 16
 // file, although its first run has changed the versions.
 func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items []intentfile.Item, mayBeRepeated bool) (writeResult, error) {
 	response, conflict := o.applyItems(request, items)
-	isCauseLost := hasLostItsCause(conflict)
-	if !isFileVersionConflict(conflict) && !isCauseLost {
-		return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, conflict
-	}
+	result := writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}
 	hasPut := slices.ContainsFunc(items, func(item intentfile.Item) bool { return item.Operation.GetPut() != nil })
 	// `delete -f` ignores missing resources, so it tries again while fewer exist than in its last rejected attempt.
 	rejectedCount := len(items)
-	if mayBeRepeated {
-		rejectedCount++ // An earlier run may have found fewer.
-	}
-	for attemptIndex := 0; ; attemptIndex++ {
-		current, version, err := o.readTargetsAtOneVersion(items)
+	for attemptIndex := 0; isFileVersionConflict(conflict) || hasLostItsCause(conflict); attemptIndex++ {
+		pending, version, err := o.findPendingItems(items)
 		if err != nil {
 			return writeResult{}, err
 		}
-		var pending []intentfile.Item
-		for index, item := range items {
-			isExplicit := item.Operation.ExpectedVersion != nil && !item.HasFileVersion
-			if isExplicit || !isSameResource(item.Operation.GetPut(), current[index]) {
-				pending = append(pending, item)
-			}
+		isFinal := true
+		switch {
+		case len(pending) == 0:
+			result, conflict = writeResult{Version: version, Unchanged: true}, nil
+		case hasLostItsCause(conflict): // That rejection may have been final.
+		case hasPut || len(pending) >= rejectedCount:
+			conflict = fmt.Errorf("%w\nthe resource has changed since the file was written: get it again, or pass --force to discard that change", conflict)
+		default:
+			result, conflict = o.applyAttempt(request, items, pending, attemptIndex)
+			isFinal, rejectedCount = false, len(pending)
 		}
-		if len(pending) == 0 {
-			return writeResult{Version: version, Unchanged: true}, nil
+		if isFinal && mayBeRepeated {
+			result, conflict = o.recordOutcome(request, items, attemptIndex, result, conflict)
 		}
-		if isCauseLost {
-			return o.resolveLostRejection(request, items, conflict)
+		if result.Unchanged {
+			result.Version = version
 		}
-		if hasPut || len(pending) >= rejectedCount {
-			return writeResult{}, fmt.Errorf("%w\nthe resource has changed since the file was written: get it again, or pass --force to discard that change", conflict)
+		if isFinal {
+			break
 		}
-		result, err := o.applyAttempt(request, items, pending, attemptIndex)
-		if !isFileVersionConflict(err) {
-			return result, err
-		}
-		conflict, rejectedCount = err, len(pending)
 	}
+	return result, conflict
+}
+
+// findPendingItems returns the items whose result the intent lacks at version, and those with an explicit expected_version.
+func (o *operator) findPendingItems(items []intentfile.Item) (pending []intentfile.Item, version uint64, err error) {
+	current, version, err := o.readTargetsAtOneVersion(items)
+	if err != nil {
+		return nil, 0, err
+	}
+	for index, item := range items {
+		isExplicit := item.Operation.ExpectedVersion != nil && !item.HasFileVersion
+		if isExplicit || !isSameResource(item.Operation.GetPut(), current[index]) {
+			pending = append(pending, item)
+		}
+	}
+	if len(pending) > 0 || version != 0 {
+		return pending, version, nil
+	}
+	// The reads may have different versions. A dry run shows that all of them hold at one.
+	confirmation := client.NewApplyRequest()
+	confirmation.DryRun = true
+	response, err := o.applyItems(confirmation, withExpectedVersions(items, func(index int) uint64 { return current[index].GetVersion() }))
+	if isVersionConflict(err) {
+		err = newExitError(exitUnavailable, "the resources could not be read at one version: %w", err)
+	}
+	return nil, response.GetVersion(), err
 }
 
 func isFileVersionConflict(err error) bool {
@@ -92,7 +111,8 @@ func (o *operator) readTargets(items []intentfile.Item) ([]*holdfastv1.Resource,
 var errCaughtUp = errors.New("the watch has reached the version")
 
 // readTargetsAtOneVersion is readTargets with the changes since its start applied. So the result is the
-// state at the returned version, which is recent however long the reads have taken.
+// state at the returned version, which is recent however long the reads have taken. The version is 0, and the
+// result that of readTargets, if the controllers' release has no Watch.
 func (o *operator) readTargetsAtOneVersion(items []intentfile.Item) (resources []*holdfastv1.Resource, version uint64, err error) {
 	versionRequest := &holdfastv1.ListRequest{Kind: "hypervisor", PageSize: 1}
 	start, err := callAPI(o, o.client.Intent().List, versionRequest)
@@ -129,28 +149,31 @@ func (o *operator) readTargetsAtOneVersion(items []intentfile.Item) (resources [
 	})
 	if errors.Is(err, client.ErrCompacted) { // A controller has restarted meanwhile.
 		return nil, 0, newExitError(exitUnavailable, "the resources could not be read at one version: %w", err)
+	} else if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return resources, 0, nil
 	} else if !errors.Is(err, errCaughtUp) {
 		return nil, 0, err
 	}
 	return resources, version, nil
 }
 
+func normalizeMAC(mac string) string { return strings.ReplaceAll(strings.ToLower(mac), "-", ":") }
+
 // isSameResource ignores the versions, and the spellings that the controllers normalize. nil is a missing resource.
 func isSameResource(written, stored *holdfastv1.Resource) bool {
 	if written == nil || stored == nil {
 		return written == stored
 	}
-	normalizeMAC := func(mac *string) { *mac = strings.ReplaceAll(strings.ToLower(*mac), "-", ":") }
 	written = written.CloneVT()
 	written.Version = stored.Version
 	if port := written.GetPort(); port != nil {
-		normalizeMAC(&port.Mac)
+		port.Mac = normalizeMAC(port.Mac)
 		for _, pair := range port.AllowedAddressPairs {
-			normalizeMAC(&pair.Mac)
+			pair.Mac = normalizeMAC(pair.Mac)
 		}
 	}
 	for _, attachment := range written.GetRouter().GetInterfaces() {
-		normalizeMAC(&attachment.Mac)
+		attachment.Mac = normalizeMAC(attachment.Mac)
 	}
 	if rule := written.GetSecurityRule(); rule != nil {
 		rule.Direction, rule.Protocol = strings.ToLower(rule.Direction), cmp.Or(rule.Protocol, "any")

@@ -66,12 +66,12 @@ get writes into a file.`,
 		if err != nil {
 			return exitError{exitInvalid, err}
 		}
-		floatingIPs, err := o.readFloatingIPs(stages[stagePutDependents])
+		units, err := o.buildImportUnits(stages)
 		if err != nil {
 			return err
 		}
 		progress := newProgressBar(o.command.ErrOrStderr(), len(content.Items))
-		result, err := o.importStages(buildImportUnits(stages, floatingIPs), *batchSize, progress)
+		result, err := o.importStages(units, *batchSize, progress)
 		_ = progress.Clear() // Progress output is best effort.
 		if err != nil {
 			return fmt.Errorf("%w\nimport stopped with %d of %d operations applied", err, result.OperationCount, len(content.Items))

@@ -45,43 +45,99 @@ func (parents portComponents) findRoot(port string) string {
 	return port
 }
 
+func (parents portComponents) joinComponents(first, second string) {
+	if firstRoot, secondRoot := parents.findRoot(first), parents.findRoot(second); secondRoot != "" && firstRoot != secondRoot {
+		parents[firstRoot] = secondRoot
+	}
+}
+
 // findChangingPorts joins the old and the new port of each floating IP that items moves to another port or IP.
-// It returns the roots of their components.
-func findChangingPorts(items []intentfile.Item, current map[string]*holdfastv1.FloatingIP) (components portComponents, isChanging map[string]bool) {
-	components, isChanging = portComponents{}, map[string]bool{}
-	var oldPorts []string
+// It returns the old ports.
+func findChangingPorts(items []intentfile.Item, current map[string]*holdfastv1.FloatingIP) (components portComponents, oldPorts map[string]bool) {
+	components, oldPorts = portComponents{}, map[string]bool{}
 	for _, item := range items {
 		written := item.Operation.GetPut().GetFloatingIp()
 		stored := current[written.GetId()]
 		if stored.GetPort() == "" || stored.Port == written.Port && stored.PortIp == written.PortIp {
 			continue
 		}
-		oldPorts = append(oldPorts, stored.Port)
-		if oldRoot, newRoot := components.findRoot(stored.Port), components.findRoot(written.Port); newRoot != "" && oldRoot != newRoot {
-			components[oldRoot] = newRoot
-		}
+		oldPorts[stored.Port] = true
+		components.joinComponents(stored.Port, written.Port)
 	}
-	for _, port := range oldPorts {
-		isChanging[components.findRoot(port)] = true
-	}
-	return components, isChanging
+	return components, oldPorts
 }
 
-// buildImportUnits makes one unit of a floating IP that moves, of the operations on its old and new port, and of the
-// other floating IPs of those. No order of them need be valid. Every other operation is a unit by itself.
-func buildImportUnits(stages [stageCount][]intentfile.Item, current map[string]*holdfastv1.FloatingIP) (units [stageCount][]importUnit) {
-	components, isChanging := findChangingPorts(stages[stagePutDependents], current)
+// getComponentKey returns the key of item in portComponents, or "". That of a router has a control character, which no ID has.
+func getComponentKey(item intentfile.Item, current map[string]*holdfastv1.FloatingIP) string {
+	switch name, put := intentfile.GetTargetName(item.Operation), item.Operation.GetPut(); {
+	case name.Kind == "port":
+		return name.ID
+	case put.GetFloatingIp() != nil:
+		return cmp.Or(put.GetFloatingIp().GetPort(), current[name.ID].GetPort())
+	case put.GetRouter() != nil:
+		return "\x00" + name.ID
+	}
+	return ""
+}
+
+// networkAddress is a MAC or an IP.
+type networkAddress struct{ network, address string }
+
+// getAddresses returns those of a port or of a router's interfaces.
+func getAddresses(resource *holdfastv1.Resource) (addresses []networkAddress) {
+	if port := resource.GetPort(); port != nil {
+		addresses = append(addresses, networkAddress{port.Network, normalizeMAC(port.Mac)})
+		for _, ip := range port.Ips {
+			addresses = append(addresses, networkAddress{port.Network, ip})
+		}
+	}
+	for _, attachment := range resource.GetRouter().GetInterfaces() {
+		addresses = append(addresses, networkAddress{attachment.Network, normalizeMAC(attachment.Mac)}, networkAddress{attachment.Network, attachment.Ip})
+	}
+	return addresses
+}
+
+// joinAddressSuccessors joins each of oldPorts that stages deletes with the ports and routers that take its addresses.
+func (o *operator) joinAddressSuccessors(stages [stageCount][]intentfile.Item, components portComponents, oldPorts map[string]bool) error {
+	deleted, err := o.readTargets(slices.DeleteFunc(slices.Clone(stages[stageDeleteDependents]), func(item intentfile.Item) bool {
+		return !oldPorts[getComponentKey(item, nil)]
+	}))
+	if err != nil || len(deleted) == 0 {
+		return err
+	}
+	owners := map[networkAddress]string{}
+	for _, port := range deleted {
+		for _, address := range getAddresses(port) {
+			owners[address] = port.GetID()
+		}
+	}
+	for _, item := range stages[stagePutDependents] {
+		for _, address := range getAddresses(item.Operation.GetPut()) {
+			components.joinComponents(getComponentKey(item, nil), owners[address])
+		}
+	}
+	return nil
+}
+
+// buildImportUnits makes one unit of a floating IP that moves, of the operations on its old and new port, of the puts that take the addresses of
+// a deleted old port, and of the other floating IPs of all those. No order of them need be valid. Every other operation is a unit by itself.
+func (o *operator) buildImportUnits(stages [stageCount][]intentfile.Item) (units [stageCount][]importUnit, err error) {
+	current, err := o.readFloatingIPs(stages[stagePutDependents])
+	if err != nil {
+		return units, err
+	}
+	components, oldPorts := findChangingPorts(stages[stagePutDependents], current)
+	if err := o.joinAddressSuccessors(stages, components, oldPorts); err != nil {
+		return units, err
+	}
+	isChanging := map[string]bool{}
+	for port := range oldPorts {
+		isChanging[components.findRoot(port)] = true
+	}
 	unitIndexes := map[string]int{}
 	for stage, items := range stages {
 		for index, item := range items {
-			var port string
-			switch name := intentfile.GetTargetName(item.Operation); {
-			case name.Kind == "port":
-				port = name.ID
-			case name.Kind == "floating_ip" && stage == stagePutDependents:
-				port = cmp.Or(item.Operation.GetPut().GetFloatingIp().GetPort(), current[name.ID].GetPort())
-			}
-			root, puts := components.findRoot(port), &units[stagePutDependents]
+			root, puts := components.findRoot(getComponentKey(item, current)), &units[stagePutDependents]
 			if !isChanging[root] {
 				units[stage] = append(units[stage], items[index:index+1:index+1])
 			} else if unitIndex, found := unitIndexes[root]; found {
@@ -97,5 +153,5 @@ func buildImportUnits(stages [stageCount][]intentfile.Item, current map[string]*
 	for _, stageUnits := range units {
 		slices.SortStableFunc(stageUnits, func(a, b importUnit) int { return a.getRank() - b.getRank() })
 	}
-	return units
+	return units, nil
 }

@@ -45,6 +45,8 @@ type writeResult struct {
 	Unchanged bool                         `json:"unchanged,omitzero"`
 	Changes   []*holdfastv1.ResourceChange `json:"changes,omitzero"`
 	Wait      *waitResult                  `json:"wait,omitzero"`
+	// isEarlierOutcome says that Unchanged is the outcome of an earlier run, and that Version may lack the result.
+	isEarlierOutcome bool
 }
 
 // runTransaction applies content atomically and prints the result.

@@ -53,7 +53,9 @@ func (o *operator) finishWrite(result writeResult, wait waitOptions, request *ho
 		result.Wait, waitError = o.waitForVersion(result.Version, wait.timeout, request)
 	}
 	printError := o.printResult(result, func(output io.Writer) {
-		if result.Unchanged {
+		if result.isEarlierOutcome {
+			printLine(output, "nothing to apply: the intent had the result of %s at the earlier command with this request ID", formatCount(result.OperationCount, "operation"))
+		} else if result.Unchanged {
 			printLine(output, "nothing to apply: version %d already has the result of %s", result.Version, formatCount(result.OperationCount, "operation"))
 		} else {
 			printLine(output, "applied %s at version %d", formatCount(result.OperationCount, "operation"), result.Version)

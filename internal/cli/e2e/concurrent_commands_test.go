@@ -93,6 +93,40 @@ func TestFailedDeleteStaysFailedWhenItIsRepeated(t *testing.T) {
 	require.Equal(t, 2, strings.Count(runWithInput(t, running, "", "get", "security_groups"), "acme"))
 }
 
+func TestCommandWithNothingToApplyKeepsThatOutcome(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	runWithInput(t, running, formatGroups("exported"), "apply", "-f", "-")
+	export := runWithInput(t, running, "", "get", "all", "-o", "yaml")
+	runWithInput(t, running, formatGroups("exported"), "apply", "-f", "-")
+	applyArguments, deleteArguments := []string{"apply", "-f", "-", "--request-id=apply"}, []string{"delete", "-f", "-", "--request-id=delete"}
+	require.Contains(t, runWithInput(t, running, export, applyArguments...), "nothing to apply")
+	runWithInput(t, running, "", "delete", "security_group", "exported")
+	require.Contains(t, runWithInput(t, running, export, applyArguments...), "at the earlier command")
+
+	mixed := export + "---\n" + formatGroups("plain")
+	for range 2 {
+		require.Contains(t, runWithInput(t, running, mixed, deleteArguments...), "already has the result")
+	}
+	for _, id := range []string{"plain", "exported"} {
+		runWithInput(t, running, formatGroups(id), "apply", "-f", "-")
+		require.Contains(t, runWithInput(t, running, mixed, deleteArguments...), "at the earlier command")
+		runWithInput(t, running, "", "get", "security_group", id)
+	}
+}
+
+func TestStaleApplyStaysFailedWhenItIsRepeated(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	runWithInput(t, running, formatGroups("a"), "apply", "-f", "-")
+	export := runWithInput(t, running, "", "get", "all", "-o", "yaml")
+	for _, tenant := range []string{"other", "other", "acme"} {
+		runWithInput(t, running, "security_group: {id: a, tenant: "+tenant+"}", "apply", "-f", "-")
+		exitCode, output := tryWithInput(running, export, "apply", "-f", "-", "--request-id=stale")
+		require.Equal(t, 2, exitCode, output)
+	}
+}
+
 func TestApplyReportsOnlyAStateThatExisted(t *testing.T) {
 	t.Parallel()
 	running := clustertest.Start(t, cluster.Options{VoterCount: 1})

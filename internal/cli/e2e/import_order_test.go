@@ -97,6 +97,22 @@ func TestImportMovesAFloatingIPBeforeItDeletesItsPort(t *testing.T) {
 	runWithInput(t, running, formatBindings("p4", "p3"), "import", "-f", "-", "--batch-size=1")
 }
 
+func TestImportReusesTheAddressesOfAFloatingIPsDeletedPort(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	runWithInput(t, running, `- network: {id: web, tenant: acme, cidrs: [10.0.0.0/24]}
+- network: {id: public, tenant: operator, cidrs: [198.51.100.0/24], provider: {physical_network: internet}}
+- port: {id: old, network: web, mac: "02:00:00:00:00:0a", ips: [10.0.0.1, 10.0.0.2]}
+- port: {id: new, network: web, mac: "02:00:00:00:00:02", ips: [10.0.0.3]}
+- floating_ip: {id: f, network: public, ip: 198.51.100.10, port: old}`, "apply", "-f", "-")
+	runWithInput(t, running, `- delete: {kind: port, id: old}
+- router: {id: r, tenant: acme, interfaces: [{network: web, ip: 10.0.0.1, mac: "02:00:00:00:00:03"}]}
+- port: {id: same-ip, network: web, mac: "02:00:00:00:00:04", ips: [10.0.0.2]}
+- port: {id: same-mac, network: web, mac: "02-00-00-00-00-0A", ips: [10.0.0.4]}
+- floating_ip: {id: g, network: public, ip: 198.51.100.11, port: same-mac}
+- floating_ip: {id: f, network: public, ip: 198.51.100.10, port: new}`, "import", "-f", "-", "--batch-size=1")
+}
+
 // A rule that follows its ports would bring the whole remote group to every hypervisor in one operation.
 func TestImportPutsRulesBeforeTheirPorts(t *testing.T) {
 	t.Parallel()

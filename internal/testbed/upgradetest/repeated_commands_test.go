@@ -1,0 +1,103 @@
+package upgradetest
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/release"
+)
+
+func (d *deployment) putGroups(ids ...string) {
+	d.t.Helper()
+	var content string
+	for _, id := range ids {
+		content += "- security_group: {id: " + id + ", tenant: acme}\n"
+	}
+	d.runCommand(d.current, "apply", "-f", d.writeIntentFile(content))
+}
+
+func (d *deployment) requireExitCode(expected int, arguments ...string) {
+	d.t.Helper()
+	output, err := d.tryCommand(d.current, arguments...)
+	require.EqualError(d.t, err, fmt.Sprint("exit status ", expected), output)
+}
+
+func TestCommandsKeepTheirOutcomesOnEarlierControllers(t *testing.T) {
+	for _, commit := range []string{release.Commit, release.SecondCommit} {
+		t.Run(commit[:7], func(t *testing.T) {
+			t.Parallel()
+			d := startDeploymentOf(t, release.GetBinaryAt(t, commit), cluster.Options{VoterCount: 1})
+			d.putGroups("a", "b", "c")
+			export := d.writeIntentFile(d.runCommand(d.current, "get", "all", "-o", "yaml"))
+			d.putGroups("a")
+			require.Contains(t, d.runCommand(d.current, "apply", "-f", export), "nothing to apply")
+			d.requireExitCode(2, "delete", "-f", export, "--request-id=changed")
+
+			byName := []string{"delete", "security_group", "a", "--request-id=name"}
+			outcome := d.runCommand(d.current, byName...)
+			require.Equal(t, outcome, d.runCommand(d.current, byName...))
+			d.requireExitCode(3, "delete", "security_group", "a", "--request-id=missing")
+			d.requireExitCode(2, "apply", "-f", export)
+			d.requireExitCode(2, "delete", "-f", export, "--request-id=changed")
+			require.Contains(t, d.runCommand(d.current, "delete", "-f", export, "--request-id=rest"), "applied")
+			require.Contains(t, d.runCommand(d.current, "delete", "-f", export, "--request-id=rest"), "nothing to apply")
+			d.runCommand(d.current, "delete", "-f", export, "--request-id=unchanged")
+
+			d.putGroups("a")
+			require.Equal(t, outcome, d.runCommand(d.current, byName...))
+			d.requireExitCode(2, "delete", "security_group", "a", "--request-id=missing")
+			require.Contains(t, d.runCommand(d.current, "delete", "-f", export, "--request-id=unchanged"), "nothing to apply")
+			d.runCommand(d.current, "get", "security_group", "a")
+		})
+	}
+}
+
+// The command line needs a watch only if the version changes during its reads.
+func TestStaleFilesApplyOnBusyControllersWithoutAWatch(t *testing.T) {
+	t.Parallel()
+	d := startDeploymentOf(t, release.GetBinaryAt(t, release.SecondCommit), cluster.Options{VoterCount: 1})
+	var ids []string
+	for index := range 300 {
+		ids = append(ids, fmt.Sprint("g", index))
+	}
+	d.putGroups(ids...)
+	export := d.writeIntentFile(d.runCommand(d.current, "get", "all", "-o", "yaml"))
+	d.putGroups(ids[0])
+	ctx, cancel := context.WithCancel(d.ctx)
+	var puts sync.WaitGroup
+	defer puts.Wait()
+	defer cancel()
+	puts.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = d.Client.Apply(ctx, client.NewApplyRequest(intenttest.Put(&holdfastv1.SecurityGroup{Id: "other", Tenant: "acme"}))) // It only raises the version.
+		}
+	})
+	require.Contains(t, d.runCommand(d.current, "apply", "-f", export), "nothing to apply")
+	d.runCommand(d.current, "delete", "security_group", ids[0])
+	d.requireExitCode(2, "apply", "-f", export)
+	require.Contains(t, d.runCommand(d.current, "delete", "-f", export), "applied")
+	require.Contains(t, d.runCommand(d.current, "delete", "-f", export), "nothing to apply")
+}
+
+func TestRepeatedDeleteGetsItsOutcomeFromAnUpgradedFollower(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, cluster.Options{VoterCount: 3})
+	d.replaceController(0, d.current)
+	d.putGroups("a", "b")
+	export := d.writeIntentFile(d.runCommand(d.current, "get", "all", "-o", "yaml"))
+	d.runCommand(d.current, "delete", "security_group", "a")
+	arguments := []string{"delete", "-f", export, "--request-id=first"}
+	outcome := d.runCommand(d.current, arguments...)
+	d.putGroups("a", "b")
+	// A command exits with 5 if it has not yet connected to the follower.
+	d.waitForOutput(outcome, arguments...)
+	d.runCommand(d.current, "get", "security_group", "a", "b")
+}
