@@ -1,7 +1,7 @@
 package entry
 
-// NetworkTag names the cluster incarnation that created a network. It is 0 for
-// the first incarnation. Two incarnations can give one VNI to different networks,
+// NetworkTag names the cluster incarnation that created a network, and any change of its tenant since. It is 0
+// for the first incarnation and tenant. Two switches can use one VNI for different networks or tenants,
 // so between hypervisors the tag is part of each frame's destination MAC.
 type NetworkTag uint32
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -53,5 +54,25 @@ func TestBeginIncarnationKeepsLaterFeatureVersion(t *testing.T) {
 		require.Nil(t, state.Apply(1, time.Unix(1, 0), intent.NewBeginIncarnationCommand()).Result.Error)
 		require.Equal(t, max(version, intent.FeatureVersion2), state.Peek().GetFeatureVersion())
 		require.True(t, state.Peek().GetSettings().IncarnationPending)
+	}
+}
+
+func TestTagFollowsTheTenantFromFeatureVersion4(t *testing.T) {
+	for _, version := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4} {
+		state := intent.NewStateAt(version)
+		applyValid(t, state, `network: {id: net, tenant: red}
+			port: {id: port, network: net, mac: "02:00:00:00:00:01"}`)
+		var tags []entry.NetworkTag
+		for _, tenant := range []string{"blue", "green", "blue", "red"} {
+			applyValid(t, state, "network: {id: net, tenant: "+tenant+"}")
+			tags = append(tags, findPort(state, "port").NetworkTag)
+		}
+		if version == intent.FeatureVersion3 {
+			require.Equal(t, make([]entry.NetworkTag, 4), tags)
+			continue
+		}
+		require.Equal(t, []entry.NetworkTag{tags[2], tags[1], tags[0], 0}, tags)
+		require.NotContains(t, []entry.NetworkTag{0, tags[1]}, tags[0])
+		require.NotZero(t, tags[1])
 	}
 }

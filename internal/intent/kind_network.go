@@ -26,7 +26,7 @@ var networkKind = descriptor{
 type Network struct {
 	Metadata
 	CIDRs []entry.Prefix
-	// Tag is constant while the network exists.
+	// Tag changes only with the tenant, from FeatureVersion4 on.
 	Tag entry.NetworkTag
 	NetworkExtension
 }
@@ -129,7 +129,7 @@ func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
 }
 
 func (n *Network) addToIndexes(t *transaction, current *operation) *Error {
-	n.Tag = t.selectTag(current.Old)
+	n.Tag = t.selectTag(current.Old, n.Tenant)
 	return t.claimProvider(n, current.Old)
 }
 

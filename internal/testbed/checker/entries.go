@@ -107,7 +107,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 	switch id.Kind() {
 	case entry.PartitionNetwork:
 		if port.Hypervisor != 0 {
-			emit(entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}.Encode())
+			emit(entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}.Encode())
 		}
 		var owner entry.Owner
 		if featureVersion >= intent.FeatureVersion2 {
@@ -117,8 +117,8 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: foreignTenant}.Encode())
 		}
 		if port.Target.Hypervisor != 0 && !port.MigratesInProvider {
-			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}}.Encode())
-			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.Target.TunnelIP}, IsTarget: true}.Encode())
+			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}}.Encode())
+			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.Target.TunnelIP, Tag: port.NetworkTag}, IsTarget: true}.Encode())
 		}
 		if port.IsSecurityDisabled {
 			emit(entry.VirtualPrefix{}.Encode())
@@ -144,7 +144,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		}
 		emit(entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
 		emit(entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
-		emit(entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC}.Encode())
+		emit(entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 		for _, ip := range port.IPs {
 			emit(entry.PortIP{Slot: port.Slot, IP: ip, MAC: cmp.Or(port.InterfaceMAC, port.MAC), IsForeign: foreignTenant != 0}.Encode())
 		}

@@ -155,3 +155,26 @@ func TestStagedAdoptionAfterForcedQuorum(t *testing.T) {
 	require.NoError(t, survivor.Start())
 	s.requireSafeStagedAdoption(t, "blue", "red")
 }
+
+func TestHeldSwitchExchangesNoPacketWithTheNextTenantOfANetwork(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s, backup := &recoverySite{site: newSite(t)}, filepath.Join(t.TempDir(), "backup")
+	setTenant := func(tenant string) []*holdfastv1.Operation {
+		return append(newGroup(tenant, "open", &holdfastv1.SecurityRule{Direction: "ingress"}, &holdfastv1.SecurityRule{Direction: "egress"}),
+			intenttest.Put(&holdfastv1.Network{Id: "net", Tenant: tenant, Cidrs: []string{"10.0.1.0/24"}}))
+	}
+	s.applyIntent(t, setTenant("red")...)
+	machines := [2]*machine{s.addMachine(t, 0, "net", "10.0.1.10", "open"), s.addMachine(t, 1, "net", "10.0.1.11", "open")}
+	require.NoError(t, s.runHoldfast(s.Binary, "backup", backup))
+	s.applyIntent(t, setTenant("blue")...)
+	machines[0].waitForPing(t, machines[1])
+
+	s.replaceCluster(t, s.Binary, "restore", backup)
+	s.adoptSwitch(t, 0)
+	for source, sender := range machines {
+		require.False(t, sender.canSendDatagram(t, sender.ip, machines[1-source], silenceDuration), "red on the adopted switch and blue on the held one")
+	}
+	_, err := s.Commit(s.ctx, setTenant("blue")...)
+	require.NoError(t, err)
+	machines[0].waitForPing(t, machines[1])
+}
