@@ -1,6 +1,9 @@
 package ovscluster
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -65,4 +68,30 @@ func TestLearnedFlowsAreRepaired(t *testing.T) {
 	host.MustRun(t, "ovs-ofctl -O OpenFlow14 mod-flows br-int %s,actions=drop", learned)
 	require.NoError(t, s.Agents[0].Start())
 	client.waitForHolder(t, virtualIP, holder)
+
+	// The guest announces a pair with its own MAC and then removes it, so only the agent's record can restore the delivery flow.
+	const pairIP, pairMAC = "10.0.1.101", "02:aa:00:00:00:01"
+	holder.port.AllowedAddressPairs = append(holder.port.AllowedAddressPairs, &holdfastv1.AddressPair{Cidr: pairIP + "/32", Mac: pairMAC})
+	s.applyIntent(t, intenttest.Put(holder.port))
+	holder.MustRun(t, "ip link add container link eth0 up address %s type macvlan", pairMAC)
+	holder.MustRun(t, "ip address add %s/32 dev container", pairIP)
+	ovstest.WaitUntil(t, "the delivery flow is learned and saved", func() bool {
+		_, _ = holder.Run("ping -c 1 -W 1 -I container %s", client.ip) // Its ARP request is the announcement.
+		saved, _ := os.ReadFile(filepath.Join(s.Agents[0].RuntimeDirectory, "learned-br-int.json"))
+		return strings.Contains(string(saved), fmt.Sprint(0x02aa00000001))
+	})
+	holder.MustRun(t, "ip link delete container")
+	waitForDelivery := func(fault string) {
+		ovstest.WaitUntil(t, "the delivery flow is restored after "+fault, func() bool { return strings.Contains(dumpLearned(), pairMAC) })
+	}
+	host.MustRun(t, "ovs-ofctl -O OpenFlow14 del-flows br-int %s", learned)
+	waitForDelivery("a deletion")
+	host.KillSwitch()
+	require.NoError(t, host.StartSwitch())
+	waitForDelivery("a restart")
+	s.Agents[0].Kill()
+	host.KillSwitch()
+	require.NoError(t, host.StartSwitch())
+	require.NoError(t, s.Agents[0].Start())
+	waitForDelivery("a restart of the agent and the switch")
 }

@@ -46,6 +46,17 @@ func TestTunnelIPWithALabelIsReported(t *testing.T) {
 	s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
 }
 
+func TestTunnelIPWithOneUsableDeviceIsNoProblem(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.applyIntent(t, newTenant("red")...)
+	source, destination := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open")
+	// The kernel lists the labeled address first, because its scope is narrower.
+	s.hosts[0].Namespace.MustRun(t, "ip address add %s/32 dev br-phy label br-phy:1 scope link", getTunnelIP(0))
+	source.waitForPing(t, destination)
+	s.requireCommand(t, 0, "2 of 2 switches match", "verify")
+}
+
 func TestPluggedInterfaceCostsNoReadBack(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

@@ -1,8 +1,10 @@
 package ovs
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -92,6 +94,34 @@ func (s *Switch) correctLinkStates(link *link, observed *observation) {
 		if row.getPortID() != "" && !slices.Contains(numbers, row.getNumber()) {
 			corrected := *row.interfaceRow
 			corrected.LinkState = new("down")
+			observed.interfaces[index].interfaceRow = &corrected
+		}
+	}
+}
+
+// readKernelLinkStates takes the states of the ports' kernel devices from the kernel, because neither daemon answers in an outage.
+func (s *Switch) readKernelLinkStates(observed *observation) {
+	if observed.datapathType == dummyDatapath {
+		return
+	}
+	states := map[string]string{}
+	err := runInSwitchNamespace(s.config.RunDirectory, func() error {
+		devices, err := net.Interfaces()
+		for _, device := range devices {
+			if device.Flags&net.FlagRunning != 0 {
+				states[device.Name] = "up"
+			}
+		}
+		return err
+	})
+	if err != nil {
+		observed.addProblem(vswitch.ScopeSetup, "cannot read the link states: %v", err)
+		return
+	}
+	for index, row := range observed.interfaces {
+		if row.getPortID() != "" && row.isKernelDevice() {
+			corrected := *row.interfaceRow
+			corrected.LinkState = new(cmp.Or(states[row.Name], "down"))
 			observed.interfaces[index].interfaceRow = &corrected
 		}
 	}

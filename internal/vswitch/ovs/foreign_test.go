@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -98,15 +97,34 @@ func TestForeignFlowWhoseMatchOpenFlowCannotExpressIsDeleted(t *testing.T) {
 	}
 }
 
-// The agent can list meters only with OpenFlow 1.4, which it adds to a bridge that shows no other evidence.
 func TestForeignBridgeWithOnlyAMeterKeepsItsProtocols(t *testing.T) {
-	knownbug.ExpectFailure(t, "the protocols have changed", func(t *testing.T) {
-		f := newFixtureWithBridge(t)
-		f.host.MustRun(t, "ovs-vsctl set Bridge br-int protocols=OpenFlow13")
-		f.host.MustRun(t, "ovs-ofctl -O OpenFlow13 add-meter br-int meter=1,kbps,band=type=drop,rate=1000000")
-		f.reopenSwitch()
-		_, err := f.Synchronize(newFence(1, 1), newNeighbors(3), vswitch.Fenced)
-		require.ErrorIs(t, err, vswitch.ErrForeign)
-		require.NotContains(t, f.host.MustRun(t, "ovs-vsctl get Bridge br-int protocols"), "OpenFlow14", "the protocols have changed")
-	})
+	t.Parallel()
+	for _, protocol := range []string{"OpenFlow13", "OpenFlow15"} {
+		t.Run(protocol, func(t *testing.T) {
+			f := newFixtureWithBridge(t)
+			f.host.MustRun(t, "ovs-vsctl set Bridge br-int protocols=%s", protocol)
+			f.host.MustRun(t, "ovs-ofctl -O %s add-meter br-int meter=1,kbps,band=type=drop,rate=1000000", protocol)
+			f.reopenSwitch()
+			_, err := f.Synchronize(newFence(1, 1), newNeighbors(3), vswitch.Fenced)
+			require.ErrorIs(t, err, vswitch.ErrForeign)
+			require.NotContains(t, f.host.MustRun(t, "ovs-vsctl get Bridge br-int protocols"), "OpenFlow14", "the protocols have changed")
+
+			_, err = f.Synchronize(newFence(1, 1), newNeighbors(3), vswitch.Adopt)
+			require.NoError(t, err)
+			f.requireTable(newNeighbors(3))
+		})
+	}
+}
+
+func TestEmptyBridgeWithoutOpenFlow14NeedsNoAdoption(t *testing.T) {
+	t.Parallel()
+	for _, protocols := range []string{"OpenFlow10", "OpenFlow10,OpenFlow13", "OpenFlow13,OpenFlow15"} {
+		t.Run(protocols, func(t *testing.T) {
+			f := newFixtureWithBridge(t)
+			f.host.MustRun(t, "ovs-vsctl set Bridge br-int protocols=%s", protocols)
+			f.reopenSwitch()
+			f.synchronizeTable(newFence(1, 1), newNeighbors(3))
+			f.requireTable(newNeighbors(3))
+		})
+	}
 }

@@ -64,7 +64,7 @@ func (o *observation) addProblem(scope vswitch.Scope, format string, arguments .
 	o.problems = append(o.problems, newProblem(scope, format, arguments...))
 }
 
-func (o *observation) setAddresses(addresses map[entry.IP]addressDevice, database *database, datapathType string) {
+func (o *observation) setAddresses(addresses map[entry.IP][]addressDevice, database *database, datapathType string) {
 	var bridgeDevices []string
 	for _, bridge := range database.listBridges() {
 		for _, row := range database.listInterfaces(bridge) {
@@ -74,19 +74,29 @@ func (o *observation) setAddresses(addresses map[entry.IP]addressDevice, databas
 		}
 	}
 	o.addressDefects = make(map[entry.IP]string, len(addresses))
-	for address, device := range addresses {
-		switch {
-		case device.Flags&net.FlagRunning == 0:
-			o.addressDefects[address] = fmt.Sprintf("is on device %s, which is down", device.Name)
-		case datapathType == userspaceDatapath && !slices.Contains(bridgeDevices, device.Name):
-			o.addressDefects[address] = fmt.Sprintf("is on device %s, but the netdev datapath needs it on one of its bridges", device.Name)
-		case datapathType == userspaceDatapath && device.label != device.Name:
-			// Open vSwitch finds a device's addresses by the name that getifaddrs(3) gives them, which is the label.
-			o.addressDefects[address] = fmt.Sprintf("has the label %s, which hides it from the netdev datapath; add it to %s without a label", device.label, device.Name)
-		default:
-			o.addressDefects[address] = ""
+	for address, devices := range addresses {
+		// One usable device suffices.
+		for _, device := range devices {
+			o.addressDefects[address] = device.explainDefect(datapathType, bridgeDevices)
+			if o.addressDefects[address] == "" {
+				break
+			}
 		}
 	}
+}
+
+// explainDefect returns why the address cannot be a tunnel_ip on this device, or "".
+func (d addressDevice) explainDefect(datapathType string, bridgeDevices []string) string {
+	switch {
+	case d.Flags&net.FlagRunning == 0:
+		return fmt.Sprintf("is on device %s, which is down", d.Name)
+	case datapathType == userspaceDatapath && !slices.Contains(bridgeDevices, d.Name):
+		return fmt.Sprintf("is on device %s, but the netdev datapath needs it on one of its bridges", d.Name)
+	case datapathType == userspaceDatapath && d.label != d.Name:
+		// Open vSwitch finds a device's addresses by the name that getifaddrs(3) gives them, which is the label.
+		return fmt.Sprintf("has the label %s, which hides it from the netdev datapath; add it to %s without a label", d.label, d.Name)
+	}
+	return ""
 }
 
 // listTunnelProblems returns why the host cannot use the tunnel IP of requirements, or else reach its peers from it.

@@ -60,6 +60,9 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 			observed.addProblem(vswitch.ScopeSwitch, "not connected to ovs-vswitchd")
 		}
 		observed.interfaces = database.listInterfaces(bridge)
+		if hasOutage {
+			s.readKernelLinkStates(observed)
+		}
 		return observed
 	}
 	if isOwned && !hasOutage {
@@ -68,6 +71,9 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 		}
 	}
 	s.examineSettings(database, bridge, isOwned, observed)
+	if hasOutage {
+		s.readKernelLinkStates(observed)
+	}
 	// A pinned bridge has been adopted before. After a reboot its guests must not reach the host while no controller answers.
 	s.maintainNetworkStack(database, bridge, isOwned || s.GetState().Fence.IsPinned(), observed)
 	if isOwned {

@@ -15,6 +15,11 @@ import (
 // listForeignMeters returns the sorted IDs in the agent's range whose meters have another configuration than the agent's.
 func (l *link) listForeignMeters() ([]uint32, error) {
 	meters, err := l.ListMeters()
+	return selectForeignMeters(meters), err
+}
+
+// selectForeignMeters takes the result of openflow.Connection.ListMeters, and modifies it.
+func selectForeignMeters(meters map[flow.Meter]bool) []uint32 {
 	maps.DeleteFunc(meters, func(meter flow.Meter, isCorrect bool) bool {
 		return isCorrect || meter.ID > entry.MaxSlot+flow.SharedMeterCount
 	})
@@ -23,7 +28,7 @@ func (l *link) listForeignMeters() ([]uint32, error) {
 		numbers = append(numbers, meter.ID)
 	}
 	slices.Sort(numbers)
-	return numbers, err
+	return numbers
 }
 
 func listMeters(flows iter.Seq[openflow.Flow]) (meters []flow.Meter) {

@@ -54,8 +54,8 @@ type addressDevice struct {
 }
 
 // listAddresses maps each IPv4 address of the calling thread's namespace to its
-// device. net.Interface.Addrs would dump all addresses once for each device.
-func listAddresses() (map[entry.IP]addressDevice, error) {
+// devices. net.Interface.Addrs would dump all addresses once for each device.
+func listAddresses() (map[entry.IP][]addressDevice, error) {
 	devices, err := net.Interfaces()
 	if err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func listAddresses() (map[entry.IP]addressDevice, error) {
 	if err != nil {
 		return nil, err
 	}
-	addresses := map[entry.IP]addressDevice{}
+	addresses := map[entry.IP][]addressDevice{}
 	for _, message := range messages {
 		if message.Header.Type != syscall.RTM_NEWADDR {
 			continue
@@ -87,11 +87,8 @@ func listAddresses() (map[entry.IP]addressDevice, error) {
 			if attribute.Attr.Type != syscall.IFA_LOCAL || position < 0 {
 				continue
 			}
-			// Of two devices with one address, one that is up counts.
 			address := entry.IP(binary.BigEndian.Uint32(attribute.Value))
-			if addresses[address].Flags&net.FlagUp == 0 {
-				addresses[address] = addressDevice{devices[position], cmp.Or(label, devices[position].Name)}
-			}
+			addresses[address] = append(addresses[address], addressDevice{devices[position], cmp.Or(label, devices[position].Name)})
 		}
 	}
 	return addresses, nil

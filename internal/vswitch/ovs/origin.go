@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,7 +15,9 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 )
 
 // This file decides whether a bridge that is not pinned belongs to another controller.
@@ -102,14 +105,17 @@ func (s *Switch) findForeignEvidence(bridge *bridgeRow) (string, error) {
 			return "it has OVN's external_ids:" + key, nil
 		}
 	}
-	if link := s.liveLink.Load(); link != nil {
-		meters, err := link.listForeignMeters()
-		if len(meters) > 0 {
-			return fmt.Sprint("it had meter ", meters[0]), nil
-		}
-		return "", err
+	var meters map[flow.Meter]bool
+	var err error
+	if planProtocol(bridge) != nil {
+		meters, err = openflow.ListMetersWithoutOpenFlow14(context.Background(), s.getManagementSocket(), requestTimeout, bridge.Protocols)
+	} else if link := s.liveLink.Load(); link != nil {
+		meters, err = link.ListMeters()
 	}
-	return "", nil
+	if numbers := selectForeignMeters(meters); len(numbers) > 0 {
+		return fmt.Sprint("it had meter ", numbers[0]), nil
+	}
+	return "", err
 }
 
 // checkOrigin refuses a write to a foreign bridge, unless it is an adoption. The caller holds mutex.

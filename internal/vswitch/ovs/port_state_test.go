@@ -1,6 +1,7 @@
 package ovs_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -11,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -82,15 +83,30 @@ func TestPausedDatabaseIsReported(t *testing.T) {
 	f.waitUntilHealthy()
 }
 
-// The dummy datapath is reported like the kernel's, which forwards without the database. Neither daemon answers then.
+// The kernel datapath forwards without the database, but neither daemon answers then.
 func TestLinkThatGoesDownWithoutTheDatabaseIsNoticed(t *testing.T) {
-	knownbug.ExpectFailure(t, "the port is still usable", func(t *testing.T) {
-		f := newOwnedFixture(t, newRequirements(1))
-		f.addInterface(4, "port-1", "up")
+	t.Parallel()
+	qemutest.RunOnBothDatapaths(t, func(t *testing.T) {
+		namespace := ovstest.NewNamespace(t)
+		f := newClosedFixtureInNamespace(t, namespace)
+		f.reopenSwitch()
+		f.SetRequirements(newRequirements(1))
+		f.synchronizeTable(newFence(1, 1), newNeighbors(3))
+		namespace.MustRun(t, "ip link add vif up type veth peer name guest")
+		namespace.MustRun(t, "ip link set guest up")
+		f.host.MustRun(t, "ovs-vsctl add-port br-int vif -- set Interface vif external_ids:iface-id=port-1")
 		f.waitUntilPortsAreUsable()
 		f.host.KillDatabase()
-		f.waitForProblem(vswitch.ScopeSetup, "not connected to ovsdb-server")
-		f.host.MustRun(t, "ovs-appctl netdev-dummy/set-admin-state vif4 down")
-		require.NotEmpty(t, f.Inspect(newRequirements(1)).UnusableSlots, "the port is still usable")
+		ovstest.WaitUntil(t, "the outage is reported", func() bool {
+			return strings.Contains(fmt.Sprint(f.GetHealth().Problems), "not connected to ovsdb-server")
+		})
+
+		namespace.MustRun(t, "ip link set guest down")
+		f.waitForProblem(vswitch.ScopePort, "interface vif is down")
+		require.Equal(t, []uint16{1}, f.GetHealth().UnusableSlots)
+		namespace.MustRun(t, "ip link set guest up")
+		f.waitUntilPortsAreUsable()
+		namespace.MustRun(t, "ip link delete vif")
+		f.waitForProblem(vswitch.ScopePort, "interface vif is down")
 	})
 }

@@ -222,6 +222,13 @@ func (r *Responder) refreshLearned(local *localView) (err error) {
 	return err
 }
 
+// isRefreshDue repeats an unanswered question at first, also for an adopted flow. The userspace
+// datapath drops the first frame to a hypervisor whose MAC it has to resolve.
+func isRefreshDue(age int) bool {
+	offset := age % refreshAge
+	return offset == 0 || age > refreshAge && age < 3*refreshAge && offset <= maxConfirmationAge && isAnnouncementDue(offset)
+}
+
 func (r *Responder) refreshFlow(local *localView, network *networkView, key flow.LearnedKey, learned *learnedFlow) (err error) {
 	port := local.ports[key.Slot]
 	switch {
@@ -243,7 +250,7 @@ func (r *Responder) refreshFlow(local *localView, network *networkView, key flow
 		// A port has taken the address, perhaps only by being bound.
 		return errors.Join(r.deleteLearned(key), r.announceToGuests(local, []Neighbor{{key.Network, key.IP, network.getFixedHolder(key.IP)}}))
 	case network.isCandidate(key.IP, learned.macs[0]), local.isProvider(key.Network):
-		if learned.age%refreshAge == 0 {
+		if isRefreshDue(learned.age) {
 			return r.askForHolder(local, network, key)
 		}
 		return nil

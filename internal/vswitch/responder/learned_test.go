@@ -121,3 +121,19 @@ func TestArrivedGuestOverridesTheDeliveriesOfItsSource(t *testing.T) {
 	f.exchange(t, flow.RequestTunnelARP, delivery)
 	require.Equal(t, []entry.MAC{currentMAC}, f.flows[key])
 }
+
+func TestUnansweredProbeForAnAdoptedHolderIsRepeated(t *testing.T) {
+	f := newFixture()
+	f.flows[virtualKey] = []entry.MAC{localMAC}
+	f.Responder = New(f, f.readRecords, []flow.Rule{virtualKey.NewRule(f.flows[virtualKey])})
+	for tick := range 3 {
+		f.frames = nil
+		f.runTicks(t, 1)
+		require.Contains(t, f.frames, encodeProbe(virtualIP), "tick %d", tick)
+	}
+
+	f.exchange(t, flow.RequestTunnelARP, encodeARPRequest(Neighbor{1, virtualIP, remoteMAC}, virtualIP))
+	f.frames = nil
+	f.runTicks(t, refreshAge-1)
+	require.Empty(t, f.frames, "the holder has answered")
+}

@@ -5,6 +5,7 @@ package openflow
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -75,6 +76,8 @@ type Connection struct {
 	hasLearnedChange atomic.Bool
 	lastXID          uint32
 	bundleID         uint32
+	// otherVersion replaces version unless it is 0.
+	otherVersion uint8
 
 	done      chan struct{}
 	closeOnce sync.Once
@@ -88,6 +91,7 @@ type Connection struct {
 // reply to the last request completes it.
 type exchange struct {
 	firstXID, count uint32
+	version         uint8
 	requests        []byte
 	bodies          [][]byte // Of the replies to the last request.
 	rejection       *Error   // The first one.
@@ -142,19 +146,25 @@ func (c *Connection) closeWithCause(cause error) {
 func (c *Connection) newExchange() *exchange {
 	// Transaction ID 0 marks asynchronous messages, so the IDs restart before they wrap.
 	c.lastXID %= 1 << 31
-	return &exchange{firstXID: c.lastXID + 1, complete: make(chan struct{})}
+	return &exchange{firstXID: c.lastXID + 1, version: c.getVersion(), complete: make(chan struct{})}
 }
 
 func (e *exchange) getNextXID() uint32 { return e.firstXID + e.count }
 
 func (e *exchange) add(messageType uint8, body []byte) {
-	e.requests = append(appendHeader(e.requests, messageType, len(body), e.getNextXID()), body...)
+	e.requests = append(appendVersionedHeader(e.requests, e.version, messageType, len(body), e.getNextXID()), body...)
 	e.count++
 }
 
 func appendHeader(buffer []byte, messageType uint8, bodyLength int, xid uint32) []byte {
-	return wire.AppendUint32(wire.AppendUint16(append(buffer, version, messageType), uint16(headerLength+bodyLength)), xid)
+	return appendVersionedHeader(buffer, version, messageType, bodyLength, xid)
 }
+
+func appendVersionedHeader(buffer []byte, wireVersion, messageType uint8, bodyLength int, xid uint32) []byte {
+	return wire.AppendUint32(wire.AppendUint16(append(buffer, wireVersion, messageType), uint16(headerLength+bodyLength)), xid)
+}
+
+func (c *Connection) getVersion() uint8 { return cmp.Or(c.otherVersion, version) }
 
 func (c *Connection) runExchange(request *exchange) ([][]byte, error) {
 	c.lastXID += request.count
@@ -219,13 +229,14 @@ func (c *Connection) readMessages() error {
 		case messageType == typeHello && isFirst:
 		case messageType == typeHello:
 			return errors.New("the bridge sent a hello that is not its first message")
-		case header[0] != version:
-			return fmt.Errorf("the bridge uses protocol version %#x, expected %#x (OpenFlow 1.4)", header[0], version)
+		case header[0] != c.getVersion():
+			return fmt.Errorf("the bridge uses protocol version %#x, expected %#x", header[0], c.getVersion())
 		case messageType == typeError && len(body) < 4, messageType == typeMultipartReply && len(body) < multipartHeaderLength:
 			return fmt.Errorf("message of type %d is truncated at %d bytes", messageType, length)
 		case messageType == typeEchoRequest:
 			// A net.Conn does not interleave concurrent writes, and readMessages notices a failure.
-			go func() { _, _ = c.socket.Write(append(appendHeader(nil, typeEchoReply, len(body), xid), body...)) }()
+			reply := append(appendVersionedHeader(nil, header[0], typeEchoReply, len(body), xid), body...)
+			go func() { _, _ = c.socket.Write(reply) }()
 		case messageType == typeRoleStatus:
 			c.isMaster.Store(false)
 		case messageType == typeMultipartReply && xid == 0:

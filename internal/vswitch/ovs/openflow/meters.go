@@ -2,9 +2,11 @@ package openflow
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
@@ -82,6 +84,25 @@ func (c *Connection) ListMeters() (isCorrect map[flow.Meter]bool, err error) {
 		}
 	}
 	return isCorrect, err
+}
+
+// ListMetersWithoutOpenFlow14 is ListMeters for the bridge at path, whose protocols
+// lack OpenFlow 1.4. It returns nothing if they have no version with meters.
+func ListMetersWithoutOpenFlow14(ctx context.Context, path string, timeout time.Duration, protocols []string) (isCorrect map[flow.Meter]bool, err error) {
+	c := &Connection{timeout: timeout}
+	switch {
+	case slices.Contains(protocols, "OpenFlow15"):
+		c.otherVersion = version + 1
+	case slices.Contains(protocols, "OpenFlow13"):
+		c.otherVersion = version - 1
+	default:
+		return nil, nil
+	}
+	if _, err := c.start(ctx, path, typeBarrierRequest, nil); err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return c.ListMeters()
 }
 
 // DeleteMeters also deletes the flows that use the meters. A meter need not exist.
