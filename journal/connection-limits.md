@@ -50,4 +50,3 @@ The override is a key of the interface rather than a field of the port, because 
 
 - The userspace datapath loses a whole zone at once. The flush walks the table on the main thread of ovs-vswitchd, and its pause is not measured. A port that holds most of the table for good reasons needs the override.
 - An allowance lasts for one pass. In the small table of the quick test, 6,144 entries at 1,000 connections a second, the late tenant repeats 32 to 56 SYNs before it has all its 1,800 connections.
-- From Open vSwitch 3.3 a limit in the database locks out `dpctl`. Writing limits that move each second to the database was rejected; the agent names the cause (tested on 3.6.4).

@@ -24,3 +24,5 @@ evidence is still taken at once, because provisioning tools create such bridges 
 
 **Left open.** If a meter is the only evidence and the bridge lacks OpenFlow 1.4, the agent adds that protocol before it sees the meter and holds the bridge.
 Holding every such bridge would stop the provisioning of empty ones. `TestForeignBridgeWithOnlyAMeterKeepsItsProtocols` is an expected failure.
+
+**A bridge whose only sign was a meter got `OpenFlow14` before it was held**, found by another tester, a model. The agent could list meters only with that version. It now lists them with OpenFlow 1.3 or 1.5, if the bridge allows one (`TestForeignBridgeWithOnlyAMeterKeepsItsProtocols`).

@@ -32,4 +32,4 @@ It costs two more flows for each local port of a tagged network, and nothing in 
 
 All this is replicated state, so a new incarnation starts at feature version 2 or above. The price is that agents of the first release must be upgraded before they are adopted. Keeping version 1 would have needed an offline rewrite of the cursors, which has no randomness and no tag.
 
-A held switch still forwards by its old intent within the networks that both incarnations have. If such a network changed its tenant or its ports in one of them, the two disagree until the adoption, as with any switch that lags.
+A held switch still forwards by its old intent within the networks that both incarnations have. If such a network changed its ports in one of them, the two disagree until the adoption, as with any switch that lags. For a changed tenant, see [network-tenant-change.md](network-tenant-change.md).

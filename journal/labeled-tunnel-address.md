@@ -9,3 +9,5 @@
 **Fix.** That is now a problem of scope `tunnel`, which names the label. The agent does not change the host's addresses.
 
 **Test.** `TestTunnelIPWithALabelIsReported`, with real packets.
+
+**An address that existed twice was then reported falsely**, found by reading. The agent kept one device for each address, the first that was up. A labeled /32 beside the plain address, or a copy on `lo`, hid the usable one. Now any usable device suffices (`TestTunnelIPWithOneUsableDeviceIsNoProblem`).

@@ -18,6 +18,6 @@ A flow with the cookie that the agent would not write is now deleted.
 A third tester found that a restored holder stayed for 30 s if its address had moved while the switch was down. After a restart, only the flows of local
 ports are now restored, and holders are asked for again (`TestNewConnectionRestoresDeliveriesButNoHolders`).
 
-**Test.** `TestLearnedFlowsAreRepaired`.
+**Test.** `TestLearnedFlowsAreRepaired`. It ends with a delivery flow whose guest has fallen silent, so that only the repair can restore it.
 
 **Cost.** Up to one dump of the learned flows per second while they change, and fewer if it takes over 50 ms. Each second with a change also rewrites the file.

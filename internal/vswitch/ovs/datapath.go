@@ -151,7 +151,7 @@ func (d datapath) setZoneLimits(limits map[uint16]int) error {
 		}
 		_, err := d.runCommand("ct-set-limits", arguments...)
 		if err != nil && strings.Contains(err.Error(), "set via database") {
-			return fmt.Errorf("Open vSwitch accepts no limit from the agent while its database has any; remove those of `ovs-vsctl list-zone-limits %s` with del-zone-limit, and set external_ids:%s instead", d.kind, connectionLimitKey)
+			return errLimitsInDatabase
 		}
 		if err != nil {
 			return err

@@ -66,7 +66,7 @@ func (s *Switch) limitConnections(ctx context.Context) {
 		}
 	}
 	ports, _ := limiter.describePorts(s.database.Load().getBridge(), limiter.ports)
-	if err := limiter.liftLimits(slices.DeleteFunc(ports, func(port limitedPort) bool { return port.isFixed })); err != nil {
+	if err := limiter.liftLimits(ports); err != nil {
 		s.logger.Warn("cannot lift the ports' connection limits", "error", err)
 	}
 }
@@ -143,12 +143,18 @@ func (l *connectionLimiter) collectFindings(ports []limitedPort, passStart time.
 	return findings
 }
 
+// liftLimits leaves the fixed limits.
 func (l *connectionLimiter) liftLimits(ports []limitedPort) error {
 	limits := map[uint16]int{}
+	var fixedSlots []uint16
 	for _, port := range ports {
-		limits[port.Slot] = l.datapath.getUnlimited()
+		if port.isFixed {
+			fixedSlots = append(fixedSlots, port.Slot)
+		} else {
+			limits[port.Slot] = l.datapath.getUnlimited()
+		}
 	}
-	return l.datapath.setZoneLimits(limits)
+	return l.owner.setZoneLimits(l.datapath, limits, fixedSlots)
 }
 
 func listSlots(ports []limitedPort) (slots []uint16) {
@@ -197,7 +203,7 @@ func (l *connectionLimiter) runPass(ports []limitedPort) error {
 			fullPorts = append(fullPorts, port)
 		}
 	}
-	if err := l.datapath.setZoneLimits(changed); err != nil {
+	if err := l.owner.setZoneLimits(l.datapath, changed, slots); err != nil {
 		return err
 	}
 	l.allowances = allowances

@@ -258,7 +258,7 @@ func TestInvalidConnectionLimitIsReported(t *testing.T) {
 	require.Contains(t, f.host.MustRun(t, "ovs-appctl dpctl/ct-get-limits"), "zone=1,limit=77,", "the operator's limit outlives the agent")
 }
 
-func TestZoneLimitInDatabaseIsNamed(t *testing.T) {
+func TestZoneLimitInDatabaseDisablesNoLimitOfTheAgent(t *testing.T) {
 	t.Parallel()
 	f := newClosedFixture(t)
 	if !strings.Contains(f.host.MustRun(t, "ovsdb-client list-columns CT_Zone"), "\nlimit ") {
@@ -266,13 +266,23 @@ func TestZoneLimitInDatabaseIsNamed(t *testing.T) {
 	}
 	f.reopenSwitch()
 	f.host.MustRun(t, "ovs-vsctl -- --id=@datapath create Datapath datapath_version=0 -- set Open_vSwitch . datapaths:dummy=@datapath")
-	f.host.MustRun(t, "ovs-vsctl set-zone-limit dummy 65000 10")
-	f.SetRequirements(newRequirements(1))
+	f.host.MustRun(t, "ovs-vsctl set-zone-limit dummy 65000 10 -- add-zone-tp dummy zone=2 icmp_first=77")
+	f.host.MustRun(t, "ovs-vsctl add-port br-int vif -- set Interface vif type=dummy external_ids:iface-id=port-3 external_ids:holdfast-connection-limit=55")
+	f.SetRequirements(newRequirements(1, 2, 3, 4))
 	f.synchronizeTable(newFence(1, 1), newNeighbors(3))
-	f.waitForProblem(vswitch.ScopeSetup, "remove those of `ovs-vsctl list-zone-limits dummy`")
-	f.host.MustRun(t, "ovs-vsctl del-zone-limit dummy 65000")
+	f.waitForOutput("ovs-appctl dpctl/ct-get-limits", "zone=3,limit=55,")
+	for _, zone := range []int{1, 2, 4} {
+		f.waitForOutput("ovs-appctl dpctl/ct-get-limits", fmt.Sprintf("zone=%d,limit=", zone))
+	}
 	f.waitUntilHealthy()
-	f.waitForOutput("ovs-appctl dpctl/ct-get-limits", "zone=1,limit=2000000,")
+
+	f.SetRequirements(newRequirements(1, 2, 3))
+	ovstest.WaitUntil(t, "the row of the deleted port is gone", func() bool {
+		return !strings.Contains(f.host.MustRun(t, "ovs-vsctl list-zone-limits dummy"), "Zone: 4,")
+	})
+	require.NoError(t, f.Close())
+	require.Equal(t, "Zone: 3, Limit: 55\nZone: 65000, Limit: 10\n", f.host.MustRun(t, "ovs-vsctl list-zone-limits dummy"))
+	require.Contains(t, f.host.MustRun(t, "ovs-vsctl list-zone-tp dummy"), "icmp_first=77")
 }
 
 func TestEverySupportedFeatureVersionHasChecks(t *testing.T) {

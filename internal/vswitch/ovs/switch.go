@@ -69,6 +69,8 @@ type Switch struct {
 	liveLink atomic.Pointer[link]
 	// isOwned permits changes of settings. See updateOwnership.
 	isOwned atomic.Bool
+	// hasDatabaseLimits means that a zone may have got its limit later than its first entries.
+	hasDatabaseLimits atomic.Bool
 
 	viewReader atomic.Pointer[vswitch.ViewReader]
 	// changedNeighbors passes the neighbors of a write to respondToPackets.

@@ -57,8 +57,8 @@ func (d datapath) startCounting(zones []uint16) error {
 }
 
 // removeEmptyZones returns zones without those that have counted no entry.
-func (d datapath) removeEmptyZones(zones []uint16) []uint16 {
-	if d.kind == kernelDatapath {
+func (s *Switch) removeEmptyZones(d datapath, zones []uint16) []uint16 {
+	if d.kind == kernelDatapath || s.hasDatabaseLimits.Load() {
 		return zones
 	}
 	limits, _ := d.readZoneLimits(zones) // After an error, no zone has a limit.
@@ -67,7 +67,7 @@ func (d datapath) removeEmptyZones(zones []uint16) []uint16 {
 
 // flushLargeTable empties zones with the fewest walks. The caller holds mutex.
 func (s *Switch) flushLargeTable(target datapath, zones []uint16) error {
-	if zones = target.removeEmptyZones(zones); len(zones) == 0 {
+	if zones = s.removeEmptyZones(target, zones); len(zones) == 0 {
 		return nil
 	}
 	if target.kind == kernelDatapath {
@@ -110,7 +110,7 @@ func (s *Switch) flushReleasedZones() error {
 		return nil
 	}
 	target, released := s.getDatapath(), s.zones.listReleased(s.zones.used)
-	remaining := target.removeEmptyZones(released)
+	remaining := s.removeEmptyZones(target, released)
 	flushCount := len(remaining)
 	if target.kind != kernelDatapath {
 		flushCount = min(flushCount, 1)
