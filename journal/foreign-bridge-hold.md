@@ -22,7 +22,4 @@ A second tester found that a deleted bridge stayed held until the next snapshot.
 **Cost.** Deleting the foreign flows by hand no longer ends a hold; `adopt` or a new bridge does. An empty bridge without any of the
 evidence is still taken at once, because provisioning tools create such bridges for the agent.
 
-**Left open.** If a meter is the only evidence and the bridge lacks OpenFlow 1.4, the agent adds that protocol before it sees the meter and holds the bridge.
-Holding every such bridge would stop the provisioning of empty ones. `TestForeignBridgeWithOnlyAMeterKeepsItsProtocols` is an expected failure.
-
 **A bridge whose only sign was a meter got `OpenFlow14` before it was held**, found by another tester, a model. The agent could list meters only with that version. It now lists them with OpenFlow 1.3 or 1.5, if the bridge allows one (`TestForeignBridgeWithOnlyAMeterKeepsItsProtocols`).

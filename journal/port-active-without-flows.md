@@ -13,4 +13,4 @@ meanwhile stayed active, so the agent then reads the link states over OpenFlow.
 
 **Tests.** `port_state_test.go` in `internal/vswitch/ovs` and in `internal/testbed/ovscluster`, and `TestBindingsCountAsInstalledOnlyAfterTheirWrite`.
 
-**Cost.** A port becomes active one write later. With the kernel datapath, which forwards without the database, ports keep their last status during the outage: neither daemon answers then. `TestLinkThatGoesDownWithoutTheDatabaseIsNoticed` is an expected failure.
+**Cost.** A port becomes active one write later. [link-state-without-the-database.md](link-state-without-the-database.md) covers the kernel datapath, which forwards during the outage.
