@@ -241,7 +241,8 @@ func (m *viewMeter) addPort(port, other *Port, side side, isMoved bool) {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, migrationEntryCount)
 	}
 	hasEqualIPs := other != nil && port.hasEqualAddresses(other)
-	if !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC || port.Tenant != other.Tenant || port.IsForeign() != other.IsForeign() {
+	if !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC || port.Tenant != other.Tenant ||
+		m.GetFeatureVersion() >= FeatureVersion4 && port.IsForeign() != other.IsForeign() {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, 1+len(port.IPs)+port.countPairEntries())
 	} else if (port.TunnelIP != other.TunnelIP || port.NetworkTag != other.NetworkTag) && port.Hypervisor != 0 {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, 1)
