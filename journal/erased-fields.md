@@ -20,10 +20,12 @@ The released clients send no header, and the requests of `abd0186` and `7c16761`
 | Keep the omitted fields | A client of `7c16761` would get success for a field that it has not cleared. |
 | **Guard Connect's binary encoding without the header** | Chosen. Only Holdfast's own clients and Connect's generated stubs send it. |
 
-A request that sets any field of version 3 shows that its client knows them, and is not guarded. A put that moves a port to its `migration_target` completes the migration, and may omit that field. Below feature version 4 only puts with a `version` are guarded, so that an upgrade of the controllers alone changes nothing for a program that writes its own intent.
+A request that sets any field of version 3 shows that its client knows them, and is not guarded. A put that moves a port to its `migration_target` completes the migration, and may omit that field. At first, only puts with a `version` were guarded below feature version 4, so that an upgrade of the controllers alone changed nothing for a program that writes its own intent. That left the loss open on every cluster without the raise, so now all are.
 
-**Tests.** `TestCommandLineOfAnEarlierReleaseErasesNoField`, `TestEarlierClientErasesNoField`, `TestCommandOfAnEarlierClientErasesNoFieldInLogOrder`, `TestFieldCanBeClearedOnPurpose`, `TestGetRefusesToOmitWhatItDoesNotKnow`.
+**The export.** `get all` of `abd0186` asks for each kind that it knows, so it omitted floating IPs, and the later fields, with exit code 0. Its first request for a kind is the same bytes as that of `7c16761`, but only `7c16761` sets `version` in the following ones. A listing of the routers in that form therefore gets a token after its last page. `7c16761` follows it with a version, and gets an empty page. `abd0186` follows it without one, and each further page then checks 10,000 resources of all kinds, and fails at the first that it would not print whole. Recognizing the sequence of kinds on a connection would spare its `get routers`, but would miss a command that changes controllers.
 
-**Cost.** A client of `7c16761` cannot clear a resource's last field of version 3, for example to cancel a migration, unless the request has another such field. It needs an upgrade. Each guarded put exports its old form, and below feature version 4 waits for one read barrier; neither was measured.
+**Tests.** `TestEarlierPutWithoutAVersionErasesNoFieldBeforeTheRaise`, `TestExportOfAnEarlierCommandLineIsCompleteOrFails`, `TestCommandLineOfAnEarlierReleaseErasesNoField`, `TestEarlierClientErasesNoField`, `TestCommandOfAnEarlierClientErasesNoFieldInLogOrder`, `TestFieldCanBeClearedOnPurpose`, `TestGetRefusesToOmitWhatItDoesNotKnow`.
 
-**Remaining.** Below feature version 4, an earlier client's put without a `version` is not guarded, and its `--force` or `import` can replace a field that is set while it is being committed. `get all` of `abd0186` still omits floating IPs: it asks for each kind that it knows, and applying its output deletes none. `TestEarlierPutWithoutAVersionErasesNoFieldBeforeTheRaise` and `TestExportOfAnEarlierCommandLineIsCompleteOrFails` are expected to fail.
+**Cost.** A client of `7c16761` cannot clear a resource's last field of version 3, for example to cancel a migration, unless the request has another such field. It needs an upgrade. Each guarded put exports its old form, and at feature version 3 waits for one read barrier. At 2,000 puts per second on three local voters, the median was 2.6 to 3.7 ms against 1.8 to 2.6 ms with the header, and the p99 8 to 22 ms against 4 to 8 ms (three runs each). `get routers` of `abd0186` fails like its `get all`. So does a program that pages the routers by 10,000 with a binary Connect stub, unless it sets `version` or the header.
+
+**Remaining.** At feature version 3, an earlier client's put without `expected_version` can replace a field that is set between its check and its commit: `TestConcurrentPutOfAnEarlierClientErasesNoFieldBeforeTheRaise` is expected to fail. The controller cannot add the precondition itself. It is part of the payload that a `request_id` identifies, so a retry would be rejected as another request. `get` of one other kind with `abd0186` still prints only the fields that it knows: its request equals that for a table.

@@ -3,6 +3,7 @@ package controller_test
 import (
 	"fmt"
 	"net/http"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -11,8 +12,10 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // dialWithoutSchemaVersion returns a stub that, without options, sends what the clients of earlier releases send.
@@ -69,6 +72,26 @@ func TestEarlierClientErasesNoField(t *testing.T) {
 	labeled[4999].GetPut().GetHypervisor().Labels = labels
 	f.apply(labeled...)
 	f.requireOutcome(getCallError(f, earlier.Apply, plain), "failed_precondition", "operations[4999]", "would be erased")
+}
+
+func TestConcurrentPutOfAnEarlierClientErasesNoFieldBeforeTheRaise(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "the field was erased", func(t *testing.T) {
+		f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3})
+		earlier := f.dialWithoutSchemaVersion(f.Controllers[0])
+		for index := range 200 {
+			plain := putHypervisor(index)
+			labeled := plain.CloneVT()
+			labeled.GetPut().GetHypervisor().Labels = map[string]string{"rack": "7"}
+			var puts sync.WaitGroup
+			for range 4 {
+				puts.Go(func() { _ = getCallError(f, earlier.Apply, client.NewApplyRequest(plain)) }) // A rejection is correct.
+			}
+			f.apply(labeled)
+			puts.Wait()
+			stored := mustCall(f, earlier.Get, &holdfastv1.GetRequest{Kind: "hypervisor", Id: plain.GetPut().GetID()}).Resource
+			require.NotEmpty(t, stored.GetLabels(), "the field was erased")
+		}
+	})
 }
 
 func TestFieldCanBeClearedOnPurpose(t *testing.T) {

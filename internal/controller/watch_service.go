@@ -119,6 +119,11 @@ func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv
 		}
 	}
 	trimPage(response)
+	if response.NextPageToken == "" && mayBeEarlierExport(request, call.Header()) {
+		if response.NextPageToken, err = checkEarlierExport(snapshot, filter, position); err != nil {
+			return nil, err
+		}
+	}
 	if response.NextPageToken != "" {
 		response.NextPageToken = s.formatPageToken(response)
 	}

@@ -21,9 +21,9 @@ type ErasureCheck struct {
 }
 
 // NewErasureCheck takes the schema version that the client has stated. A later field in request raises it.
-// Below feature version 4 it selects only puts with a version, which show that the client has read the resource.
 func (p *Pipeline) NewErasureCheck(request *holdfastv1.ApplyRequest, schemaVersion uint32) ErasureCheck {
-	check := ErasureCheck{schemaVersion: schemaVersion, isReplicated: p.config.Machine.GetSettings().FeatureVersion >= intent.FeatureVersion4}
+	featureVersion := p.config.Machine.GetSettings().FeatureVersion
+	check := ErasureCheck{schemaVersion: schemaVersion, isReplicated: featureVersion >= intent.FeatureVersion4}
 	for index, operation := range request.Operations {
 		if check.schemaVersion >= holdfastv1.SchemaVersion {
 			break
@@ -31,7 +31,7 @@ func (p *Pipeline) NewErasureCheck(request *holdfastv1.ApplyRequest, schemaVersi
 		if put := operation.GetPut(); put != nil {
 			writtenVersion, _ := put.FindLatestField()
 			check.schemaVersion = max(check.schemaVersion, writtenVersion)
-			if put.Version != 0 || check.isReplicated {
+			if put.Version != 0 || featureVersion > schemaVersion { // Otherwise no resource has a later field yet.
 				check.indexes = append(check.indexes, index)
 			}
 		}
