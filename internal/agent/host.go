@@ -111,7 +111,7 @@ func convertHealth(health *vswitch.Health) *protocol.Health {
 	}
 	converted := &protocol.Health{
 		UnusableSlots: encodeSlots(health.UnusableSlots), LimitedSlots: encodeSlots(health.LimitedSlots),
-		UnreachablePeerCount: uint32(len(health.UnreachablePeers)),
+		UnreachablePeerCount: uint32(len(health.UnreachablePeers)), UnmappedNetworks: health.UnmappedNetworks,
 	}
 	for _, peer := range health.UnreachablePeers[:min(len(health.UnreachablePeers), maxReportedPeers)] {
 		converted.UnreachablePeers = append(converted.UnreachablePeers, uint32(peer))

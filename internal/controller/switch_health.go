@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/packettrace"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
@@ -96,34 +98,40 @@ func (c *controller) addDownPorts(response *holdfastv1.WaitForVersionResponse, r
 	}
 }
 
-// traceEndpoint is the source or the destination of a delivered packet.
+// traceEndpoint is a location of the source or the destination of a delivered packet.
 type traceEndpoint struct {
 	hypervisor, port string
 	slot             uint16
 	tunnelIP         uint32
 }
 
-func newTraceEndpoint(snapshot *intent.Snapshot, portID string) traceEndpoint {
+// listTraceEndpoints returns the port's location and that on its migration target, as far as it has them.
+func listTraceEndpoints(snapshot *intent.Snapshot, portID string) (endpoints []traceEndpoint) {
 	port := snapshot.FindResource(intent.KindPort, portID).(*intent.Port)
-	hypervisor := snapshot.GetID(intent.KindHypervisor, port.Hypervisor)
-	return traceEndpoint{hypervisor, portID, port.Slot, uint32(snapshot.FindResource(intent.KindHypervisor, hypervisor).(*intent.Hypervisor).TunnelIP)}
+	for _, binding := range []intent.Binding{port.Binding, port.Target} {
+		if host, isBound := snapshot.FindResource(intent.KindHypervisor, snapshot.GetID(intent.KindHypervisor, binding.Hypervisor)).(*intent.Hypervisor); isBound {
+			endpoints = append(endpoints, traceEndpoint{host.ID, portID, binding.Slot, uint32(host.TunnelIP)})
+		}
+	}
+	return endpoints
 }
 
 // correctTraceVerdict corrects the verdict "delivered", which follows from the intent alone, by what the agents on the path report.
-func (c *controller) correctTraceVerdict(ctx context.Context, response *holdfastv1.TraceResponse, source, destination traceEndpoint) {
-	hypervisors := slices.Compact([]string{source.hypervisor, destination.hypervisor})
+func (c *controller) correctTraceVerdict(ctx context.Context, response *packettrace.Result, sources, destinations []traceEndpoint) {
+	var hypervisors []string
+	for _, endpoint := range slices.Concat(sources, destinations) {
+		hypervisors = append(hypervisors, endpoint.hypervisor)
+	}
+	hypervisors = slices.Compact(slices.Sorted(slices.Values(hypervisors)))
 	reached, conditions, duplicates := c.readConditions(ctx, response.Version, hypervisors)
 	if len(duplicates) > 0 {
 		response.Verdict, response.DeliveredPort = "unknown", ""
 		response.Reason = fmt.Sprintf("The intent delivers the packet, but two agents use the identity of %s.", slices.Min(duplicates))
 		return
 	}
-	for _, pair := range [][2]traceEndpoint{{source, destination}, {destination, source}} {
-		verdict, reason := findEndpointProblem(pair[0], pair[1], conditions[pair[0].hypervisor])
-		if verdict != "" {
-			response.Verdict, response.Reason, response.DeliveredPort = verdict, "The intent delivers the packet, but "+reason+".", ""
-			return
-		}
+	if verdict, reason := findPathProblem(sources, destinations, response.ProviderNetwork, conditions); verdict != "" {
+		response.Verdict, response.Reason, response.DeliveredPort = verdict, "The intent delivers the packet, but "+reason+".", ""
+		return
 	}
 	for _, hypervisor := range hypervisors {
 		if !reached[hypervisor] {
@@ -131,16 +139,48 @@ func (c *controller) correctTraceVerdict(ctx context.Context, response *holdfast
 			response.Reason = fmt.Sprintf("The intent delivers the packet, but no agent confirms that the switch of %s holds version %d.", hypervisor, response.Version)
 		}
 		for _, problem := range conditions[hypervisor].GetHealth().GetProblems() {
-			if problem.Port == "" || problem.Port == source.port || problem.Port == destination.port {
+			if problem.Port == "" || problem.Port == sources[0].port || problem.Port == destinations[0].port {
 				response.Warnings = append(response.Warnings, hypervisor+": "+problem.Message)
 			}
 		}
 	}
 }
 
-// findEndpointProblem returns empty strings if the endpoint's agent reports no problem.
-func findEndpointProblem(endpoint, peer traceEndpoint, condition *peerapi.SwitchCondition) (verdict, reason string) {
-	health, needsTunnel := condition.GetHealth(), endpoint.hypervisor != peer.hypervisor
+// findPathProblem returns empty strings if the packet passes wherever the guests may be, and "unknown" if that depends on where they are.
+func findPathProblem(sources, destinations []traceEndpoint, providerNetwork uint32, conditions map[string]*peerapi.SwitchCondition) (verdict, reason string) {
+	verdicts := map[string]bool{}
+	for _, source := range selectGuestLocations(sources, conditions) {
+		for _, destination := range selectGuestLocations(destinations, conditions) {
+			if source.port == destination.port && source != destination {
+				continue
+			}
+			pathVerdict, pathReason := findEndpointProblem(source, destination, providerNetwork, conditions[source.hypervisor])
+			if pathVerdict == "" {
+				pathVerdict, pathReason = findEndpointProblem(destination, source, providerNetwork, conditions[destination.hypervisor])
+			}
+			verdicts[pathVerdict], verdict, reason = true, cmp.Or(verdict, pathVerdict), cmp.Or(reason, pathReason)
+		}
+	}
+	if len(verdicts) > 1 {
+		return "unknown", reason + "; a migrating guest may be on its other hypervisor"
+	}
+	return verdict, reason
+}
+
+// selectGuestLocations omits a location of a migrating port that has no usable interface, unless both lack one.
+func selectGuestLocations(endpoints []traceEndpoint, conditions map[string]*peerapi.SwitchCondition) []traceEndpoint {
+	usable := slices.DeleteFunc(slices.Clone(endpoints), func(endpoint traceEndpoint) bool {
+		return portstatus.HasSlot(conditions[endpoint.hypervisor].GetHealth().GetUnusableSlots(), endpoint.slot)
+	})
+	if len(usable) == 0 {
+		return endpoints
+	}
+	return usable
+}
+
+// findEndpointProblem returns empty strings if the endpoint's agent reports no problem. providerNetwork is 0 for a path within the overlay.
+func findEndpointProblem(endpoint, peer traceEndpoint, providerNetwork uint32, condition *peerapi.SwitchCondition) (verdict, reason string) {
+	health, needsTunnel := condition.GetHealth(), endpoint.hypervisor != peer.hypervisor && providerNetwork == 0
 	blocking := portstatus.FindBlockingProblem(health, needsTunnel)
 	switch {
 	case condition.GetHoldReason() != "":
@@ -155,6 +195,8 @@ func findEndpointProblem(endpoint, peer traceEndpoint, condition *peerapi.Switch
 	case portstatus.HasSlot(health.GetLimitedSlots(), endpoint.slot):
 		return "dropped", fmt.Sprintf("port %s on %s is %s", endpoint.port, endpoint.hypervisor,
 			portstatus.DescribeProblems(health, protocol.Problem_SCOPE_PORT, endpoint.port, "at its connection limit"))
+	case slices.Contains(health.GetUnmappedNetworks(), providerNetwork):
+		return "dropped", fmt.Sprintf("on %s %s", endpoint.hypervisor, portstatus.ReasonUnmapped)
 	case needsTunnel && slices.Contains(health.GetUnreachablePeers(), peer.tunnelIP):
 		return "dropped", fmt.Sprintf("%s cannot reach %s: %s", endpoint.hypervisor, peer.hypervisor, portstatus.DescribeProblems(health, protocol.Problem_SCOPE_PEER, "", "see `holdfast verify`"))
 	case needsTunnel && int(health.GetUnreachablePeerCount()) > len(health.GetUnreachablePeers()):

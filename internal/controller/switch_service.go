@@ -53,18 +53,19 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 	if err != nil {
 		return nil, err
 	}
-	response, err := packettrace.TracePacket(snapshot, call.Msg, newBoundedViewFunc(ctx))
+	result, err := packettrace.TracePacket(snapshot, call.Msg, newBoundedViewFunc(ctx))
 	if err != nil {
 		return nil, err
 	}
+	response := result.TraceResponse
 	version, bindings := snapshot.GetVersion(), []portstatus.Binding{portstatus.FindBinding(snapshot, call.Msg.SourcePort)}
 	if response.DeliveredPort != "" {
 		bindings = append(bindings, portstatus.FindBinding(snapshot, response.DeliveredPort))
 	}
 	if response.Verdict != "dropped" && response.Verdict != "unknown" {
-		source, destination := newTraceEndpoint(snapshot, call.Msg.SourcePort), newTraceEndpoint(snapshot, cmp.Or(response.DeliveredPort, call.Msg.SourcePort))
+		sources, destinations := listTraceEndpoints(snapshot, call.Msg.SourcePort), listTraceEndpoints(snapshot, cmp.Or(response.DeliveredPort, call.Msg.SourcePort))
 		apiserver.ReleaseEarly(ctx)
-		s.correctTraceVerdict(ctx, response, source, destination)
+		s.correctTraceVerdict(ctx, result, sources, destinations)
 	} else if response.Verdict == "dropped" {
 		hypervisors := listTraceHypervisors(snapshot, call.Msg.SourcePort, response)
 		apiserver.ReleaseEarly(ctx)

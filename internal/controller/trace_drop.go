@@ -4,20 +4,30 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-// listTraceHypervisors returns the switches on the path. That of the source also answers the ARP request before it.
+// listTraceHypervisors returns the switches on the path, and the migration targets of its ports.
+// That of the source also answers the ARP request before it.
 func listTraceHypervisors(snapshot *intent.Snapshot, sourcePort string, response *holdfastv1.TraceResponse) (hypervisors []string) {
-	if number := snapshot.FindResource(intent.KindPort, sourcePort).(*intent.Port).Hypervisor; number != 0 {
-		hypervisors = append(hypervisors, snapshot.GetID(intent.KindHypervisor, number))
-	}
+	endpoints := listTraceEndpoints(snapshot, sourcePort)
 	for _, hop := range response.Hops {
 		hypervisors = append(hypervisors, hop.Hypervisor)
+		for _, step := range hop.Steps {
+			for _, resource := range step.Resources {
+				if port, isPort := strings.CutPrefix(resource, intent.KindPort.String()+"/"); isPort {
+					endpoints = append(endpoints, listTraceEndpoints(snapshot, port)...)
+				}
+			}
+		}
 	}
-	return slices.Compact(hypervisors)
+	for _, endpoint := range endpoints {
+		hypervisors = append(hypervisors, endpoint.hypervisor)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(hypervisors)))
 }
 
 // confirmTraceDrop replaces the verdict "dropped", which follows from the intent alone, unless the switches of hypervisors hold that intent.

@@ -52,4 +52,11 @@ func TestTraceConfirmsNoDropOnASwitchThatLacksTheIntent(t *testing.T) {
 	_, err := f.StartFleet(f.ctx, 1, "--first-index=1")
 	f.requireNoError(err)
 	waitForVerdict("dropped", "port-0", "port-1")
+
+	migrating := putPort(1)
+	migrating.GetPut().GetPort().MigrationTarget = "hv-2"
+	f.apply(putHypervisor(2), migrating)
+	traced := tracePacket("port-0", "port-1")
+	require.Equal(t, "unknown", traced.Verdict, traced.Reason)
+	require.Contains(t, traced.Reason, "The intent drops the packet, but no agent confirms that the switch of hv-2")
 }

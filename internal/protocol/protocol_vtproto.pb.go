@@ -509,6 +509,11 @@ func (m *Health) CloneVT() *Health {
 		copy(tmpContainer, rhs)
 		r.UnreachablePeers = tmpContainer
 	}
+	if rhs := m.UnmappedNetworks; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnmappedNetworks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1295,6 +1300,15 @@ func (this *Health) EqualVT(that *Health) bool {
 	}
 	if this.UnreachablePeerCount != that.UnreachablePeerCount {
 		return false
+	}
+	if len(this.UnmappedNetworks) != len(that.UnmappedNetworks) {
+		return false
+	}
+	for i, vx := range this.UnmappedNetworks {
+		vy := that.UnmappedNetworks[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2778,6 +2792,26 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnmappedNetworks) > 0 {
+		var pksize2 int
+		for _, num := range m.UnmappedNetworks {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.UnmappedNetworks {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.UnreachablePeerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachablePeerCount))
 		i--
@@ -3461,6 +3495,13 @@ func (m *Health) SizeVT() (n int) {
 	}
 	if m.UnreachablePeerCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachablePeerCount))
+	}
+	if len(m.UnmappedNetworks) > 0 {
+		l = 0
+		for _, e := range m.UnmappedNetworks {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7174,6 +7215,82 @@ func (m *Health) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 6:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.UnmappedNetworks = append(m.UnmappedNetworks, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.UnmappedNetworks) == 0 {
+					m.UnmappedNetworks = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.UnmappedNetworks = append(m.UnmappedNetworks, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmappedNetworks", wireType)
 			}
 		default:
 			iNdEx = preIndex

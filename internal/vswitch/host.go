@@ -97,6 +97,8 @@ type Health struct {
 	LimitedSlots []uint16
 	// UnreachablePeers are the tunnel IPs that the problems of ScopePeer concern.
 	UnreachablePeers []entry.IP
+	// UnmappedNetworks are the sorted numbers of the provider networks in Requirements to which no patch port leads.
+	UnmappedNetworks []uint32
 }
 
 // Inspection is the result of Host.Inspect.

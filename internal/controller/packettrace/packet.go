@@ -74,13 +74,19 @@ func resolveAddress(snapshot *intent.Snapshot, field, text string) (entry.IP, er
 	return entry.NewIP(address), nil
 }
 
-// chooseNextHop returns the address that a guest in network would resolve with
-// ARP: destination if it is in one of the network's CIDRs, and else the router's.
+// chooseNextHop returns the address that a guest in network would resolve with ARP. The longest
+// of the network's CIDRs and DHCP routes that contains destination decides, and else it is the router's.
 func chooseNextHop(snapshot *intent.Snapshot, network *intent.Network, destination entry.IP) (nextHop entry.IP, found bool) {
-	if slices.ContainsFunc(network.CIDRs, func(cidr entry.Prefix) bool {
-		return netip.PrefixFrom(cidr.IP.Addr(), int(cidr.Length)).Contains(destination.Addr())
-	}) {
-		return destination, true
+	var routes []entry.GuestRoute
+	for _, cidr := range network.CIDRs {
+		routes = append(routes, entry.GuestRoute{Destination: cidr, NextHop: destination})
+	}
+	if network.DHCP != nil {
+		routes = append(routes, network.DHCP.ListRoutes()...)
+	}
+	routes = slices.DeleteFunc(routes, func(route entry.GuestRoute) bool { return !route.Destination.Contains(destination) })
+	if len(routes) > 0 {
+		return slices.MaxFunc(routes, func(a, b entry.GuestRoute) int { return cmp.Compare(a.Destination.Length, b.Destination.Length) }).NextHop, true
 	}
 	if router, attached := snapshot.FindResource(intent.KindRouter, snapshot.GetRouterIDByNetwork(network.Number)).(*intent.Router); attached {
 		for _, attachment := range router.Interfaces {

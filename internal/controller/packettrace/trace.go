@@ -25,9 +25,16 @@ import (
 // ViewFunc is view.Compute. It fails with a *connect.Error if the caller has no memory for the view's table.
 type ViewFunc func(snapshot *intent.Snapshot, hypervisor string) ([]entry.Record, error)
 
+// Result is the answer that follows from the intent alone.
+type Result struct {
+	*holdfastv1.TraceResponse
+	// ProviderNetwork is the number of the network in which the packet leaves for a physical network, or 0.
+	ProviderNetwork uint32
+}
+
 // TracePacket follows the first packet of the connection that request
 // describes. Its error is a *connect.Error.
-func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, computeView ViewFunc) (*holdfastv1.TraceResponse, error) {
+func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, computeView ViewFunc) (*Result, error) {
 	source, found := snapshot.FindResource(intent.KindPort, request.SourcePort).(*intent.Port)
 	if !found {
 		return nil, newError(connect.CodeNotFound, "source_port: port %q does not exist", request.SourcePort)
@@ -36,7 +43,7 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	if err != nil {
 		return nil, err
 	}
-	response := &holdfastv1.TraceResponse{Verdict: "dropped", Version: snapshot.GetVersion()}
+	response := &Result{TraceResponse: &holdfastv1.TraceResponse{Verdict: "dropped", Version: snapshot.GetVersion()}}
 	packet.DestinationMAC, response.Reason = resolveFirstHop(snapshot, source, packet.DestinationIP)
 	if response.Reason != "" {
 		if response.Reason == virtualIPReason {
@@ -70,6 +77,7 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	if sent := path.GetLast(); sent.Verdict == trace.External {
+		response.ProviderNetwork = sent.Network
 		if hypervisor := findPhysicalReceiver(snapshot, sent); hypervisor != "" {
 			receiver, err := addHop(hypervisor)
 			if err != nil {
@@ -89,7 +97,9 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		response.Verdict, response.Reason = "external", fmt.Sprintf("The packet leaves %s for the physical network.", lastHop.hypervisor.ID)
 	case trace.Requested:
 		response.Verdict, response.Reason = "answered", fmt.Sprintf("The agent of %s %s.", lastHop.hypervisor.ID, last.Request)
-		if slices.ContainsFunc(last.Steps, func(step trace.Step) bool { return step.Table == flow.TableOutbound }) {
+		isOutbound := slices.ContainsFunc(last.Steps, func(step trace.Step) bool { return step.Table == flow.TableOutbound })
+		if isOutbound && !lastHop.hasVirtualNextHop() {
+			response.ProviderNetwork = lastHop.nextHopNetwork
 			response.Verdict, response.Reason = "external", fmt.Sprintf("The packet leaves %s for the physical network, from floating IP %s.", lastHop.hypervisor.ID, last.Packet.SourceIP)
 		} else if last.Request == flow.RequestResolve {
 			response.Verdict, response.Reason = "unknown", virtualIPReason
@@ -144,15 +154,26 @@ type hop struct {
 	explainer  *trace.Explainer
 	// resources collects what the current step refers to, each in the form kind/id.
 	resources []string
+	// nextHop is the last address whose MAC the switch has asked for. nextHopNetwork is 0 if there was none.
+	nextHop        entry.IP
+	nextHopNetwork uint32
 }
 
 func newHop(snapshot *intent.Snapshot, hypervisor string, records iter.Seq[entry.Record]) *hop {
 	h := &hop{snapshot: snapshot, hypervisor: snapshot.FindResource(intent.KindHypervisor, hypervisor).GetMetadata()}
 	compiler := pipeline.New()
 	h.table = trace.NewSwitch(compiler.Compile(records))
-	h.table.ResolveNeighbor = func(network uint32, ip entry.IP) entry.MAC { return findFixedHolder(snapshot, network, ip) }
+	h.table.ResolveNeighbor = func(network uint32, ip entry.IP) entry.MAC {
+		h.nextHop, h.nextHopNetwork = ip, network
+		return findFixedHolder(snapshot, network, ip)
+	}
 	h.explainer = trace.NewExplainer(compiler, records, h.lookUpName)
 	return h
+}
+
+func (h *hop) hasVirtualNextHop() bool {
+	network, found := h.snapshot.FindResource(intent.KindNetwork, h.snapshot.GetID(intent.KindNetwork, h.nextHopNetwork)).(*intent.Network)
+	return found && isVirtualIP(h.snapshot, network, h.nextHop)
 }
 
 // lookUpName is a trace.NameFunc that also records the resource.

@@ -49,6 +49,12 @@ func newSnapshot(t *testing.T) *intent.Snapshot {
 		newPort("client", "front", "10.0.0.8", "hv-0", "web"),
 		&holdfastv1.FloatingIP{Id: "client", Network: "public", Ip: "198.51.100.14", Port: "client"},
 		&holdfastv1.SecurityRule{Id: "https", SecurityGroup: "web", Direction: "ingress", Protocol: "tcp", PortMin: 443, PortMax: 443},
+		&holdfastv1.Network{Id: "leased", Tenant: "acme", Cidrs: []string{"10.0.3.0/24"}, Dhcp: &holdfastv1.DHCP{
+			Gateway: "10.0.3.2", Routes: []*holdfastv1.Route{{Destination: "192.168.0.0/16", NextHop: "10.0.3.9"}},
+		}},
+		newPort("lessee", "leased", "10.0.3.3", "hv-0", "web"),
+		newPort("tunnel", "leased", "10.0.3.9", "hv-0", "web"),
+		&holdfastv1.Port{Id: "appliance", Network: "leased", Mac: "02:00:00:00:03:00", Ips: []string{"10.0.3.2"}, Hypervisor: "hv-1", PortSecurityDisabled: true},
 		&holdfastv1.Port{
 			Id: "pair", Network: "back", Mac: "02:00:00:00:02:00", Hypervisor: "hv-1",
 			AllowedAddressPairs: []*holdfastv1.AddressPair{{Cidr: "10.0.1.7/32"}, {Cidr: "10.0.1.99/32"}},
@@ -121,10 +127,16 @@ func TestVerdictsAndErrors(t *testing.T) {
 		newRequest("client", "198.51.100.99", 443):                              "external: The packet leaves hv-0 for the physical network, from floating IP 198.51.100.14",
 		newRequest("web-1", "db-3", 443):                                        "delivered: Port db-3 on hv-1",
 		newRequest("web-1", "10.0.1.99", 443):                                   "unknown: The next hop is a virtual IP",
+		newRequest("lessee", "203.0.113.1", 80):                                 "delivered: Port appliance on hv-1",
+		newRequest("lessee", "192.168.0.1", 80):                                 "no ingress rule of port tunnel",
 		newRequest("absent", "db-1", 80):                                        "not_found",
 	} {
 		response, err := TracePacket(snapshot, request, computeView)
-		if actual := fmt.Sprintf("%s: %s %v", response.GetVerdict(), response.GetReason(), err); !strings.Contains(actual, expected) {
+		actual := fmt.Sprint(err)
+		if err == nil {
+			actual = response.Verdict + ": " + response.Reason
+		}
+		if !strings.Contains(actual, expected) {
 			t.Errorf("trace of %v gives %q, expected %q", request, actual, expected)
 		}
 	}

@@ -2,6 +2,7 @@ package portstatus
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -23,6 +24,9 @@ const (
 // ReasonPending is the reason of StatePending.
 const ReasonPending = "the switch has not confirmed the port's last change"
 
+// ReasonUnmapped explains protocol.Health.UnmappedNetworks.
+const ReasonUnmapped = "the physical_network of the provider network has no usable bridge in the agent's --bridge-mappings"
+
 // Switch is an agent's last report. Condition is nil if there is none.
 type Switch struct {
 	Version   uint64
@@ -36,6 +40,7 @@ type Binding struct {
 	Slot           uint16
 	// NeedsTunnel is false in a cluster of one hypervisor.
 	NeedsTunnel bool
+	Network     uint32
 }
 
 // FindBinding returns a Binding whose Version is 0 if there is no port called id.
@@ -62,7 +67,7 @@ func FindUnusableBindings(snapshot *intent.Snapshot, hypervisor string, health *
 }
 
 func newBinding(snapshot *intent.Snapshot, port *intent.Port) Binding {
-	return Binding{port.ID, snapshot.GetID(intent.KindHypervisor, port.Hypervisor), port.Version, port.Slot, snapshot.CountResources(intent.KindHypervisor) > 1}
+	return Binding{port.ID, snapshot.GetID(intent.KindHypervisor, port.Hypervisor), port.Version, port.Slot, snapshot.CountResources(intent.KindHypervisor) > 1, port.Network}
 }
 
 // GetStatus returns the status of the port, given the report of its hypervisor.
@@ -95,6 +100,8 @@ func (b *Binding) computeState(report Switch) (state, reason string) {
 		return StatePending, ReasonPending
 	case HasSlot(condition.Health.GetUnusableSlots(), b.Slot):
 		return StateDown, DescribeUnusablePort(condition.Health, b.ID)
+	case slices.Contains(condition.Health.GetUnmappedNetworks(), b.Network):
+		return StateDown, ReasonUnmapped
 	}
 	return StateActive, ""
 }

@@ -26,6 +26,8 @@ type observation struct {
 	addressDefects   map[entry.IP]string
 	setupChanges     []string
 	physicalNetworks []entry.NameHash
+	// reachableNetworks are those of physicalNetworks whose bridge is usable.
+	reachableNetworks []entry.NameHash
 	// canTrace means that the switch answers and has its Geneve port. Otherwise routes is empty.
 	canTrace     bool
 	datapathType string
@@ -121,7 +123,7 @@ func (s *Switch) computeHealth(o *observation, requirements vswitch.Requirements
 	tunnelProblems, unreachablePeers := o.listTunnelProblems(requirements)
 	health := vswitch.Health{
 		Problems:     slices.Concat(s.databaseProblems, o.problems, tunnelProblems, s.limiterFindings.problems, o.listProviderProblems(requirements)),
-		LimitedSlots: s.limiterFindings.limitedSlots, UnreachablePeers: unreachablePeers,
+		LimitedSlots: s.limiterFindings.limitedSlots, UnreachablePeers: unreachablePeers, UnmappedNetworks: o.listUnmappedNetworks(requirements),
 	}
 	for _, failed := range slices.Sorted(maps.Keys(s.dutyErrors)) {
 		if message := s.dutyErrors[failed]; message != "" {

@@ -92,8 +92,16 @@ func (s *Switch) examineMappings(database *database, own *bridgeRow, observed *o
 		observed.physicalNetworks = append(observed.physicalNetworks, entry.HashPhysicalNetwork(network))
 		if _, defect := findMappedBridge(database, own, s.config.BridgeMappings[network]); defect != "" {
 			observed.addProblem(vswitch.ScopeSetup, "bridge %s of physical network %q %s", s.config.BridgeMappings[network], network, defect)
+		} else {
+			observed.reachableNetworks = append(observed.reachableNetworks, entry.HashPhysicalNetwork(network))
 		}
 	}
+}
+
+func (o *observation) listUnmappedNetworks(requirements vswitch.Requirements) []uint32 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(requirements.Providers)), func(network uint32) bool {
+		return slices.Contains(o.reachableNetworks, requirements.Providers[network].PhysicalNetwork)
+	})
 }
 
 func (o *observation) listProviderProblems(requirements vswitch.Requirements) (problems []vswitch.Problem) {
