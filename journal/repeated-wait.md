@@ -12,6 +12,8 @@ The first attempt awaited every switch for any hypervisor resource. A file with 
 
 The log also records creations, and a wait for resources whose first record is their creation asks no such switch. The first version did, so one host that was down failed the wait for every new port after a restart (`TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart`). A change or deletion of an older resource has no such exception, even the first time: a host whose ports were evacuated before the restart still has their rules.
 
+[recreated-resource-wait.md](recreated-resource-wait.md) tells a first creation from a repeated one.
+
 **Cost.** A hypervisor that is down and not in maintenance fails a `--wait` for any older resource once the log no longer reaches back to its last confirmed version: after a controller's restart, or after minutes at peak load. The first wait after that asks every switch. Waits without `resources`, and for ports' status, are unchanged.
 
 **Tests.** `TestSwitchesAgreeWheneverAWaitSucceeds` pauses real agents under seeded transactions of every kind, with controller restarts, and compares the table of each switch that a wait omits. All three seeds failed before, in rounds 7, 12 and 35. `TestRepeatedWaitAwaitsEveryFormerHolder` has the reported cases, and `TestWithdrawalLogExplainsOnlySwitchesThatHaveReachedIt` the log's capacity.

@@ -8,6 +8,6 @@
 
 **Fix.** Every controller applies every `Acquire`, and keeps the last eight epochs of each hypervisor with their times, at most one a second. A working session takes its switch to its epoch. A switch that is below an epoch older than 5 s is therefore `stale`, whoever is its master. This needs nothing from the agent. The example alert covers 30 s of scrapes, because one round can miss an agent that moves; that expression was not run in Prometheus.
 
-**Cost.** At most 256 bytes of samples per hypervisor on each controller. An agent that returns after an outage is still `current` for the first 5 s of its snapshot.
+**Cost.** At most 256 bytes of samples per hypervisor on each controller. [returning-switch-reported-current.md](returning-switch-reported-current.md) covers an agent that returns after an outage.
 
 **Test.** `TestSwitchStaysStaleWhileItsAgentChangesMasters`.

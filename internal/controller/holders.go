@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,14 +22,14 @@ import (
 // may hold an earlier form of it. A transaction that repeats an earlier one
 // affects no switch, so its version alone does not lead to those that lag.
 // It covers the switches that findUnexplainedSwitches does not return afterwards.
-// areNew says that the withdrawals have the whole history of each resource.
-func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference) (holders map[string]bool, areNew bool, err error) {
+// A switch at earlierFormVersion has no form of the resources that the withdrawals lack. It is math.MaxUint64 unless they have each creation.
+func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference) (holders map[string]bool, earlierFormVersion uint64, err error) {
 	if len(references) > intent.MaxOperations {
-		return nil, false, newError(connect.CodeInvalidArgument, "resources has %d elements, expected at most %d", len(references), intent.MaxOperations)
+		return nil, 0, newError(connect.CodeInvalidArgument, "resources has %d elements, expected at most %d", len(references), intent.MaxOperations)
 	}
 	search := view.HolderSearch{Holders: map[string]bool{}}
 	if len(references) == 0 {
-		return search.Holders, false, nil
+		return search.Holders, 0, nil
 	}
 	// isLocated says that the resource exists or that its deletion is on record.
 	isLocated := make(map[view.ResourceKey]bool, len(references))
@@ -36,10 +37,10 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 	for _, reference := range references {
 		kind, err := intent.ParseKind(reference.GetKind())
 		if err != nil {
-			return nil, false, apiserver.ConvertError(err)
+			return nil, 0, apiserver.ConvertError(err)
 		}
 		if ctx.Err() != nil {
-			return nil, false, ctx.Err()
+			return nil, 0, ctx.Err()
 		}
 		key := view.NewResourceKey(kind, reference.GetId())
 		keys = append(keys, key)
@@ -60,7 +61,7 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 	// The withdrawals of an entry are published after its execution.
 	if inspectedVersion > c.machine.Withdrawals.GetVersion() {
 		if err := c.waitForRead(ctx); err != nil {
-			return nil, false, err
+			return nil, 0, err
 		}
 	}
 	isNew := c.searchHolders(&search, isLocated)
@@ -72,7 +73,10 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 			}
 		}
 	}
-	return search.Holders, !slices.ContainsFunc(keys, func(key view.ResourceKey) bool { return !isNew[key] }), nil
+	if slices.ContainsFunc(keys, func(key view.ResourceKey) bool { return !isNew[key] }) {
+		return search.Holders, math.MaxUint64, nil
+	}
+	return search.Holders, c.machine.Withdrawals.FindEarlierDeletion(isNew), nil
 }
 
 // searchHolders completes search through the current views and the withdrawals, starting with those of the keys of isLocated.
@@ -107,7 +111,7 @@ func (c *controller) searchHolders(search *view.HolderSearch, isLocated map[view
 // findUnexplainedSwitches returns the hypervisors other than holders that may lack the result of references until they
 // confirm requiredVersion: the oldest one that the withdrawals cover, or that of a tunnel IP, which every switch has.
 func (c *controller) findUnexplainedSwitches(
-	snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference, holders map[string]bool, areNew bool,
+	snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference, holders map[string]bool, earlierFormVersion uint64,
 ) (unexplained map[string]bool, requiredVersion uint64) {
 	if len(references) == 0 {
 		return nil, 0
@@ -120,7 +124,7 @@ func (c *controller) findUnexplainedSwitches(
 	}
 	return c.machine.Withdrawals.FindUnexplained(slices.DeleteFunc(listHypervisors(snapshot), func(hypervisor string) bool {
 		return holders[hypervisor] || tunnelVersion == 0 && !snapshot.MayHaveHadAgent(hypervisor)
-	}), tunnelVersion, areNew)
+	}), tunnelVersion, earlierFormVersion)
 }
 
 // runConfirmationRound removes from unexplained the hypervisors that have ever reported version, or do so within timeout.

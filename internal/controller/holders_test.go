@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +18,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
@@ -208,10 +208,11 @@ func TestRestoreKeepsAwaitingHypervisorsWhoseAgentsAreDown(t *testing.T) {
 
 func TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart(t *testing.T) {
 	clustertest.RunInParallel(t)
-	f := startFixture(t, cluster.Options{VoterCount: 1})
+	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--checkpoint-log-bytes=1"}})
 	f.startFleet(2)
 	f.fleet.Kill()
-	f.restoreOnlyController()
+	f.apply(intenttest.Delete(intent.KindPort, "port-0"))
+	f.restartFromCheckpoint()
 	created := putNetwork("new", "10.1.0.0/24")
 	require.Empty(t, f.listAwaited(f.apply(created), false, created))
 	changed := putNetwork("new", "10.2.0.0/24")
@@ -223,15 +224,58 @@ func TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart(t *testing
 	require.Equal(t, []string{"hv-0", "hv-1"}, f.listAwaited(f.apply(unbound), true, unbound))
 }
 
-func TestWaitAwaitsTheHolderOfAResourceThatWasDeletedBeforeTheControllersStart(t *testing.T) {
-	knownbug.ExpectFailure(t, "it still has the deleted port", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		f := startFixture(t, cluster.Options{VoterCount: 1})
-		f.startFleet(2)
-		f.fleet.Kill()
-		f.apply(intenttest.Delete(intent.KindPort, "port-1"))
-		f.restoreOnlyController()
-		recreated := intenttest.Put(&holdfastv1.Port{Id: "port-1", Network: "shared", Mac: "02:00:00:00:00:01"})
-		require.Contains(t, f.listAwaited(f.apply(recreated), true, recreated), "hv-1", "it still has the deleted port")
+// restartFromCheckpoint kills the only controller once a checkpoint covers the last write, and starts it again. It needs --checkpoint-log-bytes=1.
+func (f *fixture) restartFromCheckpoint() {
+	f.t.Helper()
+	controller, version := f.Controllers[0], f.apply(putNetwork("padding", "10.8.0.0/24"))
+	f.waitUntil(func() error {
+		f.apply(putNetwork("padding", "10.8.0.0/24"))
+		paths, err := filepath.Glob(filepath.Join(controller.DataDirectory, "*", "*.checkpoint"))
+		if len(paths) == 0 || filepath.Base(paths[0]) < fmt.Sprintf("%020d", version) {
+			return fmt.Errorf("the checkpoints are %v, expected none before index %d", paths, version)
+		}
+		return err
 	})
+	controller.Kill()
+	f.startControllers(controller)
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+}
+
+func TestWaitAwaitsTheHolderOfAResourceThatWasDeletedBeforeTheControllersStart(t *testing.T) {
+	for name, restart := range map[string]func(*fixture){"restart": (*fixture).restartFromCheckpoint, "restore": (*fixture).restoreOnlyController} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInParallel(t)
+			f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--checkpoint-log-bytes=1"}})
+			f.startFleet(2)
+			f.fleet.Kill()
+			f.apply(intenttest.Delete(intent.KindPort, "port-1"))
+			restart(f)
+			recreated := intenttest.Put(&holdfastv1.Port{Id: "port-1", Network: "shared", Mac: "02:00:00:00:00:01"})
+			require.Contains(t, f.listAwaited(f.apply(recreated), true, recreated), "hv-1", "it still has the deleted port")
+		})
+	}
+}
+
+func TestWaitIgnoresAHostThatHadADeletionBeforeItWentDown(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--checkpoint-log-bytes=1"}})
+	f.startFleet(2)
+	version := f.apply(intenttest.Delete(intent.KindPort, "port-1"))
+	require.True(t, mustCall(f, f.client.Intent().WaitForVersion, &holdfastv1.WaitForVersionRequest{Version: version, AllHypervisors: true, TimeoutMs: 60_000}).Reached)
+	f.fleet.Kill()
+	f.restartFromCheckpoint()
+	recreated := intenttest.Put(&holdfastv1.Port{Id: "port-1", Network: "shared", Mac: "02:00:00:00:00:01"})
+	require.NotContains(t, f.listAwaited(f.apply(recreated), true, recreated), "hv-1")
+}
+
+func TestWaitAfterAForcedQuorumAwaitsTheSwitchesOfTheDiscardedLog(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	f.startFleet(2)
+	f.fleet.Kill()
+	f.Controllers[0].Kill()
+	f.requireNoError(f.forceQuorum(f.Controllers[0], "forced"))
+	f.startControllers(f.Controllers[0])
+	created := putNetwork("new", "10.1.0.0/24")
+	require.Equal(t, []string{"hv-0", "hv-1"}, f.listAwaited(f.apply(created), true, created))
 }

@@ -47,7 +47,7 @@ func (s peerService) GetReport(ctx context.Context, call *connect.Request[peerap
 		report.BacklogAgeMs = new(uint32(s.hub.GetBacklogAge().Milliseconds()))
 	}
 	if call.Msg.IncludeAgents {
-		sessions := s.hub.ListSessions()
+		sessions := s.listRefreshedSessions(ctx)
 		report.Agents, report.ExpiringCertificates = s.listLocalAgents(sessions), s.listExpiringCertificates(sessions)
 	}
 	return connect.NewResponse(report), nil
@@ -67,7 +67,8 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 	defer cancel()
 	response := &peerapi.WaitForSwitchesResponse{Reached: s.hub.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}
 	if call.Msg.IncludesEndedSessions {
-		response.Reached = slices.Compact(slices.Sorted(slices.Values(append(response.Reached, s.hub.FindFormerlyReached(call.Msg.Version, call.Msg.Hypervisors)...))))
+		response.Reached = slices.Compact(slices.Sorted(slices.Values(slices.Concat(response.Reached,
+			s.hub.FindFormerlyReached(call.Msg.Version, call.Msg.Hypervisors), s.machine.Withdrawals.FindConfirmed(call.Msg.Version, call.Msg.Hypervisors)))))
 	}
 	if len(response.Reached) < len(call.Msg.Hypervisors) {
 		response.Duplicates = s.hub.FindDuplicates(call.Msg.Hypervisors)

@@ -16,6 +16,8 @@ const (
 	sampleInterval = time.Second
 	// staleAfter is the time within which a change must reach its switches.
 	staleAfter = 5 * time.Second
+	// returnReportTimeout bounds the wait of a listing for the switches that have returned with an old version.
+	returnReportTimeout = 50 * time.Millisecond
 	// applyStallTimeout is how long committed entries may wait with none being
 	// applied. It allows for loading a large checkpoint.
 	applyStallTimeout = time.Minute
@@ -49,8 +51,13 @@ type progressTracker struct {
 }
 
 func (c *controller) sampleProgress(context.Context) {
-	status := c.node.GetStatus()
-	c.progress.record(time.Now(), status.AppliedIndex, status.CommitIndex, c.hub.ListSessions())
+	status, sessions := c.node.GetStatus(), c.hub.ListSessions()
+	c.progress.record(time.Now(), status.AppliedIndex, status.CommitIndex, sessions)
+	for _, info := range sessions {
+		if !info.DuplicateIdentity {
+			c.machine.Withdrawals.ConfirmVersion(info.Version, []string{info.Hypervisor})
+		}
+	}
 }
 
 func (p *progressTracker) record(now time.Time, appliedIndex, commitIndex uint64, sessions []session.Info) {
@@ -92,12 +99,30 @@ func (p *progressTracker) classifyAgent(now time.Time, info session.Info, stalen
 	switch {
 	case info.HoldReason != "":
 		return agentHeld
-	case info.SwitchError != "", info.HasForeignTable, max(info.ReportAge, info.UnreachedEpochAge, staleness) > staleAfter, isLate:
+	case info.SwitchError != "", max(info.ReportAge, info.UnreachedEpochAge, info.ReturnLag, staleness) > staleAfter, isLate:
 		return agentStale
 	case len(info.Health.GetProblems()) > 0:
 		return agentDegraded
 	}
 	return agentCurrent
+}
+
+// listRefreshedSessions first asks the agents that have returned with an old version for a report. Their next one can be a second away.
+func (c *controller) listRefreshedSessions(ctx context.Context) []session.Info {
+	sessions := c.hub.ListSessions()
+	var returned []string
+	for _, info := range sessions {
+		if info.ReturnLag > staleAfter && info.HoldReason == "" && info.SwitchError == "" && info.UnreachedEpochAge <= staleAfter {
+			returned = append(returned, info.Hypervisor)
+		}
+	}
+	if len(returned) == 0 {
+		return sessions
+	}
+	ctx, cancel := context.WithTimeout(ctx, returnReportTimeout)
+	defer cancel()
+	c.hub.WaitForVersion(ctx, 1, returned) // An agent reports version 0 until its switch has the snapshot.
+	return c.hub.ListSessions()
 }
 
 // listLocalAgents describes the agents that this controller masters, or refuses as outdated.
@@ -110,8 +135,12 @@ func (c *controller) listLocalAgents(sessions []session.Info) []*holdfastv1.Agen
 			problem := &protocol.Problem{Scope: protocol.Problem_SCOPE_SETUP, Message: "the agent's certificate " + describeExpiry(notAfter) + ", so it cannot fail over"}
 			info.Health = &protocol.Health{Problems: append(slices.Clone(info.Health.GetProblems()), problem)}
 		}
+		state := c.progress.classifyAgent(now, info, staleness)
+		if state != agentHeld && info.HasForeignTable(c.machine.GetIncarnationVersion()) {
+			state = agentStale
+		}
 		agents[position] = &holdfastv1.AgentStatus{
-			Hypervisor: info.Hypervisor, State: c.progress.classifyAgent(now, info, staleness), Master: c.config.Name,
+			Hypervisor: info.Hypervisor, State: state, Master: c.config.Name,
 			Epoch: info.Epoch, Version: info.Version, HoldReason: info.HoldReason, SwitchError: info.SwitchError,
 			Duplicate: info.DuplicateIdentity, RemoteAddress: info.Address, FlowCount: info.FlowCount,
 			Problems:     exportProblems(info.Hypervisor, info.Health),

@@ -59,13 +59,13 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	if err := s.limits.waitGate.EnterUntilResponse(ctx); err != nil {
 		return nil, err
 	}
-	holders, areNew, err := s.findHolders(ctx, snapshot, request.Resources)
+	holders, earlierFormVersion, err := s.findHolders(ctx, snapshot, request.Resources)
 	if err != nil {
 		return nil, err
 	}
 	lagging, duplicates := s.findAffectedHypervisors(snapshot, request, holders), map[string]bool{}
 	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}}
-	unexplained, requiredVersion := s.findUnexplainedSwitches(snapshot, request.Resources, lagging, areNew)
+	unexplained, requiredVersion := s.findUnexplainedSwitches(snapshot, request.Resources, lagging, earlierFormVersion)
 	apiserver.ReleaseEarly(ctx)
 	skipped := slices.Concat(removeInMaintenance(lagging, snapshot.GetSettings()), removeInMaintenance(unexplained, snapshot.GetSettings()))
 	slices.Sort(skipped)

@@ -13,7 +13,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // acquireSession takes the next epoch of hypervisor at controller, as an agent whose switch has switchVersion.
@@ -105,17 +104,29 @@ func TestMasterAsksManyAgentsAtOnce(t *testing.T) {
 }
 
 func TestSwitchThatReturnsWithoutOldChangesIsStaleAtOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "the switch lacks a change of 6 s ago", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		f := startFixture(t, cluster.Options{VoterCount: 1})
-		controller := f.Controllers[0]
-		f.apply(putHypervisor(0), putNetwork("shared", "10.0.0.0/24"))
-		epoch, _, connection := f.acquireSession(controller, "hv-0", 0)
-		f.requireNoError(connection.Close())
-		f.apply(putPort(0))
-		time.Sleep(6 * time.Second)
-		f.acquireSession(controller, "hv-0", epoch)
-		state := mustCall(f, f.dial(controller).ListAgents, &holdfastv1.ListAgentsRequest{}).Agents[0].State
-		require.NotEqual(t, "current", state, "the switch lacks a change of 6 s ago")
-	})
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	controller := f.Controllers[0]
+	f.apply(putHypervisor(0), putNetwork("shared", "10.0.0.0/24"))
+	epoch, _, connection := f.acquireSession(controller, "hv-0", 0)
+	f.requireNoError(connection.Close())
+	f.apply(putPort(0))
+	time.Sleep(8 * time.Second) // Versions are dated once a second.
+	f.acquireSession(controller, "hv-0", epoch)
+	state := mustCall(f, f.dial(controller).ListAgents, &holdfastv1.ListAgentsRequest{}).Agents[0].State
+	require.NotEqual(t, "current", state, "the switch lacks a change of 8 s ago")
+}
+
+func TestSwitchFromBeforeAForcedQuorumIsNeverCurrent(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	controller := f.Controllers[0]
+	f.apply(putHypervisor(0))
+	epoch, _, _ := f.acquireSession(controller, "hv-0", 0)
+	controller.Kill()
+	f.requireNoError(f.forceQuorum(controller, "forced"))
+	f.startControllers(controller)
+	f.apply(putHypervisor(1))
+	f.acquireSession(controller, "hv-0", epoch)
+	require.NotEqual(t, "current", mustCall(f, f.dial(controller).ListAgents, &holdfastv1.ListAgentsRequest{}).Agents[0].State)
 }

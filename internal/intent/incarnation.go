@@ -21,6 +21,11 @@ func NewBeginIncarnationCommand() *Command {
 	return NewSettingsCommand(&SettingsChange{BeginIncarnation: true})
 }
 
+// BeginsIncarnation reports whether the command of the last Prepare is that of NewBeginIncarnationCommand.
+func (p *Prepared) BeginsIncarnation() bool {
+	return !p.isTransaction && p.command.GetSettingsChange().GetBeginIncarnation()
+}
+
 // BeginIncarnation is the effect of NewBeginIncarnationCommand, for the state of a backup.
 func (s *State) BeginIncarnation() {
 	s.current.settings = s.current.settings.CloneVT()

@@ -105,8 +105,8 @@ type connection struct {
 	// switchVersion is from the last Hello, and receiptVersion is that of the last receipt sent.
 	switchVersion, receiptVersion uint64
 	epoch                         uint64
-	// hasForeignTable says that the switch had a version before its first epoch in this cluster incarnation.
-	hasForeignTable bool
+	// previousEpoch is the expected epoch of the last Hello.
+	previousEpoch uint64
 	// finishQuery is nil unless the query with queryID awaits its reply.
 	finishQuery func(*protocol.Reply)
 	queryID     uint64

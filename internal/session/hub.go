@@ -129,6 +129,8 @@ type Hub struct {
 	finalVersions map[string]uint64
 	// epochs covers the hypervisors of all controllers.
 	epochs map[string]epochHistory
+	// versions dates the recent versions of store.
+	versions epochHistory
 	// acquiring holds the connections with an open Hello, by nonce.
 	acquiring map[uint64]*connection
 	// subscriptionQueue is empty unless a goroutine runs subscribeQueued.

@@ -60,7 +60,7 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello, inventory *view.
 		h.recordSnapshotFallback(c, "the agent rejected a snapshot or delta that did not match its digest")
 	}
 	c.lastStatus, c.switchVersion = time.Now(), hello.SwitchVersion
-	c.hasForeignTable = hello.ExpectedEpoch == 0 && hello.SwitchVersion > 0
+	c.previousEpoch = hello.ExpectedEpoch
 	h.acquiring[c.acquireNonce] = c
 	h.acquireQueue = append(h.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
 	wait.Signal(h.acquireSignal)

@@ -21,8 +21,10 @@ type Info struct {
 	Version     uint64
 	// UnreachedEpochAge is how long the switch has been below an epoch of its hypervisor, in this or an earlier session.
 	UnreachedEpochAge time.Duration
-	// HasForeignTable is set until a switch that another cluster incarnation has written reports a version of this one.
-	HasForeignTable bool
+	// ReturnLag is how long the switch has been below a version of the log. It is 0 once the switch has reported this session's snapshot.
+	ReturnLag time.Duration
+	// HelloVersion is the switch's version at the start of the session, and PreviousEpoch the hypervisor's epoch then.
+	HelloVersion, PreviousEpoch uint64
 	// ReportAge is the time since the agent's last report. A healthy agent reports about once a second.
 	ReportAge         time.Duration
 	FlowCount         uint64
@@ -31,6 +33,12 @@ type Info struct {
 	Health            *protocol.Health
 	DuplicateIdentity bool
 	CertificateExpiry int64
+}
+
+// HasForeignTable reports whether the switch was written before the cluster incarnation that began at
+// incarnationVersion, or from another log, and has not reported a version of this session yet.
+func (i *Info) HasForeignTable(incarnationVersion uint64) bool {
+	return i.HelloVersion > 0 && i.Version < i.Epoch && (i.PreviousEpoch <= incarnationVersion || i.HelloVersion >= i.Epoch)
 }
 
 // Statistics are a hub's gauges, and its counters since it started.
@@ -70,10 +78,14 @@ func (h *Hub) ListSessions() []Info {
 		if !c.getUnsentSince().IsZero() {
 			sentVersion = h.store.GetVersion()
 		}
+		var returnLag time.Duration
+		if c.probe.Version < c.epoch {
+			returnLag = h.versions.getUnreachedAge(c.switchVersion, now)
+		}
 		infos = append(infos, Info{
 			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release,
 			SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
-			HasForeignTable:   c.hasForeignTable && c.probe.Version < c.epoch,
+			ReturnLag: returnLag, HelloVersion: c.switchVersion, PreviousEpoch: c.previousEpoch,
 			UnreachedEpochAge: h.epochs[c.hypervisor].getUnreachedAge(max(c.probe.Version, c.switchVersion), now),
 			FlowCount:         c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
 			DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health, CertificateExpiry: c.probe.CertificateExpiry,

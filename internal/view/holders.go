@@ -116,8 +116,7 @@ type WithdrawalLog struct {
 	horizons map[string]uint64
 	// rootVersions has the last version that registered or deleted each hypervisor, or changed its tunnel IP.
 	rootVersions map[string]uint64
-	// confirmedVersions has a version that each hypervisor's switch is known to have reached.
-	confirmedVersions map[string]uint64
+	deletions    DeletionHistory
 }
 
 type withdrawalSegment struct {
@@ -146,7 +145,7 @@ func (l *WithdrawalLog) Append(version uint64, update *Update) {
 	for _, added := range update.Withdrawals {
 		if len(l.segments) == 0 || len(l.segments[len(l.segments)-1].withdrawals) == withdrawalSegmentLength {
 			if len(l.segments) == maxWithdrawalSegments {
-				l.horizon, l.segments = l.segments[0].lastVersion, slices.Delete(l.segments, 0, 1)
+				l.horizon, l.segments = max(l.horizon, l.segments[0].lastVersion), slices.Delete(l.segments, 0, 1)
 			}
 			l.segments = append(l.segments, withdrawalSegment{withdrawals: make([]Withdrawal, 0, withdrawalSegmentLength)})
 		}
@@ -193,27 +192,24 @@ func (l *WithdrawalLog) GetVersion() uint64 {
 func (l *WithdrawalLog) ConfirmVersion(version uint64, hypervisors []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.confirmedVersions == nil {
-		l.confirmedVersions = map[string]uint64{}
-	}
 	for _, hypervisor := range hypervisors {
-		l.confirmedVersions[hypervisor] = max(l.confirmedVersions[hypervisor], version)
+		l.deletions.confirmVersion(version, hypervisor)
 	}
 }
 
 // FindUnexplained returns those of hypervisors whose switches may precede minVersion, or the log, in
 // which case they may hold any resource. A switch at requiredVersion precedes neither.
-// With areNew, the resources were created within the log, so a switch from before it has no form of them.
-func (l *WithdrawalLog) FindUnexplained(hypervisors []string, minVersion uint64, areNew bool) (unexplained map[string]bool, requiredVersion uint64) {
+// A switch from before the log is explained if it has reached earlierFormVersion, from which on no form of the resources precedes the log.
+func (l *WithdrawalLog) FindUnexplained(hypervisors []string, minVersion, earlierFormVersion uint64) (unexplained map[string]bool, requiredVersion uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	unexplained = map[string]bool{}
 	for _, hypervisor := range hypervisors {
 		horizon := max(l.horizon, l.horizons[hypervisor])
-		if areNew && horizon <= max(l.horizon, l.startVersion) {
-			horizon = 0
+		if horizon <= max(l.horizon, l.startVersion) {
+			horizon = min(horizon, earlierFormVersion)
 		}
-		if version := max(minVersion, horizon); l.confirmedVersions[hypervisor] < version {
+		if version := max(minVersion, horizon); l.deletions.ConfirmedVersions[hypervisor] < version {
 			unexplained[hypervisor], requiredVersion = true, max(requiredVersion, version)
 		}
 	}

@@ -2,16 +2,19 @@ package view
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
 func TestWithdrawalLogExplainsOnlySwitchesThatHaveReachedIt(t *testing.T) {
 	var log WithdrawalLog
 	findUnexplained := func() []string {
-		unexplained, _ := log.FindUnexplained([]string{"earlier", "later"}, 0, false)
+		unexplained, _ := log.FindUnexplained([]string{"earlier", "later"}, 0, math.MaxUint64)
 		return slices.Sorted(maps.Keys(unexplained))
 	}
 	log.Reset(10, slices.Values([]string{"earlier"}))
@@ -30,4 +33,25 @@ func TestWithdrawalLogExplainsOnlySwitchesThatHaveReachedIt(t *testing.T) {
 	require.Equal(t, []string{"earlier", "later"}, findUnexplained())
 	log.ConfirmVersion(12, []string{"later"})
 	require.Equal(t, []string{"earlier"}, findUnexplained())
+}
+
+func TestDeletionsOutlastTheWithdrawals(t *testing.T) {
+	var log WithdrawalLog
+	deleteGroup := func(version uint64, id string, count int) {
+		group := &intent.SecurityGroup{}
+		group.GetMetadata().ID = id
+		log.RecordDeletions(version, slices.Repeat([]intent.Change{{Old: group}}, count))
+	}
+	findDeletion := func(id string) uint64 {
+		return log.FindEarlierDeletion(map[ResourceKey]bool{NewResourceKey(intent.KindSecurityGroup, id): true})
+	}
+	deleteGroup(3, "first", 1)
+	deleteGroup(5, "second", 1)
+	require.Zero(t, findDeletion("first"), "the withdrawals have this deletion")
+	log.Append(6, &Update{Withdrawals: make([]Withdrawal, withdrawalSegmentLength*maxWithdrawalSegments+1)})
+	require.Equal(t, []uint64{3, 5, 0}, []uint64{findDeletion("first"), findDeletion("second"), findDeletion("other")})
+
+	deleteGroup(7, "third", maxDeletionCount-1)
+	require.Len(t, log.ExportDeletions().Keys, maxDeletionCount)
+	require.Equal(t, []uint64{3, 5, 3}, []uint64{findDeletion("first"), findDeletion("second"), findDeletion("other")})
 }

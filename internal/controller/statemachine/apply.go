@@ -153,6 +153,7 @@ func (m *Machine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 		// The slices of outcome are valid only until the next command.
 		group.changes[position] = slices.Clone(outcome.Changes)
 		m.Feed.Append(entry.Index, group.changes[position])
+		m.Withdrawals.RecordDeletions(entry.Index, group.changes[position])
 		group.speculated[position], isWriting = outcome.Speculated, outcome.Speculated != nil
 		group.executions[position] = describeExecution(&group.prepared[position], outcome.Cost, len(entry.Command))
 		publication := &group.publications[position]
@@ -212,6 +213,10 @@ func (m *Machine) executeCommand(entry consensus.Entry, prepared *intent.Prepare
 		m.startSpeculation(outcome.CompletedUpload)
 	}
 	if outcome.SettingsChanged {
+		if prepared.BeginsIncarnation() {
+			m.incarnationVersion.Store(entry.Index)
+			m.Withdrawals.BeginIncarnation(entry.Index)
+		}
 		m.publishSettings()
 	}
 	return outcome

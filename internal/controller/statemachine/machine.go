@@ -26,6 +26,7 @@ type Machine struct {
 	transactionCount, speculationHitCount, speculationMissCount atomic.Uint64
 	// requestBytes and attemptExpiry are State.EstimateRequestBytes and State.GetAttemptExpiry.
 	requestBytes, attemptExpiry atomic.Int64
+	incarnationVersion          atomic.Uint64
 	// raisedAt is when this replica first had its feature version. It is stored before settings.
 	raisedAt atomic.Pointer[time.Time]
 	// lastStamp is nil until a command has been applied.
@@ -114,8 +115,11 @@ func (m *Machine) publishState() {
 	}
 }
 
-// Checkpoint is ShareSnapshot.
-func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) { return m.ShareSnapshot() }
+// Checkpoint is ShareSnapshot, with a checkpointTrailer.
+func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) {
+	snapshot, release := m.ShareSnapshot()
+	return &checkpointPayload{snapshot, checkpointTrailer{m.Withdrawals.ExportDeletions(), m.GetIncarnationVersion()}}, release
+}
 
 // Restore replaces the intent with the checkpoint at index, and ends all sessions.
 func (m *Machine) Restore(index uint64, reader io.Reader) error {
@@ -128,9 +132,15 @@ func (m *Machine) Restore(index uint64, reader io.Reader) error {
 	}
 	state.SetCommandDecoder(decodeCommand)
 	state.Apply(index, time.Time{}, nil) // A new incarnation may start above the version of its checkpoint.
+	trailer, err := readTrailer(reader, state.Peek())
+	if err != nil {
+		return err
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = state
+	m.Withdrawals.ImportDeletions(trailer.Deletions)
+	m.incarnationVersion.Store(trailer.IncarnationVersion)
 	m.attemptExpiry.Store(state.GetAttemptExpiry())
 	m.Feed.Reset(state.Peek())
 	m.publishState()

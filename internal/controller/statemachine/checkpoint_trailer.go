@@ -1,0 +1,55 @@
+package statemachine
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// checkpointTrailer follows the intent in a checkpoint, with what one controller knows about the switches.
+// No command depends on it, so it may differ between replicas. Earlier releases do not read it.
+type checkpointTrailer struct {
+	Deletions          view.DeletionHistory
+	IncarnationVersion uint64
+}
+
+// checkpointPayload is the content of a checkpoint.
+type checkpointPayload struct {
+	snapshot *intent.Snapshot
+	trailer  checkpointTrailer
+}
+
+func (p *checkpointPayload) WriteTo(destination io.Writer) (int64, error) {
+	intentBytes, err := p.snapshot.WriteTo(destination)
+	if err != nil {
+		return intentBytes, err
+	}
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(&p.trailer); err != nil {
+		return intentBytes, err
+	}
+	trailerBytes, err := encoded.WriteTo(destination)
+	return intentBytes + trailerBytes, err
+}
+
+// readTrailer reads what follows snapshot. A founding checkpoint, a restored backup and a checkpoint
+// of an earlier release have no trailer, so their switches may hold any deleted resource.
+func readTrailer(source io.Reader, snapshot *intent.Snapshot) (trailer checkpointTrailer, err error) {
+	switch err := gob.NewDecoder(source).Decode(&trailer); {
+	case errors.Is(err, io.EOF):
+		for range snapshot.ScanMasteredHypervisors() {
+			trailer.Deletions.Horizon = snapshot.GetVersion()
+		}
+	case err != nil:
+		return trailer, fmt.Errorf("read the trailer of the checkpoint: %w", err)
+	}
+	return trailer, nil
+}
+
+// GetIncarnationVersion returns the version of the last forced quorum that the local replica knows, or 0. It takes no lock.
+func (m *Machine) GetIncarnationVersion() uint64 { return m.incarnationVersion.Load() }
