@@ -16,6 +16,5 @@ Audit records waited in a buffer for up to 20 ms, so a killed controller lost so
 
 ## What is left
 
-- A sink that blocks for 250 ms is no longer waited for. The alternative is to refuse writes, which lets a full log disk stop the network.
-- The file is not synced, so a power cut can lose its end.
+- A blocked sink and a power cut: see [lost-audit-records.md](lost-audit-records.md).
 - A write that commits while its controller dies, and that is never retried, has no record. It was not acknowledged.

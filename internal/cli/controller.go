@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -15,6 +16,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/fastexit"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
+)
+
+// auditFallbackName is a file in the data directory, with the lines that the audit log's sink did not take in time.
+// Its limit is low, because a full data disk stops the controller.
+const (
+	auditFallbackName  = "audit-fallback.log"
+	auditFallbackBytes = 128 << 20
 )
 
 func newControllerCommand() *cobra.Command {
@@ -45,17 +53,20 @@ calls in progress and exits.`,
 				return exitError{exitInvalid, err}
 			}
 			config.Logger, config.AuditLogger, config.OnStarted = slog.Default(), slog.Default(), notifyReady
-			config.GetDroppedLogCount, config.FlushAuditLog = logWriter.GetDroppedCount, logWriter.Flush
+			config.GetDroppedLogCount = logWriter.GetDroppedCount
+			auditWriter := logWriter
 			if auditFile != "" {
 				file, err := logbuffer.OpenFile(auditFile, int64(auditMebibytes)<<20)
 				if err != nil {
 					return fmt.Errorf("open --audit-log: %w", err)
 				}
-				auditWriter := logbuffer.NewWriter(file)
+				auditWriter = logbuffer.NewWriter(file)
 				defer auditWriter.Close()
-				config.AuditLogger, config.FlushAuditLog = slog.New(slog.NewJSONHandler(auditWriter, nil)), auditWriter.Flush
+				config.AuditLogger = slog.New(slog.NewJSONHandler(auditWriter, nil))
 				config.GetDroppedLogCount = func() uint64 { return logWriter.GetDroppedCount() + auditWriter.GetDroppedCount() }
 			}
+			auditWriter.SetFallback(logbuffer.NewWriter(logbuffer.NewLazyFile(filepath.Join(config.DataDirectory, auditFallbackName), auditFallbackBytes)))
+			config.FlushAuditLog = auditWriter.Flush
 			if err := fastexit.Enable(); err != nil {
 				slog.Info("after a crash, connections will close only once memory is freed", "error", err)
 			}

@@ -112,6 +112,8 @@ func TestAcknowledgedWritesAreAuditedAfterAKill(t *testing.T) {
 	f.Controllers[0].Kill()
 	content, err := os.ReadFile(auditFile)
 	f.requireNoError(err)
+	diverted, _ := os.ReadFile(filepath.Join(f.Controllers[0].DataDirectory, "audit-fallback.log")) // It exists only after a stall of the disk.
+	content = append(append(content, '\n'), diverted...)
 	audited := map[string]bool{}
 	for line := range strings.Lines(string(content)) {
 		var record struct {

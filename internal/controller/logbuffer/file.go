@@ -4,9 +4,14 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/nalora-cloud/holdfast/internal/durable"
 )
 
 // File appends to a file whose size is limited. It tolerates truncation by another program, and is not safe for concurrent use.
@@ -15,15 +20,45 @@ type File struct {
 	maxBytes   int64
 	file       *os.File
 	failureLog rate.Sometimes
+	// syncRequests is nil unless writes are synced. As a Writer, it stops waiting for a stalled sync, and later writes still reach the file.
+	syncRequests *Writer
+	syncer       fileSyncer
 }
 
-// OpenFile returns a File that is renamed to path+".old", replacing an earlier one, before it exceeds maxBytes. 0 means no limit.
-func OpenFile(path string, maxBytes int64) (*File, error) {
-	file, err := openForAppending(path)
-	if err != nil {
-		return nil, err
+// fileSyncer syncs file at each Write, whatever its data.
+type fileSyncer struct {
+	file atomic.Pointer[os.File]
+	// namedFile is the last file whose directory entry was synced.
+	namedFile  *os.File
+	failureLog rate.Sometimes
+}
+
+func (s *fileSyncer) Write(data []byte) (int, error) {
+	file := s.file.Load()
+	err := file.Sync()
+	if s.namedFile != file {
+		s.namedFile, err = file, errors.Join(err, durable.SyncDirectory(vfs.Default, filepath.Dir(file.Name())))
 	}
-	return &File{path: path, maxBytes: maxBytes, file: file, failureLog: rate.Sometimes{Interval: time.Minute}}, nil
+	if err != nil {
+		s.failureLog.Do(func() {
+			slog.Warn("cannot sync the file, so a power cut can lose its end", "path", file.Name(), "error", err)
+		})
+	}
+	return len(data), nil
+}
+
+// OpenFile returns a File whose writes are synced, and that is renamed to path+".old", replacing an earlier one, before it exceeds maxBytes. 0 means no limit.
+func OpenFile(path string, maxBytes int64) (*File, error) {
+	f := NewLazyFile(path, maxBytes)
+	f.syncRequests, f.syncer.failureLog.Interval = NewWriter(&f.syncer), time.Minute
+	var err error
+	f.file, err = openForAppending(path)
+	return f, err
+}
+
+// NewLazyFile is OpenFile for a file that its first Write creates, and that is not synced.
+func NewLazyFile(path string, maxBytes int64) *File {
+	return &File{path: path, maxBytes: maxBytes, failureLog: rate.Sometimes{Interval: time.Minute}}
 }
 
 func openForAppending(path string) (*os.File, error) {
@@ -31,16 +66,28 @@ func openForAppending(path string) (*os.File, error) {
 }
 
 // Write never divides data between two files. If the file cannot be replaced, it grows beyond its limit.
-func (f *File) Write(data []byte) (int, error) {
+func (f *File) Write(data []byte) (count int, err error) {
+	if f.file == nil {
+		if f.file, err = openForAppending(f.path); err != nil {
+			return 0, err
+		}
+	}
 	info, err := f.file.Stat()
-	if err == nil && f.maxBytes > 0 && info.Mode().IsRegular() && info.Size() > 0 && info.Size()+int64(len(data)) > f.maxBytes {
+	isRegular := err == nil && info.Mode().IsRegular()
+	if isRegular && f.maxBytes > 0 && info.Size() > 0 && info.Size()+int64(len(data)) > f.maxBytes {
 		if err := f.rotate(); err != nil {
 			f.failureLog.Do(func() {
 				slog.Warn("cannot rotate the file, so it exceeds its size limit", "path", f.path, "error", err)
 			})
 		}
 	}
-	return f.file.Write(data)
+	count, err = f.file.Write(data)
+	if isRegular && f.syncRequests != nil {
+		f.syncer.file.Store(f.file)
+		_, _ = f.syncRequests.Write([]byte{0}) // It always succeeds.
+		f.syncRequests.Flush()
+	}
+	return count, err
 }
 
 func (f *File) rotate() error {

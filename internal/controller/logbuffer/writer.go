@@ -31,9 +31,15 @@ type Writer struct {
 	sink         io.Writer
 	droppedCount atomic.Uint64
 
-	mutex    sync.Mutex
-	buffer   []byte
-	flushing chan struct{} // Nil while idle; closed when the flush goroutine exits.
+	mutex  sync.Mutex
+	buffer []byte
+	// fallback is that of SetFallback, or nil.
+	fallback *Writer
+	// inFlight has the lines of the write in progress.
+	inFlight []byte
+	// isDiverting says that fallback has inFlight and buffer, and gets each line until that write ends.
+	isDiverting bool
+	flushing    chan struct{} // Nil while idle; closed when the flush goroutine exits.
 	// bufferWritten is closed when the sink has received buffer. It is nil unless Flush waits for that.
 	bufferWritten chan struct{}
 	// writeStart is zero unless a write to the sink is in progress.
@@ -46,11 +52,36 @@ func NewWriter(sink io.Writer) *Writer {
 	return &Writer{sink: sink, flushSignal: make(chan struct{}, 1)}
 }
 
+// SetFallback makes fallback receive the lines that the sink fails to take, or that Flush stops waiting for.
+// The sink may still get the latter. Flush and Close then cover fallback too.
+func (w *Writer) SetFallback(fallback *Writer) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.fallback = fallback
+}
+
+func (w *Writer) getFallback() *Writer {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.fallback
+}
+
+// divertLines requires mutex.
+func (w *Writer) divertLines(lines []byte) {
+	if w.fallback != nil && len(lines) > 0 {
+		_, _ = w.fallback.Write(lines) // It always succeeds.
+	}
+}
+
 // Write queues line, or drops it if the buffer is full. It always succeeds.
 func (w *Writer) Write(line []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.buffer)+len(line) > capacityBytes {
+	isFull := len(w.buffer)+len(line) > capacityBytes
+	if isFull || w.isDiverting {
+		w.divertLines(line)
+	}
+	if isFull {
 		w.droppedCount.Add(1)
 		return len(line), nil
 	}
@@ -66,11 +97,27 @@ func (w *Writer) Write(line []byte) (int, error) {
 // survive the end of the process. Concurrent calls share one write. A stalled
 // sink delays callers once, until its write has lasted stallTimeout.
 func (w *Writer) Flush() {
+	isStalled := !w.waitForSink()
+	w.mutex.Lock()
+	if isStalled && !w.isDiverting {
+		w.isDiverting = true
+		w.divertLines(w.inFlight)
+		w.divertLines(w.buffer)
+	}
+	fallback := w.fallback
+	w.mutex.Unlock()
+	if fallback != nil {
+		fallback.Flush()
+	}
+}
+
+// waitForSink returns false if the sink has stalled.
+func (w *Writer) waitForSink() bool {
 	w.mutex.Lock()
 	isWriting := !w.writeStart.IsZero()
 	if len(w.buffer) == 0 && !isWriting || isWriting && time.Since(w.writeStart) > stallTimeout {
 		w.mutex.Unlock()
-		return
+		return !isWriting
 	}
 	if w.bufferWritten == nil {
 		w.bufferWritten = make(chan struct{})
@@ -81,10 +128,11 @@ func (w *Writer) Flush() {
 	for remaining := w.getTimeUntilStall(); remaining > 0; remaining = w.getTimeUntilStall() {
 		select {
 		case <-written:
-			return
+			return true
 		case <-time.After(remaining):
 		}
 	}
+	return false
 }
 
 // getTimeUntilStall returns what is left of stallTimeout for the write in progress, or for the next one.
@@ -109,6 +157,7 @@ func (w *Writer) flushUntilEmpty() {
 			return
 		}
 		lines, w.buffer, w.bufferWritten, w.writeStart = w.buffer, lines[:0], nil, time.Now()
+		w.inFlight = lines
 		w.mutex.Unlock()
 		w.writeLines(lines)
 		if written != nil {
@@ -119,14 +168,19 @@ func (w *Writer) flushUntilEmpty() {
 }
 
 func (w *Writer) writeLines(lines []byte) {
+	var failedLines []byte
 	if len(lines) > 0 {
 		if count, err := w.sink.Write(lines); err != nil {
-			w.droppedCount.Add(uint64(bytes.Count(lines[count:], []byte{'\n'})))
+			failedLines = lines[bytes.LastIndexByte(lines[:count], '\n')+1:]
+			w.droppedCount.Add(uint64(bytes.Count(failedLines, []byte{'\n'})))
 		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.writeStart = time.Time{}
+	if !w.isDiverting {
+		w.divertLines(failedLines)
+	}
+	w.writeStart, w.inFlight, w.isDiverting = time.Time{}, nil, false
 }
 
 // GetDroppedCount returns the number of lines that the sink did not receive.
@@ -135,6 +189,9 @@ func (w *Writer) GetDroppedCount() uint64 { return w.droppedCount.Load() }
 // Close waits until the queued lines are written, for at most closeTimeout. It
 // does not close the sink.
 func (w *Writer) Close() {
+	if w.getFallback() != nil {
+		defer w.Flush()
+	}
 	w.mutex.Lock()
 	flushing := w.flushing
 	w.mutex.Unlock()

@@ -1,0 +1,73 @@
+package controller_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+)
+
+func TestAcknowledgedWritesAreAuditedDespiteAFailedSink(t *testing.T) {
+	for _, failure := range []string{"blocked", "closed"} {
+		t.Run(failure, func(t *testing.T) {
+			clustertest.RunInParallel(t)
+			sinkPath := filepath.Join(t.TempDir(), "audit.fifo")
+			require.NoError(t, syscall.Mkfifo(sinkPath, 0o600))
+			descriptor, err := syscall.Open(sinkPath, syscall.O_RDWR|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
+			require.NoError(t, err)
+			pipe := os.NewFile(uintptr(descriptor), sinkPath)
+			defer pipe.Close()
+			for err == nil {
+				_, err = syscall.Write(descriptor, make([]byte, os.Getpagesize()))
+			}
+			f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--audit-log", sinkPath}})
+			if failure == "closed" {
+				require.NoError(t, pipe.Close())
+			}
+			var requestIDs []string
+			for index := range 20 {
+				request := client.NewApplyRequest(putNetwork(fmt.Sprint("network-", index), "10.0.0.0/24"))
+				_, err := f.client.Apply(f.ctx, request) // It changes from Apply to ApplyStream.
+				f.requireNoError(err)
+				requestIDs = append(requestIDs, request.RequestId)
+			}
+			f.Controllers[0].Kill()
+			content, _ := os.ReadFile(filepath.Join(f.Controllers[0].DataDirectory, "audit-fallback.log"))
+			for _, requestID := range requestIDs {
+				require.Contains(t, string(content), fmt.Sprintf(`"outcome":"ok","request_id":%q`, requestID))
+			}
+		})
+	}
+}
+
+func TestAcknowledgedWriteIsAuditedAfterAPowerCut(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	controller := f.Controllers[0]
+	controller.Kill()
+	auditFile := filepath.Join(controller.DataDirectory, "audit.log") // The power cut affects only this directory.
+	controller.Command = append(controller.Command, "--audit-log", auditFile)
+	f.startControllers(controller)
+	// A call waits only 250 ms for a sync, which a loaded machine can exceed.
+	f.waitUntil(func() error {
+		request := client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24"))
+		if _, err := f.client.Apply(f.ctx, request); err != nil {
+			return err
+		}
+		f.requireNoError(controller.PowerOff())
+		content, err := os.ReadFile(auditFile)
+		if !strings.Contains(string(content), request.RequestId) {
+			f.startControllers(controller)
+			return fmt.Errorf("request %s has no record", request.RequestId)
+		}
+		return err
+	})
+}

@@ -1,0 +1,15 @@
+# Acknowledged writes had no audit record
+
+**Found** as documented limits, which contradicted the promise that every acknowledged write has a record after a kill.
+
+**Symptom.** Once the sink had blocked for 250 ms, writes were acknowledged with their records only in memory. A kill lost those, and a sink that failed lost all. A power cut lost the end of `--audit-log`.
+
+**Cause.** Nothing but the sink could take a record, and the file was never synced.
+
+**Fix.** The lines that a sink fails to take, or that a call stops waiting for, go to `audit-fallback.log` in the data directory before the call is answered. Refusing writes instead would let a full log disk stop the network. `--audit-log` is synced once per batch of answers. A sync that has lasted 250 ms is no longer waited for, and later records still reach the file meanwhile.
+
+**Cost.** With `--audit-log`, an answer waits for one more sync, on the called controller's disk; changes reach the switches without it. A record can be in both files. The fallback takes up to 256 MiB of the data disk, and holds the whole log if the records go to standard error.
+
+**Limits.** A record is still lost if both files fail, if the power fails while the sink is blocked, or when a size limit discards it. Standard error cannot be synced.
+
+**Tests.** `TestAcknowledgedWritesAreAuditedDespiteAFailedSink` and `TestAcknowledgedWriteIsAuditedAfterAPowerCut`.
