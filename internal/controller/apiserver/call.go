@@ -17,6 +17,7 @@ type call struct {
 	caller    *Caller
 	procedure string
 	route     route
+	transport *pacedConn
 	// requestShare is of route.Pool, and responseShare of Server.responsePool.
 	requestShare, responseShare *Reservation
 	// leaveDecodeGate is nil unless the call is in one of Server.decodeGates.

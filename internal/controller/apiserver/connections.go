@@ -26,6 +26,7 @@ type connectionKey struct{}
 // connection caches the caller, so that a request parses no certificate.
 type connection struct {
 	getCaller func() (*Caller, error) // Valid once the handshake has completed.
+	transport *pacedConn
 	// identity, expiryTimer and stopWatch are set by the first call of getCaller, under connectionTable.mutex.
 	identity    string
 	expiryTimer *time.Timer
@@ -52,6 +53,7 @@ type connectionTable struct {
 func (t *connectionTable) addConnection(ctx context.Context, raw net.Conn) context.Context {
 	secured := raw.(*tls.Conn)
 	added := &connection{getCaller: sync.OnceValues(func() (*Caller, error) { return t.authenticateCaller(secured) })}
+	added.transport = secured.NetConn().(*pacedConn)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.open[secured] = added

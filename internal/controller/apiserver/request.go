@@ -112,6 +112,7 @@ func (b *requestBody) receiveStreamMessage() ([]byte, error) {
 	if _, err := io.ReadFull(b.ReadCloser, envelope); err != nil {
 		return nil, err
 	}
+	b.call.transport.waitIfPaced()
 	length, limit := getEnvelopedLength(envelope), b.call.route.MaxRequestBytes
 	if length > limit {
 		return nil, newLimitError("the message has %d bytes, but at most %d are allowed", length, limit)

@@ -145,7 +145,7 @@ func New(config Config) *Server {
 
 // Serve accepts connections until Shutdown, after which it returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.server.ServeTLS(lossrepair.WrapListener(listener), "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.server.ServeTLS(pacedListener{lossrepair.WrapListener(listener), newReadPacer(isSchedulerSaturated)}, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -176,10 +176,15 @@ func (s *Server) SetRevoked(identities []string) {
 }
 
 func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) {
-	caller, err := request.Context().Value(connectionKey{}).(*connection).getCaller()
+	origin := request.Context().Value(connectionKey{}).(*connection)
+	caller, err := origin.getCaller()
 	if err != nil {
 		s.writeError(response, request, connect.NewError(connect.CodeUnauthenticated, err))
 		return
+	}
+	if caller.Role != pki.RoleController { // Its calls serve many others, and have short timeouts.
+		origin.transport.addCalls(1)
+		defer origin.transport.addCalls(-1)
 	}
 	procedure := request.URL.Path
 	route, known := s.routes[procedure]
@@ -194,10 +199,11 @@ func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) 
 	}
 	c := &call{
 		server: s, caller: caller, procedure: procedure, route: route, controller: http.NewResponseController(response),
-		requestShare: share, responseShare: &Reservation{pool: &s.responsePool, caller: caller.Text},
+		transport: origin.transport, requestShare: share, responseShare: &Reservation{pool: &s.responsePool, caller: caller.Text},
 	}
 	defer c.finish()
 	route.Pool.paceCall()
+	origin.transport.waitIfPaced()
 	request = request.WithContext(context.WithValue(request.Context(), callKey{}, c))
 	body, writer := newRequestBody(request.Context(), c, request), &responseWriter{ResponseWriter: response, call: c}
 	defer func() { body.messageShare.Release() }()
@@ -263,6 +269,7 @@ func (s *Server) writeError(response http.ResponseWriter, request *http.Request,
 		panic(http.ErrAbortHandler)
 	}
 	s.paceRejection()
+	request.Context().Value(connectionKey{}).(*connection).transport.waitIfPaced()
 	detector := &bodyDetector{ResponseWriter: response}
 	_ = s.errorWriter.Write(detector, request, err) // It fails only if the client is gone.
 	if detector.hasBody && request.ProtoMajor > 1 {

@@ -1,0 +1,41 @@
+package apiserver
+
+import (
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// endlessConn always has bytes to read.
+type endlessConn struct{ net.Conn }
+
+func (endlessConn) Read(buffer []byte) (int, error) { return len(buffer), nil }
+
+func TestOnlyBusyConnectionsOfASaturatedProcessTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isSaturated := true
+		pacer := newReadPacer(func() bool { return isSaturated })
+		busy, light := &pacedConn{Conn: endlessConn{}, pacer: pacer}, &pacedConn{Conn: endlessConn{}, pacer: pacer}
+		measureReads := func(connection *pacedConn) time.Duration {
+			startedAt := time.Now()
+			var readers sync.WaitGroup
+			for range 3 {
+				readers.Go(func() { _, _ = connection.Read(make([]byte, 1)) })
+			}
+			readers.Wait()
+			return time.Since(startedAt)
+		}
+		light.addCalls(minPacedCallCount - 1)
+		busy.addCalls(minFloodCallCount - minPacedCallCount)
+		require.Zero(t, measureReads(busy), "the calls are no flood")
+		busy.addCalls(1)
+		require.Equal(t, 3*maxPollCount*pollInterval, measureReads(busy))
+		require.Zero(t, measureReads(light))
+		isSaturated = false
+		require.Zero(t, measureReads(busy))
+	})
+}
