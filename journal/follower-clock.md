@@ -10,6 +10,8 @@
 
 Below version 4 a controller fills in its time only if the last command that it applied shows its clock to be within 30 s of the leader's. Otherwise the request goes without, and is protected for the documented 3 minutes. Sending the leader's time in read rounds was rejected: a request in flight would still fail when the next leader's clock differs.
 
+A later tester, also a model, showed that the first request after a leader change was still stamped on the evidence of the former leader's clock. A new term now discards that evidence (`TestFirstRequestToANewLeaderDependsOnNoClock`). Below version 4, a request that is stamped before the leader changes or its clock steps can still be rejected (`TestRequestInFlightDependsOnNoClockBelowFeatureVersion4`). Never stamping would trade that for a write that a paused controller applies twice, and `7c16761` knows no other expiry.
+
 **Cost.** Up to 7 more bytes in a log entry, in place of a timestamp.
 
 **Test.** `TestRequestWithoutIssuedAtDependsOnNoClock`.

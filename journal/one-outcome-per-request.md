@@ -15,7 +15,7 @@ A client takes `invalid_argument`, `failed_precondition` and `resource_exhausted
 | Parsing: names, values, list lengths, operation count | The request | Final: a fixed limit |
 | `dry_run` in a stream; a call without a request | The request | Final: a fixed limit |
 | The log's limit of 32 MiB | The request | Unreachable behind the API's 16 MiB |
-| An unknown field | The request and the release | Final. See "What remains". |
+| An unknown field | The request and the release | **Recorded**: see [rejection-across-an-upgrade.md](rejection-across-an-upgrade.md). |
 | The work budget | Settings | **Recorded.** The local settings only decide whether a preflight check runs, and that check follows a read barrier. |
 | Quotas, budgets and address rules at feature version 1 | The state | **Recorded** |
 | An upload's failed speculation | The state | Already recorded, by `CommitUpload.rejection` |
@@ -41,7 +41,6 @@ The cost is one read barrier and one small commit per rejection. An error longer
 ## What remains
 
 - A controller of an earlier release still has both defects. If it receives the retry of a marked request that its own check admits, it reports "different payload", which is also a rejection.
-- A request with a field of a later release is rejected without a record, because its payload cannot be hashed. A copy would have to stay in flight across an upgrade of all controllers and a raise, within 3 minutes.
 - A new field that this release knows, but the active feature version does not, must be rejected through a marker too.
 
 ## Checks

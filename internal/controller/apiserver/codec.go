@@ -86,10 +86,25 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	return unmarshalJSON(data, message.(proto.Message))
 }
 
+// IsRetriable reports whether request, which may be nil, has both fields with which a client sends several attempts.
+func IsRetriable(request *holdfastv1.ApplyRequest) bool {
+	return request.GetRequestId() != "" && request.IssuedAt != nil && !request.DryRun
+}
+
+// unmarshalJSON leaves an unknown or blank field of a retriable request to GetDecodingError, so that its rejection can be recorded.
 func unmarshalJSON(data []byte, message proto.Message) error {
 	// CheckJSON rejects unknown fields, with their path and the valid names.
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, message); err != nil {
 		return err
 	}
-	return presence.CheckJSON(data, message.ProtoReflect())
+	err := presence.CheckJSON(data, message.ProtoReflect())
+	request, _ := message.(*holdfastv1.ApplyRequest)
+	if call, isStreamed := message.(*holdfastv1.ApplyCall); isStreamed {
+		request = call.Request
+	}
+	if err != nil && IsRetriable(request) {
+		setDecodingError(request, err)
+		return nil
+	}
+	return err
 }

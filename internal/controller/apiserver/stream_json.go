@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"strings"
@@ -10,11 +11,12 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
 
-// decodingErrorField is the unknown field in which an ApplyCall passes its error from the codec, which has no other result, to the handler.
+// decodingErrorField is the unknown field in which an ApplyCall or an ApplyRequest passes its error from the codec, which has no other result, to the handler.
 const decodingErrorField = protowire.MaxValidNumber
 
 // deferredChecks leaves the validation of names and strings to the decoding of each call.
@@ -34,8 +36,7 @@ func unmarshalStreamRequest(data []byte, message *holdfastv1.ApplyStreamRequest)
 			if err := unmarshalCallID(value, call); err != nil {
 				return errors.Join(cause, err)
 			}
-			field := protowire.AppendTag(nil, decodingErrorField, protowire.BytesType)
-			call.ProtoReflect().SetUnknown(protowire.AppendString(field, cause.Error()))
+			setDecodingError(call, cause)
 		}
 		message.Calls = append(message.Calls, call)
 	}
@@ -58,13 +59,24 @@ func unmarshalCallID(value jsontext.Value, call *holdfastv1.ApplyCall) error {
 
 // CheckCall returns the error of a call that could not be decoded, or that has a field which this release does not know.
 func CheckCall(call *holdfastv1.ApplyCall) error {
-	unknown := call.ProtoReflect().GetUnknown()
-	if len(unknown) == 0 {
+	if len(call.ProtoReflect().GetUnknown()) == 0 {
 		return nil
 	}
-	message := "ApplyCall has an unknown field"
-	if number, wireType, length := protowire.ConsumeTag(unknown); number == decodingErrorField && wireType == protowire.BytesType {
-		message, _ = protowire.ConsumeString(unknown[length:])
+	return cmp.Or[error](GetDecodingError(call), connect.NewError(connect.CodeInvalidArgument, errors.New("ApplyCall has an unknown field")))
+}
+
+func setDecodingError(message proto.Message, cause error) {
+	field := protowire.AppendTag(nil, decodingErrorField, protowire.BytesType)
+	message.ProtoReflect().SetUnknown(protowire.AppendString(field, cause.Error()))
+}
+
+// GetDecodingError returns the error that the codec has left in decoded, or nil.
+func GetDecodingError(decoded proto.Message) error {
+	unknown := decoded.ProtoReflect().GetUnknown()
+	number, wireType, length := protowire.ConsumeTag(unknown)
+	if number != decodingErrorField || wireType != protowire.BytesType {
+		return nil
 	}
+	message, _ := protowire.ConsumeString(unknown[length:])
 	return connect.NewError(connect.CodeInvalidArgument, errors.New(strings.ToValidUTF8(message, "?")))
 }

@@ -46,6 +46,8 @@ type Transaction struct {
 	blocker <-chan struct{}
 	// erasureCheck, unless it selects no put, makes startTransactions call startAfterErasureCheck.
 	erasureCheck ErasureCheck
+	// unsupported is zero unless command is its marker.
+	unsupported unsupportedFieldError
 
 	deadline   time.Time
 	isRepeated bool
@@ -183,7 +185,7 @@ func (c *committer) finishOutcomes(spare []proposalOutcome) []proposalOutcome {
 	for _, outcome := range outcomes {
 		switch finished := outcome.transaction; {
 		case outcome.err == nil:
-			finished.finish(decodeResult(outcome.result))
+			finished.finish(finished.unsupported.restoreCause(decodeResult(outcome.result)))
 		case errors.Is(outcome.err, consensus.ErrLeaderLost) && finished.ctx.Err() == nil && time.Now().Before(finished.deadline):
 			finished.isRepeated = true
 			repeated = append(repeated, finished)

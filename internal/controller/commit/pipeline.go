@@ -3,12 +3,15 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -42,17 +45,26 @@ type Pipeline struct {
 	committer       *committer
 	preflightGate   *apiserver.Gate
 	maxRequestBytes int64
+	// excessLimiter admits the transactions while the recorded outcomes are a third above maxRequestBytes.
+	excessLimiter *rate.Limiter
 }
 
 // defaultMaxRequestBytes holds the outcomes of 20,000 successful transactions a second.
 const defaultMaxRequestBytes = 384 << 20
+
+// maxExcessRate is the rate of Pipeline.excessLimiter. It is not 0, because only log entries evict outcomes, 16 each.
+// 20 controllers at this rate record as much as defaultMaxRequestBytes holds.
+const (
+	maxExcessRate  = 1000
+	maxExcessBurst = 250
+)
 
 type queuedCommit = admission.Request[*Transaction]
 
 // NewPipeline returns a pipeline whose transactions finish while Run runs.
 func NewPipeline(config Config) *Pipeline {
 	p := &Pipeline{config: config, committer: newCommitter(config.StartProposals), preflightGate: apiserver.NewGate("large transactions", 1)}
-	p.maxRequestBytes = defaultMaxRequestBytes
+	p.maxRequestBytes, p.excessLimiter = defaultMaxRequestBytes, rate.NewLimiter(maxExcessRate, maxExcessBurst)
 	p.Scheduler = admission.NewScheduler(admission.Config[*Transaction]{
 		MaxQueuedCalls: config.MaxQueuedCalls, GetBacklog: p.getBacklog, Start: p.startQueued,
 		Refuse: func(refused *queuedCommit) { refuseTransaction(refused.Item) },
@@ -77,9 +89,10 @@ func (p *Pipeline) CommitCommand(ctx context.Context, command *intent.Command, r
 // PrepareTransaction validates and encodes request, after it has set a missing request_id and expiry.
 // Once the transaction is submitted, finish gets its outcome, and must not block.
 func (p *Pipeline) PrepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, charge Charge, finish func(version uint64, err error)) (*Transaction, error) {
-	if p.Scheduler.IsFull(charge.key) {
+	if p.Scheduler.IsFull(charge.key) || p.config.Machine.GetRequestBytes() > p.maxRequestBytes*4/3 && !p.excessLimiter.Allow() {
 		return nil, charge.refusal
 	}
+	isRetriable := apiserver.IsRetriable(request)
 	if request.RequestId == "" {
 		request.RequestId = rand.Text()
 	}
@@ -87,13 +100,22 @@ func (p *Pipeline) PrepareTransaction(ctx context.Context, request *holdfastv1.A
 		request.IssuedAt = p.NewIssuedAt()
 	}
 	command, proposal, err := p.EncodeTransaction(request)
+	unsupported, isUnsupported := errors.AsType[unsupportedFieldError](err)
+	if isUnsupported && isRetriable {
+		charge.cost.OperationCount += request.SizeVT() / admission.BytesPerOperation
+		request.Operations = nil // They have not been validated, so the caller must not check or log them.
+		request = unsupported.newMarker(request)
+		if command, proposal, err = p.EncodeTransaction(request); err != nil {
+			err = unsupported // No release accepts its request_id or issued_at.
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	charge.cost.OperationCount += max(proposal.OperationCount, len(command)/admission.BytesPerOperation)
 	transaction := &Transaction{
 		ctx: ctx, command: command, requestID: request.RequestId, charge: charge, finish: finish, blocker: p.config.Machine.FindBlocker(request),
-		needsPreflight: proposal.ExceedsBudget || proposal.NeedsRaise || p.failsInlinePreflight(request),
+		needsPreflight: proposal.ExceedsBudget || proposal.NeedsRaise || p.failsInlinePreflight(request), unsupported: unsupported,
 	}
 	if p.config.Machine.GetSettings().FeatureVersion < intent.FeatureVersion4 {
 		return transaction, p.authorizeTransaction(transaction)
@@ -134,7 +156,7 @@ func (p *Pipeline) EncodeTransaction(request *holdfastv1.ApplyRequest) (command 
 	}
 	// The request is the command's only field.
 	if err := statemachine.CheckUnknownFields(command[len(command)-request.SizeVT():]); err != nil {
-		return nil, proposal, err
+		return nil, proposal, unsupportedFieldError{cmp.Or(apiserver.GetDecodingError(request), err)}
 	}
 	proposal, err = intent.CheckProposal(request, p.config.Machine.GetSettings())
 	if err != nil {

@@ -93,6 +93,30 @@ func TestRequestWithoutIssuedAtDependsOnNoClock(t *testing.T) {
 	}
 }
 
+func TestFirstRequestToANewLeaderDependsOnNoClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLocalLog(t, intent.FeatureVersion3, 0)
+		go l.Run(t.Context(), nil)
+		l.commitGroup("")
+		l.index++
+		l.config.Machine.Apply([]consensus.Entry{{Index: l.index, Term: 2}})
+		l.leaderOffset = -200 * time.Second
+		l.commitGroup("")
+	})
+}
+
+func TestRequestInFlightDependsOnNoClockBelowFeatureVersion4(t *testing.T) {
+	knownbug.ExpectFailure(t, "ahead of the leader's clock", func(t *testing.T) {
+		l := newLocalLog(t, intent.FeatureVersion3, 0)
+		go l.Run(t.Context(), nil)
+		l.commitGroup("")
+		inFlight := l.prepareGroup("")
+		l.leaderOffset = -200 * time.Second
+		_, err := l.CommitTransaction(inFlight)
+		require.NoError(t, err)
+	})
+}
+
 func TestRecordedOutcomesLimitTheHeavyTenantsRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLocalLog(t, intent.FeatureVersion3, 0)
@@ -137,17 +161,34 @@ func TestRejectionMarkerKeepsTheCallerAndTheExpiry(t *testing.T) {
 }
 
 func TestRecordedOutcomesOfManyLightTenantsAreBounded(t *testing.T) {
-	knownbug.ExpectFailure(t, "the recorded outcomes keep growing", func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		l := newLocalLog(t, intent.FeatureVersion4, 0)
 		l.maxRequestBytes = 5_000
 		go l.Run(t.Context(), nil)
-		for index := range 1_000 {
-			name := fmt.Sprint("tenant-", index)
-			request := intenttest.NewRequest(intenttest.Put(&holdfastv1.SecurityGroup{Id: name, Tenant: name}))
-			if transaction, err := l.PrepareTransaction(t.Context(), request, l.EstimateCharges("operator/"+name, request)[0], nil); err == nil {
-				_, _ = l.CommitTransaction(transaction) // A refusal is the correct behavior.
+		tenantCount := 0
+		// commitBurst returns the number of refusals.
+		commitBurst := func(transactionCount int) (refusalCount int) {
+			for range transactionCount {
+				tenantCount++
+				name := fmt.Sprint("tenant-", tenantCount)
+				request := intenttest.NewRequest(intenttest.Put(&holdfastv1.SecurityGroup{Id: name, Tenant: name}))
+				transaction, err := l.PrepareTransaction(t.Context(), request, l.EstimateCharges("operator/"+name, request)[0], nil)
+				if err == nil {
+					_, err = l.CommitTransaction(transaction)
+				}
+				if err != nil {
+					require.Equal(t, "overloaded", GetOutcome(err))
+					refusalCount++
+				}
 			}
+			return refusalCount
 		}
+		commitBurst(1_000)
 		require.Less(t, l.config.Machine.GetRequestBytes(), 10*l.maxRequestBytes, "the recorded outcomes keep growing")
+		for range 70 {
+			time.Sleep(5 * time.Second)
+			require.Zero(t, commitBurst(1), "some transactions must pass, and evict the outcomes")
+		}
+		require.Less(t, l.config.Machine.GetRequestBytes(), l.maxRequestBytes)
 	})
 }

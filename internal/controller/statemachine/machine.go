@@ -29,7 +29,7 @@ type Machine struct {
 	incarnationVersion          atomic.Uint64
 	// raisedAt is when this replica first had its feature version. It is stored before settings.
 	raisedAt atomic.Pointer[time.Time]
-	// lastStamp is nil until a command has been applied.
+	// lastStamp is nil until a command of the last term has been applied.
 	lastStamp atomic.Pointer[logStamp]
 	// uploadCount is the length of uploads.
 	uploadCount atomic.Int32

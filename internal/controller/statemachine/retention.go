@@ -8,7 +8,10 @@ import (
 )
 
 // logStamp is the leader's time in an entry, and the local time at which that was applied.
-type logStamp struct{ logTime, appliedAt time.Time }
+type logStamp struct {
+	logTime, appliedAt time.Time
+	term               uint64
+}
 
 // publishRetention follows the execution of entries. The caller holds mutex. It reads no table that a speculation writes.
 func (m *Machine) publishRetention(entries []consensus.Entry) {
@@ -16,9 +19,13 @@ func (m *Machine) publishRetention(entries []consensus.Entry) {
 	m.attemptExpiry.Store(m.state.GetAttemptExpiry())
 	for _, entry := range slices.Backward(entries) {
 		if entry.Command != nil {
-			m.lastStamp.Store(&logStamp{entry.Time, time.Now()})
-			return
+			m.lastStamp.Store(&logStamp{entry.Time, time.Now(), entry.Term})
+			break
 		}
+	}
+	// The first entry of a term has no time, and its leader may have another clock.
+	if stamp := m.lastStamp.Load(); stamp != nil && len(entries) > 0 && entries[len(entries)-1].Term > stamp.term {
+		m.lastStamp.Store(nil)
 	}
 }
 
