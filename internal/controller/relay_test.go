@@ -14,8 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
+	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
 // proxyAPI restarts controller behind a proxy at its API address, which discards what the controller called blockedName sends.
@@ -117,5 +120,48 @@ func TestFollowerKnowsThePortsOfAFollowerThatItCannotReach(t *testing.T) {
 		require.Len(t, listed.PortStatuses, hypervisorCount)
 		require.Nil(t, findController(mustCall(f, stub.GetStatus, &holdfastv1.GetStatusRequest{}), master.Name).Status, "the link is not cut")
 		return nil
+	})
+}
+
+// waitAcrossACutLink returns a wait through one non-voter for a switch of another, which it cannot reach. The only voter runs the previous release.
+func waitAcrossACutLink(t *testing.T, nonVoterCount int, timeoutMs uint32) *holdfastv1.WaitForVersionResponse {
+	previousBinary := release.GetBinary(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: nonVoterCount, FeatureVersion: intent.FeatureVersion3})
+	leader, asked, master := f.Controllers[0], f.Controllers[1], f.Controllers[2]
+	for _, controller := range f.Controllers {
+		mustCall(f, f.client.Cluster().SetWeight, &holdfastv1.SetWeightRequest{Controller: controller.Name, Weight: map[bool]uint32{true: 100}[controller == master]})
+	}
+	f.requireNoError(leader.Stop(f.ctx))
+	leader.Command[0] = previousBinary
+	f.startControllers(leader)
+	var blockedName atomic.Pointer[string]
+	blockedName.Store(&asked.Name)
+	f.proxyAPI(master, &blockedName)
+	f.startFleet(1)
+	version := f.apply(putPort(0))
+	f.waitUntil(func() error {
+		listed, err := tryCall(f, f.dial(leader).ListAgents, &holdfastv1.ListAgentsRequest{})
+		if err == nil && (listed.Agents[0].Master != master.Name || listed.Agents[0].Version < version) {
+			return fmt.Errorf("the agent is %v, expected version %d at %s", listed.Agents[0], version, master.Name)
+		}
+		return err
+	})
+	var response *holdfastv1.WaitForVersionResponse
+	f.waitUntil(func() (err error) {
+		response, err = tryCall(f, f.dial(asked).WaitForVersion, &holdfastv1.WaitForVersionRequest{Version: version, AllHypervisors: true, TimeoutMs: timeoutMs})
+		return err
+	})
+	return response
+}
+
+func TestAnotherMemberRelaysForALeaderOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	require.True(t, waitAcrossACutLink(t, 3, 20_000).Reached)
+}
+
+func TestWaitCrossesACutLinkWithoutAnUpgradedRelay(t *testing.T) {
+	// The wait succeeds if a loaded machine makes the agent change masters.
+	knownbug.ExpectIntermittentFailure(t, "the switch counts as lagging", func(t *testing.T) {
+		require.True(t, waitAcrossACutLink(t, 2, 3_000).Reached, "the switch counts as lagging")
 	})
 }

@@ -57,6 +57,8 @@ type Clients struct {
 	remotes map[string]remotePeer
 	// lastDirectProbes maps the name of each member whose calls are relayed to a time.Time.
 	lastDirectProbes sync.Map
+	// relayIndexes maps some of those names to an int, which selects the relay. 0 is the leader.
+	relayIndexes sync.Map
 }
 
 type remotePeer struct {
@@ -128,6 +130,7 @@ func (p *Clients) RetainMembers(members []consensus.Member) {
 			remote.transport.CloseIdleConnections()
 			delete(p.remotes, name)
 			p.lastDirectProbes.Delete(name)
+			p.relayIndexes.Delete(name)
 		}
 	}
 }

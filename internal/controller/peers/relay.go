@@ -13,7 +13,7 @@ import (
 )
 
 // Two followers can lose their link while both reach the leader and keep their agents.
-// The calls that ask for the agents' reports then go through the leader.
+// The calls that ask for the agents' reports then go through the leader, or through another member if its release cannot relay.
 
 // directProbeInterval is the least time between two checks of whether a member can be called directly again.
 const directProbeInterval = time.Second
@@ -48,7 +48,7 @@ func ForwardCall[Request, Response any](
 }
 
 func (r relayingClient) ListSwitchStates(ctx context.Context, call *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error) {
-	relay := r.findRelay(ctx)
+	relay, relayIndex := r.findRelay(ctx)
 	if relay == nil {
 		response, err := r.Client.ListSwitchStates(ctx, call)
 		return response, r.recordDirectCall(ctx, err)
@@ -57,13 +57,13 @@ func (r relayingClient) ListSwitchStates(ctx context.Context, call *connect.Requ
 	request.RelayTo = r.member.Name
 	response, err := relay.ListSwitchStates(ctx, connect.NewRequest(request))
 	if err == nil && !response.Msg.IsRelayed {
-		return nil, errNotRelayed
+		response, err = nil, errNotRelayed
 	}
-	return response, err
+	return response, r.recordRelayedCall(ctx, relayIndex, err)
 }
 
 func (r relayingClient) WaitForSwitches(ctx context.Context, call *connect.Request[peerapi.WaitForSwitchesRequest]) (*connect.Response[peerapi.WaitForSwitchesResponse], error) {
-	relay := r.findRelay(ctx)
+	relay, relayIndex := r.findRelay(ctx)
 	if relay == nil {
 		response, err := r.Client.WaitForSwitches(ctx, call)
 		return response, r.recordDirectCall(ctx, err)
@@ -72,12 +72,20 @@ func (r relayingClient) WaitForSwitches(ctx context.Context, call *connect.Reque
 	request.RelayTo = r.member.Name
 	response, err := relay.WaitForSwitches(ctx, connect.NewRequest(request))
 	if err == nil && !response.Msg.IsRelayed {
-		return nil, errNotRelayed
+		response, err = nil, errNotRelayed
 	}
-	return response, err
+	return response, r.recordRelayedCall(ctx, relayIndex, err)
 }
 
-var errNotRelayed = errors.New("the leader's release ignores relay_to")
+var errNotRelayed = errors.New("the release of the relaying member ignores relay_to")
+
+// recordRelayedCall returns err, and selects the next relay after a failure. The leader reaches every running member, so only its release counts.
+func (r relayingClient) recordRelayedCall(ctx context.Context, relayIndex int, err error) error {
+	if errors.Is(err, errNotRelayed) || err != nil && relayIndex > 0 && !errors.Is(context.Cause(ctx), context.Canceled) {
+		r.owner.relayIndexes.Store(r.member.Name, relayIndex+1)
+	}
+	return err
+}
 
 // recordDirectCall returns err. A call that its own caller has canceled says nothing about the link.
 func (r relayingClient) recordDirectCall(ctx context.Context, err error) error {
@@ -89,11 +97,11 @@ func (r relayingClient) recordDirectCall(ctx context.Context, err error) error {
 }
 
 // findRelay returns nil if the call should be direct. Otherwise it also probes the direct link, in the background.
-func (r relayingClient) findRelay(ctx context.Context) Client {
+func (r relayingClient) findRelay(ctx context.Context) (relay Client, relayIndex int) {
 	probes, name := &r.owner.lastDirectProbes, r.member.Name
 	lastProbe, hasFailed := probes.Load(name)
 	if !hasFailed {
-		return nil
+		return nil, 0
 	}
 	if time.Since(lastProbe.(time.Time)) >= directProbeInterval && probes.CompareAndSwap(name, lastProbe, time.Now()) {
 		go func() {
@@ -101,12 +109,23 @@ func (r relayingClient) findRelay(ctx context.Context) Client {
 			defer cancel()
 			if _, err := r.GetReport(ctx, connect.NewRequest(&peerapi.GetReportRequest{})); err == nil {
 				probes.Delete(name)
+				r.owner.relayIndexes.Delete(name)
 			}
 		}()
 	}
 	leader, isKnown := r.owner.config.Node.GetLeader()
 	if !isKnown || leader.Name == name || leader.Name == r.owner.config.LocalName {
-		return nil
+		return nil, 0
 	}
-	return r.owner.GetClient(leader)
+	stored, _ := r.owner.relayIndexes.Load(name)
+	relays := []consensus.Member{leader}
+	if relayIndex, _ = stored.(int); relayIndex > 0 {
+		for _, member := range r.owner.config.Node.GetStatus().Members {
+			if member.Name != leader.Name && member.Name != name && member.Name != r.owner.config.LocalName {
+				relays = append(relays, member)
+			}
+		}
+	}
+	relayIndex %= len(relays)
+	return r.owner.GetClient(relays[relayIndex]), relayIndex
 }

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func TestWatchOfAnUnnamedHistoryResumesOnThePreviousRelease(t *testing.T) {
@@ -19,4 +21,26 @@ func TestWatchOfAnUnnamedHistoryResumesOnThePreviousRelease(t *testing.T) {
 	// An upgraded controller would have given this history_id.
 	request, errStop := &holdfastv1.WatchRequest{FromVersion: &listed.Version, HistoryId: holdfastv1.UnnamedHistoryID}, errors.New("the test has ended the watch")
 	require.ErrorIs(t, d.Client.Watch(d.ctx, request, func(*holdfastv1.WatchResponse) error { return errStop }), errStop)
+}
+
+func TestWatchOfAGeneratedStubResumesOnThePreviousReleaseAtFeatureVersion1(t *testing.T) {
+	knownbug.ExpectFailure(t, "the cluster has been restored", func(t *testing.T) {
+		d := startDeployment(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion1})
+		previous := d.Controllers[0].Command[0]
+		listWith := func(binary string) (listed *holdfastv1.ListResponse) {
+			d.replaceController(0, binary)
+			require.NoError(t, cluster.WaitUntil(d.ctx, func() (err error) {
+				listed, err = d.Client.List(d.ctx, &holdfastv1.ListRequest{})
+				return err
+			}))
+			return listed
+		}
+		listed := listWith(d.current)
+		listWith(previous)
+		stream, err := d.Client.Intent().Watch(d.ctx, connect.NewRequest(&holdfastv1.WatchRequest{FromVersion: &listed.Version, HistoryId: listed.HistoryId}))
+		require.NoError(t, err)
+		defer stream.Close()
+		stream.Receive()
+		require.NoError(t, stream.Err())
+	})
 }
