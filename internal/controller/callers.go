@@ -30,6 +30,8 @@ const callersFileName = "callers"
 type callerRegistry struct {
 	loadOnce   sync.Once
 	identities sync.Map
+	// renewalCheck is held while forgetRenewedCallers runs.
+	renewalCheck sync.Mutex
 }
 
 func (c *controller) loadCallers() *sync.Map {
@@ -61,7 +63,13 @@ func (c *controller) recordCaller(caller *apiserver.Caller) {
 
 func (s peerService) FindCaller(_ context.Context, call *connect.Request[peerapi.FindCallerRequest]) (*connect.Response[peerapi.FindCallerResponse], error) {
 	_, found := s.loadCallers().Load(call.Msg.Identity)
-	return connect.NewResponse(&peerapi.FindCallerResponse{Found: found, Revoked: s.hasCaughtUp() && s.machine.GetSettings().IsRevoked(call.Msg.Identity)}), nil
+	response := &peerapi.FindCallerResponse{Found: found, Revoked: s.hasCaughtUp() && s.machine.GetSettings().IsRevoked(call.Msg.Identity)}
+	for identity, expiry := range s.config.Credentials.ScanCallerExpiries {
+		if identity.String() == call.Msg.Identity && !expiry.IsNear() {
+			response.RenewalAgeMs = new(time.Since(expiry.HandshakeTime).Milliseconds())
+		}
+	}
+	return connect.NewResponse(response), nil
 }
 
 // describeIdentity returns what a RevokeResponse says about the time before the call.

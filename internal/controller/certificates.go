@@ -2,23 +2,30 @@ package controller
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // expiredCallerRetention is how long the expired certificate of an API client stays announced.
 const expiredCallerRetention = 24 * time.Hour
+
+// renewalCheckInterval is the least time between two identities that forgetRenewedCallers asks for.
+const renewalCheckInterval = 250 * time.Millisecond
 
 // getAgentExpiry returns the zero time unless the agent's certificate expires soon. An
 // agent reports its current file, because its session can outlast a renewal by months.
@@ -57,6 +64,28 @@ func (c *controller) listExpiringCertificates(sessions []session.Info) (certific
 		}
 	}
 	return certificates
+}
+
+// forgetRenewedCallers ends the warning about each API client that has since presented a new certificate to another member.
+func (c *controller) forgetRenewedCallers(ctx context.Context) {
+	if !c.callers.renewalCheck.TryLock() {
+		return
+	}
+	defer c.callers.renewalCheck.Unlock()
+	for identity, expiry := range c.config.Credentials.ScanCallerExpiries {
+		if !expiry.IsNear() || time.Since(expiry.NotAfter) >= expiredCallerRetention || wait.Sleep(ctx, renewalCheckInterval) != nil {
+			continue
+		}
+		handshakeAge := time.Since(expiry.HandshakeTime)
+		callContext, cancel := context.WithTimeout(ctx, peers.ReportTimeout)
+		if slices.Contains(peers.CallMembers(c.node.GetStatus().Members, func(member consensus.Member) bool {
+			answer, err := c.peers.GetClient(member).FindCaller(callContext, connect.NewRequest(&peerapi.FindCallerRequest{Identity: identity.String()}))
+			return err == nil && answer.Msg.RenewalAgeMs != nil && *answer.Msg.RenewalAgeMs <= handshakeAge.Milliseconds()
+		}), true) {
+			c.config.Credentials.ForgetCallerExpiry(identity, expiry)
+		}
+		cancel()
+	}
 }
 
 // sortCertificates returns each identity once, earliest first.

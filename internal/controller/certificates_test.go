@@ -78,6 +78,28 @@ func TestExpiringCertificatesAreAnnouncedUntilTheyAreRenewed(t *testing.T) {
 	f.requireOutcome(getCallError(f, expired.Cluster().GetStatus, &holdfastv1.GetStatusRequest{}), "unauthenticated", "reader/bob expired at")
 }
 
+func TestRenewalAtAnotherControllerEndsTheWarning(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
+	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
+	require.NoError(t, err)
+	connectAs := func(name string, validity time.Duration, controller *cluster.Controller) {
+		credentials, err := authority.IssueWithValidity(pki.Identity{Role: pki.RoleReader, Name: name}, validity)
+		require.NoError(t, err)
+		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), DisableKeepAlives: true}}
+		f.postJSON(httpClient, controller, api.ClusterServiceGetLocalStatusProcedure, "{}")
+	}
+	// The last handshake of reader/stale has the old certificate.
+	connectAs("stale", pki.DefaultValidity, f.Controllers[1])
+	connectAs("renewed", 10*time.Minute, f.Controllers[0])
+	time.Sleep(2 * time.Second)
+	connectAs("stale", 10*time.Minute, f.Controllers[0])
+	connectAs("renewed", pki.DefaultValidity, f.Controllers[1])
+	f.waitForStatus(f.Controllers[0], func(status *holdfastv1.GetStatusResponse) bool {
+		return len(status.ExpiringCertificates) == 1 && status.ExpiringCertificates[0].Identity == "reader/stale"
+	})
+}
+
 func TestReflectionDescribesThePublicServices(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.Options{VoterCount: 1})

@@ -50,7 +50,8 @@ type progressTracker struct {
 	switches map[string][]pendingVersion
 }
 
-func (c *controller) sampleProgress(context.Context) {
+func (c *controller) sampleProgress(ctx context.Context) {
+	go c.forgetRenewedCallers(ctx)
 	status, sessions := c.node.GetStatus(), c.hub.ListSessions()
 	c.progress.record(time.Now(), status.AppliedIndex, status.CommitIndex, sessions)
 	for _, info := range sessions {

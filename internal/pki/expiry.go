@@ -75,7 +75,7 @@ func (c *Credentials) recordClientExpiry(identity Identity, expiry Expiry) {
 	case RoleAgent:
 		c.agentExpiries.Store(identity.Name, expiry)
 	default:
-		c.callerExpiries.Store(identity, expiry)
+		c.callerExpiries.Store(identity, CallerExpiry{expiry, time.Now()})
 	}
 }
 
@@ -86,7 +86,18 @@ func (c *Credentials) GetAgentExpiry(hypervisor string) (expiry Expiry, isKnown 
 	return expiry, isKnown
 }
 
-// ScanCallerExpiries iterates over the same for the admins, operators and readers.
-func (c *Credentials) ScanCallerExpiries(yield func(Identity, Expiry) bool) {
-	c.callerExpiries.Range(func(identity, expiry any) bool { return yield(identity.(Identity), expiry.(Expiry)) })
+// CallerExpiry is the Expiry in an API client's last handshake.
+type CallerExpiry struct {
+	Expiry
+	HandshakeTime time.Time
+}
+
+// ScanCallerExpiries iterates over the last handshakes of the admins, operators and readers.
+func (c *Credentials) ScanCallerExpiries(yield func(Identity, CallerExpiry) bool) {
+	c.callerExpiries.Range(func(identity, expiry any) bool { return yield(identity.(Identity), expiry.(CallerExpiry)) })
+}
+
+// ForgetCallerExpiry removes expiry, unless identity has had another handshake.
+func (c *Credentials) ForgetCallerExpiry(identity Identity, expiry CallerExpiry) {
+	c.callerExpiries.CompareAndDelete(identity, expiry)
 }

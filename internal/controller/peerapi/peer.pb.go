@@ -523,7 +523,9 @@ type FindCallerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
 	// Whether the member's replica has revoked the identity.
-	Revoked       bool `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The time since the identity's last handshake with the member. Absent if its certificate expires soon.
+	RenewalAgeMs  *int64 `protobuf:"varint,3,opt,name=renewal_age_ms,json=renewalAgeMs,proto3,oneof" json:"renewal_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +572,13 @@ func (x *FindCallerResponse) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *FindCallerResponse) GetRenewalAgeMs() int64 {
+	if x != nil && x.RenewalAgeMs != nil {
+		return *x.RenewalAgeMs
+	}
+	return 0
 }
 
 type WaitForSwitchesRequest struct {
@@ -1134,10 +1143,12 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\tcondition\x18\x04 \x01(\v2$.holdfast.peerapi.v1.SwitchConditionR\tcondition\x12\"\n" +
 	"\rreport_age_ms\x18\x05 \x01(\x04R\vreportAgeMs\"/\n" +
 	"\x11FindCallerRequest\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\tR\bidentity\"D\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"\x82\x01\n" +
 	"\x12FindCallerResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x18\n" +
-	"\arevoked\x18\x02 \x01(\bR\arevoked\"\xc6\x01\n" +
+	"\arevoked\x18\x02 \x01(\bR\arevoked\x12)\n" +
+	"\x0erenewal_age_ms\x18\x03 \x01(\x03H\x00R\frenewalAgeMs\x88\x01\x01B\x11\n" +
+	"\x0f_renewal_age_ms\"\xc6\x01\n" +
 	"\x16WaitForSwitchesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1d\n" +
@@ -1267,6 +1278,7 @@ func file_internal_controller_peerapi_peer_proto_init() {
 		return
 	}
 	file_internal_controller_peerapi_peer_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_controller_peerapi_peer_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

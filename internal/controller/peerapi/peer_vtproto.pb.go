@@ -216,6 +216,10 @@ func (m *FindCallerResponse) CloneVT() *FindCallerResponse {
 	r := new(FindCallerResponse)
 	r.Found = m.Found
 	r.Revoked = m.Revoked
+	if rhs := m.RenewalAgeMs; rhs != nil {
+		tmpVal := *rhs
+		r.RenewalAgeMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -706,6 +710,9 @@ func (this *FindCallerResponse) EqualVT(that *FindCallerResponse) bool {
 		return false
 	}
 	if this.Revoked != that.Revoked {
+		return false
+	}
+	if p, q := this.RenewalAgeMs, that.RenewalAgeMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1516,6 +1523,11 @@ func (m *FindCallerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenewalAgeMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RenewalAgeMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Revoked {
 		i--
 		if m.Revoked {
@@ -2245,6 +2257,9 @@ func (m *FindCallerResponse) SizeVT() (n int) {
 	}
 	if m.Revoked {
 		n += 2
+	}
+	if m.RenewalAgeMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RenewalAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3637,6 +3652,26 @@ func (m *FindCallerResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalAgeMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RenewalAgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
