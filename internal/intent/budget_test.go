@@ -155,6 +155,18 @@ func TestRaiseLowersTheQuotaOnlyOfTenantsFarBelowIt(t *testing.T) {
 	requireExhausted(t, state, "exceeds its quota of 320000", small.PutPorts(18, 2)...)
 }
 
+func TestRaiseToFeatureVersion4LowersTheQuotaOfEveryTenant(t *testing.T) {
+	t.Parallel()
+	state := intent.NewStateAt(intent.FeatureVersion2)
+	large := intenttest.Tenant{Name: "large", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}
+	applyInBatches(t, state, slices.Concat(intenttest.PutHypervisors(1), large.PutTargets(), large.PutPorts(0, 10)))
+	applyInBatches(t, state, large.PutPorts(10, 10))
+	raiseFeatureVersionTo(t, state, intent.FeatureVersion4)
+	requireExhausted(t, state, "exceeds its quota of 320000", large.PutPorts(20, 1)...)
+	applyInBatches(t, state, large.PutPorts(0, 1))
+	applyInBatches(t, state, deletePorts(1))
+}
+
 func TestViewBudgetAdmitsEveryDeletion(t *testing.T) {
 	t.Parallel()
 	tenant := intenttest.Tenant{Name: "t", HypervisorCount: 100, GroupCount: 1, IPsPerPort: 1}

@@ -77,7 +77,8 @@ func (s *State) applySettingsChange(change *SettingsChange) (outcome Outcome) {
 			return err
 		}
 		previousVersion := s.current.GetFeatureVersion()
-		if settings.FeatureVersion > previousVersion {
+		// A preserved quota lets one tenant delay the others' changes beyond 5 s, so only a raise to a released version keeps it.
+		if settings.FeatureVersion > previousVersion && settings.FeatureVersion < FeatureVersion4 {
 			s.current.preserveQuotas(settings)
 		}
 		s.current.settings, outcome.SettingsChanged = settings, true
