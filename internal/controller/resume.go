@@ -29,6 +29,9 @@ func (s clusterService) Resume(ctx context.Context, call *connect.Request[holdfa
 }
 
 func (s clusterService) resume(ctx context.Context, request *holdfastv1.ResumeRequest) error {
+	if err := s.checkCallerBeforeCatchUp(ctx); err != nil {
+		return err
+	}
 	if !request.DisksNotRestored {
 		return newError(connect.CodeInvalidArgument, "disks_not_restored must be true")
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -203,5 +204,25 @@ func TestChangeOfTheCAEndsOldSessionsAndKeepsTheCluster(t *testing.T) {
 			return fmt.Errorf("unexpected response %v", response)
 		}
 		return err
+	})
+}
+
+func TestResumeAsksTheMembersForARevocation(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 3})
+	running, stopped, rebooted := f.Controllers[0], f.Controllers[1], f.Controllers[2]
+	f.requireNoError(rebooted.PowerOff())
+	f.waitUntil(func() error {
+		return getCallError(f, f.dial(running).Revoke, &holdfastv1.RevokeRequest{Role: "admin", Name: "eve"})
+	})
+	stopped.Kill()
+	f.startControllers(rebooted)
+	revoked := f.dialAs(rebooted, pki.Identity{Role: pki.RoleAdmin, Name: "eve"})
+	// The request is invalid, so an attempt for which the member answers too late has no effect.
+	f.waitUntil(func() error {
+		if err := getCallError(f, revoked.Resume, &holdfastv1.ResumeRequest{}); connect.CodeOf(err) != connect.CodePermissionDenied {
+			return fmt.Errorf("the outcome is %q, expected permission_denied", fmt.Sprint(err))
+		}
+		return nil
 	})
 }
