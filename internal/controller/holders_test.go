@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +19,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
+	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
@@ -204,6 +207,45 @@ func TestRestoreKeepsAwaitingHypervisorsWhoseAgentsAreDown(t *testing.T) {
 	err := getCallError(f, f.dial(f.Controllers[0]).RaiseFeatureVersion, &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: intent.FeatureVersion4})
 	f.requireOutcome(err, "failed_precondition", "hv-0 (no agent is connected), hv-1 (no agent is connected)")
 	require.NotContains(t, err.Error(), "hv-2")
+}
+
+// restoreWithThePreviousRelease leaves the only controller stopped, with two hypervisors whose agents are down.
+func restoreWithThePreviousRelease(t *testing.T) *fixture {
+	clustertest.RunInParallel(t)
+	previousBinary := release.GetBinary(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3, ControllerArguments: []string{"--checkpoint-log-bytes=1"}})
+	f.startFleet(2)
+	f.fleet.Kill()
+	path, controller := f.saveBackup(), f.Controllers[0]
+	f.requireNoError(controller.WipeDisk())
+	arguments := append([]string{"restore", path}, f.Topology.BuildInitArguments(0, controller.DataDirectory, controller.RuntimeDirectory)[2:]...)
+	output, err := exec.CommandContext(f.ctx, previousBinary, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return f
+}
+
+func (f *fixture) requireRaiseNeedsTheAgents() {
+	f.startControllers(f.Controllers[0])
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+	err := getCallError(f, f.dial(f.Controllers[0]).RaiseFeatureVersion, &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: intent.FeatureVersion4, DryRun: true})
+	require.ErrorContains(f.t, err, "hv-0 (no agent is connected)", "the raise omits the hypervisors")
+}
+
+func TestRestoreByThePreviousReleaseKeepsAwaitingHypervisors(t *testing.T) {
+	restoreWithThePreviousRelease(t).requireRaiseNeedsTheAgents()
+}
+
+func TestRestoredClusterThatThePreviousReleaseRanKeepsAwaitingHypervisors(t *testing.T) {
+	knownbug.ExpectFailure(t, "the raise omits the hypervisors", func(t *testing.T) {
+		f := restoreWithThePreviousRelease(t)
+		controller := f.Controllers[0]
+		controller.Command[0] = release.GetBinary(t)
+		f.startControllers(controller)
+		f.restartFromCheckpoint()
+		controller.Kill()
+		controller.Command[0] = f.Binary
+		f.requireRaiseNeedsTheAgents()
+	})
 }
 
 func TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart(t *testing.T) {

@@ -52,6 +52,11 @@ func (s *State) AssumeEarlierAgents() {
 	}
 }
 
+// IsRestoredWithoutAgents reports whether s is a restored backup for which AssumeEarlierAgents was not called, as by an earlier release.
+func (s *Snapshot) IsRestoredWithoutAgents() bool {
+	return s.settings.IncarnationPending && s.tables[tableMasterships].Len() == 0
+}
+
 // ScanMasteredHypervisors iterates over the hypervisors that MayHaveHadAgent reports, registered or not.
 func (s *Snapshot) ScanMasteredHypervisors() iter.Seq[string] {
 	return func(yield func(string) bool) {
