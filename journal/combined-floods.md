@@ -1,4 +1,4 @@
-# Nine floods at once cause an election (open)
+# Nine floods at once cause an election (partly fixed)
 
 **Found by** the `combined` flood of `internal/testbed/overload`; see [fair-admission.md](fair-admission.md).
 
@@ -14,6 +14,23 @@
 | One gate of 3 above those of lists, traces, watches and waits, and one rate for reads, waits and status | 1; 3; 2,157 | 1; 1; 4,273 |
 | The same, and API connections are read only while fewer than 16 goroutines are runnable | 1; 1; 4,696 | 0; 0; 5,993 |
 
-The shared limits gained nothing, and let one class delay the others. The backpressure lowered the peak from about 1,370 to 1,000 MiB and may prevent the election, but it delays every caller, and its cost at peak load was not measured. Neither was kept. The next step is backpressure on only the connections with many open streams, measured on a quiet machine.
+The shared limits gained nothing, and let one class delay the others. The backpressure lowered the peak from about 1,370 to 1,000 MiB and may prevent the election, but it delays every caller, and its cost at peak load was not measured. Neither was kept.
 
-**Test.** `TestCombinedFloodsCauseNoElection`, which is expected to fail.
+**Fix.** While 256 calls are in progress, the connections with 4 or more take turns, and a turn lasts until fewer than four goroutines wait per thread, at most 20 ms. Other controllers' connections are exempt. The table counts the runs of `TestCombinedFloodsCauseNoElection` with an election, on 4 cores of a host with a load average of 43 to 68.
+
+| What takes turns | From calls in all; per connection | Runnable goroutines on 2 threads | Elections |
+|---|---|---|---|
+| Nothing | | | 7 of 7 |
+| Reads of 4 KiB | 512; 4 | 8 | 4 of 10 |
+| Reads of 1 KiB | 512; 4 | 4 | 1 of 3 |
+| Reads, calls, rejections and stream messages | 128; 2 | 4 | 0 of 5 |
+| The same | 1,024; 4 | 8 | 1 of 4 |
+| The same (chosen) | 256; 4 | 8 | 0 of 8 |
+
+Reads alone were not enough: calls that a rate limit has delayed, and messages that a stream has buffered, become runnable without one.
+
+**What is left.** The leader still stalled for about 65 ms in 2 of those 8 runs, against 64 to 434 ms in every run before. In an execution trace of an earlier variant, the long runs were in allocations and flushes while the heap grew from 30 to 670 MB, which suggests page faults and collection. No turn can divide those, so an election remains possible on a loaded host.
+
+**Cost.** The floods were served 5,600 to 8,000 times in 4 s, against 6,800 to 14,300. A client's urgent call waits with the other calls of its connection.
+
+**Tests.** `TestOnlyBusyConnectionsOfASaturatedProcessTakeTurns`. `TestCombinedFloodsCauseNoElection` stays an intermittent expected failure.
