@@ -14,6 +14,6 @@
 - A checkpoint is compared with the committed terms and membership before its file is stored. If a current leader with at least as many voters contradicts them, the replica reports that it has diverged.
 - The peer service denies and audits other callers. A controller that is no member therefore passes `status` on to a member. A second tester found that it did so for revoked identities too, so it checks the caller against the revocations in that answer.
 
-**Cost.** Up to 4 KiB more in each membership entry and report. The fields need no feature version, because no decision of the state machine depends on them. A leader of `7c16761` adds no digests. A second reader noted that a lagging member with stale `peers` then stayed out, so after 1.5 s without a leader it also accepts a membership that follows its committed log and keeps its ID and its vote (`TestLaggingMemberAcceptsLaterMembersWithoutRecordedAncestors`). A cluster that an earlier release founded has no origin. Assigning one at the raise to feature version 4 was tried and undone: a tester showed that a disk from before the upgrade then took its own cluster for another founding, and stayed out or forked (`TestDiskFromBeforeAnUpgradeRejoinsAfterTheRaise`). Such a cluster instead refuses a connection whose first membership has the receiving voter as a non-voter, and ignores a later membership that has an origin and does not descend from its own, unless that origin names its own founders (`TestFounderWithoutAnOriginRecognizesItsCluster`). A second tester found that gap: a seed that was initialized at a later feature version made every voter diverge after a power cut. A controller that an earlier release initializes has no origin, so a member or a seed that is set up that way is still not recognized (`TestMemberThatAnEarlierReleaseInitializedAgainDoesNotLead` is expected to fail). The digests are no signatures, so the assumption that no certificate holder lies remains.
+**Cost.** Up to 4 KiB more in each membership entry and report. The fields need no feature version, because no decision of the state machine depends on them. A leader of `7c16761` adds no digests. A second reader noted that a lagging member with stale `peers` then stayed out, so after 1.5 s without a leader it also accepts a membership that follows its committed log and keeps its ID and its vote (`TestLaggingMemberAcceptsLaterMembersWithoutRecordedAncestors`). A cluster that an earlier release founded has no origin. Assigning one at the raise to feature version 4 was tried and undone: a tester showed that a disk from before the upgrade then took its own cluster for another founding, and stayed out or forked (`TestDiskFromBeforeAnUpgradeRejoinsAfterTheRaise`). Such a cluster instead ignores a later membership that has an origin and does not descend from its own, unless that origin names its own founders (`TestFounderWithoutAnOriginRecognizesItsCluster`). A second tester found that gap: a seed that was initialized at a later feature version made every voter diverge after a power cut. A controller that an earlier release initializes has no origin, and needs [other rules](initialized-again-by-an-earlier-release.md). The digests are no signatures, so the assumption that no certificate holder lies remains.
 
 **Tests.** `TestNonMemberIsIgnored`, `TestNonMemberNeitherFencesNorConfirmsNorTransfers`, `TestCheckpointThatContradictsTheCommittedLogIsRefused`, `TestControllerOfAnotherFoundingIsIgnored`, `TestSeedOfAnotherFoundingIsNoEvidence`, `TestPeerServiceAdmitsOnlyMembers`. `TestLaggingMemberAcceptsALeaderThatJoinedLater` guards against too strict a rule.

@@ -72,15 +72,23 @@ func (r *diskRecovery) listUnverifiedPeers() (names []string) {
 // CheckCheckpoint returns an error if the checkpoint of message, from the controller called name,
 // must not be stored: its file would replace one with the same index, and its content the log.
 func (r *Replica) CheckCheckpoint(name string, message *raftpb.Message) error {
-	if from := r.getPeer(name); !r.isListed(from) {
+	from := r.getPeer(name)
+	if !r.isListed(from) {
 		from.hasOtherMembership = true
 		return errors.New("its sender is not a member")
 	}
+	if from.contradiction != nil {
+		return errors.New(from.contradiction.evidence)
+	}
 	metadata, membership := message.Snapshot.GetMetadata(), mustDecodeMembership(message.Snapshot)
 	err := r.findContradiction(schema.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()}, membership)
-	// As in admitMembership, the side with fewer voters is taken for the fork.
-	if err != nil && message.GetTerm() >= r.term && len(membership.GetVoters()) >= len(r.membership.GetVoters()) && !r.isOtherFounding(membership) {
-		r.recovery.markDiverged("the leader's checkpoint was refused, because " + err.Error())
+	if err == nil || message.GetTerm() < r.term {
+		return err
+	}
+	if evidence := "the leader's checkpoint was refused, because " + err.Error(); r.prevailsOver(membership) {
+		r.recovery.recordContradiction(from, message.GetTerm(), evidence)
+	} else {
+		r.recovery.markDiverged(evidence)
 	}
 	return err
 }

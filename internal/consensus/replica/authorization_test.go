@@ -167,19 +167,30 @@ func TestLaggingMemberAcceptsLaterMembersWithoutRecordedAncestors(t *testing.T) 
 	requireResumed(t, s, lagging)
 }
 
-// This founder was initialized by an earlier release, and the others by this one.
+// The founder that is down was initialized by an earlier release, and the others by this one.
 func TestFounderWithoutAnOriginRecognizesItsCluster(t *testing.T) {
-	_, _, followers := startSimulation(t, 1, nil)
-	r := followers[0].replica
-	founding := r.membership.CloneVT()
-	founding.SetOrigin()
-	founding.Index++
-	require.True(t, r.isOtherFounding(founding), "a member was initialized again at a later feature version")
-
-	// A leader of the earlier release keeps the origin at an addition, and records no ancestor.
-	extended := founding.CloneVT()
-	extended.Members = append(extended.Members, &schema.Member{Name: "node-09", PeerAddress: "node-09:1"})
-	require.False(t, r.isOtherFounding(extended))
-	extended.SetOrigin()
-	require.True(t, r.isOtherFounding(extended))
+	for _, isRemovedAgain := range []bool{false, true} {
+		s := newSimulation(1, 3, 0)
+		absent, others := s.nodes[0], s.nodes[1:]
+		for _, n := range others {
+			n.disk.membership = n.disk.membership.CloneVT()
+			n.disk.membership.SetOrigin()
+		}
+		s.startAll()
+		requireResumed(t, s, absent)
+		absent.powerOff()
+		requireResumed(t, s, others[0])
+		added := &schema.Member{Name: "node-09", PeerAddress: "node-09:1"}
+		s.nodes = append(s.nodes, &simulatedNode{simulation: s, name: added.Name})
+		require.NoError(t, s.waitForOutcome(s.propose(others[0], &schema.Change{Action: &schema.Change_Add{Add: added}})))
+		if isRemovedAgain {
+			require.NoError(t, s.waitForOutcome(s.propose(others[0], &schema.Change{Action: &schema.Change_Remove{Remove: added.Name}})))
+		}
+		s.runFor(time.Second)
+		for _, n := range others { // A leader of the earlier release keeps the origin, and records no ancestor.
+			n.replica.membership.AncestorDigests = nil
+		}
+		absent.start()
+		requireResumed(t, s, absent)
+	}
 }

@@ -89,6 +89,9 @@ func (r *Replica) receiveCascaded(from *peer, message *raftpb.Message) {
 		r.downstream.ReportGap(from.name)
 		return
 	}
+	if r.log.describeReusedTerm(message) != "" {
+		return // Either side may have diverged. The subscription times out, and the leader's own append decides.
+	}
 	// Raft ignores the whole of an append that starts before the commit index.
 	skippedCount := commitIndex - message.GetIndex()
 	if skippedCount >= uint64(len(message.Entries)) {

@@ -114,10 +114,17 @@ func (r *Replica) isOtherFounding(reported *schema.Membership) bool {
 	if reported.HasOtherOrigin(r.newestMembership.GetOrigin()) {
 		return true
 	}
-	// Only a founder sets an origin. If this cluster's founders ran both releases, this disk may have their first membership without it.
-	if origin := reported.GetOrigin(); origin == r.membership.ComputeOrigin() && origin != reported.ComputeOrigin() {
+	if r.membership == nil {
 		return false
 	}
-	return r.membership != nil && r.newestMembership.Origin == 0 && reported.GetOrigin() != 0 && reported.Index > r.newestMembership.Index &&
+	// This history has the applied membership at each of those indexes.
+	if reported.MayBeFounding() && reported.Index >= r.membership.Index && reported.Index <= r.committedIndex {
+		return reported.ComputeDigest() != r.membership.ComputeDigest()
+	}
+	// Only a founder sets an origin. If this cluster's founders ran both releases, this disk may have their first membership without it.
+	if reported.GetOrigin() == r.membership.ComputeOrigin() {
+		return false
+	}
+	return r.newestMembership.Origin == 0 && reported.GetOrigin() != 0 && reported.Index > r.newestMembership.Index &&
 		reported.ListsAllAncestors() && !reported.DescendsFrom(r.membership) && !reported.DescendsFrom(r.newestMembership)
 }

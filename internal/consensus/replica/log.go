@@ -16,12 +16,14 @@ const (
 	maxCachedBytes   = 64 << 20
 )
 
-// Log indexes the durable log: the term of every entry, every membership entry,
+// Log indexes the durable log: the term and the digest of every entry, every membership entry,
 // and a cache of the latest entries.
 type Log struct {
 	compactedIndex, lastIndex uint64
 	// termStarts has the first position of each term, starting at or before compactedIndex.
-	termStarts  []schema.Position
+	termStarts []schema.Position
+	// digests has one element for each index from compactedIndex to lastIndex.
+	digests     []uint32
 	memberships []*schema.Membership
 	cache       []*raftpb.Entry
 	cacheBytes  int
@@ -33,6 +35,7 @@ func NewLog(compactedIndex, compactedTerm uint64) *Log {
 		compactedIndex: compactedIndex,
 		lastIndex:      compactedIndex,
 		termStarts:     []schema.Position{{Term: compactedTerm, Index: compactedIndex}},
+		digests:        []uint32{0},
 	}
 }
 
@@ -54,6 +57,7 @@ func (l *Log) Append(entry *raftpb.Entry) {
 	if entry.GetType() == raftpb.EntryConfChangeV2 {
 		l.memberships = append(l.memberships, schema.MustDecodeEntry(entry).Membership)
 	}
+	l.digests = append(l.digests[:index-l.compactedIndex], schema.ComputeEntryDigest(l.getDigest(index-1), entry))
 	l.lastIndex = index
 	l.cache = append(l.cache, entry)
 	l.cacheBytes += len(entry.Data)
@@ -71,6 +75,7 @@ func (l *Log) evictOldestEntry() {
 func (l *Log) compact(index uint64) {
 	l.termStarts = l.termStarts[l.findTermStart(index):]
 	l.memberships = l.getMembershipsAfter(index)
+	l.digests = l.digests[index-l.compactedIndex:]
 	l.compactedIndex = index
 	for len(l.cache) > 0 && l.cache[0].GetIndex() <= index {
 		l.evictOldestEntry()

@@ -80,6 +80,8 @@ type peer struct {
 	confirmedNonce uint64
 	// hasOtherMembership is set by a message that suggests another membership, until the next probe.
 	hasOtherMembership bool
+	// contradiction is set while the peer is ignored because of its log.
+	contradiction *contradiction
 }
 
 type peerTable struct {
@@ -196,6 +198,9 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 }
 
 func (r *Replica) transmit(to *peer, message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgApp {
+		r.log.attachDigest(message)
+	}
 	r.recordTransfer(schema.Message{Raft: message})
 	if !r.Host.Send(to.name, schema.Message{Raft: message}) && message.GetType() == raftpb.MsgApp && r.role == raft.StateLeader {
 		r.raft.ReportUnreachable(message.GetTo())

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"time"
 
@@ -40,6 +39,8 @@ type readRound struct {
 	index uint64
 	// term is that of the leader that was asked.
 	term uint64
+	// committedIndex is this replica's at startedAt, so the answer is at least that.
+	committedIndex uint64
 }
 
 // ReplicaLag describes the last completed round, in the time base of SetTime.
@@ -101,7 +102,7 @@ func (r *Replica) startReadRound(isTick bool) {
 		return
 	}
 	r.lastRoundSequence++
-	r.readRounds = append(r.readRounds, readRound{sequence: r.lastRoundSequence, startedAt: r.realNow, term: r.term})
+	r.readRounds = append(r.readRounds, readRound{sequence: r.lastRoundSequence, startedAt: r.realNow, term: r.term, committedIndex: r.committedIndex})
 	request := &schema.ReadRequest{Nonce: r.nonce, Sequence: r.lastRoundSequence, Urgent: r.needsReadRound, HasBacklog: r.getBacklogAge() > backlogThreshold}
 	r.downstream.FillRequest(r.getDownstreamState(), request)
 	r.needsReadRound = false
@@ -116,15 +117,15 @@ func (r *Replica) startReadRound(isTick bool) {
 }
 
 // receiveReadResponse also answers all earlier rounds, which started before this one.
-func (r *Replica) receiveReadResponse(response *schema.ReadResponse) {
+func (r *Replica) receiveReadResponse(from *peer, response *schema.ReadResponse) {
 	if response.Nonce != r.nonce {
 		return
 	}
-	// Raft never compares entries below the commit index, so nothing else exposes a diverged log that is longer than the leader's.
-	position := slices.IndexFunc(r.readRounds, func(round readRound) bool { return round.sequence == response.Sequence })
-	if position >= 0 && r.recovery.precedesCommittedEntries(response.Index, r.readRounds[position].term) {
-		r.recovery.markDiverged(fmt.Sprintf("the leader of term %d has committed only index %d", r.readRounds[position].term, response.Index))
-		return
+	if position := slices.IndexFunc(r.readRounds, func(round readRound) bool { return round.sequence == response.Sequence }); position >= 0 {
+		if evidence := r.recovery.findReadContradiction(r.readRounds[position], response); evidence != "" {
+			r.recovery.recordContradiction(from, r.readRounds[position].term, evidence)
+			return
+		}
 	}
 	r.downstream.ConfirmIndex(response.Index)
 	if !response.AssignsUpstreams {
@@ -230,9 +231,11 @@ func (r *Replica) answerReads(states []raft.ReadState) {
 			continue
 		}
 		for _, waiting := range r.confirming {
-			response := &schema.ReadResponse{Nonce: waiting.request.Nonce, Sequence: waiting.request.Sequence, Index: state.Index, AssignsUpstreams: true}
+			response := &schema.ReadResponse{
+				Nonce: waiting.request.Nonce, Sequence: waiting.request.Sequence, Index: state.Index, Digest: r.getCommittedDigest(state.Index), AssignsUpstreams: true,
+			}
 			if waiting.from == r.self {
-				r.receiveReadResponse(response)
+				r.receiveReadResponse(r.self, response)
 			} else {
 				r.sendControl(waiting.from, &schema.Control{Body: &schema.Control_ReadResponse{ReadResponse: response}})
 			}

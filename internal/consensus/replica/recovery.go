@@ -151,6 +151,9 @@ func (r *diskRecovery) receiveReport(from *peer, report *schema.Report) {
 	if report.Nonce != r.nonce || r.isOtherCluster(report.ClusterId) || !r.admitMembership(report.ClusterId, report.Membership) {
 		return
 	}
+	if report.IsLeader && report.Membership.GetIndex() <= r.membership.GetIndex() && r.prevailsOver(report.Membership) {
+		return // It leads a fork or another founding, or is about to apply the later membership.
+	}
 	report.Name = from.name
 	from.report, from.reportAt = report, r.now
 	if !r.IsSearching() || r.state.IsDiverged {

@@ -291,6 +291,10 @@ func (r *Replica) Receive(name string, message schema.Message) {
 		r.recovery.receiveUnlisted(from, message.Control)
 		return
 	}
+	if from.contradiction != nil {
+		r.recovery.receiveFromContradicted(from, message.Control)
+		return
+	}
 	r.recordTransfer(message)
 	if message.Raft.GetType() == raftpb.MsgSnap && r.CheckCheckpoint(name, message.Raft) != nil {
 		return
@@ -311,7 +315,7 @@ func (r *Replica) Receive(name string, message schema.Message) {
 	case *schema.Control_ReadRequest:
 		r.receiveReadRequest(from, body.ReadRequest)
 	case *schema.Control_ReadResponse:
-		r.receiveReadResponse(body.ReadResponse)
+		r.receiveReadResponse(from, body.ReadResponse)
 	case *schema.Control_Resignation:
 		r.receiveResignation(from, body.Resignation.Term)
 	case *schema.Control_TransferRequest:
@@ -341,7 +345,7 @@ func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		isFromLeader = message.GetTerm() >= r.term
-		if isFromLeader && !r.admitLeaderMessage(message) {
+		if isFromLeader && !r.admitLeaderMessage(from, message) {
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
@@ -379,7 +383,7 @@ func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
 }
 
 // admitLeaderMessage filters a message from the leader of the current or a later term.
-func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
+func (r *Replica) admitLeaderMessage(from *peer, message *raftpb.Message) bool {
 	if message.GetTerm() == r.resignedTerm {
 		return false // Overtaken by the resignation, which uses another connection.
 	}
@@ -391,8 +395,11 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 		r.recovery.markDiskLost(fmt.Sprintf("it acknowledged index %d but its log ends at %d", message.GetCommit(), r.log.lastIndex))
 		return false
 	}
-	if message.GetType() == raftpb.MsgApp && r.recovery.conflictsWithCommittedEntry(schema.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
-		r.recovery.markDiverged(fmt.Sprintf("the leader has term %d at the committed index %d", message.GetLogTerm(), message.GetIndex()))
+	if message.GetType() != raftpb.MsgApp {
+		return true
+	}
+	if evidence := r.recovery.findAppendContradiction(message); evidence != "" {
+		r.recovery.recordContradiction(from, message.GetTerm(), evidence)
 		return false
 	}
 	return true

@@ -10,6 +10,8 @@ const (
 	// maxAncestorCount bounds Membership.AncestorDigests to 4 KiB. The rejoin of a voter adds three, and that of a non-voter one.
 	maxAncestorCount = 512
 	maxRemovedCount  = 16
+	// maxFoundingIndex is above the index of a new cluster's first membership, which is its feature version.
+	maxFoundingIndex = 8
 )
 
 // ComputeDigest identifies the membership. It omits the addresses, which founders may have spelled differently.
@@ -28,6 +30,16 @@ func (m *Membership) SetOrigin() { m.Origin = m.ComputeOrigin() }
 // ComputeOrigin returns the origin that m would have as a first membership.
 func (m *Membership) ComputeOrigin() uint64 {
 	return (&Membership{Members: m.GetMembers()}).ComputeDigest()
+}
+
+// MayBeFounding reports whether m has the index and the member IDs that a new cluster starts with.
+func (m *Membership) MayBeFounding() bool {
+	for i, member := range m.GetMembers() {
+		if member.Id != uint64(i+1) || member.JoiningId != 0 {
+			return false
+		}
+	}
+	return m != nil && m.Index <= maxFoundingIndex && !m.IsJoint()
 }
 
 // SetParent records that m directly follows parent.
@@ -53,16 +65,6 @@ func (m *Membership) FindRemoved(name string) *Member {
 
 // ListsAllAncestors reports whether no digest has been dropped from AncestorDigests for its length.
 func (m *Membership) ListsAllAncestors() bool { return len(m.GetAncestorDigests()) < maxAncestorCount }
-
-// ListFoundingNonVoters returns the names of the non-voters if m is the first membership of its origin.
-func (m *Membership) ListFoundingNonVoters() (names []string) {
-	for _, member := range m.GetMembers() {
-		if m.Origin != 0 && len(m.AncestorDigests) == 0 && !member.Voter && !member.Promote {
-			names = append(names, member.Name)
-		}
-	}
-	return names
-}
 
 // DescendsFrom reports whether m is ancestor, or is known to have been derived from it.
 func (m *Membership) DescendsFrom(ancestor *Membership) bool {

@@ -4,6 +4,7 @@ package schema
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -99,6 +100,18 @@ func MustDecodeEntry(entry *raftpb.Entry) DecodedEntry {
 		panic(fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err))
 	}
 	return decoded
+}
+
+// ComputeEntryDigest identifies the log up to entry, whose predecessor has the digest previous. 0 means unknown.
+// The header of a command is unique to one log, so it needs no predecessor. Any other entry can be the same in a fork.
+func ComputeEntryDigest(previous uint32, entry *raftpb.Entry) uint32 {
+	if entry.GetType() == raftpb.EntryNormal && len(entry.Data) >= entryHeaderSize {
+		return max(1, crc32.ChecksumIEEE(entry.Data[:entryHeaderSize]))
+	}
+	if previous == 0 {
+		return 0
+	}
+	return max(1, crc32.Update(previous, crc32.IEEETable, entry.Data))
 }
 
 // MustMarshal encodes a message whose strings are valid UTF-8, which cannot fail.

@@ -930,11 +930,9 @@ type Hello struct {
 	// Always true. Release abd0186 closes the connection at a compressed frame.
 	AcceptsCompression bool `protobuf:"varint,7,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
 	// The origin of the sender's membership.
-	Origin uint64 `protobuf:"fixed64,8,opt,name=origin,proto3" json:"origin,omitempty"`
-	// The non-voters of the sender's membership, while that is its first. A receiver without an origin compares them with its own role.
-	FoundingNonVoters []string `protobuf:"bytes,9,rep,name=founding_non_voters,json=foundingNonVoters,proto3" json:"founding_non_voters,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Origin        uint64 `protobuf:"fixed64,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1021,13 +1019,6 @@ func (x *Hello) GetOrigin() uint64 {
 		return x.Origin
 	}
 	return 0
-}
-
-func (x *Hello) GetFoundingNonVoters() []string {
-	if x != nil {
-		return x.FoundingNonVoters
-	}
-	return nil
 }
 
 // Change is an operator's membership change.
@@ -1702,8 +1693,10 @@ type ReadResponse struct {
 	Index    uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// Always true. Release abd0186 sends no Assignment.
 	AssignsUpstreams bool `protobuf:"varint,4,opt,name=assigns_upstreams,json=assignsUpstreams,proto3" json:"assigns_upstreams,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The digest of the entry at index, or 0 if it is not known. Release 7c16761 sends none.
+	Digest        uint32 `protobuf:"fixed32,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1762,6 +1755,13 @@ func (x *ReadResponse) GetAssignsUpstreams() bool {
 		return x.AssignsUpstreams
 	}
 	return false
+}
+
+func (x *ReadResponse) GetDigest() uint32 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 // Resignation says that the sender stopped leading term.
@@ -2524,7 +2524,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x0f \x01(\v2!.holdfast.consensus.v1.AssignmentH\x00R\n" +
 	"assignmentB\x06\n" +
-	"\x04body\"\xde\x02\n" +
+	"\x04body\"\xae\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -2534,8 +2534,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x04lane\x18\x05 \x01(\rR\x04lane\x122\n" +
 	"\x15accepts_health_probes\x18\x06 \x01(\bR\x13acceptsHealthProbes\x12/\n" +
 	"\x13accepts_compression\x18\a \x01(\bR\x12acceptsCompression\x12\x16\n" +
-	"\x06origin\x18\b \x01(\x06R\x06origin\x12.\n" +
-	"\x13founding_non_voters\x18\t \x03(\tR\x11foundingNonVoters\"{\n" +
+	"\x06origin\x18\b \x01(\x06R\x06origin\"{\n" +
 	"\x06Change\x121\n" +
 	"\x03add\x18\x01 \x01(\v2\x1d.holdfast.consensus.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\x02 \x01(\tH\x00R\apromote\x12\x18\n" +
@@ -2586,12 +2585,13 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\n" +
 	"is_refused\x18\x01 \x01(\bR\tisRefused\x12\x1d\n" +
 	"\n" +
-	"is_waiting\x18\x02 \x01(\bR\tisWaiting\"\x83\x01\n" +
+	"is_waiting\x18\x02 \x01(\bR\tisWaiting\"\x9b\x01\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12+\n" +
-	"\x11assigns_upstreams\x18\x04 \x01(\bR\x10assignsUpstreams\"!\n" +
+	"\x11assigns_upstreams\x18\x04 \x01(\bR\x10assignsUpstreams\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\aR\x06digest\"!\n" +
 	"\vResignation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"%\n" +
 	"\x0fTransferRequest\x12\x12\n" +

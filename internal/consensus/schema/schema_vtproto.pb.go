@@ -319,11 +319,6 @@ func (m *Hello) CloneVT() *Hello {
 	r.AcceptsHealthProbes = m.AcceptsHealthProbes
 	r.AcceptsCompression = m.AcceptsCompression
 	r.Origin = m.Origin
-	if rhs := m.FoundingNonVoters; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.FoundingNonVoters = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -576,6 +571,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.Sequence = m.Sequence
 	r.Index = m.Index
 	r.AssignsUpstreams = m.AssignsUpstreams
+	r.Digest = m.Digest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1449,15 +1445,6 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.Origin != that.Origin {
 		return false
 	}
-	if len(this.FoundingNonVoters) != len(that.FoundingNonVoters) {
-		return false
-	}
-	for i, vx := range this.FoundingNonVoters {
-		vy := that.FoundingNonVoters[i]
-		if vx != vy {
-			return false
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1831,6 +1818,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		return false
 	}
 	if this.AssignsUpstreams != that.AssignsUpstreams {
+		return false
+	}
+	if this.Digest != that.Digest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2890,15 +2880,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FoundingNonVoters) > 0 {
-		for iNdEx := len(m.FoundingNonVoters) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.FoundingNonVoters[iNdEx])
-			copy(dAtA[i:], m.FoundingNonVoters[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FoundingNonVoters[iNdEx])))
-			i--
-			dAtA[i] = 0x4a
-		}
-	}
 	if m.Origin != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
@@ -3576,6 +3557,12 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Digest != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Digest))
+		i--
+		dAtA[i] = 0x2d
 	}
 	if m.AssignsUpstreams {
 		i--
@@ -4601,12 +4588,6 @@ func (m *Hello) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 9
 	}
-	if len(m.FoundingNonVoters) > 0 {
-		for _, s := range m.FoundingNonVoters {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4865,6 +4846,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	}
 	if m.AssignsUpstreams {
 		n += 2
+	}
+	if m.Digest != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7088,38 +7072,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FoundingNonVoters", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FoundingNonVoters = append(m.FoundingNonVoters, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8664,6 +8616,16 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AssignsUpstreams = bool(v != 0)
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -106,9 +105,7 @@ func (t *Transport) compareClusterID(hello *schema.Hello) (isSameCluster bool, e
 	if clusterID != peerClusterID {
 		return false, fmt.Errorf("%w: its cluster ID is %q, expected %q", errOtherCluster, peerClusterID, clusterID)
 	}
-	// A sender that takes this voter for a non-voter could lead without a vote of this cluster.
-	isDemoted := slices.Contains(hello.FoundingNonVoters, t.name) && membership.GetOrigin() == 0 && membership.FindMember(t.name).GetVoter()
-	if isDemoted || membership.HasOtherOrigin(hello.Origin) {
+	if membership.HasOtherOrigin(hello.Origin) {
 		return false, fmt.Errorf("%w: it has the cluster ID %q too, but was founded with other members", errOtherCluster, clusterID)
 	}
 	return true, nil

@@ -164,8 +164,6 @@ func (t *Transport) buildHello(purpose schema.Purpose, lane uint32) schema.Messa
 		PeerAddress: t.membership.FindPeer(t.name).GetPeerAddress(),
 		Origin:      t.membership.GetOrigin(),
 
-		FoundingNonVoters: t.membership.ListFoundingNonVoters(),
-
 		AcceptsHealthProbes: true,
 		AcceptsCompression:  true,
 	}}}}
