@@ -87,7 +87,7 @@ func (n *Node) MembersChanged() <-chan struct{} { return *n.membersChanged.Load(
 func (n *Node) AddMember(ctx context.Context, member Member) error {
 	added := encodeMember(member)
 	added.Promote = member.Voter
-	return n.submitChange(ctx, &schema.Change{Action: &schema.Change_Add{Add: added}})
+	return n.submitAddition(ctx, added)
 }
 
 // ReplaceMember registers member under a new name. Once it has caught up, one
@@ -95,6 +95,13 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 func (n *Node) ReplaceMember(ctx context.Context, oldName string, member Member) error {
 	added := encodeMember(member)
 	added.Promote, added.Replaces = true, oldName
+	return n.submitAddition(ctx, added)
+}
+
+func (n *Node) submitAddition(ctx context.Context, added *schema.Member) error {
+	if err := checkResolvedAddresses(ctx, n.membership.Load().GetMembers(), []*schema.Member{added}); err != nil {
+		return replica.Refuse(fmt.Errorf("%w: %w", ErrInvalidChange, err))
+	}
 	return n.submitChange(ctx, &schema.Change{Action: &schema.Change_Add{Add: added}})
 }
 

@@ -53,6 +53,9 @@ func Create(dataDirectoryPath string, options CreateOptions) error {
 		}
 		membership.Members = append(membership.Members, founder)
 	}
+	if err := checkResolvedAddresses(context.Background(), nil, membership.Members); err != nil {
+		return err
+	}
 	membership.SortMembers()
 	for i, member := range membership.Members {
 		member.Id = uint64(i + 1)

@@ -81,9 +81,9 @@ func (m *Member) validate() error {
 // It is no part of Validate, because stored memberships may have such duplicates.
 func (m *Membership) CheckAddresses(added *Member) error {
 	for _, member := range m.GetMembers() {
-		for _, address := range added.listAddresses() {
+		for _, address := range added.ListAddresses() {
 			isEqual := func(other string) bool { return strings.EqualFold(other, address) }
-			if member.Name != added.Name && address != "" && slices.ContainsFunc(member.listAddresses(), isEqual) {
+			if member.Name != added.Name && address != "" && slices.ContainsFunc(member.ListAddresses(), isEqual) {
 				return fmt.Errorf("address %q of member %q is already in use by member %q", address, added.Name, member.Name)
 			}
 		}
@@ -91,7 +91,8 @@ func (m *Membership) CheckAddresses(added *Member) error {
 	return nil
 }
 
-func (m *Member) listAddresses() []string {
+// ListAddresses returns the peer, API and agent address. The last two may be empty.
+func (m *Member) ListAddresses() []string {
 	return []string{m.PeerAddress, m.ApiAddress, m.AgentAddress}
 }
 
