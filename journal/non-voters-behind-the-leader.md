@@ -12,4 +12,6 @@ The first version served all of them at once. Its longest lag in the simulation 
 
 **Cost.** Between its turns a non-voter is not current. The longest lag in the simulation is 0.5 s with 6 such members and 1.1 s with 24. That needs reads of the real size: with the simulation's default of 8 entries for each read, 24 members fell behind without end. So will any number whose sum of log rates exceeds the rate of one catch-up.
 
-**Tests.** `TestNonVotersThatReachOnlyTheLeaderKeepReplicating`, `TestLeaderServesUnservedMembersInTurns`.
+**Second fix.** Such members were thus never current, although the leader sent each a whole copy of the log anyway. A non-voter that has heard from nobody but the leader for 1.5 s now leaves the tree, and Raft replicates to it directly, with the usual pacing of a catch-up. The first probe from a follower brings it back. Late upstreams alone do not have that effect, so the limit on the leader's copies still holds when followers are overloaded, and non-voters that reach each other still form a tree. With 24 members the lag is then below 100 ms. The cost is that the leader sends a large entry to all of them at once, as it does without cascading.
+
+**Tests.** `TestManyNonVotersThatReachOnlyTheLeaderStayCurrent`, `TestNonVotersThatReachNoFollowerServeEachOther`, `TestNonVotersThatReachOnlyTheLeaderKeepReplicating`, `TestLeaderServesUnservedMembersInTurns`.

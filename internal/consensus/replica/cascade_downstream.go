@@ -14,6 +14,15 @@ import (
 // Fewer cost the leader less than its followers do, and save a hop.
 const minCascadedNonVoters = 4
 
+// isolationTimeout exceeds the time in which a returning non-voter connects to all members.
+const isolationTimeout = 1500 * time.Millisecond
+
+// reachesOnlyLeader reports whether this member has followers to hear from, and hears neither them nor any non-voter.
+// No tree can serve it then. It needs a copy from the leader either way, and would never be current if it waited for turns.
+func (r *Replica) reachesOnlyLeader() bool {
+	return r.leader != nil && r.now-max(r.lastNonLeaderContactAt, r.electedAt) > isolationTimeout && len(r.membership.Members)-r.nonVoterCount > 1
+}
+
 // isCascadeEnabled reports whether the applied membership is large enough for cascading.
 func (r *Replica) isCascadeEnabled() bool {
 	return r.nonVoterCount >= minCascadedNonVoters && !r.DisableCascading
@@ -28,7 +37,7 @@ func (r *Replica) canSubscribe(p *peer) bool {
 func (r *Replica) getDownstreamState() cascade.State {
 	state := cascade.State{
 		Now: r.now, Term: r.term, MemberID: r.self.id, CommitIndex: r.state.CommitIndex, DurableIndex: r.committedIndex,
-		IsEnabled: r.isCascadeEnabled() && r.canSubscribe(r.self),
+		IsEnabled: r.isCascadeEnabled() && r.canSubscribe(r.self) && !r.reachesOnlyLeader(),
 		Timeout:   r.detector.GetTimeout() + r.roundTrip, EarliestTimeoutAt: r.stallEndedAt + stallGracePeriod,
 	}
 	if r.leader != nil {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func TestNonVotersThatReachOnlyTheLeaderKeepReplicating(t *testing.T) {
@@ -49,17 +48,32 @@ func TestNonVotersThatReachOnlyTheLeaderKeepReplicating(t *testing.T) {
 
 // With the simulation's default size of a load, a turn is too short to catch up.
 func TestManyNonVotersThatReachOnlyTheLeaderStayCurrent(t *testing.T) {
-	knownbug.ExpectFailure(t, "the non-voters fall behind", func(t *testing.T) {
-		if isRaceDetectorEnabled() {
-			t.Skip("the simulation is too slow under the race detector")
+	if isRaceDetectorEnabled() {
+		t.Skip("the simulation is too slow under the race detector")
+	}
+	t.Parallel()
+	s := startCascade(t, 24, nil)
+	leader := s.findLeader()
+	for _, n := range s.nonVoters {
+		for _, other := range s.nodes {
+			s.getLink(n, other).isBlocked, s.getLink(other, n).isBlocked = other != leader, other != leader
 		}
-		s := startCascade(t, 24, nil)
-		leader := s.findLeader()
-		for _, n := range s.nonVoters {
-			for _, other := range s.nodes {
-				s.getLink(n, other).isBlocked, s.getLink(other, n).isBlocked = other != leader, other != leader
-			}
+	}
+	require.Less(t, s.measureLag(7*time.Second, s.nonVoters), 2*time.Second, "the non-voters fall behind")
+	require.Less(t, s.measureLag(time.Second, s.nonVoters), MaxStaleness)
+}
+
+func TestNonVotersThatReachNoFollowerServeEachOther(t *testing.T) {
+	t.Parallel()
+	s := startCascade(t, 8, nil)
+	leader := s.findLeader()
+	for _, n := range s.nonVoters {
+		for _, voter := range s.nodes[:cascadeVoterCount] {
+			s.getLink(n, voter).isBlocked, s.getLink(voter, n).isBlocked = voter != leader, voter != leader
 		}
-		require.Less(t, s.measureLag(7*time.Second, s.nonVoters), 2*time.Second, "the non-voters fall behind")
-	})
+	}
+	s.runFor(3 * isolationTimeout)
+	for _, n := range s.nonVoters {
+		require.False(t, n.replica.reachesOnlyLeader(), n.name)
+	}
 }

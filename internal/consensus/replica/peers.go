@@ -93,6 +93,8 @@ type peerTable struct {
 	peersByID map[uint64]*peer
 	// isTicking is set while the periodic heartbeats are sent.
 	isTicking bool
+	// lastNonLeaderContactAt is the time of the last message or probe from any other controller than the leader.
+	lastNonLeaderContactAt time.Duration
 }
 
 func (r *Replica) getPeer(name string) *peer {

@@ -275,6 +275,9 @@ func (r *Replica) processReady() {
 // Receive handles a validated message from the member called name. For a
 // snapshot message, the checkpoint must already be durable.
 func (r *Replica) Receive(name string, message schema.Message) {
+	if r.leader == nil || name != r.leader.name {
+		r.lastNonLeaderContactAt = r.now
+	}
 	if message.IsHealthProbe() {
 		r.detector.Receive(r.realNow, name, message.Control)
 		return
