@@ -64,14 +64,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Network.setDefaults()
-	err := runOnce(ctx, config)
-	// Opening the data directory again repairs it or sets it aside. Damage that
-	// recurs within one process is the supervisor's and the operator's to handle.
-	if errors.Is(err, consensus.ErrCorrupt) && ctx.Err() == nil {
-		config.Logger.Error("restarting because the data directory is corrupt", "error", err)
-		err = runOnce(ctx, config)
-	}
-	return err
+	return restartWhileCorrupt(ctx, config.Logger, minCorruptionInterval, func() error { return runOnce(ctx, config) })
 }
 
 func runOnce(ctx context.Context, config Config) error {
