@@ -172,7 +172,7 @@ func TestPromises(t *testing.T) {
 					t.Errorf("%s: %d violations, the first:\n%s", check, len(messages), strings.Join(messages[:min(3, len(messages))], "\n"))
 				}
 				assert.Positive(t, min(len(r.record.reads), len(r.record.tables), result.waitCount), "reads, tables and waits")
-				assert.Positive(t, min(len(r.record.lists), result.watchedCount, result.activeCount), "lists, watched transactions and active statuses")
+				assert.Positive(t, min(len(r.record.lists), result.watchedCount, result.activeCount, result.deletionCount), "lists, watched transactions, active statuses and deletions")
 				if !t.Failed() && s.name == shortSchedule.name {
 					checkThatEachCheckCanFail(t, &r.record)
 				}
@@ -204,10 +204,10 @@ func runSchedule(t *testing.T, s schedule, seed uint64) (*run, *verdict) {
 		result.report("documented procedure works", "%s", failure)
 	}
 	length := r.getTime()
-	t.Logf("RESULT %s: %d violated checks; %d writes, %d acknowledged, %d reads, %d tables, %d waits, %d new epochs, %d timed refusals; "+
+	t.Logf("RESULT %s: %d violated checks; %d writes, %d acknowledged, %d deletions, %d reads, %d tables, %d waits, %d new epochs, %d timed refusals; "+
 		"%d lists, %d watches, %d compacted, %d watched transactions, %d active statuses; "+
 		"slowest delivery %v, refusal %v, write beside over-limit requests %v; longest silence %v; stalled for %v of %v",
-		t.Name(), len(result.violations), len(r.record.writes), result.acknowledgedCount, len(r.record.reads), len(r.record.tables), result.waitCount, result.epochCount, result.refusalCount,
+		t.Name(), len(result.violations), len(r.record.writes), result.acknowledgedCount, result.deletionCount, len(r.record.reads), len(r.record.tables), result.waitCount, result.epochCount, result.refusalCount,
 		len(r.record.lists), len(r.record.watches), r.record.compactedCount, result.watchedCount, result.activeCount,
 		roundDuration(result.slowestDelivery), roundDuration(result.slowestRefusal), roundDuration(result.slowestOverloaded), roundDuration(result.longestSilence),
 		roundDuration(length-r.record.getRunTime(0, length)), roundDuration(length))

@@ -20,7 +20,7 @@ type verdict struct {
 	violations map[string][]string
 
 	acknowledgedCount, refusalCount, waitCount, epochCount             int
-	watchedCount, activeCount                                          int
+	watchedCount, activeCount, deletionCount                           int
 	slowestDelivery, slowestRefusal, slowestOverloaded, longestSilence time.Duration
 }
 
@@ -32,7 +32,7 @@ type checker struct {
 
 func checkRecord(r *record) *verdict {
 	c := checker{r, &verdict{violations: map[string][]string{}}, buildModel(r.writes)}
-	c.acknowledgedCount = len(c.model.writes)
+	c.acknowledgedCount, c.deletionCount = len(c.model.writes), c.model.deletionCount
 	c.checkDurability()
 	c.checkLimitedRequests()
 	c.checkLinearizability()
@@ -71,8 +71,12 @@ func (c checker) checkDurability() {
 		}
 	}
 	for port := range c.model.ports {
-		if expected := c.model.getPort(port, math.MaxUint64); c.finalPorts[port] != expected {
-			c.report("P1 final intent", "the final List has %+v, expected %+v", c.finalPorts[port], expected)
+		expected := c.model.getPort(port, math.MaxUint64)
+		actual, exists := c.finalPorts[port]
+		if expected.isPresent() && actual != expected {
+			c.report("P1 final intent", "the final List has %+v, expected %+v", actual, expected)
+		} else if !expected.isPresent() && exists {
+			c.report("P1 deletion is kept", "the final List has %+v", actual)
 		}
 	}
 }
@@ -99,7 +103,7 @@ func (c checker) checkLinearizability() {
 	writes := slices.Clone(calls)
 	for _, r := range c.reads {
 		calls = append(calls, r.call)
-		if expected := c.model.getPort(r.value.port, r.version); r.value != expected {
+		if expected := c.model.getPort(r.value.port, r.version); r.version > 0 && r.value != expected {
 			c.report("P1 read returns its version", "%+v, expected %+v", r, expected)
 		}
 	}
@@ -117,8 +121,11 @@ func (c checker) checkLinearizability() {
 		}
 	}
 	for _, r := range c.reads {
-		if known := getKnownVersion(r.sent); r.version < known {
+		known := getKnownVersion(r.sent)
+		if r.version > 0 && r.version < known {
 			c.report("P1 read is current", "%+v was sent after version %d was returned", r, known)
+		} else if r.version == 0 && !c.model.mayBeAbsent(r.value.port, known, r.returned) {
+			c.report("P1 only a deleted port is not found", "%+v was sent after version %d was returned", r, known)
 		}
 	}
 }
@@ -195,8 +202,8 @@ func (c checker) checkTables() {
 // checkSamples relies on all ports of a network having the same number of flows.
 func (c checker) checkSamples(hypervisor int) {
 	type shape struct {
-		localCounts [networkCount]int
-		raised      bool
+		localCounts, portCounts [networkCount]int
+		raised                  bool
 	}
 	flowCounts := map[shape]uint64{}
 	var previous *sample
@@ -210,7 +217,7 @@ func (c checker) checkSamples(hypervisor int) {
 		}
 		expected := c.model.getSwitch(hypervisor, current.Version)
 		if current.Version <= c.raiseAfter || current.Version >= c.raiseBy {
-			key := shape{expected.localCounts, current.Version > c.raiseAfter}
+			key := shape{expected.localCounts, expected.portCounts, current.Version > c.raiseAfter}
 			if flowCounts[key] == 0 {
 				flowCounts[key] = current.FlowCount
 			}

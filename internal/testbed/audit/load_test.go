@@ -21,6 +21,7 @@ const (
 	attemptTimeout = 4 * time.Second
 	tunnelFormat   = "192.0.2.%d"
 	firstTunnel    = 10
+	deletionOdds   = 6
 )
 
 func (r *run) parseOperation(format string, arguments ...any) *holdfastv1.Operation {
@@ -65,6 +66,18 @@ func (r *run) drawWrite(networkIndex, portCount int) *write {
 	return w
 }
 
+// drawWriteOrDeletion is drawWrite, except that it deletes each port with a probability of one in deletionOdds. Such a port may not exist.
+func (r *run) drawWriteOrDeletion(networkIndex, portCount int) *write {
+	w := r.drawWrite(networkIndex, portCount)
+	random := rand.New(rand.NewPCG(^r.seed, uint64(w.sequence)))
+	for index, b := range w.bindings {
+		if random.IntN(deletionOdds) == 0 {
+			w.bindings[index] = binding{port: b.port}
+		}
+	}
+	return w
+}
+
 func (r *run) buildRequest(w *write) *holdfastv1.ApplyRequest {
 	// Most markers are in the write's own tenant. The others make a transaction span two.
 	tenant := networks[w.bindings[0].port/portStride].name
@@ -73,6 +86,10 @@ func (r *run) buildRequest(w *write) *holdfastv1.ApplyRequest {
 	}
 	operations := []*holdfastv1.Operation{r.parseOperation(`"network": {"id": "marker-%d", "tenant": %q, "cidrs": ["10.1.0.0/24"]}`, w.sequence, tenant)}
 	for _, b := range w.bindings {
+		if !b.isPresent() {
+			operations = append(operations, &holdfastv1.Operation{Action: &holdfastv1.Operation_Delete{Delete: &holdfastv1.ResourceReference{Kind: "port", Id: fmt.Sprint("port-", b.port)}}})
+			continue
+		}
 		index := b.port % portStride
 		operations = append(operations, r.parseOperation(
 			`"port": {"id": "port-%d", "network": %[2]q, "security_groups": [%[2]q], "mac": %q, "ips": ["10.0.%d.%d"], "hypervisor": "hv-%d"}`,
@@ -223,16 +240,16 @@ func (r *run) startLoad(ctx context.Context) {
 	}
 	// Index 2 has three ports, so its writes contend most.
 	networkIndexes := []int{0, 1, 0, 2, 0, 1, bulkNetwork}
-	startLoop(time.Second/time.Duration(*writeRate), func(tick int) { r.submitWrite(viaClient, r.drawWrite(networkIndexes[tick%7], 1+tick%2)) })
+	startLoop(time.Second/time.Duration(*writeRate), func(tick int) { r.submitWrite(viaClient, r.drawWriteOrDeletion(networkIndexes[tick%7], 1+tick%2)) })
 	startLoop(2*time.Second, func(int) {
 		if !r.skipsLargeTransactions.Load() {
-			r.submitWrite(viaClient, r.drawWrite(bulkNetwork, networks[bulkNetwork].portCount))
+			r.submitWrite(viaClient, r.drawWriteOrDeletion(bulkNetwork, networks[bulkNetwork].portCount))
 		}
 	})
 	startLoop(200*time.Millisecond, r.listAcrossControllers)
 	startLoop(200*time.Millisecond, r.resumeWatch)
 	for target := range r.directClients {
-		startLoop(100*time.Millisecond, func(tick int) { r.submitWrite(target, r.drawWrite(networkIndexes[tick%7], 1)) })
+		startLoop(100*time.Millisecond, func(tick int) { r.submitWrite(target, r.drawWriteOrDeletion(networkIndexes[tick%7], 1)) })
 		startLoop(50*time.Millisecond, func(tick int) { r.readPort(target, networkIndexes[tick%7]*portStride+tick%3) })
 	}
 }

@@ -43,6 +43,8 @@ type switchModel struct {
 	version     uint64
 	digest      uint64
 	localCounts [networkCount]int
+	// portCounts has the number of ports of each network with a local one.
+	portCounts [networkCount]int
 	// writeBudget is the number of flow writes that all changes up to version explain.
 	writeBudget uint64
 	cause       *write
@@ -58,6 +60,8 @@ type model struct {
 	writes   []*write
 	switches [hypervisorCount][]switchModel
 	ports    map[int][]portModel
+	// deletionCount counts the deletions of ports that existed.
+	deletionCount int
 }
 
 func buildModel(writes []*write) *model {
@@ -65,6 +69,7 @@ func buildModel(writes []*write) *model {
 	m.writes = slices.DeleteFunc(slices.Clone(writes), func(w *write) bool { return w.getResult().outcome != acknowledged })
 	slices.SortFunc(m.writes, func(a, b *write) int { return cmp.Compare(a.getResult().version, b.getResult().version) })
 	var digests [networkCount]uint64
+	var portCounts [networkCount]int
 	var current [hypervisorCount]switchModel
 	for hypervisor := range m.switches {
 		m.switches[hypervisor] = []switchModel{{}}
@@ -73,12 +78,18 @@ func buildModel(writes []*write) *model {
 		version := w.getResult().version
 		for _, next := range w.bindings {
 			index, previous := next.port/portStride, m.getPort(next.port, version)
-			digests[index] += next.computeDigest()
-			if previous.mac != "" {
-				digests[index] -= previous.computeDigest()
+			switch {
+			case !previous.isPresent() && !next.isPresent():
+				continue
+			case !previous.isPresent():
+				portCounts[index]++
+			case !next.isPresent():
+				portCounts[index]--
+				m.deletionCount++
 			}
+			digests[index] += next.computeDigest() - previous.computeDigest()
 			for _, hypervisor := range networks[index].hypervisors {
-				current[hypervisor].movePort(index, previous.mac != "" && previous.hypervisor == hypervisor, next.hypervisor == hypervisor)
+				current[hypervisor].movePort(index, previous.isOn(hypervisor), next.isOn(hypervisor))
 			}
 			m.ports[next.port] = append(m.ports[next.port], portModel{version, next})
 		}
@@ -86,6 +97,7 @@ func buildModel(writes []*write) *model {
 			for index, localCount := range state.localCounts {
 				if localCount > 0 {
 					state.digest += digests[index]
+					state.portCounts[index] = portCounts[index]
 				}
 			}
 			if state.digest != m.getSwitch(hypervisor, version).digest {
@@ -139,7 +151,16 @@ func (m *model) getPortState(port int, version uint64) portModel {
 	states := m.ports[port]
 	count := sort.Search(len(states), func(index int) bool { return states[index].version > version })
 	if count == 0 {
-		return portModel{}
+		return portModel{binding: binding{port: port}}
 	}
 	return states[count-1]
+}
+
+// mayBeAbsent reports whether the port is deleted at version, or at a later one by a write that was sent before the instant end.
+func (m *model) mayBeAbsent(port int, version uint64, end instant) bool {
+	states := m.ports[port]
+	later := states[sort.Search(len(states), func(index int) bool { return states[index].version > version }):]
+	return !m.getPort(port, version).isPresent() || slices.ContainsFunc(later, func(state portModel) bool {
+		return !state.isPresent() && m.writes[m.countWrites(state.version)-1].getResult().sent < end
+	})
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -54,7 +55,7 @@ func checkThatEachCheckCanFail(t *testing.T, original *record) {
 	}
 	findWatch := func(r *record) *watchRecord {
 		return r.watches[slices.IndexFunc(r.watches, func(w *watchRecord) bool {
-			return w.filter == noFilter && len(w.transactions) > 1 && !w.transactions[0].isOutsideModel()
+			return w.filter == noFilter && len(w.transactions) > 1 && len(w.transactions[0].changes) > 0
 		})]
 	}
 	findActiveStatus := func(r *record) *statusRecord {
@@ -66,19 +67,36 @@ func checkThatEachCheckCanFail(t *testing.T, original *record) {
 		}
 		return latest
 	}
+	findFinalPort := func(r *record, isPresent bool) int {
+		m := buildModel(r.writes)
+		ports := slices.Sorted(maps.Keys(m.ports))
+		return ports[slices.IndexFunc(ports, func(port int) bool { return m.getPort(port, math.MaxUint64).isPresent() == isPresent })]
+	}
+	findAnsweredRead := func(r *record) *read {
+		return &r.reads[slices.IndexFunc(r.reads, func(candidate read) bool { return candidate.version > 0 })]
+	}
+	const idlePort = idleNetwork * portStride // It is never deleted.
 	for check, corrupt := range map[string]func(*record){
 		"P1 valid write is resolved":   func(r *record) { r.writes[0].attempts = []call{{}} },
 		"P1 write is kept":             func(r *record) { delete(r.finalMarkers, getLastWrite(r).sequence) },
-		"P1 final intent":              func(r *record) { delete(r.finalPorts, 0) },
+		"P1 final intent":              func(r *record) { delete(r.finalPorts, findFinalPort(r, true)) },
+		"P1 deletion is kept":          func(r *record) { r.finalPorts[findFinalPort(r, false)] = binding{mac: "02:00:00:00:00:00"} },
 		"P1 request applies once":      func(r *record) { getLastWrite(r).repeat = &call{outcome: acknowledged, version: 1} },
 		"P1 request has one outcome":   func(r *record) { r.limitedRequests[0].markerVersion++ },
 		"P1 versions follow real time": func(r *record) { buildModel(r.writes).writes[0].attempts[0].sent = r.load.end },
-		"P1 read returns its version":  func(r *record) { r.reads[0].value.hypervisor++ },
-		"P1 read is current":           func(r *record) { r.reads[0].sent = r.load.end },
+		"P1 read returns its version":  func(r *record) { findAnsweredRead(r).value.hypervisor++ },
+		"P1 read is current":           func(r *record) { findAnsweredRead(r).sent = r.load.end },
 		"P1 majority accepts writes":   func(r *record) { r.load.end += time.Minute },
 		"P1 change is delivered":       func(r *record) { getLastSample(r, busy).Version = 1 },
 		"P1 delivery within 5 s":       revertLastSample,
 		"P1 wait is truthful":          revertLastSample,
+
+		"P1 only a deleted port is not found": func(r *record) {
+			r.reads = append(r.reads, read{call{sent: r.load.end, returned: r.load.end}, binding{port: idlePort}})
+		},
+		"only a deleted port is removed": func(r *record) {
+			r.statuses = append(r.statuses, statusRecord{portStatus: portStatus{port: idlePort, state: "removed"}, knownVersion: math.MaxUint64})
+		},
 
 		"P2 changes explain all writes":      func(r *record) { getLastSample(r, idle).Modifies++ },
 		"P2 no identical write":              func(r *record) { getLastSample(r, busy).IdenticalWrites++ },

@@ -109,8 +109,11 @@ func checkFinalStatuses(m *model, statuses map[int]portStatus) error {
 		if state.hypervisor >= firstOVSHypervisor {
 			expected.state = "down"
 		}
-		if actual != expected {
-			return fmt.Errorf("the watch of port status has %+v, expected %+v", actual, expected)
+		if !state.isPresent() && (actual == portStatus{} || actual.state == "removed") {
+			continue
+		}
+		if !state.isPresent() || actual != expected {
+			return fmt.Errorf("the watch of port status has %+v, but the port is %+v", actual, state)
 		}
 	}
 	return nil
@@ -119,7 +122,11 @@ func checkFinalStatuses(m *model, statuses map[int]portStatus) error {
 func (c checker) checkStatuses() {
 	outages := slices.Concat(c.outages, c.agentOutages)
 	for _, status := range c.statuses {
-		if status.portVersion < status.knownVersion {
+		if status.state == "removed" {
+			if !c.model.mayBeAbsent(status.port, max(status.knownVersion, status.previous.portVersion), status.returned) {
+				c.report("only a deleted port is removed", "%+v", status)
+			}
+		} else if status.portVersion < status.knownVersion {
 			c.report("status is of the last change", "%+v", status)
 		}
 		if status.portStatus == status.previous {
@@ -134,7 +141,7 @@ func (c checker) checkStatuses() {
 		}
 		c.activeCount++
 		expected := c.model.getPortState(status.port, status.portVersion)
-		if expected.version != status.portVersion || expected.hypervisor != status.hypervisor || status.hypervisor >= firstOVSHypervisor {
+		if expected.version != status.portVersion || !expected.isOn(status.hypervisor) || status.hypervisor >= firstOVSHypervisor {
 			c.report("active port is bound and has an interface", "%+v, but the port is %+v", status, expected)
 			continue
 		}

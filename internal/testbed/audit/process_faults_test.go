@@ -361,7 +361,7 @@ func failDuringLargeTransactions(r *run) {
 	for range 12 {
 		c := r.drawControllers(0)
 		for _, target := range []int{viaClient, c[r.random.IntN(2)].Index} {
-			w := r.drawWrite(bulkNetwork, networks[bulkNetwork].portCount)
+			w := r.drawWriteOrDeletion(bulkNetwork, networks[bulkNetwork].portCount)
 			r.calls.Go(func() { r.submitWrite(target, w) })
 		}
 		r.sleepBetween(10*time.Millisecond, 120*time.Millisecond)

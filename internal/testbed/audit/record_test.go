@@ -23,13 +23,20 @@ const (
 // viaClient is the target of a call that the Go client routes.
 const viaClient = -1
 
-// binding is the variable part of a port. Its MAC is unique to one write.
+// binding is the variable part of a port. Its MAC is unique to one write. A deleted port has only its number.
 type binding struct {
 	port, hypervisor int
 	mac              string
 }
 
+func (b binding) isPresent() bool { return b.mac != "" }
+
+func (b binding) isOn(hypervisor int) bool { return b.isPresent() && b.hypervisor == hypervisor }
+
 func (b binding) computeDigest() uint64 {
+	if !b.isPresent() {
+		return 0
+	}
 	hash := fnv.New64a()
 	fmt.Fprint(hash, b.mac, b.hypervisor)
 	value := hash.Sum64()
@@ -70,6 +77,7 @@ type limitedRequest struct {
 	markerVersion uint64
 }
 
+// read has no version if the port was not found.
 type read struct {
 	call
 	value binding

@@ -30,12 +30,12 @@ func (f portFilter) getHypervisor() string {
 }
 
 func (f portFilter) matches(b binding) bool {
-	return b.mac != "" && (f == noFilter || int(f) == b.hypervisor)
+	return b.isPresent() && (f == noFilter || int(f) == b.hypervisor)
 }
 
 type portChange struct {
 	action string
-	// Only port is set for the action leave.
+	// Only port is set for the actions leave and delete.
 	portModel
 }
 
@@ -280,8 +280,10 @@ func (m *model) predictTransaction(w *write, filter portFilter) watchedTransacti
 		switch didMatch, doesMatch := filter.matches(previous), filter.matches(next); {
 		case !didMatch && !doesMatch:
 			continue
-		case previous.mac == "":
+		case !previous.isPresent():
 			change.action = "create"
+		case !next.isPresent():
+			change = portChange{"delete", portModel{binding: next}}
 		case !didMatch:
 			change.action = "enter"
 		case !doesMatch:
