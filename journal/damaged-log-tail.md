@@ -8,6 +8,6 @@
 
 **Fix.** `log/00-sync-marker` holds the number of the last synced write. It is written only after that sync, so a torn tail never contradicts it. A log that ends earlier counts as an old disk: it rejoins a leader, and takes no part in a recovery, even with `resume`. Its intact part stays available to `force-quorum`.
 
-**Cost.** A single voter syncs the marker before it acknowledges, so each write takes two syncs instead of one. No single sync can tell a damaged last write from a torn one. With more voters the marker is synced within 250 ms and at a stop, off the commit path; damage to writes of the last 250 ms before a power cut then makes an undetected old disk, which the recovery rules tolerate unless an operator resumes. Earlier releases ignore the file.
+**Cost.** A single voter syncs the marker before it acknowledges, so each write takes two syncs instead of one. No single sync can tell a damaged last write from a torn one. With more voters it was first synced in the background, which [left a gap](damage-before-the-marker-sync.md). Earlier releases ignore the file.
 
 **Tests.** `TestDamagedLogTailIsDetected`, `TestDamagedLogTailDoesNotCountForResume`, `TestTornWriteRecoversUnaided`.

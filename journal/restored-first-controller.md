@@ -15,8 +15,8 @@
 
 **What no fix can do.** A snapshot of the block device, or an overwrite of the existing files, leaves a machine that equals one that was powered off at that time, and that one must resume. The model shows it (`HAS_SEEDS=0`). The same holds for a snapshot that includes memory, and for a write whose every copy has been rolled back. A false `resume` is the operator's decision.
 
-**What was left.** A second tester showed that a copy made under an earlier release has no marker, and still forks. Counting every directory without a marker as a copy would close that. But an upgrade that reboots a single voter, or that moves its directory, would then stop until `resume`, and the files of earlier releases must open unaided. Such copies should be deleted at the upgrade.
+A copy made under an earlier release has no marker, and needed [another fix](copy-without-a-marker.md).
 
-**Cost.** After all voters' data directories were moved to other disks or hosts at once, the cluster needs `resume`. Tests that need an undetectable fork now delete the marker.
+**Cost.** After all voters' data directories were moved to other disks or hosts at once, the cluster needs `resume`. Tests that need an undetectable fork bind the marker to the copy.
 
 **Tests.** `TestCopyOfAFormerSingleVoterDoesNotFork`, `TestMovedDirectoryNeedsResumeOnce`.

@@ -10,13 +10,13 @@ Opening the log read only its live entries. A flipped bit among deleted entries 
 | Check every table at start, and set the directory aside | The same loss, and more often: Pebble drops many damaged tables unread. For a single voter that is the only copy. |
 | Check every table in read-only mode, and copy the live entries if only the rest is damaged | Chosen. Other damage sets the directory aside. |
 
-Read-only mode runs no flush or compaction, so the check cannot race with one and leaves a corrupt or later store unmodified. It replays the WAL a second time. Corruption at run time restarts the controller within its process, once, which runs the same check.
+Read-only mode runs no flush or compaction, so the check cannot race with one and leaves a corrupt or later store unmodified. It replays the WAL a second time. Corruption at run time restarts the controller within its process, which runs the same check. It first did so [only once](repeated-corruption.md).
 
 ## Full disk
 
 `pebble.Open` repeats a failed flush without end, and calls `Fatalf`, which must not return, if the manifest fails. It now runs on a goroutine of its own, and the first failure ends the wait. With 0 or 12 KiB free on a tmpfs, `controller init` hung before, and now exits in 25 ms.
 
-A test that fills the disk at each write in turn then found a panic in Pebble 2.1.7: when `Open` fails late, it frees the file cache under the compaction and the statistics job that it has started. Opening once with both disabled, and then normally, did not help, because the second open starts a compaction too. Setting the compaction concurrency to 0 is outside Pebble's contract. `vfs.OnDiskFull` now parks the opening goroutine at the first ENOSPC, so that path is never reached. Another I/O error in the same window can still panic.
+A test that fills the disk at each write in turn then found a panic in Pebble 2.1.7: when `Open` fails late, it frees the file cache under the compaction and the statistics job that it has started. Opening once with both disabled, and then normally, did not help, because the second open starts a compaction too. Setting the compaction concurrency to 0 is outside Pebble's contract. `vfs.OnDiskFull` now parks the opening goroutine at the first ENOSPC, so that path is never reached. Other I/O errors [followed later](io-error-while-opening-the-log.md).
 
 ## Lost ReadIndex
 

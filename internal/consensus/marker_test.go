@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
+	"github.com/nalora-cloud/holdfast/internal/consensus/logstore/logstoretest"
 )
 
 // hideCopy makes a restored data directory pass for a snapshot of its block device.
 func (m *testMember) hideCopy() {
-	require.NoError(m.t, os.Remove(filepath.Join(m.config.DataDirectory, logDirectoryName, logstore.MarkerFileName)))
+	require.NoError(m.t, logstoretest.HideCopy(filepath.Join(m.config.DataDirectory, logDirectoryName)))
 }
 
 func (m *testMember) waitForDetail(expected string) {

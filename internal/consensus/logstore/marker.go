@@ -1,21 +1,16 @@
 package logstore
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
-	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/durable"
-	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
@@ -24,8 +19,6 @@ const (
 	MarkerFileName = "00-sync-marker"
 	// A marker is a sequence, a file identity and a checksum, all within one sector.
 	markerSize = 2*8 + 4
-	// markerSyncInterval applies while other voters hold the acknowledged writes too.
-	markerSyncInterval = 250 * time.Millisecond
 )
 
 // markerContent is the zero value if there is no intact marker.
@@ -34,7 +27,7 @@ type markerContent struct {
 	sequence uint64
 	// identity is that of the marker's file when the disk was last proven.
 	identity uint64
-	// isCopy is set if the file had another identity when it was read.
+	// isCopy is set if the file had another identity when it was read, or by fileTimes if there is no marker.
 	isCopy bool
 }
 
@@ -44,25 +37,29 @@ type syncMarker struct {
 	markerContent
 	file         vfs.File
 	fileIdentity uint64
-	// isSoleVoter makes each update wait for its sync, because no other disk would show the loss.
-	isSoleVoter bool
-
-	needsSync  chan struct{}
-	stopSyncer context.CancelFunc
-	syncer     sync.WaitGroup
 }
 
-// readFileIdentity returns a number that differs for a copy of file, or 0 if the file system provides none.
-func readFileIdentity(file vfs.File, path string) (uint64, error) {
+// readMetadata returns the zero value if fileSystem is not the operating system's.
+func readMetadata(fileSystem vfs.FS, path string) (fileMetadata, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return fileMetadata{}, err
+	}
+	defer file.Close()
 	if file.Fd() == vfs.InvalidFd {
-		return 0, nil
+		return fileMetadata{}, nil
 	}
 	native, err := os.Open(path)
 	if err != nil {
-		return 0, err
+		return fileMetadata{}, err
 	}
 	defer native.Close()
-	metadata, err := readFileMetadata(native)
+	return readFileMetadata(native)
+}
+
+// readFileIdentity returns a number that differs for a copy of the file at path, or 0 if the file system provides none.
+func readFileIdentity(fileSystem vfs.FS, path string) (uint64, error) {
+	metadata, err := readMetadata(fileSystem, path)
 	if metadata.createdAt.IsZero() {
 		return metadata.inode, err
 	}
@@ -70,43 +67,45 @@ func readFileIdentity(file vfs.File, path string) (uint64, error) {
 	return uint64(metadata.createdAt.UnixNano()), err
 }
 
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
 func readMarker(fileSystem vfs.FS, directory string) (content markerContent, err error) {
 	path := fileSystem.PathJoin(directory, MarkerFileName)
 	file, err := fileSystem.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return content, nil
-	} else if err != nil {
-		return content, err
+	if err != nil {
+		return content, ignoreAbsence(err)
 	}
 	defer file.Close()
 	data, err := io.ReadAll(io.LimitReader(file, markerSize))
 	if err != nil || !hasChecksum(data, markerSize, recordTable) {
 		return content, err
 	}
-	identity, err := readFileIdentity(file, path)
+	identity, err := readFileIdentity(fileSystem, path)
 	content.sequence, content.identity = binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:])
 	content.isCopy = content.identity != identity
 	return content, err
 }
 
-// openMarker continues content, which readMarker has returned for the store that holds disk.
-func openMarker(directory string, options Options, content markerContent, disk replica.Disk) (*syncMarker, error) {
+// openMarker continues content, which readMarker has returned for the same directory.
+func openMarker(directory string, options Options, content markerContent) (*syncMarker, error) {
 	path := options.FileSystem.PathJoin(directory, MarkerFileName)
 	file, err := options.FileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	m := &syncMarker{markerContent: content, file: file, isSoleVoter: len(disk.Membership.GetVoters()) == 1, needsSync: make(chan struct{}, 1)}
-	m.fileIdentity, err = readFileIdentity(file, path)
+	m := &syncMarker{markerContent: content, file: file}
+	m.fileIdentity, err = readFileIdentity(options.FileSystem, path)
 	if err == nil && (content.sequence == 0 || (!content.isCopy && content.identity != m.fileIdentity)) {
 		err = errors.Join(m.write(), file.Sync(), durable.SyncDirectory(options.FileSystem, directory))
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	var ctx context.Context
-	ctx, m.stopSyncer = context.WithCancel(context.Background())
-	m.syncer.Go(func() { m.runSyncer(ctx, options.OnFailure) })
 	return m, nil
 }
 
@@ -119,45 +118,12 @@ func (m *syncMarker) write() error {
 	return err
 }
 
-// update records that writes have been synced.
-func (m *syncMarker) update(writes []*replica.Write) error {
-	for _, write := range writes {
-		if write.Membership != nil {
-			m.isSoleVoter = len(write.Membership.GetVoters()) == 1
-		}
-	}
-	state := writes[len(writes)-1].State
+// update records that state has been synced. It syncs too, because every acknowledged write must be covered.
+func (m *syncMarker) update(state *schema.DiskState) error {
 	m.sequence = state.Sequence
 	m.isCopy = m.isCopy && (state.Condition != schema.Condition_CONDITION_PROVEN || len(state.PreviousIds) > 0)
 	if err := m.write(); err != nil {
 		return err
 	}
-	if m.isSoleVoter {
-		return m.file.SyncData()
-	}
-	wait.Signal(m.needsSync)
-	return nil
-}
-
-func (m *syncMarker) runSyncer(ctx context.Context, onFailure func(error)) {
-	for {
-		select {
-		case <-m.needsSync:
-		case <-ctx.Done():
-			return
-		}
-		if wait.Sleep(ctx, markerSyncInterval) != nil {
-			return
-		}
-		if err := m.file.SyncData(); err != nil {
-			onFailure(err)
-			return
-		}
-	}
-}
-
-func (m *syncMarker) close() error {
-	m.stopSyncer()
-	m.syncer.Wait()
-	return errors.Join(m.file.SyncData(), m.file.Close())
+	return m.file.SyncData()
 }

@@ -44,15 +44,23 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	if err != nil {
 		return nil, replica.Disk{}, err
 	}
+	var times fileTimes
+	if marker.sequence == 0 {
+		times, err = readFileTimes(options.FileSystem, directory) // It precedes inspect, which may rebuild the log.
+		if err != nil {
+			return nil, replica.Disk{}, err
+		}
+	}
 	disk, err := inspect(directory, options)
 	if err != nil {
 		return nil, replica.Disk{}, err
 	}
+	marker.isCopy = marker.isCopy || times.isCopy(disk.LastCommandAt)
 	store, err := openForWriting(directory, options, disk.State.Sequence == 0)
 	if err != nil {
 		return nil, replica.Disk{}, err
 	}
-	store.marker, err = openMarker(directory, options, marker, disk)
+	store.marker, err = openMarker(directory, options, marker)
 	if err != nil {
 		return nil, replica.Disk{}, errors.Join(err, store.Close())
 	}
@@ -141,7 +149,7 @@ func openForWriting(directory string, options Options, isNew bool) (*Store, erro
 func openPebble(directory string, options Options, isReadOnly bool) (*Store, error) {
 	events := &pebbleEvents{Options: options, failures: make(chan error, 1), fatalErrors: make(chan error, 1)}
 	pebbleOptions := &pebble.Options{
-		FS:       vfs.OnDiskFull(options.FileSystem, events.reportFullDisk),
+		FS:       options.FileSystem,
 		ReadOnly: isReadOnly,
 		// Earlier formats take damage in the middle of the WAL for its end, and drop what follows.
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
@@ -150,6 +158,9 @@ func openPebble(directory string, options Options, isReadOnly bool) (*Store, err
 		L0StopWritesThreshold:       1000,
 		Logger:                      events,
 		EventListener:               &pebble.EventListener{BackgroundError: events.reportBackgroundError, DataCorruption: events.reportCorruption},
+	}
+	if !isReadOnly {
+		pebbleOptions.FS = observedFS{options.FileSystem, events.observeError}
 	}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	store, opened := &Store{fatalErrors: events.fatalErrors}, make(chan error, 1)
@@ -213,12 +224,13 @@ func (e *pebbleEvents) reportBackgroundError(err error) {
 	time.Sleep(backgroundRetryDelay)
 }
 
-// reportFullDisk does not return into pebble.Open. If that fails late, it
-// frees caches that its compactions still use, and they panic.
-func (e *pebbleEvents) reportFullDisk() {
-	if !e.isOpen.Load() {
-		e.reportFatalError(syscall.ENOSPC)
+// observeError does not return an error into a pebble.Open for writing. If that fails late, it frees caches
+// that its compactions still use, and they panic. So does its flush if the sync of a directory fails.
+func (e *pebbleEvents) observeError(err error) error {
+	if err != nil && !e.isOpen.Load() {
+		e.reportFatalError(err)
 	}
+	return err
 }
 
 func (e *pebbleEvents) reportCorruption(info pebble.DataCorruptionInfo) {

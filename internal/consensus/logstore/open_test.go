@@ -205,3 +205,34 @@ func TestFullDiskFailsWithoutBlocking(t *testing.T) {
 		})
 	}
 }
+
+// Each operation of Open fails in turn, on a store whose flush starts a compaction.
+func TestIOErrorInOpenCausesNoPanic(t *testing.T) {
+	original := createFlushedStore(t)
+	for allowedCount := int32(0); ; allowedCount++ {
+		memory := vfs.NewMem()
+		_, err := vfs.Clone(vfs.Default, memory, original, "/")
+		require.NoError(t, err)
+		var operationCount atomic.Int32
+		fileSystem := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isRead := operation.Kind.ReadOrWrite() == errorfs.OpIsRead && operation.Kind != errorfs.OpList
+			if !isRead && operationCount.Add(1) == allowedCount+1 {
+				return syscall.EIO
+			}
+			if operation.Kind == errorfs.OpFileReadAt {
+				time.Sleep(100 * time.Microsecond) // The compaction outlasts Open.
+			}
+			return nil
+		}))
+		store, _, err := Open("/log", Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
+		if err == nil {
+			err = store.Close()
+		}
+		if operationCount.Load() <= allowedCount {
+			require.NoError(t, err)
+			require.NotZero(t, allowedCount)
+			return
+		}
+		require.NotErrorIs(t, err, schema.ErrCorrupt, "after %d operations", allowedCount)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -65,8 +66,12 @@ func (s *Store) load() (replica.Disk, error) {
 		}
 		for _, entry := range entries {
 			// The entry has passed Pebble's checksum, so it is as it was written.
-			if _, err := schema.DecodeEntry(entry); err != nil {
+			decoded, err := schema.DecodeEntry(entry)
+			if err != nil {
 				return disk, fmt.Errorf("log entry %d may be of a later release: %w", entry.GetIndex(), err)
+			}
+			if decoded.UnixNano != 0 {
+				disk.LastCommandAt = time.Unix(0, decoded.UnixNano)
 			}
 			disk.Log.Append(entry)
 		}
@@ -127,7 +132,7 @@ func (s *Store) ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	return entries, nil
 }
 
-// Write stores writes atomically, with one sync. After an error the store can only be closed.
+// Write stores writes atomically, with one sync of the log and one of the marker. After an error the store can only be closed.
 func (s *Store) Write(writes ...*replica.Write) error {
 	batch := s.db.NewBatch()
 	for _, write := range writes {
@@ -149,7 +154,7 @@ func (s *Store) Write(writes ...*replica.Write) error {
 	if s.marker == nil {
 		return batch.Close()
 	}
-	return errors.Join(s.marker.update(writes), batch.Close())
+	return errors.Join(s.marker.update(writes[len(writes)-1].State), batch.Close())
 }
 
 func (s *Store) addWrite(batch *pebble.Batch, write *replica.Write) error {
@@ -187,7 +192,7 @@ func (s *Store) Close() error {
 		}()
 		var err error
 		if s.marker != nil {
-			err = s.marker.close()
+			err = s.marker.file.Close()
 		}
 		closed <- errors.Join(s.db.Close(), err)
 	}()

@@ -117,3 +117,32 @@ func TestRecordFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, readRecord())
 }
+
+// The power fails as soon as a write of one of three voters has returned.
+func TestDamageToTheLastWriteBeforeAPowerCutIsDetected(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	store, _, err := openStore(t, fileSystem, "/log")
+	require.NoError(t, err)
+	defer store.Close()
+	first := buildWrite(0, 1, 5, 1)
+	first.Membership = &schema.Membership{}
+	for id := range uint64(3) {
+		first.Membership.Members = append(first.Membership.Members, &schema.Member{Name: fmt.Sprint(id), PeerAddress: fmt.Sprint("127.0.0.1:", id), Id: id + 1, Voter: true})
+	}
+	require.NoError(t, store.Write(first))
+	require.NoError(t, store.Write(buildWrite(0, 6, 6, 1)))
+
+	directory := t.TempDir()
+	_, err = vfs.Clone(fileSystem.CrashClone(vfs.CrashCloneCfg{}), vfs.Default, "/log", directory)
+	require.NoError(t, err)
+	path := findOnlyFile(t, filepath.Join(directory, "*.log"))
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[bytes.Index(data, []byte("entry-6-"))] ^= 1
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	reopened, disk, err := openStore(t, vfs.Default, directory)
+	require.NoError(t, err)
+	defer reopened.Close()
+	require.EqualValues(t, 5, disk.State.Sequence)
+	require.EqualValues(t, 6, disk.SyncedSequence, "the damage passes for a torn write")
+}

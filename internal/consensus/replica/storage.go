@@ -20,6 +20,8 @@ type Disk struct {
 	SyncedSequence uint64
 	// IsCopy is set if the files are not those in which the disk was last proven.
 	IsCopy bool
+	// LastCommandAt is the leader's time in the last command of Log, or zero.
+	LastCommandAt time.Time
 }
 
 // NewEmptyDisk returns the content of an empty data directory.

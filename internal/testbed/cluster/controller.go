@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
+	"github.com/nalora-cloud/holdfast/internal/consensus/logstore/logstoretest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
@@ -172,7 +172,7 @@ func (c *Controller) RestoreDisk() error {
 
 // HideCopy makes a data directory that was restored from files pass for a snapshot of its block device, which no file shows to be a copy.
 func (c *Controller) HideCopy() error {
-	return os.RemoveAll(filepath.Join(c.DataDirectory, "log", logstore.MarkerFileName))
+	return logstoretest.HideCopy(filepath.Join(c.DataDirectory, "log"))
 }
 
 func (c *Controller) getSavedDirectory() string { return c.DataDirectory + ".saved" }

@@ -103,11 +103,25 @@ func TestDataDirectoryOfEachReleaseOpens(t *testing.T) {
 		require.NoError(t, controller.PowerOff())
 		require.NoError(t, controller.WipeDisk())
 		require.NoError(t, os.CopyFS(controller.DataDirectory, os.DirFS(f.getPath("data"))))
-		d.startController(d.current)
+		// It is a copy of a single voter, whose cluster may have grown since.
+		require.NoError(t, controller.Start())
+		d.waitForOutput("is a copy", "status")
+		d.runCommand(d.current, "resume", "--disks-not-restored")
+		require.NoError(t, d.WaitUntilReady(d.ctx))
 		d.requireFixtureIntent(f)
 		require.Contains(t, d.runCommand(d.current, "status"), fmt.Sprintf("feature version: %d active", f.featureVersion))
 		require.Equal(t, f.readFile(t, "flows.txt"), d.listDesiredFlows(d.current))
 	})
+}
+
+func TestSingleVoterThatIsUpgradedWithARebootResumesUnaided(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, cluster.Options{VoterCount: 1})
+	_, err := d.Commit(d.ctx, buildEmptyChange())
+	require.NoError(t, err)
+	d.replaceController(0, d.previous) // Its WAL is now younger than the last command.
+	require.NoError(t, d.Controllers[0].PowerOff())
+	d.startController(d.current)
 }
 
 func TestBackupOfEachReleaseRestores(t *testing.T) {

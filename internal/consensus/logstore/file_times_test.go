@@ -1,0 +1,78 @@
+package logstore
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+// fileClockStep exceeds the resolution of the kernel's file times.
+const fileClockStep = 30 * time.Millisecond
+
+// writeWithoutMarker appends a command as an earlier release does.
+func writeWithoutMarker(t *testing.T, directory string, index uint64) {
+	store, _, err := openStore(t, vfs.Default, directory)
+	require.NoError(t, err)
+	time.Sleep(fileClockStep)
+	write := buildWrite(0, index, index, 1)
+	write.Entries[0].Data = schema.NewCommandEntry(schema.EntryHeader{UnixNano: time.Now().UnixNano()}, []byte("command")).Data
+	require.NoError(t, store.Write(write))
+	require.NoError(t, store.Close())
+	require.NoError(t, os.Remove(filepath.Join(directory, MarkerFileName)))
+	time.Sleep(fileClockStep)
+}
+
+// replaceFiles makes each file that matches pattern a copy of itself, with its modification time, as rsync does.
+func replaceFiles(t *testing.T, pattern string) {
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path+".new", data, 0o600))
+		require.NoError(t, os.Chtimes(path+".new", info.ModTime(), info.ModTime()))
+		require.NoError(t, os.Rename(path+".new", path))
+	}
+}
+
+func TestCopyOfALogWithoutAMarkerIsRecognized(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare func(t *testing.T, directory string) string
+		isCopy  bool
+	}{
+		"original": {func(_ *testing.T, directory string) string { return directory }, false},
+		"copied":   {copyDirectory, true},
+		"synchronized": {func(t *testing.T, directory string) string {
+			replaceFiles(t, filepath.Join(directory, "*.log"))
+			return directory
+		}, true},
+		"moved_and_used_since": {func(t *testing.T, directory string) string {
+			replaceFiles(t, filepath.Join(directory, "*"))
+			writeWithoutMarker(t, directory, 2)
+			return directory
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			writeWithoutMarker(t, directory, 1)
+			if metadata, err := readMetadata(vfs.Default, directory); err == nil && metadata.createdAt.IsZero() {
+				t.Skip("the file system stores no creation times")
+			}
+			directory = test.prepare(t, directory)
+			for range 2 { // The first start writes a marker, which must keep the verdict.
+				store, disk, err := openStore(t, vfs.Default, directory)
+				require.NoError(t, err)
+				require.NoError(t, store.Close())
+				require.Equal(t, test.isCopy, disk.IsCopy)
+			}
+		})
+	}
+}

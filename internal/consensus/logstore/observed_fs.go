@@ -1,0 +1,52 @@
+package logstore
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// observedFS passes to observe each error of the operations that pebble.Open performs once it has started
+// its background jobs. It returns the result of observe, which also receives nil.
+type observedFS struct {
+	vfs.FS
+	observe func(error) error
+}
+
+func (o observedFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, o.observe(err)
+	}
+	return observedFile{file, o.observe}, nil
+}
+
+func (o observedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return o.wrapFile(o.FS.Create(name, category))
+}
+
+func (o observedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return o.wrapFile(o.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func (o observedFS) OpenDir(name string) (vfs.File, error) { return o.wrapFile(o.FS.OpenDir(name)) }
+
+func (o observedFS) Rename(oldName, newName string) error {
+	return o.observe(o.FS.Rename(oldName, newName))
+}
+
+func (o observedFS) List(directory string) ([]string, error) {
+	names, err := o.FS.List(directory)
+	return names, o.observe(err)
+}
+
+func (o observedFS) Unwrap() vfs.FS { return o.FS }
+
+type observedFile struct {
+	vfs.File
+	observe func(error) error
+}
+
+func (o observedFile) Write(data []byte) (int, error) {
+	count, err := o.File.Write(data)
+	return count, o.observe(err)
+}
+
+func (o observedFile) Sync() error     { return o.observe(o.File.Sync()) }
+func (o observedFile) SyncData() error { return o.observe(o.File.SyncData()) }
+func (o observedFile) Close() error    { return o.observe(o.File.Close()) }

@@ -1,0 +1,22 @@
+# A copy made under an earlier release forked the cluster
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A single voter's data directory was copied under `7c16761`. The cluster was upgraded and grew. Restored from that copy and cut off, the voter resumed alone and acknowledged a write that the cluster lacked.
+
+**Cause.** Only the [sync marker](restored-first-controller.md) showed a copy, and earlier releases write none.
+
+**Fix.** A log without an intact marker is a copy if its files are younger than their content:
+
+- Its newest WAL was modified before it was created. `cp -a`, `rsync -a` and `tar` leave that.
+- Its oldest file was created after the last command in the log. Any copy into an empty directory leaves that.
+
+Only the newest WAL counts for the first, because each start writes one, so a directory that was moved long ago and has run since is an original. The verdict goes into the new marker, and lasts until the disk is proven.
+
+Counting every directory without a marker as a copy was rejected: a single voter that is upgraded with a reboot would need `resume`.
+
+**Cost.** If the data directories of all voters are copied to other disks as part of the upgrade, the cluster waits for `resume`, as it does for this release's. So does `TestDataDirectoryOfEachReleaseOpens`, which copies its files and is indistinguishable from the fork. A clock that was set back can have the same effect, once.
+
+**Limits.** A file system without creation times shows no such copy. Nor does a copy without its modification times, if it is put beside older files or its log has no command. Those remain in the README's row for snapshots.
+
+**Tests.** `TestCopyOfALogWithoutAMarkerIsRecognized`, `TestDataDirectoryOfEachReleaseOpens`, and `TestSingleVoterThatIsUpgradedWithARebootResumesUnaided` against too strict a rule.
