@@ -135,7 +135,9 @@ func TestDamageToTheLastWriteBeforeAPowerCutIsDetected(t *testing.T) {
 	directory := t.TempDir()
 	_, err = vfs.Clone(fileSystem.CrashClone(vfs.CrashCloneCfg{}), vfs.Default, "/log", directory)
 	require.NoError(t, err)
-	path := findOnlyFile(t, filepath.Join(directory, "*.log"))
+	paths, err := filepath.Glob(filepath.Join(directory, "*.log"))
+	require.NoError(t, err)
+	path := paths[len(paths)-1] // Pebble deletes the earlier WAL in the background.
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	data[bytes.Index(data, []byte("entry-6-"))] ^= 1
