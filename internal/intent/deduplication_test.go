@@ -1,6 +1,7 @@
 package intent_test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
 )
@@ -135,6 +137,27 @@ func TestIssuedAtWindow(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLeadersWithSkewedClocksDoNotShortenTheRetention(t *testing.T) {
+	f := newClockFixture()
+	request := f.newRequest()
+	request.IssuedAt = nil
+	require.Nil(t, f.applyRequest(request).Result.Error)
+	for term := range uint64(170) {
+		index := f.state.GetVersion() + 1
+		f.state.Apply(index, time.Time{}, nil)
+		f.state.AdvanceHistory(loghistory.Entry{Index: index, Term: term + 1})
+		var checkpoint bytes.Buffer
+		_, err := f.state.Snapshot().WriteTo(&checkpoint)
+		require.NoError(t, err)
+		f.state, err = intent.ReadCheckpoint(&checkpoint)
+		require.NoError(t, err)
+		f.leaderOffset = time.Duration(term%2) * 6 * time.Second
+		_, rejectedCount := f.runLoad(time.Second)
+		require.Zero(t, rejectedCount)
+	}
+	f.requireNoneExecutes(t, []*holdfastv1.ApplyRequest{request})
 }
 
 func TestRecordsAreEvicted(t *testing.T) {

@@ -10,7 +10,12 @@ func (s *Snapshot) GetHistory() *loghistory.Table { return s.history }
 // earlier release would lack it and replicas would disagree.
 func (s *State) AdvanceHistory(entry loghistory.Entry) *loghistory.Table {
 	if s.current.GetFeatureVersion() >= FeatureVersion2 {
-		s.current.history = s.current.history.Advance(entry)
+		previous := s.current.history
+		s.current.history = previous.Advance(entry)
+		// The first entry of a term has no command. The step to its leader's clock may be skew, so it must not age the records.
+		if s.current.history != previous && entry.Stamp == [3]uint64{} && s.current.GetFeatureVersion() >= FeatureVersion4 {
+			s.current.retention.logTimeMs = unknownLogTimeMs
+		}
 	}
 	return s.current.history
 }

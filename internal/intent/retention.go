@@ -15,6 +15,8 @@ const (
 	maxLeadSeconds   = int64(MaxClientClockLead / time.Second)
 	// maxStepMs is the most that one log entry adds to the elapsed log time.
 	maxStepMs = 5000
+	// unknownLogTimeMs is a retentionState.logTimeMs from which every step is backward, and so adds nothing.
+	unknownLogTimeMs = 1 << 62
 	// futureRetentionSeconds bounds the memory that a client whose clock is far ahead can occupy.
 	// From FeatureVersion4 on, a record stays if its issued_at is then at most as far ahead again.
 	futureRetentionSeconds = 15 * 60
