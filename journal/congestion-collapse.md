@@ -101,3 +101,10 @@ Single runs with seed 2, each with the changes above it, on a build with [speed 
 **At 13,000 the survivors still do not recover until the site returns.** Replication and one cycle of deltas need about 85% of that link. What fills the rest is what the
 controller does not limit: the kernel's SYN-ACKs and acknowledgements, and answers to agents that ask for a `Status`, 2,000 a second, each with all unacknowledged deltas.
 A load that starts at once still causes a verdict within about 150 ms, before any limiter has noticed it.
+
+Alternately on 32 idle cores, at 13,000 packets/s with seed 2:
+
+| Commit | Violations | Convergence after the site's return, s |
+|---|---|---|
+| `7c16761` | 2,649; 3,026; 3,211 | 16.2; 18.1; 17.4 |
+| `6331de7` | 454; 805; 1,324 | 13.4; 12.3; 10.4 |

@@ -41,3 +41,5 @@ A second series, of all faults and the seeds 9 to 16, converged too, but seed 13
 A single fault still causes up to 7 elections. `client_partition` and `link_rate_drop` are closest to the limit, because the client's backlog of 2,000 changes must also pass through the spare 20%.
 
 Some early runs hung, for a cause that was not found. A child that exceeds its timeout now prints its stacks.
+
+At `cfd4163`, all 19 faults and the seeds 13 and 20 converged, in one run each. The slowest was `hypervisor_reboot`, with 18 of its 42 s. Seed 13 took 1.5 s and seed 20 took 5 s.
