@@ -20,19 +20,22 @@
 
 **Cause.** They are flows with one match and many priorities. Open vSwitch keeps those in a linked list.
 
-**Fix,** at feature version 4. A group may have 256 rules with a remote group that include one direction, protocol and port. A first version limited its distinct remote groups, which also refused the harmless shape with a port for each. A group that has more keeps them and can change, but not grow. `TestRemoteGroupsOfOneGroupAreLimited` shows that.
+One IP in many remote groups has the same shape.
 
-The limit comes from one run each of 150,000 such rules, about the `entries` quota, on a busy shared machine. The times are the CPU time of the main thread of `ovs-vswitchd`.
+**First fix, removed.** A limit of 256 such rules in a group did not cover the members, refused the export of an upgraded cluster, and still delayed another tenant by 6.2 s when a whole quota was at the limit.
 
-| Rules with one match | Put | Delete | Another tenant's change after the delete |
+**Fix,** at feature version 4. The clauses of each block of 64 group indexes match another mask of register bits that are always 0, so no list is longer than 64. All blocks use the same 64 priorities: the lookup of a conjunction visits every matching list once for each priority, which would otherwise be quadratic too.
+
+Each figure is one run on a busy shared machine: another tenant's change after the put or the delete of the port, whichever was slower.
+
+| Flows | Block of 32 | 64 | 128 |
 |---|---|---|---|
-| 3 | 1.2 s | 1.2 s | 2.8 s |
-| 100 | 1.7 s | 2.5 s | 4.0 s |
-| 250 | 2.6 s | 3.9 s | 6.2 s |
-| 1,000, the first choice | 4.4 s | 12.0 s | 17.5 s |
+| 117,000 rules in three lists, about the `entries` quota | 2.7 s | 2.7 s | 3.3 s, and 5.9 s on two cores |
+| 59,000 rules in one list | | | 2.3 s; 1.4 s with a port for each |
+| 40,000 rules and 40,000 members with one IP | | | 2.2 s |
 
-A limit of 100 would be within what a database's group can need. With 256, a port's 32 groups admit 8,192 remote groups on one port number.
+**Tests.** `TestOneAddressInManyRemoteGroupsHasFewFlowsWithOneMatch`, `TestRemoteGroupsOfAllBlocksAdmitOnlyTheirMembers` with real packets across the raise, and `TestNewClusterAcceptsTheRulesOfAnUpgradedOne`.
 
-**Not chosen.** An always-true match with another mask for each block of groups would shorten the lists, but every mask is one more subtable in each lookup of all tenants. One flow with all conjunctions would need state for each flow in the pipeline.
+**Cost.** Each mask is a subtable in the rule lookups of all tenants on that switch. With a tenant that had made about 9,000 of them, `ofproto/trace` of another tenant's packet took 0.40 ms of CPU instead of 0.35 ms. The raise replaces the flows of groups with an index from 64 on, and derives every rule's entries. Nothing protects a cluster before the raise.
 
-**What remains.** A tenant that fills its whole quota with lists at the limit can still exceed 5 s, as the table shows, and port ranges can double its flows. One IP in many remote groups has the same shape, and a limit would need an index of all memberships by address. `TestOneAddressInManyRemoteGroupsHasFewFlowsWithOneMatch` is expected to fail. It counts the flows; their time in Open vSwitch was not measured.
+**Not chosen.** One flow with all conjunctions would need state for each flow in the pipeline.

@@ -28,9 +28,10 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 		Rule{Egress: true, Protocol: ProtocolUDP, Port: 65535, PortPrefixLength: 16, RemoteCIDR: Prefix{ip, 32}},
 		Rule{Protocol: ProtocolTCP, Port: 32768, PortPrefixLength: 1, RemoteGroup: number, RemoteGroupIndex: MaxGroupIndex},
 		Rule{Protocol: ProtocolICMP, PortPrefixLength: 16}, Rule{Egress: true, Protocol: ProtocolSCTP, Port: 1, PortPrefixLength: 16},
+		Rule{Protocol: ProtocolTCP, PortPrefixLength: 1, HasGuards: true}, Rule{RemoteGroup: number, RemoteGroupIndex: MaxGroupIndex, HasGuards: true},
 		Rule{Protocol: ProtocolNumbered, Detail: 255}, Rule{Protocol: ProtocolICMPType}, Rule{Protocol: ProtocolICMPCode, Detail: 65535})
 	checkRoundTrip(t, KindConjunction, Entry.Conjunction, Conjunction{number, MaxGroupIndex})
-	checkRoundTrip(t, KindMember, Entry.Member, Member{ip, number, MaxGroupIndex})
+	checkRoundTrip(t, KindMember, Entry.Member, Member{ip, number, MaxGroupIndex, false}, Member{ip, number, MaxGroupIndex, true})
 	checkRoundTrip(t, KindPortName, Entry.PortName, PortName{MaxSlot, HashPortName("port-1")})
 	checkRoundTrip(t, KindPortNetwork, Entry.PortNetwork, PortNetwork{MaxSlot, MaxNetwork, number})
 	checkRoundTrip(t, KindPortMAC, Entry.PortMAC, PortMAC{MaxSlot, MaxNetwork, mac, 0}, PortMAC{MaxSlot, 1, mac, 0xfedcba98})

@@ -62,6 +62,9 @@ const (
 	MaxGroupsPerPort = 32        // Open vSwitch limits the depth of resubmit actions to 64.
 )
 
+// GroupBlockSize is the number of group indexes whose flows can have the same match, from feature version 4.
+const GroupBlockSize = 64
+
 const (
 	kindShift         = 60
 	extendedKindShift = 56
@@ -243,6 +246,13 @@ type Rule struct {
 	RemoteCIDR       Prefix
 	RemoteGroup      uint32
 	RemoteGroupIndex uint16
+	// HasGuards selects the flow of feature version 4. Encode omits it where that equals the earlier flow.
+	HasGuards bool
+}
+
+// SelectsZero reports whether the rule admits destination port 0 or ICMP type 0, but not all ports or types.
+func (r Rule) SelectsZero() bool {
+	return r.Port == 0 && r.PortPrefixLength > 0 || r.Protocol >= ProtocolICMPType && r.Detail == 0
 }
 
 // remoteGroupMarker replaces the prefix length in a Rule that names a group.
@@ -260,7 +270,8 @@ func (r Rule) Encode() Entry {
 		ports = uint64(r.Detail)
 	}
 	key := uint64(r.Protocol>>2)<<58 | encodeBool(r.Egress)<<57 | uint64(r.Protocol&3)<<55 | ports<<38 | remote.encode()
-	return newEntry(KindRule, key, uint64(r.RemoteGroupIndex))
+	hasGuards := r.HasGuards && (r.RemoteGroupIndex >= GroupBlockSize || r.SelectsZero())
+	return newEntry(KindRule, key, encodeBool(hasGuards)<<16|uint64(r.RemoteGroupIndex))
 }
 
 // Rule decodes an entry of KindRule.
@@ -272,6 +283,7 @@ func (e Entry) Rule() Rule {
 		Port:             uint16(ports & (ports - 1) >> 1),
 		PortPrefixLength: uint8(16 - bits.TrailingZeros32(ports|1<<16)),
 		RemoteGroupIndex: uint16(e.Value),
+		HasGuards:        e.Value>>16 == 1,
 	}
 	if rule.Protocol >= ProtocolNumbered {
 		rule.Detail, rule.Port, rule.PortPrefixLength = uint16(ports), 0, 0
@@ -304,15 +316,20 @@ type Member struct {
 	IP         IP
 	Tenant     uint32
 	GroupIndex uint16
+	// HasGuards is as in a Rule.
+	HasGuards bool
 }
 
 // Encode returns the entry.
 func (m Member) Encode() Entry {
-	return newEntry(KindMember, uint64(m.IP), uint64(m.GroupIndex)<<32|uint64(m.Tenant))
+	hasGuards := m.HasGuards && m.GroupIndex >= GroupBlockSize
+	return newEntry(KindMember, uint64(m.IP), encodeBool(hasGuards)<<48|uint64(m.GroupIndex)<<32|uint64(m.Tenant))
 }
 
 // Member decodes an entry of KindMember.
-func (e Entry) Member() Member { return Member{IP(e.Key), uint32(e.Value), uint16(e.Value >> 32)} }
+func (e Entry) Member() Member {
+	return Member{IP(e.Key), uint32(e.Value), uint16(e.Value >> 32), e.Value>>48 == 1}
+}
 
 func newPortEntry(kind Kind, slot uint16, key, value uint64) Entry {
 	return newEntry(kind, uint64(slot)<<slotShift|key, value)

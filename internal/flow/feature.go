@@ -35,7 +35,7 @@ type Names struct {
 // features is append-only, because an index is part of the keys of static flows.
 var features = []*feature{
 	&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature, &migrationFeature,
-	&foreignPortFeature, &guestMACFeature, &fragmentFeature, &pathMTUFeature, &pairClaimFeature,
+	&foreignPortFeature, &guestMACFeature, &fragmentFeature, &pathMTUFeature, &pairClaimFeature, &ruleContextFeature,
 }
 
 // templates and entryDeclarations are indexed by shape and by entry.Kind.

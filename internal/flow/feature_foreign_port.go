@@ -13,7 +13,7 @@ func newTenantLookup(direction, side Match, rules Table) Rule {
 	return Rule{TableDirection, priorityGuard, []Match{direction, matchIPv4, side, matchExact(RegisterGroupIndex, 1)}, []Action{
 		Push{RegisterNetwork}, Push{FieldEthDestination}, SetField{RegisterLookup, lookupTenant},
 		Move{getRemoteField(rules), RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
-		SetField{RegisterLookup, lookupNone}, Pop{FieldEthDestination}, Pop{RegisterNetwork}, Resubmit{rules},
+		SetField{RegisterLookup, lookupNone}, Pop{FieldEthDestination}, Pop{RegisterNetwork}, Resubmit{TableRuleContext}, Resubmit{rules},
 	}}
 }
 

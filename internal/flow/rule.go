@@ -61,7 +61,7 @@ const (
 	FieldARPSenderMAC
 	FieldARPTargetMAC
 	FieldTTL
-	FieldFragment // NXM_NX_IP_FRAG, matched on 0 (not a fragment), on the bit IsFragment, or exactly on that (a first fragment).
+	FieldFragment // NXM_NX_IP_FRAG, matched on 0 (not a fragment), on the bit IsFragment, or exactly on that (a first fragment) or on both bits.
 	FieldICMPType
 	FieldICMPCode
 	FieldUDPSource
@@ -82,7 +82,8 @@ const (
 	ARPRequest = 1
 	ARPReply   = 2
 
-	IsFragment = 1
+	IsFragment      = 1
+	IsLaterFragment = 2
 
 	ProtocolICMP = 1
 	ProtocolTCP  = 6

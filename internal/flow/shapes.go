@@ -175,15 +175,19 @@ func NewRoute(router uint32, route entry.Route) Flow {
 func NewRule(group uint32, rule entry.Rule) Flow {
 	// The remote group is an operand of the action. Only its index, which
 	// determines the priority, belongs in the key.
-	remoteGroup, remoteIndex := rule.RemoteGroup, rule.RemoteGroupIndex
+	remoteGroup := rule.RemoteGroup
 	rule.RemoteGroup = 0
-	return newFlow(shapeRule, packWords(uint32(remoteIndex), group), rule.Encode().Key, uint64(remoteGroup))
+	encoded := rule.Encode()
+	return newFlow(shapeRule, packWords(uint32(encoded.Value), group), encoded.Key, uint64(remoteGroup))
 }
+
+// memberTableShift is the offset of the table in the operands of a member's flow, above the fields of its entry's key.
+const memberTableShift = 48
 
 // NewMember is the first clause of group's conjunction, in egress or in ingress rules.
 func NewMember(group uint32, egress bool, member entry.Member) Flow {
-	return newFlow(shapeMember, packWords(uint32(member.GroupIndex), member.Tenant),
-		packWords(uint32(getRuleTable(egress)), uint32(member.IP)), uint64(group))
+	encoded := member.Encode()
+	return newFlow(shapeMember, encoded.Value, uint64(getRuleTable(egress))<<memberTableShift|encoded.Key&(1<<memberTableShift-1), uint64(group))
 }
 
 // NewConjunction admits connections that satisfy both clauses of group's conjunction.
@@ -272,16 +276,12 @@ func (f Flow) Expand() Rule {
 	case shapeRoute:
 		return expandRoute(scope, entry.Entry{Key: operands, Value: value}.Route())
 	case shapeRule:
-		remoteIndex, group := unpackWords(scope)
-		rule := entry.Entry{Key: operands, Value: remoteIndex}.Rule()
+		entryValue, group := unpackWords(scope)
+		rule := entry.Entry{Key: operands, Value: entryValue}.Rule()
 		rule.RemoteGroup = uint32(value)
 		return expandRule(group, rule)
 	case shapeMember:
-		index, tenant := unpackWords(scope)
-		table, ip := unpackWords(operands)
-		return Rule{Table(table), priorityConjunctionBase + uint16(index),
-			[]Match{matchValid, matchExact(getRemoteField(Table(table)), ip), matchIPv4, matchExact(RegisterTenant, tenant)},
-			[]Action{Conjunction{uint32(value), 1, 2}}}
+		return expandMember(Table(operands>>memberTableShift), uint32(value), entry.Entry{Key: operands, Value: scope}.Member())
 	case shapeConjunction:
 		index, group := unpackWords(scope)
 		return Rule{Table(operands), priorityConjunctionBase + uint16(index),
@@ -324,6 +324,12 @@ func expandRoute(router uint64, route entry.Route) Rule {
 		[]Action{DecrementTTL{}, SetField{RegisterNetwork, uint64(route.Network)}, loadNextHop, Resubmit{TableNeighbors}}}
 }
 
+func expandMember(table Table, group uint32, member entry.Member) Rule {
+	matches := []Match{matchValid, matchExact(getRemoteField(table), uint64(member.IP)), matchIPv4, matchExact(RegisterTenant, uint64(member.Tenant))}
+	index, blockMask := splitGroupIndex(member.GroupIndex, member.HasGuards)
+	return Rule{table, priorityConjunctionBase + index, appendRuleContext(matches, blockMask), []Action{Conjunction{group, 1, 2}}}
+}
+
 func expandRule(group uint64, rule entry.Rule) Rule {
 	table := getRuleTable(rule.Egress)
 	matches := append(make([]Match, 0, 6), matchValid)
@@ -340,8 +346,13 @@ func expandRule(group uint64, rule entry.Rule) Rule {
 	}
 	matches = appendPrefix(matches, FieldConntrackDestinationPort, uint64(rule.Port), rule.PortPrefixLength)
 	matches = append(matches, matchIPv4, matchExact(RegisterGroup, group))
+	index, contextMask := splitGroupIndex(rule.RemoteGroupIndex, rule.HasGuards)
+	if rule.HasGuards && rule.SelectsZero() {
+		contextMask |= contextUnknownPort
+	}
+	matches = appendRuleContext(matches, contextMask)
 	if rule.RemoteGroupIndex == 0 {
 		return Rule{table, priorityCIDRRule, matches, []Action{Resubmit{TableCommit}}}
 	}
-	return Rule{table, priorityConjunctionBase + rule.RemoteGroupIndex, matches, []Action{Conjunction{rule.RemoteGroup, 2, 2}}}
+	return Rule{table, priorityConjunctionBase + index, matches, []Action{Conjunction{rule.RemoteGroup, 2, 2}}}
 }

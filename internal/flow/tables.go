@@ -21,6 +21,7 @@ const (
 	TableDirection      Table = 31
 	TableEgressRules    Table = 32
 	TableIngressRules   Table = 33
+	TableRuleContext    Table = 34
 	TableCommit         Table = 35
 	TableAdmitted       Table = 36
 	TableRouterInput    Table = 40
@@ -55,6 +56,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableDirection:      {"connection direction", "conntrack found the packet invalid"},
 	TableEgressRules:    {"egress rules", "no egress rule matches"},
 	TableIngressRules:   {"ingress rules", "no ingress rule matches"},
+	TableRuleContext:    {"rule context", "the lookup failed"},
 	TableCommit:         {"commit", "the connection was not committed"},
 	TableAdmitted:       {"admitted", "the port is neither sending nor receiving"},
 	TableRouterInput:    {"router input", "the destination MAC is not the router's"},

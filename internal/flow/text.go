@@ -133,6 +133,8 @@ func (m Match) appendText(text []byte) []byte {
 		return fmt.Appendf(text, "dl_vlan=%d", m.Value&^VLANPresent)
 	case m.Field == FieldFragment && m.Value == 0:
 		return append(text, "nw_frag=no"...)
+	case m.Field == FieldFragment && m.Value&IsLaterFragment != 0:
+		return append(text, "nw_frag=later"...)
 	case m.Field == FieldFragment && m.IsExact():
 		return append(text, "nw_frag=first"...)
 	case m.Field == FieldFragment:

@@ -87,8 +87,6 @@ type enforcement struct {
 	isGuarding bool
 	// addressRoles caches listAddressRoles by network.
 	addressRoles map[uint32]map[entry.Prefix]string
-	// isGroupCounted has the groups that have passed checkRemoteRuleCount.
-	isGroupCounted map[uint32]bool
 }
 
 func (t *transaction) enforce() {

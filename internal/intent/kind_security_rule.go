@@ -33,7 +33,7 @@ var securityRuleKind = descriptor{
 	scanFilterTargets: func(resource Resource, yield func(Kind, uint32) bool) {
 		yield(KindSecurityGroup, resource.(*SecurityRule).Group)
 	},
-	hooks: hooks{phaseEndState: (*transaction).checkRemoteRuleCount},
+	hasVersionedEntries: true,
 }
 
 const (

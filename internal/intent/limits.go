@@ -15,7 +15,6 @@ const (
 	MaxRoutesPerRouter     = 16384
 	MaxPortsPerHypervisor  = entry.MaxSlot
 	MaxGroupsPerTenant     = entry.MaxGroupIndex
-	MaxRemoteRules         = 256 // A group's rules with a remote group for one direction, protocol and port, from FeatureVersion4.
 	MaxAddressPairs        = 256
 	MaxDNSServers          = 8
 	MaxDHCPRoutes          = 24 // They fit into one DHCP option.

@@ -208,6 +208,7 @@ func (c *derivation) addRuleEntries(rule *intent.SecurityRule) {
 			RemoteCIDR:       rule.RemoteCIDR,
 			RemoteGroup:      rule.RemoteGroup.Number,
 			RemoteGroupIndex: rule.RemoteGroup.Index,
+			HasGuards:        c.hasGuards(),
 		}.Encode())
 	}
 }
@@ -242,7 +243,7 @@ func (c *derivation) addPort(port *intent.Port) {
 	memberIPs := port.ListMemberIPs()
 	for _, group := range port.Groups {
 		for _, ip := range memberIPs {
-			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index}.Encode())
+			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: c.hasGuards()}.Encode())
 		}
 	}
 	for binding := range port.ScanBindings {

@@ -24,7 +24,7 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 	case *intent.SecurityGroup:
 		emit(entry.Conjunction{Tenant: resource.Tenant, GroupIndex: resource.Index}.Encode())
 	case *intent.SecurityRule:
-		emitRuleEntries(resource, 0, 0, emit)
+		emitRuleEntries(resource, 0, 0, featureVersion >= intent.FeatureVersion4, emit)
 	case *intent.Router:
 		emitRouterEntries(resource, id, featureVersion, emit)
 	case *intent.Port:
@@ -58,17 +58,17 @@ func emitServiceEntries(network *intent.Network, featureVersion uint32, emit fun
 
 // emitRuleEntries covers the part of the rule's port range that lies in the
 // block port/prefixLength, by halving the block until it fits.
-func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8, emit func(entry.Entry)) {
+func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8, hasGuards bool, emit func(entry.Entry)) {
 	lastPort := port | 0xffff>>prefixLength
 	switch {
 	case rule.PortMax == 0 || rule.PortMin <= port && lastPort <= rule.PortMax:
 		emit(entry.Rule{
 			Egress: rule.Egress, Protocol: rule.Protocol, Detail: rule.Detail, Port: port, PortPrefixLength: prefixLength,
-			RemoteCIDR: rule.RemoteCIDR, RemoteGroup: rule.RemoteGroup.Number, RemoteGroupIndex: rule.RemoteGroup.Index,
+			RemoteCIDR: rule.RemoteCIDR, RemoteGroup: rule.RemoteGroup.Number, RemoteGroupIndex: rule.RemoteGroup.Index, HasGuards: hasGuards,
 		}.Encode())
 	case rule.PortMin <= lastPort && port <= rule.PortMax:
-		emitRuleEntries(rule, port, prefixLength+1, emit)
-		emitRuleEntries(rule, port|0x8000>>prefixLength, prefixLength+1, emit)
+		emitRuleEntries(rule, port, prefixLength+1, hasGuards, emit)
+		emitRuleEntries(rule, port|0x8000>>prefixLength, prefixLength+1, hasGuards, emit)
 	}
 }
 
@@ -163,11 +163,11 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 				continue
 			}
 			for _, ip := range port.IPs {
-				emit(entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index}.Encode())
+				emit(entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: hasGuards}.Encode())
 			}
 			for _, pair := range port.Pairs {
 				if pair.Prefix.Length == 32 {
-					emit(entry.Member{IP: pair.Prefix.IP, Tenant: port.Tenant, GroupIndex: group.Index}.Encode())
+					emit(entry.Member{IP: pair.Prefix.IP, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: hasGuards}.Encode())
 				}
 			}
 		}

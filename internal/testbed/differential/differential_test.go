@@ -65,7 +65,7 @@ func runSeed(t *testing.T, seed uint64, featureVersion uint32) {
 				announcements: map[delivery]bool{}, abandonedHandshakes: map[connectionKey]bool{}, isUserspace: s.fabric.isUserspace()}},
 		site:      s,
 		generator: &generator{world: empty.clone(), random: rand.New(rand.NewPCG(seed, 1))},
-		traffic:   &traffic{random: rand.New(rand.NewPCG(seed, 2))},
+		traffic:   &traffic{random: rand.New(rand.NewPCG(seed, 2)), isUserspace: s.fabric.isUserspace()},
 	}
 	defer func() {
 		if t.Failed() {

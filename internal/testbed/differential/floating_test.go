@@ -85,8 +85,8 @@ func (t *traffic) generateFloatingPackets(w world) (inbound []probe, replies [2]
 			fragmented.client, fragmented.payloadSize = netip.AddrPortFrom(client, sent.client.Port()+20000), 4000
 			forged.client = netip.AddrPortFrom(virtualAddress, sent.client.Port())
 			requests := []probe{sent, fragmented}
-			if !w.hasGuards {
-				requests = requests[:1] // The userspace datapath corrupts the fragments.
+			if !w.hasGuards && t.isUserspace {
+				requests = requests[:1] // That datapath corrupts the fragments.
 			}
 			inbound = append(append(inbound, requests...), forged)
 			for index, request := range requests {

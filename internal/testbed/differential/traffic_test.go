@@ -24,6 +24,7 @@ type probe struct {
 // has an address at the moment continues that address's connections.
 type traffic struct {
 	random      *rand.Rand
+	isUserspace bool
 	connections []tuple
 	// lastPortNumber is the latest client port, which only one connection uses.
 	lastPortNumber uint16

@@ -164,26 +164,6 @@ func TestServerGetsTheErrorsOfAGatewayPort(t *testing.T) {
 	})
 }
 
-func TestPortRangeFromZeroAdmitsNoFragmentOfAnotherPort(t *testing.T) {
-	knownbug.ExpectFailure(t, "fragments of the cut connection", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s, marker := newSite(t), bytes.Repeat([]byte("cut "), 8)
-		s.applyIntent(t, append(newTenant("red"), newGroup("red", "low", &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "udp", PortMax: 1023})...)...)
-		sender, receiver := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
-		source, destination := sender.openEndpoint(t, sender.ip, 5000), receiver.openEndpoint(t, receiver.ip, 5000)
-		source.requireExchange(t, destination)
-		receiver.port.SecurityGroups = []string{"low"}
-		s.applyIntent(t, intenttest.Put(receiver.port))
-		stop := receiver.countFrames(t, marker)
-		for range 20 {
-			_, err := source.WriteToUDPAddrPort(bytes.Repeat(marker, 100), destination.address)
-			require.NoError(t, err)
-			time.Sleep(100 * time.Millisecond)
-		}
-		require.Zero(t, stop(), "fragments of the cut connection")
-	})
-}
-
 func TestGuestReachesItsDHCPServerToRenew(t *testing.T) {
 	knownbug.ExpectFailure(t, `(?s)without a gateway.*from its former IP`, func(t *testing.T) {
 		clustertest.RunInParallel(t)

@@ -72,6 +72,7 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 	for _, egress := range []bool{false, true} {
 		flows = append(flows,
 			flow.NewMember(number, egress, entry.Member{IP: ip, Tenant: number, GroupIndex: slot}),
+			flow.NewMember(number, egress, entry.Member{IP: ip - 1, Tenant: number, GroupIndex: slot, HasGuards: true}),
 			flow.NewConjunction(number, egress, entry.Conjunction{Tenant: number, GroupIndex: slot}))
 		for _, rule := range []entry.Rule{
 			{},
@@ -79,6 +80,8 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 			{Protocol: entry.ProtocolTCP, Port: 443, PortPrefixLength: 16, RemoteCIDR: host},
 			{Protocol: entry.ProtocolUDP, Port: 1024, PortPrefixLength: 6},
 			{Protocol: entry.ProtocolUDP, Port: 0, PortPrefixLength: 6},
+			{Protocol: entry.ProtocolTCP, Port: 0, PortPrefixLength: 6, HasGuards: true},
+			{Protocol: entry.ProtocolTCP, Port: 0, PortPrefixLength: 7, RemoteGroup: number, RemoteGroupIndex: slot, HasGuards: true},
 			{Protocol: entry.ProtocolSCTP, Port: 3868, PortPrefixLength: 16},
 			{Protocol: entry.ProtocolNumbered, Detail: 112},
 			{Protocol: entry.ProtocolICMPType, Detail: 0},
