@@ -22,4 +22,4 @@
 
 **Cost.** Each foreign IP has one more flow on every switch of its routing domain, which the `entries` quota does not count. A packet's first passage has one more lookup for each port; its time was not measured. A port's stored form can have one more field. At feature version 3, a transaction with a router, a pair, DNS servers or a port's `tenant` is executed twice, and large ones of those one at a time.
 
-**What remains.** A port from before the raise keeps its MAC on the physical network, because changing it would interrupt its traffic. If that is the gateway's, it gets no packet of others, but can still interrupt them until it is deleted. The network's own tenant is trusted: it controls the router and DHCP, and may disable port security. A source behind a floating IP still passes for a member that has its IP in another routing domain, because members in provider networks legitimately arrive that way.
+**What remains.** The network's own tenant is trusted: it controls the router and DHCP, and may disable port security. See also [alias-at-the-raise.md](alias-at-the-raise.md), [outside-source-as-member.md](outside-source-as-member.md) and [floating-ip-owners.md](floating-ip-owners.md).

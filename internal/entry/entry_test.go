@@ -21,7 +21,7 @@ func checkRoundTrip[T interface {
 func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	const mac, ip, number = 1<<48 - 1, 1<<32 - 1, 1<<32 - 1
 	checkRoundTrip(t, KindMACLocation, Entry.MACLocation, MACLocation{}, MACLocation{mac, ip, 0}, MACLocation{mac, ip, 1<<32 - 1})
-	checkRoundTrip(t, KindNeighbor, Entry.Neighbor, Neighbor{}, Neighbor{ip, mac, MaxOwner, 0}, Neighbor{ip, mac, MaxOwner, MaxNetwork})
+	checkRoundTrip(t, KindNeighbor, Entry.Neighbor, Neighbor{}, Neighbor{ip, mac, MaxOwner, 0, RoleFloating}, Neighbor{ip, mac, MaxOwner, MaxNetwork, RoleBound})
 	checkRoundTrip(t, KindRouterInterface, Entry.RouterInterface, RouterInterface{MaxNetwork, mac})
 	checkRoundTrip(t, KindRoute, Entry.Route, Route{}, Route{Prefix{ip, 32}, true, MaxNetwork, ip})
 	checkRoundTrip(t, KindRule, Entry.Rule, Rule{},
@@ -31,11 +31,11 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 		Rule{Protocol: ProtocolTCP, PortPrefixLength: 1, HasGuards: true}, Rule{RemoteGroup: number, RemoteGroupIndex: MaxGroupIndex, HasGuards: true},
 		Rule{Protocol: ProtocolNumbered, Detail: 255}, Rule{Protocol: ProtocolICMPType}, Rule{Protocol: ProtocolICMPCode, Detail: 65535})
 	checkRoundTrip(t, KindConjunction, Entry.Conjunction, Conjunction{number, MaxGroupIndex})
-	checkRoundTrip(t, KindMember, Entry.Member, Member{ip, number, MaxGroupIndex, false}, Member{ip, number, MaxGroupIndex, true})
+	checkRoundTrip(t, KindMember, Entry.Member, Member{ip, number, MaxGroupIndex, false, true}, Member{ip, number, MaxGroupIndex, true, false})
 	checkRoundTrip(t, KindPortName, Entry.PortName, PortName{MaxSlot, HashPortName("port-1")})
 	checkRoundTrip(t, KindPortNetwork, Entry.PortNetwork, PortNetwork{MaxSlot, MaxNetwork, number})
 	checkRoundTrip(t, KindPortMAC, Entry.PortMAC, PortMAC{MaxSlot, MaxNetwork, mac, 0}, PortMAC{MaxSlot, 1, mac, 0xfedcba98})
-	checkRoundTrip(t, KindPortIP, Entry.PortIP, PortIP{MaxSlot, ip, mac, false, true}, PortIP{MaxSlot, ip, mac, true, false})
+	checkRoundTrip(t, KindPortIP, Entry.PortIP, PortIP{MaxSlot, ip, mac, false, true, 0xfedcba}, PortIP{MaxSlot, ip, mac, true, false, MaxNetwork})
 	checkRoundTrip(t, KindPortAlias, Entry.PortAlias, PortAlias{MaxSlot, ComputeAlias("", []IP{ip}), mac}, PortAlias{1, ComputeAlias("port-1", nil), 0})
 	checkRoundTrip(t, KindPortGroup, Entry.PortGroup, PortGroup{MaxSlot, MaxGroupsPerPort - 1, number})
 	checkRoundTrip(t, KindHost, Entry.Host, Host{}, Host{ip, true, false}, Host{ip, true, true})

@@ -117,16 +117,30 @@ type Neighbor struct {
 	Owner Owner
 	// ForeignTenant is the port's tenant if that is not the network's, from feature version 4. Otherwise it is 0.
 	ForeignTenant uint32
+	// Role is RoleDefault before feature version 4.
+	Role NeighborRole
 }
+
+// NeighborRole tells apart the addresses of a provider network that no address pair may take.
+type NeighborRole uint8
+
+// The roles. The values are part of the wire format.
+const (
+	RoleDefault NeighborRole = 0
+	// RoleBound is for the IP of a bound port.
+	RoleBound NeighborRole = 1
+	// RoleFloating is for a floating IP, which has the Owner of its port. It resolves nothing.
+	RoleFloating NeighborRole = 2
+)
 
 // Encode returns the entry.
 func (n Neighbor) Encode() Entry {
-	return newEntry(KindNeighbor, uint64(n.ForeignTenant)<<32|uint64(n.IP), uint64(n.Owner)<<ownerShift|uint64(n.MAC))
+	return newEntry(KindNeighbor, uint64(n.Role)<<56|uint64(n.ForeignTenant)<<32|uint64(n.IP), uint64(n.Owner)<<ownerShift|uint64(n.MAC))
 }
 
 // Neighbor decodes an entry of KindNeighbor.
 func (e Entry) Neighbor() Neighbor {
-	return Neighbor{IP(e.Key), MAC(e.Value & macMask), Owner(e.Value >> ownerShift), uint32(e.Key>>32) & MaxNetwork}
+	return Neighbor{IP(e.Key), MAC(e.Value & macMask), Owner(e.Value >> ownerShift), uint32(e.Key>>32) & MaxNetwork, NeighborRole(e.Key >> 56 & 3)}
 }
 
 // RouterInterface attaches a network to the partition's router.
@@ -318,17 +332,19 @@ type Member struct {
 	GroupIndex uint16
 	// HasGuards is as in a Rule.
 	HasGuards bool
+	// IsInProvider is set, from feature version 4, if the port is in a provider network. Only then can its packets arrive at a floating IP.
+	IsInProvider bool
 }
 
 // Encode returns the entry.
 func (m Member) Encode() Entry {
 	hasGuards := m.HasGuards && m.GroupIndex >= GroupBlockSize
-	return newEntry(KindMember, uint64(m.IP), encodeBool(hasGuards)<<48|uint64(m.GroupIndex)<<32|uint64(m.Tenant))
+	return newEntry(KindMember, encodeBool(m.IsInProvider)<<32|uint64(m.IP), encodeBool(hasGuards)<<48|uint64(m.GroupIndex)<<32|uint64(m.Tenant))
 }
 
 // Member decodes an entry of KindMember.
 func (e Entry) Member() Member {
-	return Member{IP(e.Key), uint32(e.Value), uint16(e.Value >> 32), e.Value>>48 == 1}
+	return Member{IP(e.Key), uint32(e.Value), uint16(e.Value >> 32), e.Value>>48 == 1, e.Key>>32&1 == 1}
 }
 
 func newPortEntry(kind Kind, slot uint16, key, value uint64) Entry {
@@ -407,16 +423,18 @@ type PortIP struct {
 	IsSecondary bool
 	// IsForeign equals that of the port's PortZone.
 	IsForeign bool
+	// AliasNetwork is the port's network if it has a PortAlias, and otherwise 0.
+	AliasNetwork uint32
 }
 
-// Encode returns the entry.
+// Encode returns the entry. The halves of AliasNetwork are above IP and above the flags.
 func (p PortIP) Encode() Entry {
-	return newPortEntry(KindPortIP, p.Slot, uint64(p.IP), encodeBool(p.IsForeign)<<49|encodeBool(p.IsSecondary)<<48|uint64(p.MAC))
+	return newPortEntry(KindPortIP, p.Slot, uint64(p.AliasNetwork>>12)<<32|uint64(p.IP), uint64(p.AliasNetwork&0xfff)<<50|encodeBool(p.IsForeign)<<49|encodeBool(p.IsSecondary)<<48|uint64(p.MAC))
 }
 
 // PortIP decodes an entry of KindPortIP.
 func (e Entry) PortIP() PortIP {
-	return PortIP{e.getSlot(), IP(e.Key), MAC(e.Value & macMask), e.Value>>48&1 == 1, e.Value>>49 == 1}
+	return PortIP{e.getSlot(), IP(e.Key), MAC(e.Value & macMask), e.Value>>48&1 == 1, e.Value>>49&1 == 1, uint32(e.Key>>32&0xfff<<12 | e.Value>>50)}
 }
 
 // PortGroup is one of a local port's groups. A port's Index values count from

@@ -73,6 +73,9 @@ func matchReceiver(slot uint64) []Match {
 
 // AppendNeighbor appends NewNeighbor, and for a foreign port the flow that names its tenant.
 func AppendNeighbor(flows []Flow, network uint32, neighbor entry.Neighbor) []Flow {
+	if neighbor.Role == entry.RoleFloating {
+		return append(flows, newFlow(shapeFloatingOwner, uint64(network), uint64(neighbor.IP), uint64(neighbor.Owner)))
+	}
 	flows = append(flows, NewNeighbor(network, neighbor))
 	if neighbor.ForeignTenant != 0 {
 		flows = append(flows, newFlow(shapeForeignNeighbor, uint64(network), uint64(neighbor.IP), uint64(neighbor.ForeignTenant)))
@@ -85,6 +88,9 @@ func AppendPortIP(flows []Flow, source entry.PortIP) []Flow {
 	flows = append(flows, NewSourceIP(source), NewSourceARP(source), NewOwnARP(source))
 	if source.IsForeign {
 		flows = append(flows, newFlow(shapeForeignDestination, uint64(source.Slot), uint64(source.IP), 0))
+	}
+	if source.AliasNetwork != 0 {
+		flows = append(flows, newFlow(shapeFormerMAC, packWords(source.AliasNetwork, uint32(source.IP)), uint64(source.MAC), uint64(source.Slot)))
 	}
 	return flows
 }

@@ -43,6 +43,13 @@ var guestMACFeature = feature{
 		shapeOwnPairARP: func(slot, mac, _ uint64) Rule {
 			return Rule{TableLocalSwitch, priorityGuard, []Match{matchARP, matchExact(RegisterSlot, slot), matchFromProvider, matchExact(FieldEthDestination, mac)}, nil}
 		},
+		// A machine that has missed the announcement of an alias still sends to the guest's MAC.
+		shapeFormerMAC: func(address, interfaceMAC, slot uint64) Rule {
+			network, ip := unpackWords(address)
+			return Rule{TableLocalSwitch, priorityNormal - 2,
+				[]Match{matchIPv4, matchExact(RegisterNetwork, network), matchExact(FieldEthDestination, interfaceMAC), matchExact(FieldDestinationIP, ip)},
+				[]Action{SetField{RegisterSlot, slot}, SetField{RegisterReceiving, 1}, Resubmit{TablePortContext}}}
+		},
 		shapeAliasRARP: func(slot, interfaceMAC, alias uint64) Rule {
 			return Rule{TablePortSecurity, priorityNormal + 1, []Match{matchExact(FieldEthType, EthTypeRARP), matchExact(RegisterSlot, slot), matchExact(FieldEthSource, interfaceMAC)},
 				[]Action{SetField{FieldEthSource, alias}, Resubmit{TablePortSecurity}}}

@@ -8,15 +8,15 @@ const (
 
 var matchClaimLookup = matchExact(RegisterDelivering, claimUnassigned)
 
-// pairClaimFeature keeps a wide pair from announcing another port's IP to a physical network, whose machines would believe it.
+// pairClaimFeature keeps a pair from announcing another port's IP or a floating IP to a physical network, whose machines would believe it.
 var pairClaimFeature = feature{
 	isGuard: true,
 	staticRules: []Rule{
 		{TableRemoteSwitch, priorityGuard, []Match{matchARP, matchExact(RegisterRequest, uint64(RequestPortARP)), matchExact(RegisterDelivering, 0)}, []Action{
 			Push{FieldEthDestination}, Push{RegisterNeighborIP}, SetField{RegisterDelivering, claimUnassigned}, Move{FieldARPSenderIP, RegisterNeighborIP},
-			Resubmit{TableNeighbors}, Pop{RegisterNeighborIP}, Pop{FieldEthDestination}, Resubmit{TableRemoteSwitch}, SetField{RegisterDelivering, 0},
+			Resubmit{TableNeighbors}, Resubmit{TableFloatingOwner}, Pop{RegisterNeighborIP}, Pop{FieldEthDestination}, Resubmit{TableRemoteSwitch}, SetField{RegisterDelivering, 0},
 		}},
-		// Only a neighbor, and the single virtual IP that outranks it, are above this flow.
+		// Only a neighbor, and the single virtual IP that outranks an unbound port's, are above this flow.
 		{TableNeighbors, priorityProvider + 1, []Match{matchClaimLookup}, nil},
 		{TableLearned, priorityGuard, []Match{matchClaimLookup}, nil},
 		{TableResolved, priorityGuard, []Match{matchClaimLookup}, []Action{SetField{RegisterDelivering, claimAssigned}}},

@@ -77,6 +77,8 @@ const (
 	shapeFragmentStart
 	shapeFragmentTracked
 	shapeOwnPairARP
+	shapeFloatingOwner
+	shapeFormerMAC
 )
 
 const shapeShift = 56
@@ -143,7 +145,7 @@ func NewRemoteMAC(network uint32, location entry.MACLocation) Flow {
 
 // NewNeighbor resolves an IP of network, for the ARP responder, for routing and for the lookup of owners.
 func NewNeighbor(network uint32, neighbor entry.Neighbor) Flow {
-	return newFlow(shapeNeighbor, uint64(network), uint64(neighbor.IP), neighbor.Encode().Value)
+	return newFlow(shapeNeighbor, uint64(network), entry.Neighbor{IP: neighbor.IP, Role: neighbor.Role}.Encode().Key, neighbor.Encode().Value)
 }
 
 // GetNeighbor is the inverse of NewNeighbor.
@@ -306,7 +308,11 @@ func expandNeighbor(network uint64, neighbor entry.Neighbor) Rule {
 	if neighbor.Owner != 0 {
 		actions = append(actions, SetField{RegisterOwner, uint64(neighbor.Owner)})
 	}
-	return Rule{TableNeighbors, priorityNormal,
+	priority := uint16(priorityNormal)
+	if neighbor.Role == entry.RoleBound {
+		priority = priorityVirtualAddress + 1
+	}
+	return Rule{TableNeighbors, priority,
 		[]Match{matchExact(RegisterNeighborIP, uint64(neighbor.IP)), matchExact(RegisterNetwork, network)},
 		append(actions, Resubmit{TableResolved})}
 }
@@ -326,6 +332,9 @@ func expandRoute(router uint64, route entry.Route) Rule {
 
 func expandMember(table Table, group uint32, member entry.Member) Rule {
 	matches := []Match{matchValid, matchExact(getRemoteField(table), uint64(member.IP)), matchIPv4, matchExact(RegisterTenant, uint64(member.Tenant))}
+	if member.IsInProvider {
+		matches[len(matches)-1].Mask &^= 1 << outsideTenantBit
+	}
 	index, blockMask := splitGroupIndex(member.GroupIndex, member.HasGuards)
 	return Rule{table, priorityConjunctionBase + index, appendRuleContext(matches, blockMask), []Action{Conjunction{group, 1, 2}}}
 }

@@ -31,6 +31,7 @@ const (
 	TableInbound        Table = 48
 	TableNeighbors      Table = 50
 	TableLearned        Table = 51
+	TableFloatingOwner  Table = 52
 	TableResolved       Table = 55
 	TableLocalSwitch    Table = 60
 	TableRemoteSwitch   Table = 65
@@ -70,6 +71,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableOutbound:       {"floating IP: outbound", "the destination is outside the provider network, which has no dhcp.gateway"},
 	TableInbound:        {"floating IP: inbound", "the source is in a CIDR of the floating IP's routing domain"},
 	TableLearned:        {"learned addresses", "the address has not been learned"},
+	TableFloatingOwner:  {"floating IP: owner", "the lookup failed"},
 	TableCopy:           {"migration copy", "the copy is for this hypervisor"},
 	TableFragments:      {"floating IP: fragments", "conntrack could not translate the fragmented datagram"},
 	TablePhysicalSource: {"physical source MAC", "the port sends only from its own MAC"},

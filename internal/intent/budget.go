@@ -243,7 +243,7 @@ func (t *transaction) boundViewChanges() (bound int) {
 		size := usage.Entries + migrationEntryCount*usage.Migrations + partitionCost*maxPartitionsPerResource*(usage.Resources-usage.Ports)
 		bound += viewCount*change.changedEntries + enteredViewCount*size
 	}
-	return bound
+	return bound + hypervisorCount*t.countFloatingOwnerChanges()
 }
 
 // ErrPreflightTooLarge means that a preflight check was abandoned, and says nothing about the request.

@@ -74,10 +74,12 @@ type PortExtension struct {
 	MigratesInProvider bool
 	// InterfaceMAC, of FeatureVersion4, is the API's mac if the port's MAC is an alias, and otherwise 0.
 	InterfaceMAC entry.MAC
+	// IsInProvider is set, from FeatureVersion4, in a provider network.
+	IsInProvider bool
 }
 
 func (e *PortExtension) isUsed() bool {
-	return e.IsSecurityDisabled || len(e.Pairs)+len(e.Translations) > 0 || e.NetworkTenant|e.Target.Hypervisor != 0
+	return e.IsSecurityDisabled || e.IsInProvider || len(e.Pairs)+len(e.Translations) > 0 || e.NetworkTenant|e.Target.Hypervisor != 0
 }
 
 // newPort puts the elements of typical lists into the port's own allocation.
@@ -119,7 +121,11 @@ func (p *Port) visitFields(v fieldVisitor) {
 	for i := range visitLength(v, &p.Translations) {
 		p.Translations[i].visitFields(v)
 	}
-	if hasExtension(v, &p.InterfaceMAC, p.InterfaceMAC != 0) {
+	// Encoding must not write to the port, which other goroutines may read.
+	if hasExtension(v, &p.InterfaceMAC, p.IsInProvider) {
+		if v.isDecoding() {
+			p.IsInProvider = true
+		}
 		v.visitMAC(&p.InterfaceMAC)
 	}
 }
@@ -249,7 +255,7 @@ func getPortIDFromSlot(key, value []byte) string {
 func findRetainedPortKeys(oldForm, replacement Resource) retainedKeys {
 	old, port := oldForm.(*Port), replacement.(*Port)
 	return retainedKeys{
-		addresses: port.Network == old.Network && old.InterfaceMAC == 0 && port.MAC == old.MAC && port.hasEqualAddresses(old),
+		addresses: port.Network == old.Network && !old.IsInProvider && port.MAC == old.MAC && port.hasEqualAddresses(old),
 		slot:      port.hasEqualHypervisors(old),
 	}
 }
@@ -307,6 +313,7 @@ func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
 	if err := t.assignPortTenant(p, network, current.source.GetPort().Tenant != ""); err != nil {
 		return err
 	}
+	p.IsInProvider = network.Provider != nil && t.GetFeatureVersion() >= FeatureVersion4
 	groups, target := splitPortReferences(current.references)
 	if err := t.bindPort(p, network, &current.references[portHypervisorPosition], target); err != nil {
 		return err

@@ -2,6 +2,8 @@ package intent
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
@@ -17,18 +19,11 @@ func newInterfaceMACKey(network uint32, mac entry.MAC) []byte {
 	return newMACKey(MaxNumber+1+network, mac)
 }
 
-// needsAlias is false while a port keeps a MAC that the physical network already knows. old may be nil.
-func (t *transaction) needsAlias(port, old *Port, network *Network) bool {
-	keepsMAC := old != nil && old.InterfaceMAC == 0 && old.Network == port.Network && old.MAC == port.GetInterfaceMAC()
-	return port.IsForeign() && network.Provider != nil && !keepsMAC && t.GetFeatureVersion() >= FeatureVersion4
-}
-
 // claimPortMAC sets the MAC and the InterfaceMAC of port, and assigns them to it.
 func (t *transaction) claimPortMAC(port *Port, network *Network, current *operation) *Error {
-	old, _ := current.Old.(*Port)
 	stated, getText := port.GetInterfaceMAC(), func() string { return current.source.GetPort().Mac }
 	port.MAC, port.InterfaceMAC = stated, 0
-	if t.needsAlias(port, old, network) {
+	if port.IsInProvider && port.IsForeign() {
 		port.MAC, port.InterfaceMAC = entry.ComputeAlias(port.ID, port.IPs), stated
 	}
 	if network.Provider != nil {
@@ -53,4 +48,30 @@ func (t *transaction) findStatedMACOwner(network uint32, mac entry.MAC, includes
 		return id
 	}
 	return ""
+}
+
+// assignAliases gives an alias to each of the stored ports of network that is foreign.
+func (t *transaction) assignAliases(network *Network, ports []*Port) {
+	ports = slices.DeleteFunc(slices.Clone(ports), func(port *Port) bool { return !port.IsForeign() })
+	for _, port := range ports {
+		t.deleteKey(tableMACs, newMACKey(network.Number, port.MAC))
+	}
+	for _, port := range ports {
+		port.MAC, port.InterfaceMAC = entry.ComputeAlias(port.ID, port.IPs), port.MAC
+		// A raise cannot fail, so a conflict selects one of the aliases that no IP has.
+		for attempt := 0; t.hasMAC(network.Number, port.MAC); attempt++ {
+			port.MAC = entry.ComputeAlias(fmt.Sprint(port.ID, "\x00", attempt), nil)
+		}
+		t.putName(tableMACs, newInterfaceMACKey(network.Number, port.InterfaceMAC), port.ID)
+		t.putMAC(network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}, port)
+		t.value.reset().writeMAC(port.MAC)
+		for _, ip := range port.IPs {
+			t.putKey(tableIPs, newPairKey(network.Number, uint32(ip)), t.value.buffer)
+		}
+	}
+}
+
+func (s *Snapshot) hasMAC(network uint32, mac entry.MAC) bool {
+	_, found := s.tables[tableMACs].Get(newMACKey(network, mac))
+	return found
 }

@@ -79,10 +79,19 @@ func TestForeignPortOfAProviderNetworkHasAnAlias(t *testing.T) {
 		return state.Snapshot().FindResource(intent.KindPort, id).(*intent.Port).MAC.String()
 	}
 	require.Equal(t, "02:00:00:00:00:01", put("earlier", "guest", 1, "10.0.0.1"))
+	// Two ports have the MAC that would be another's alias.
+	applyValid(t, state, `port: {id: a, network: public, tenant: guest, mac: "02:00:00:00:01:01", ips: [10.0.0.11]}
+port: {id: b, network: public, tenant: guest, mac: "0e:49:0a:00:00:01", ips: [10.0.0.12]}
+port: {id: c, network: public, mac: "0e:49:0a:00:00:0b", ips: [10.0.0.13]}`)
 	state.Apply(state.GetVersion()+1, time.Time{}, intent.NewRaiseCommand(intent.FeatureVersion4))
-	require.Equal(t, "02:00:00:00:00:01", put("earlier", "guest", 1, "10.0.0.2"), "the physical network knows its MAC")
+	for id, expected := range map[string]string{"earlier": "0e:49:0a:00:00:01", "a": "0e:4a:", "b": "0e:49:0a:00:00:0c", "c": "0e:49:0a:00:00:0b"} {
+		require.Contains(t, restoreCopy(t, state).Snapshot().FindResource(intent.KindPort, id).(*intent.Port).MAC.String(), expected, id)
+	}
+	require.Equal(t, "0e:49:0a:00:00:02", put("earlier", "guest", 1, "10.0.0.2"))
 	require.Equal(t, "0e:49:0a:00:00:02", put("earlier", "guest", 2, "10.0.0.2"))
 	require.Equal(t, "0e:49:0a:00:00:03", put("later", "guest", 3, "10.0.0.3"))
+	require.Equal(t, "02:00:00:00:00:03", put("later", "owner", 3, "10.0.0.3"))
+	require.Equal(t, "0e:49:0a:00:00:03", put("later", "guest", 3, "10.0.0.3"), "only its tenant changes")
 	require.Equal(t, "02:00:00:00:00:03", put("later", "owner", 3, "10.0.0.3"))
 	require.Regexp(t, "^0e:4a:", put("without-ip", "guest", 4, ""))
 	for _, tenant := range []string{"guest", "owner"} {

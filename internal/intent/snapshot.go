@@ -160,12 +160,13 @@ func (s *Snapshot) ScanNeighbors(network uint32) iter.Seq[entry.Neighbor] {
 	}
 }
 
-// ScanMemberIPs iterates over the IPs of the ports of group. Ports of different networks can have the same IP.
-func (s *Snapshot) ScanMemberIPs(group uint32) iter.Seq[entry.IP] {
-	return func(yield func(entry.IP) bool) {
-		for _, value := range s.tables[tableMembers].AscendPrefix(newScopeKey(group)) {
+// ScanMemberIPs iterates over the IPs of the ports of group, each with its port's IsInProvider. Ports of different networks can have the same IP.
+func (s *Snapshot) ScanMemberIPs(group uint32) iter.Seq2[entry.IP, bool] {
+	return func(yield func(entry.IP, bool) bool) {
+		for key, value := range s.tables[tableMembers].AscendPrefix(newScopeKey(group)) {
+			isInProvider := s.tables[tableProviders].Len() > 0 && s.FindResource(KindPort, getIDFromKey(key, nil)).(*Port).IsInProvider
 			for d := (decoder{remaining: value}); len(d.remaining) > 0; {
-				if !yield(d.readIP()) {
+				if !yield(d.readIP(), isInProvider) {
 					return
 				}
 			}

@@ -43,7 +43,7 @@ type State struct {
 type Change struct {
 	Old, New Resource
 	// The feature versions before and after. A raise has a Change for each resource
-	// whose entries depend on them, with equal Old and New.
+	// whose entries depend on them, with equal API forms.
 	OldFeatureVersion, NewFeatureVersion uint32
 	// tenantName is the name of New's tenant if the request states it. Names has no other source.
 	tenantName string

@@ -200,6 +200,7 @@ func (m *viewMeter) addChange(change Change) {
 		case *Port:
 			other, _ := forms[after-side].(*Port)
 			m.addPort(form, other, side, isMoved)
+			m.addProviderEntries(form, other, side)
 		case *Router:
 			other, _ := forms[after-side].(*Router)
 			m.addRouter(form, other, side)
@@ -409,7 +410,7 @@ func (m *viewMeter) measurePartition(partition entry.PartitionID) (views [2]hype
 	switch number := partition.Number(); partition.Kind() {
 	case entry.PartitionNetwork:
 		scan := m.scanPorts(KindNetwork, number)
-		views, size = scan.hypervisors, scan.ipCount+scan.boundCount
+		views, size = scan.hypervisors, scan.ipCount+scan.boundCount+m.countFloatingOwners(number)
 		for side := before; side <= after; side++ {
 			if router := m.findRouter(number, side); router != nil {
 				views[side] = m.getRouterViews(router, side)

@@ -77,6 +77,9 @@ func (e *Explainer) describeRecord(record entry.Record) string {
 		return fmt.Sprintf("%s: %s is on the hypervisor with tunnel IP %s", network(number), location.MAC, location.TunnelIP)
 	case entry.KindNeighbor:
 		neighbor := record.Neighbor()
+		if neighbor.Role == entry.RoleFloating {
+			return fmt.Sprintf("%s: %s is a floating IP", network(number), neighbor.IP)
+		}
 		return fmt.Sprintf("%s: %s is at %s", network(number), neighbor.IP, neighbor.MAC)
 	case entry.KindRouterInterface:
 		attachment := record.RouterInterface()

@@ -150,10 +150,12 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 			kind, id := c.snapshot.GetMACOwner(number, neighbor.MAC)
 			if kind == intent.KindPort && c.hasIsolation() {
 				port := c.snapshot.FindResource(kind, id).(*intent.Port)
-				neighbor.Owner, neighbor.ForeignTenant = c.computeOwner(port), c.getForeignTenant(port)
+				neighbor.Owner, neighbor.ForeignTenant, neighbor.Role = c.computeOwner(port), c.getForeignTenant(port), getNeighborRole(port)
 			}
 			if kind != intent.KindFloatingIP {
 				c.addEntry(partition, neighbor.Encode())
+			} else if floating := c.snapshot.FindResource(kind, id).(*intent.FloatingIP); floating.Port != "" {
+				c.addFloatingOwner(floating.Translation, c.snapshot.FindResource(intent.KindPort, floating.Port).(*intent.Port))
 			}
 		}
 		for _, port := range c.snapshot.ListExtendedPorts(number) {
@@ -169,8 +171,8 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 		id := c.snapshot.GetID(intent.KindSecurityGroup, number)
 		if group, found := c.snapshot.FindResource(intent.KindSecurityGroup, id).(*intent.SecurityGroup); found {
 			c.addEntry(partition, entry.Conjunction{Tenant: group.Tenant, GroupIndex: group.Index}.Encode())
-			for ip := range c.snapshot.ScanMemberIPs(number) {
-				c.addEntry(partition, entry.Member{IP: ip, Tenant: group.Tenant, GroupIndex: group.Index, HasGuards: c.hasGuards()}.Encode())
+			for ip, isInProvider := range c.snapshot.ScanMemberIPs(number) {
+				c.addEntry(partition, entry.Member{IP: ip, Tenant: group.Tenant, GroupIndex: group.Index, HasGuards: c.hasGuards(), IsInProvider: isInProvider}.Encode())
 			}
 		}
 	}

@@ -237,13 +237,16 @@ func (c *derivation) computeOwner(port *intent.Port) entry.Owner {
 func (c *derivation) addPort(port *intent.Port) {
 	network, owner := entry.NewPartitionID(entry.PartitionNetwork, port.Network), c.computeOwner(port)
 	for _, ip := range port.IPs {
-		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: c.getForeignTenant(port)}.Encode())
+		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: c.getForeignTenant(port), Role: getNeighborRole(port)}.Encode())
+	}
+	for _, translation := range port.Translations {
+		c.addFloatingOwner(translation, port)
 	}
 	c.addExtendedEntries(port)
 	memberIPs := port.ListMemberIPs()
 	for _, group := range port.Groups {
 		for _, ip := range memberIPs {
-			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: c.hasGuards()}.Encode())
+			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: c.hasGuards(), IsInProvider: port.IsInProvider}.Encode())
 		}
 	}
 	for binding := range port.ScanBindings {
@@ -273,8 +276,14 @@ func (c *derivation) addLocalPortEntries(local entry.PartitionID, port *intent.P
 		c.addEntry(local, entry.PortGroup{Slot: slot, Index: uint8(index), Group: group}.Encode())
 	}
 	isForeign := c.getForeignTenant(port) != 0
+	var aliasNetwork uint32
+	if port.GetInterfaceMAC() != port.MAC {
+		aliasNetwork = port.Network
+	}
 	for index, ip := range port.IPs {
-		c.addEntry(local, entry.PortIP{Slot: slot, IP: ip, MAC: port.GetInterfaceMAC(), IsSecondary: index > 0 && c.hasServices(), IsForeign: isForeign}.Encode())
+		c.addEntry(local, entry.PortIP{
+			Slot: slot, IP: ip, MAC: port.GetInterfaceMAC(), IsSecondary: index > 0 && c.hasServices(), IsForeign: isForeign, AliasNetwork: aliasNetwork,
+		}.Encode())
 	}
 	c.addLocalServiceEntries(local, port, slot)
 	c.addEntry(local, entry.PortMAC{Slot: slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())

@@ -27,6 +27,20 @@ func (c *derivation) getForeignTenant(port *intent.Port) uint32 {
 	return 0
 }
 
+func getNeighborRole(port *intent.Port) entry.NeighborRole {
+	if port.IsInProvider && port.Hypervisor != 0 {
+		return entry.RoleBound
+	}
+	return entry.RoleDefault
+}
+
+// addFloatingOwner adds what the hypervisors of a provider network's ports know of a floating IP of port.
+func (c *derivation) addFloatingOwner(translation intent.Translation, port *intent.Port) {
+	if c.hasGuards() {
+		c.addEntry(entry.NewPartitionID(entry.PartitionNetwork, translation.Network), entry.Neighbor{IP: translation.IP, Owner: c.computeOwner(port), Role: entry.RoleFloating}.Encode())
+	}
+}
+
 func (c *derivation) addNetwork(network *intent.Network) {
 	attachment := entry.NewPartitionID(entry.PartitionAttachment, network.Number)
 	c.addDependency(attachment, entry.NewPartitionID(entry.PartitionNetwork, network.Number))

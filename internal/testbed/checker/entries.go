@@ -106,6 +106,14 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 	}
 	switch id.Kind() {
 	case entry.PartitionNetwork:
+		if id.Number() != port.Network {
+			emitFloatingOwners(port, id.Number(), hasGuards, emit)
+			return
+		}
+		role := entry.RoleDefault
+		if port.Hypervisor != 0 && port.IsInProvider {
+			role = entry.RoleBound
+		}
 		if port.Hypervisor != 0 {
 			emit(entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}.Encode())
 		}
@@ -114,7 +122,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 			owner = entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant)
 		}
 		for _, ip := range port.IPs {
-			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: foreignTenant}.Encode())
+			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: foreignTenant, Role: role}.Encode())
 		}
 		if port.Target.Hypervisor != 0 && !port.MigratesInProvider {
 			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}}.Encode())
@@ -146,7 +154,11 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		emit(entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 		emit(entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 		for _, ip := range port.IPs {
-			emit(entry.PortIP{Slot: port.Slot, IP: ip, MAC: cmp.Or(port.InterfaceMAC, port.MAC), IsForeign: foreignTenant != 0}.Encode())
+			source := entry.PortIP{Slot: port.Slot, IP: ip, MAC: cmp.Or(port.InterfaceMAC, port.MAC), IsForeign: foreignTenant != 0}
+			if source.MAC != port.MAC {
+				source.AliasNetwork = port.Network
+			}
+			emit(source.Encode())
 		}
 		for _, group := range port.Groups {
 			var lowerCount uint8
@@ -163,13 +175,21 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 				continue
 			}
 			for _, ip := range port.IPs {
-				emit(entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: hasGuards}.Encode())
+				emit(entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: hasGuards, IsInProvider: port.IsInProvider}.Encode())
 			}
 			for _, pair := range port.Pairs {
 				if pair.Prefix.Length == 32 {
-					emit(entry.Member{IP: pair.Prefix.IP, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: hasGuards}.Encode())
+					emit(entry.Member{IP: pair.Prefix.IP, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: hasGuards, IsInProvider: port.IsInProvider}.Encode())
 				}
 			}
+		}
+	}
+}
+
+func emitFloatingOwners(port *intent.Port, network uint32, hasGuards bool, emit func(entry.Entry)) {
+	for _, translation := range port.Translations {
+		if hasGuards && translation.Network == network {
+			emit(entry.Neighbor{IP: translation.IP, Owner: entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant), Role: entry.RoleFloating}.Encode())
 		}
 	}
 }

@@ -114,6 +114,11 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 		}
 	case *intent.Port:
 		touch(entry.PartitionNetwork, resource.Network)
+		for index, translation := range resource.Translations {
+			if !slices.ContainsFunc(resource.Translations[:index], func(other intent.Translation) bool { return other.Network == translation.Network }) {
+				touch(entry.PartitionNetwork, translation.Network)
+			}
+		}
 		for _, group := range resource.Groups {
 			touch(entry.PartitionSources, group.Number)
 			touch(entry.PartitionDestinations, group.Number)

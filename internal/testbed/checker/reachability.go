@@ -27,22 +27,14 @@ type reachability struct {
 	portsByHypervisor map[string][]*holdfastv1.Port
 	floatingByPort    map[string][]*holdfastv1.FloatingIP
 	featureVersion    uint32
-	// hasAlias is by port ID. It depends on the port's history.
-	hasAlias map[string]bool
 }
 
 // buildReachability folds the acknowledged operations into the final intent.
 func (c *checker) buildReachability() *reachability {
 	resources := map[resourceKey]*holdfastv1.Resource{}
-	featureVersion, hasAlias := cmp.Or(c.run.InitialFeatureVersion, intent.SupportedFeatureVersion), map[string]bool{}
+	featureVersion := cmp.Or(c.run.InitialFeatureVersion, intent.SupportedFeatureVersion)
 	for _, index := range c.transactions {
 		featureVersion = max(featureVersion, c.run.Calls[index].FeatureVersion)
-		formerPorts := map[string]*holdfastv1.Port{}
-		for _, operation := range c.run.Calls[index].Operations {
-			if port := operation.GetPut().GetPort(); port.GetTenant() != "" {
-				formerPorts[port.Id] = resources[resourceKey{intent.KindPort, port.Id}].GetPort()
-			}
-		}
 		for _, operation := range c.run.Calls[index].Operations {
 			if put := operation.GetPut(); put != nil {
 				resources[getResourceKey(put)] = put
@@ -50,14 +42,11 @@ func (c *checker) buildReachability() *reachability {
 				delete(resources, resourceKey{kind, operation.GetDelete().GetId()})
 			}
 		}
-		if featureVersion >= intent.FeatureVersion4 {
-			updateAliases(hasAlias, resources, formerPorts)
-		}
 	}
 	r := &reachability{
 		map[string]*holdfastv1.Network{}, map[string]*holdfastv1.Router{}, map[string][]*holdfastv1.SecurityRule{},
 		map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{},
-		map[string][]*holdfastv1.FloatingIP{}, featureVersion, hasAlias,
+		map[string][]*holdfastv1.FloatingIP{}, featureVersion,
 	}
 	var ports []*holdfastv1.Port
 	for _, resource := range resources {

@@ -83,29 +83,12 @@ func (r *reachability) isForeign(port *holdfastv1.Port) bool {
 // getNetworkMAC returns the MAC to which others send the packets for port.
 func (r *reachability) getNetworkMAC(port *holdfastv1.Port) entry.MAC {
 	switch {
-	case !r.hasAlias[port.Id]:
+	case !r.isForeign(port) || r.networks[port.Network].GetProvider() == nil:
 		return parseMAC(port.Mac)
 	case len(port.Ips) == 0:
 		return entry.ComputeAlias(port.Id, nil)
 	}
 	return 0x0e49<<32 | entry.MAC(parseIP(port.Ips[0]))
-}
-
-// updateAliases follows a transaction. formerPorts has the earlier form, or nil, of each port that it has put with a tenant.
-func updateAliases(hasAlias map[string]bool, resources map[resourceKey]*holdfastv1.Resource, formerPorts map[string]*holdfastv1.Port) {
-	for id, former := range formerPorts {
-		port := resources[resourceKey{intent.KindPort, id}].GetPort()
-		if former == nil || former.Network != port.GetNetwork() || parseMAC(former.Mac) != parseMAC(port.GetMac()) {
-			hasAlias[id] = true
-		}
-	}
-	for id := range hasAlias {
-		port := resources[resourceKey{intent.KindPort, id}].GetPort()
-		network := resources[resourceKey{intent.KindNetwork, port.GetNetwork()}].GetNetwork()
-		if network.GetProvider() == nil || cmp.Or(port.Tenant, network.Tenant) == network.Tenant {
-			delete(hasAlias, id)
-		}
-	}
 }
 
 // isOfOtherTenant reports whether ip, in the routing domain of port, belongs to another tenant, whose addresses are in no remote group of port.

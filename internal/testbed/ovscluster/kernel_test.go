@@ -19,6 +19,7 @@ func TestKernelDatapath(t *testing.T) {
 		"FloatingIPKeepsFragments":            testFloatingIPKeepsFragments,
 		"YoungConnectionsMigrate":             testYoungConnectionsMigrate,
 		"PathMTUDiscoveryOfAServer":           testPathMTUDiscoveryOfAServer,
+		"OutsideSourceIsNoMember":             testOutsideSourceIsNoMemberOfAnotherRoutingDomain,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

@@ -15,9 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
@@ -71,49 +69,6 @@ func TestARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
 	})
 }
 
-func TestWidePairCannotAnnounceAFloatingIPOfAnotherHypervisor(t *testing.T) {
-	knownbug.ExpectFailure(t, "the pair has taken the floating IP", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newProviderSite(t)
-		floating, guest := s.putFloatingIP(t, "198.51.100.10", s.addMachine(t, 1, "red-1", "10.0.1.10", "red-open")), s.addMachine(t, 0, "public", "198.51.100.20")
-		s.addPair(t, guest, "198.51.100.0/24", "")
-		mac, err := net.ParseMAC(guest.port.Mac)
-		require.NoError(t, err)
-		stop := s.outside.countFrames(t, slices.Concat(mac, floating.ip.AsSlice()))
-		guest.takeAddress(t, floating.ip, nil)
-		guest.MustRun(t, "busybox arping -U -c 3 -I eth0 %s", floating.ip)
-		require.Zero(t, stop(), "the pair has taken the floating IP")
-	})
-}
-
-func TestConnectionToAFloatingIPEndsWithItsPort(t *testing.T) {
-	knownbug.ExpectFailure(t, "the new owner has inherited the connection", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newProviderSite(t)
-		s.applyIntent(t, append(newTenant("blue"), newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...)...)
-		client, former, successor := s.addMachine(t, 1, "public", "198.51.100.20", "client"), s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "blue-1", "10.0.1.10", "blue-open")
-		floating := s.putFloatingIP(t, "198.51.100.10", former)
-		clientEnd, formerEnd, successorEnd := client.openEndpoint(t, client.ip, 5000), former.openEndpoint(t, former.ip, 5000), successor.openEndpoint(t, successor.ip, 5000)
-		formerEnd.address = netip.AddrPortFrom(floating.ip, 5000)
-		clientEnd.requireExchange(t, formerEnd)
-		s.applyIntent(t, intenttest.Put(&holdfastv1.FloatingIP{Id: "198.51.100.10", Network: "public", Ip: "198.51.100.10", Port: successor.port.Id}), intenttest.Delete(intent.KindPort, former.port.Id))
-		require.False(t, successorEnd.canReach(t, clientEnd, 5*time.Second), "the new owner has inherited the connection")
-	})
-}
-
-func TestOutsideSourceIsNoMemberOfAnotherRoutingDomain(t *testing.T) {
-	knownbug.ExpectFailure(t, "the outside source has passed for a member", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newProviderSite(t)
-		s.applyIntent(t, append(newGroup("red", "members", &holdfastv1.SecurityRule{Direction: "ingress", RemoteGroup: "members"}),
-			intenttest.Put(&holdfastv1.Network{Id: "unrelated", Tenant: "red", Cidrs: []string{"203.0.113.0/24"}}), intenttest.Put(newPort("unrelated", remoteAddress, "", "members")))...)
-		guest := s.addMachine(t, 0, "red-1", "10.0.1.10", "members")
-		receiver := guest.openEndpoint(t, guest.ip, 5000)
-		receiver.address = netip.AddrPortFrom(s.putFloatingIP(t, "198.51.100.10", guest).ip, 5000)
-		require.False(t, s.outside.openEndpoint(t, remoteAddress, 5000).canReach(t, receiver, 10*time.Second), "the outside source has passed for a member")
-	})
-}
-
 func TestPortUsesItsOwnIPFromAnotherMACInAProviderNetwork(t *testing.T) {
 	knownbug.ExpectFailure(t, "the guest cannot reach the gateway", func(t *testing.T) {
 		clustertest.RunInParallel(t)
@@ -124,25 +79,6 @@ func TestPortUsesItsOwnIPFromAnotherMACInAProviderNetwork(t *testing.T) {
 		guest.MustRun(t, "ip link set eth0 address 02:aa:00:00:00:01")
 		_, err := guest.dialTCP(s.outside.ip, 80, 5*time.Second)
 		require.NoError(t, err, "the guest cannot reach the gateway")
-	})
-}
-
-func TestPortWithTheGatewayMACFromBeforeTheRaiseInterruptsNobody(t *testing.T) {
-	knownbug.ExpectFailure(t, "the gateway is unreachable", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s, marker := newProviderSiteWithOptions(t, cluster.Options{FeatureVersion: intent.FeatureVersion3}), []byte("a datagram for the gateway")
-		s.shareNetwork(t)
-		sender, foreign := s.addMachine(t, 0, "public", "198.51.100.20", "red-open"), s.addMachine(t, 0, "public", "198.51.100.66")
-		sender.waitForPing(t, s.outside)
-		s.makeForeign(t, foreign, "02:00:00:00:ff:01", "blue-open")
-		s.waitForCommand(t, 0, "raised", "feature-version raise 4")
-		s.applyIntent(t, intenttest.Put(foreign.port))
-		stop := foreign.countFrames(t, marker)
-		_, err := sender.listenUDP(t, sender.ip).WriteToUDPAddrPort(marker, netip.AddrPortFrom(s.outside.ip, 9))
-		require.NoError(t, err)
-		isReachable := sender.canSendDatagram(t, sender.ip, s.outside, 5*time.Second)
-		require.Zero(t, stop(), "frames at the other tenant's port")
-		require.True(t, isReachable, "the gateway is unreachable")
 	})
 }
 
@@ -215,4 +151,19 @@ func testKernelDatapathServesFragmentsAndFloods(t *testing.T) {
 		return append(header, make([]byte, size-len(header))...)
 	})
 	assert.True(t, canPingInFragments(second), "another tenant has filled the fragment queue")
+}
+
+func TestConnectionBetweenFloatingIPsEndsWithItsPort(t *testing.T) {
+	knownbug.ExpectFailure(t, "the new owner has inherited the connection", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newProviderSite(t)
+		s.applyIntent(t, append(newTenant("blue"), newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...)...)
+		client, former, successor := s.addMachine(t, 1, "red-2", "10.0.2.20", "client"), s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "blue-1", "10.0.1.10", "blue-open")
+		clientEnd, formerEnd, successorEnd := client.openEndpoint(t, client.ip, 5000), former.openEndpoint(t, former.ip, 5000), successor.openEndpoint(t, successor.ip, 5000)
+		clientEnd.address = netip.AddrPortFrom(s.putFloatingIP(t, "198.51.100.20", client).ip, 5000)
+		formerEnd.address = netip.AddrPortFrom(s.putFloatingIP(t, "198.51.100.10", former).ip, 5000)
+		clientEnd.requireExchange(t, formerEnd)
+		s.putFloatingIP(t, "198.51.100.10", successor)
+		require.False(t, successorEnd.canReach(t, clientEnd, deliveryTimeout), "the new owner has inherited the connection")
+	})
 }

@@ -13,6 +13,8 @@ type networkView struct {
 	// assigned has the addresses of the ports and the router.
 	assigned  map[entry.IP]entry.Neighbor
 	routerIPs []entry.IP
+	// floatingIPs has those of all hypervisors, from feature version 4.
+	floatingIPs map[entry.IP]bool
 	// locations has the tunnel IPs of the bound ports, and targets those of their migration targets.
 	locations, targets map[entry.MAC]entry.IP
 	// candidates is sorted by compareCandidates, and prefixes has its prefixes by MAC.
@@ -29,6 +31,7 @@ func (r *Responder) readNetworkView(network uint32) *networkView {
 	return readCached(r, entry.NewPartitionID(entry.PartitionNetwork, network), func() *networkView {
 		n := &networkView{
 			assigned: map[entry.IP]entry.Neighbor{}, locations: map[entry.MAC]entry.IP{}, targets: map[entry.MAC]entry.IP{}, prefixes: map[entry.MAC][]entry.Prefix{},
+			floatingIPs: map[entry.IP]bool{},
 		}
 		// The index is built afterwards, because a read delays changes of the view.
 		var entries []entry.Entry
@@ -49,6 +52,10 @@ func (n *networkView) addEntry(added entry.Entry) {
 	switch added.Kind() {
 	case entry.KindNeighbor:
 		neighbor := added.Neighbor()
+		if neighbor.Role == entry.RoleFloating {
+			n.floatingIPs[neighbor.IP] = true
+			return
+		}
 		n.assigned[neighbor.IP] = neighbor
 		if neighbor.Owner == 0 {
 			n.routerIPs = append(n.routerIPs, neighbor.IP)
@@ -74,7 +81,7 @@ func (n *networkView) getFixedHolder(ip entry.IP) entry.MAC {
 
 // getMinPrefixLength returns the length from which a pair that contains ip may take it. It is above 32 if none may.
 func (n *networkView) getMinPrefixLength(ip entry.IP) uint8 {
-	if n.getFixedHolder(ip) != 0 || !isUnicast(ip) {
+	if n.getFixedHolder(ip) != 0 || n.floatingIPs[ip] || !isUnicast(ip) {
 		return 33
 	}
 	if _, isReserved := n.assigned[ip]; isReserved {

@@ -53,7 +53,9 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 	}
 	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true, IsForeign: true})
 	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 3, MAC: mac, ForeignTenant: network})
-	flows = flow.AppendPortIP(flows, entry.PortIP{Slot: slot, IP: ip - 3, MAC: mac, IsForeign: true})
+	flows = flow.AppendPortIP(flows, entry.PortIP{Slot: slot, IP: ip - 3, MAC: mac, IsForeign: true, AliasNetwork: network})
+	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 4, MAC: mac, Owner: 1, Role: entry.RoleBound})
+	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 2, Owner: entry.MaxOwner, Role: entry.RoleFloating})
 	for _, declared := range []interface{ Encode() entry.Entry }{
 		entry.DHCPServer{}, entry.GuestRoute{Destination: subnet, IsProvider: true}, entry.GuestRoute{NextHop: ip, IsProvider: true},
 		entry.PortSecurity{Slot: slot, IsDisabled: true, MAC: mac}, entry.PortAddressPair{Slot: slot}, entry.PortAddressPair{Slot: slot, Prefix: host, MAC: mac},
@@ -73,6 +75,7 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flows = append(flows,
 			flow.NewMember(number, egress, entry.Member{IP: ip, Tenant: number, GroupIndex: slot}),
 			flow.NewMember(number, egress, entry.Member{IP: ip - 1, Tenant: number, GroupIndex: slot, HasGuards: true}),
+			flow.NewMember(number, egress, entry.Member{IP: ip, Tenant: network, GroupIndex: slot, IsInProvider: true}),
 			flow.NewConjunction(number, egress, entry.Conjunction{Tenant: number, GroupIndex: slot}))
 		for _, rule := range []entry.Rule{
 			{},

@@ -1,0 +1,38 @@
+package flow
+
+import "slices"
+
+// outsideMAC is the source MAC of a packet between a floating IP's translation and its output. Unlike
+// a register, it also reaches the target of a migration. No port can have it, because it is a multicast address.
+const outsideMAC = 0xfffc << 32
+
+// outsideTenantBit is set in RegisterTenant for such a packet. Only the members in provider networks ignore it.
+const outsideTenantBit = 24
+
+// deliveringFromOutside is the value of RegisterDelivering while the router's MAC replaces outsideMAC.
+const deliveringFromOutside = 4
+
+var matchOutsideMAC = matchExact(FieldEthSource, outsideMAC)
+
+// outsideSourceFeature keeps the source of a connection to a floating IP from passing for a member of a remote group that is in a private network.
+var outsideSourceFeature = feature{
+	isGuard: true,
+	staticRules: []Rule{
+		{TableInbound, priorityNormal + 1, []Match{matchIPv4, matchNoOwner},
+			[]Action{SetField{FieldEthSource, outsideMAC}, Move{FieldDestinationIP, RegisterNeighborIP}, Resubmit{TableNeighbors}}},
+		// Without a router, TableResolved drops the packet before the port's rules.
+		{TableInbound, priorityNormal + 2, []Match{matchIPv4, matchExact(RegisterRouter, 0), matchNoOwner}, []Action{Move{FieldDestinationIP, RegisterNeighborIP}, Resubmit{TableNeighbors}}},
+		{TableResolved, priorityNormal + 2, []Match{matchIPv4, matchOutsideMAC}, []Action{SetField{RegisterRouted, 1}, Resubmit{TableLocalSwitch}}},
+		newOutsideTenantLookup(),
+		{TableOutput, priorityGuard + 3, []Match{matchIPv4, matchOutsideMAC},
+			[]Action{SetField{FieldEthSource, 0}, SetField{RegisterDelivering, deliveringFromOutside}, Resubmit{TableResolved}}},
+		{TableLocalSwitch, priorityGuard + 1, []Match{matchExact(RegisterDelivering, deliveringFromOutside)}, []Action{SetField{RegisterDelivering, 0}, Resubmit{TableOutput}}},
+	},
+}
+
+func newOutsideTenantLookup() Rule {
+	lookup := newTenantLookup(matchOriginal, matchReceiving, TableIngressRules)
+	// RegisterReceiving is 1, and no tenant has these bits.
+	actions := slices.Insert(lookup.Actions, len(lookup.Actions)-1, Action(MoveBits{RegisterReceiving, RegisterTenant, outsideTenantBit, 8}))
+	return Rule{lookup.Table, lookup.Priority + 1, append(lookup.Matches, matchOutsideMAC), actions}
+}

@@ -1,0 +1,13 @@
+# A port from before the raise could keep a physical machine's MAC
+
+**Found by** the author of the [aliases](shared-network-addresses.md), a model. Another tenant's port that had the gateway's MAC at feature version 3 still cut its hypervisor off from the gateway at version 4. By reading, so did a port that became foreign by a change of tenant alone.
+
+**Cause.** A port kept its MAC so that the raise would not interrupt it.
+
+**Fix.** The raise gives every foreign port of a provider network its alias, and the agents announce it. The port's switch still delivers frames to the former MAC if they are for the port's own IP, so a machine that ignores the announcement keeps its connections. If another port has the alias as its MAC, the raise selects a free one.
+
+**Not chosen.** Passing only the local frames on to the physical network leaves its switches learning the gateway's MAC on the wrong link.
+
+**Tests.** `TestPortWithTheGatewayMACFromBeforeTheRaiseInterruptsNobody`, `TestConnectionsOfAProviderNetworkSurviveTheRaise` and `TestForeignPortOfAProviderNetworkHasAnAlias`.
+
+**Cost.** The raise rewrites the stored ports of provider networks. While only some switches have the raise, the other ports of the provider network can lose packets to such a port; that was not measured. A physical network that admits only known MACs must admit the aliases first. Each aliased IP has one more local flow.
