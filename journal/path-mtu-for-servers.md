@@ -8,4 +8,8 @@
 
 **Test.** `TestPathMTUDiscoveryOfAServer`, on both datapaths.
 
-**Cost.** That one error passes without a rule while the entry exists, also after its rule was deleted. The other errors keep both checks, and so both limits: without the tuple, admitting them would let them outlive the rule too.
+**Cost.** That one error passes without a rule while the entry exists, also after its rule was deleted.
+
+**The other errors of routers** skip only the comparison of owners, so a gateway VM's "time exceeded" or "prohibited" arrives if the connection's rule exists. `TestServerGetsTheErrorsOfAGatewayPort` shows that. A new owner of the client's address can send those too. "Port unreachable" and "protocol unreachable" keep both checks.
+
+**What remains.** On the kernel datapath no rule with a protocol or a remote matches these errors. Admitting them on the entry alone would let them outlive the rule, so the pipeline fails closed. `TestKernelDatapathPassesAnErrorToAServerUnderItsRule` is expected to fail.

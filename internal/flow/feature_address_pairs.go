@@ -93,7 +93,9 @@ var addressPairFeature = feature{
 					flows = append(flows, newFlow(shapePortUnfiltered, slot, 0, 0))
 				}
 				if mac := uint64(record.PortSecurity().MAC); mac != 0 {
-					copy(list[len(flows):], []Flow{newFlow(shapePhysicalSource, slot, 0, mac), newFlow(shapePhysicalSource, slot, 1, mac), newFlow(shapeOwnPairARP, slot, mac, 0)})
+					copy(list[len(flows):], []Flow{
+						newFlow(shapePhysicalSource, slot, 0, mac), newFlow(shapePhysicalSource, slot, 1, mac), newFlow(shapeOwnPairARP, slot, mac, 0), newFlow(shapeOwnClaim, slot, mac, 0),
+					})
 				}
 				return list
 			},

@@ -18,6 +18,10 @@ const (
 	// The last two have an ICMP error whose outer header a floating IP has translated.
 	RequestOutboundError
 	RequestInboundError
+	// RequestUnverifiedARP has ARP that port security does not admit, or a request for FallbackServerIP.
+	RequestUnverifiedARP
+	// requestBroadcast only applies the port's meter.
+	requestBroadcast
 )
 
 // These meters are for the packets that come from no local port. Each source has
@@ -27,6 +31,7 @@ const (
 	meterProviderARPRequest
 	meterProviderARPReply
 	meterInboundError
+	meterProviderAnnouncement
 
 	// SharedMeterCount is the number of those meters.
 	SharedMeterCount = iota
@@ -36,6 +41,7 @@ func (r Request) String() string {
 	return [...]string{
 		"", "answers the DHCP request", "reports the expired TTL to the sender", "resolves the next hop with ARP",
 		"learns from the ARP packet", "learns from the ARP packet", "learns from the ARP packet", "translates the ICMP error", "translates the ICMP error",
+		"answers the ARP request only if it is for the DHCP server", "",
 	}[r]
 }
 

@@ -12,7 +12,7 @@ var matchClaimLookup = matchExact(RegisterDelivering, claimUnassigned)
 var pairClaimFeature = feature{
 	isGuard: true,
 	staticRules: []Rule{
-		{TableRemoteSwitch, priorityGuard, []Match{matchARP, matchExact(RegisterRequest, uint64(RequestPortARP)), matchExact(RegisterDelivering, 0)}, []Action{
+		{TableRemoteSwitch, priorityGuard, []Match{matchARP, matchPortARP, matchExact(RegisterDelivering, 0)}, []Action{
 			Push{FieldEthDestination}, Push{RegisterNeighborIP}, SetField{RegisterDelivering, claimUnassigned}, Move{FieldARPSenderIP, RegisterNeighborIP},
 			Resubmit{TableNeighbors}, Resubmit{TableFloatingOwner}, Pop{RegisterNeighborIP}, Pop{FieldEthDestination}, Resubmit{TableRemoteSwitch}, SetField{RegisterDelivering, 0},
 		}},
@@ -21,5 +21,11 @@ var pairClaimFeature = feature{
 		{TableLearned, priorityGuard, []Match{matchClaimLookup}, nil},
 		{TableResolved, priorityGuard, []Match{matchClaimLookup}, []Action{SetField{RegisterDelivering, claimAssigned}}},
 		{TableRemoteSwitch, priorityGuard, []Match{matchARP, matchExact(RegisterDelivering, claimAssigned)}, nil},
+	},
+	templates: map[shape]template{
+		// The guest uses its port's own IP from another MAC.
+		shapeOwnClaim: func(slot, mac, _ uint64) Rule {
+			return Rule{TableResolved, priorityGuard + 1, []Match{matchExact(RegisterSlot, slot), matchClaimLookup, matchExact(FieldEthDestination, mac)}, nil}
+		},
 	},
 }

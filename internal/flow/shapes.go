@@ -79,6 +79,8 @@ const (
 	shapeOwnPairARP
 	shapeFloatingOwner
 	shapeFormerMAC
+	shapePortBroadcast
+	shapeOwnClaim
 )
 
 const shapeShift = 56

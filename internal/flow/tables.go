@@ -9,6 +9,7 @@ const (
 	TableTunnelSource   Table = 1
 	TablePortSecurity   Table = 10
 	TableProviderInput  Table = 12
+	TableARPKind        Table = 13
 	TablePortContext    Table = 15
 	TableConntrack      Table = 20
 	TableZone           Table = 21
@@ -72,6 +73,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableInbound:        {"floating IP: inbound", "the source is in a CIDR of the floating IP's routing domain"},
 	TableLearned:        {"learned addresses", "the address has not been learned"},
 	TableFloatingOwner:  {"floating IP: owner", "the lookup failed"},
+	TableARPKind:        {"ARP announcement", "the addresses were not compared"},
 	TableCopy:           {"migration copy", "the copy is for this hypervisor"},
 	TableFragments:      {"floating IP: fragments", "conntrack could not translate the fragmented datagram"},
 	TablePhysicalSource: {"physical source MAC", "the port sends only from its own MAC"},

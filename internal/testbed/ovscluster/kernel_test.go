@@ -20,6 +20,7 @@ func TestKernelDatapath(t *testing.T) {
 		"YoungConnectionsMigrate":             testYoungConnectionsMigrate,
 		"PathMTUDiscoveryOfAServer":           testPathMTUDiscoveryOfAServer,
 		"OutsideSourceIsNoMember":             testOutsideSourceIsNoMemberOfAnotherRoutingDomain,
+		"ARPOfOnePortIsMetered":               testARPOfOnePortCannotExhaustTheSharedMeters,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

@@ -3,14 +3,15 @@ package ovscluster
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -55,104 +56,6 @@ func (m *machine) sendARPRequests(t *testing.T, count int, target netip.Addr) {
 	})
 }
 
-func TestARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "the physical network got every request", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		const requestCount = 5000
-		s, unusedIP := newProviderSite(t), netip.MustParseAddr("198.51.100.222")
-		sender := s.addMachine(t, 0, "public", "198.51.100.20")
-		s.hosts[0].MustRun(t, "ovs-appctl revalidator/wait")
-		stop, start := s.outside.countFrames(t, unusedIP.AsSlice()), time.Now()
-		sender.sendARPRequests(t, requestCount, unusedIP)
-		time.Sleep(silenceDuration)
-		require.Less(t, stop(), 100+int(50*time.Since(start).Seconds()), "the physical network got every request")
-	})
-}
-
-func TestPortUsesItsOwnIPFromAnotherMACInAProviderNetwork(t *testing.T) {
-	knownbug.ExpectFailure(t, "the guest cannot reach the gateway", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newProviderSite(t)
-		guest := s.addMachine(t, 0, "public", "198.51.100.20")
-		guest.port.PortSecurityDisabled = true
-		s.applyIntent(t, intenttest.Put(guest.port))
-		guest.MustRun(t, "ip link set eth0 address 02:aa:00:00:00:01")
-		_, err := guest.dialTCP(s.outside.ip, 80, 5*time.Second)
-		require.NoError(t, err, "the guest cannot reach the gateway")
-	})
-}
-
-func TestServerGetsTheErrorsOfAGatewayPort(t *testing.T) {
-	knownbug.ExpectFailure(t, "no error has reached the server", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s, marker := newSite(t), []byte("a quoted datagram")
-		s.applyIntent(t, newTenant("red")...)
-		server, gateway := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
-		client := s.addClientBehind(t, gateway, server)
-		clientEnd, serverEnd := client.openEndpoint(t, client.ip, 5000), server.openEndpoint(t, server.ip, 5000)
-		clientEnd.requireExchange(t, serverEnd)
-		gateway.MustRun(t, "ip route replace prohibit %s", client.ip)
-		stop := server.countFrames(t, marker)
-		_, err := serverEnd.WriteToUDPAddrPort(marker, clientEnd.address)
-		require.NoError(t, err)
-		time.Sleep(2 * time.Second)
-		require.Equal(t, 2, stop(), "no error has reached the server, which sees its own datagram too")
-	})
-}
-
-func TestGuestReachesItsDHCPServerToRenew(t *testing.T) {
-	knownbug.ExpectFailure(t, `(?s)without a gateway.*from its former IP`, func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newSite(t)
-		s.applyIntent(t, newTenant("red")...)
-		s.applyIntent(t, intenttest.Put(&holdfastv1.Network{Id: "red-1", Tenant: "red", Cidrs: []string{"10.0.1.0/24"}, Dhcp: &holdfastv1.DHCP{}}),
-			intenttest.Put(&holdfastv1.Network{Id: "red-2", Tenant: "red", Cidrs: []string{"10.0.2.0/24"}, Dhcp: &holdfastv1.DHCP{Gateway: "10.0.2.1"}}))
-		withoutGateway, renumbered := s.addMachine(t, 0, "red-1", "10.0.1.10"), s.addMachine(t, 0, "red-2", "10.0.2.10")
-		renumbered.port.Ips = []string{"10.0.2.11"}
-		s.applyIntent(t, intenttest.Put(renumbered.port))
-		_, err := withoutGateway.Run("busybox arping -f -c 3 -I eth0 169.254.0.67")
-		assert.NoError(t, err, "ARP for the server identifier without a gateway")
-		_, err = renumbered.Run("busybox arping -f -c 3 -I eth0 -s %s 10.0.2.1", renumbered.ip)
-		assert.NoError(t, err, "ARP for the server identifier from its former IP")
-	})
-}
-
-func TestKernelDatapathServesFragmentsAndFloods(t *testing.T) {
-	if !qemutest.IsGuest() {
-		t.Parallel() // In the guest, ExpectFailure calls it.
-	}
-	qemutest.Run(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "a fragmented ping of the router|an ARP request is an upcall|filled the fragment queue", testKernelDatapathServesFragmentsAndFloods)
-	}, clustertest.GetBinaryVariable(t))
-}
-
-func testKernelDatapathServesFragmentsAndFloods(t *testing.T) {
-	s := newSite(t)
-	s.applyIntent(t, slices.Concat(newTenant("red"), newTenant("blue"))...)
-	first, second := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
-	flooder, router := s.addMachine(t, 0, "blue-1", "10.0.1.10"), &machine{ip: netip.MustParseAddr("10.0.1.1"), port: first.port}
-	canPingInFragments := func(destination *machine) bool {
-		_, err := first.Run("ping -n -c 1 -w 5 -i 0.5 -s 3000 %s", destination.ip)
-		return err == nil
-	}
-	first.waitForPing(t, router)
-	ovstest.WaitUntil(t, "a fragmented ping passes", func() bool { return canPingInFragments(second) })
-	assert.True(t, canPingInFragments(router), "a fragmented ping of the router")
-
-	flooder.sendARPRequests(t, 500, router.ip)
-	assert.NotRegexp(t, `arp\(.*actions:userspace\(.*slow_path`, s.hosts[0].MustRun(t, "ovs-appctl dpctl/dump-flows"), "an ARP request is an upcall, which no meter precedes")
-
-	// The queue is as large as it was, but keeps its fragments for longer than an emulated CPU needs.
-	require.NoError(t, s.hosts[0].Namespace.Enter(func() error { return os.WriteFile("/proc/sys/net/ipv4/ipfrag_time", []byte("600"), 0) }))
-	flooder.sendFrames(t, 8000, unix.ETH_P_IP, func(index int) []byte {
-		const size, moreFragments = 1396, 0x20
-		header := slices.Concat([]byte{0x45, 0, size >> 8, size & 0xff, byte(index >> 8), byte(index), moreFragments, 0, 64, unix.IPPROTO_UDP, 0, 0}, flooder.ip.AsSlice(), second.ip.AsSlice())
-		binary.BigEndian.PutUint16(header[10:], computeChecksum(header))
-		return append(header, make([]byte, size-len(header))...)
-	})
-	assert.True(t, canPingInFragments(second), "another tenant has filled the fragment queue")
-}
-
 func TestConnectionBetweenFloatingIPsEndsWithItsPort(t *testing.T) {
 	knownbug.ExpectFailure(t, "the new owner has inherited the connection", func(t *testing.T) {
 		clustertest.RunInParallel(t)
@@ -165,5 +68,109 @@ func TestConnectionBetweenFloatingIPsEndsWithItsPort(t *testing.T) {
 		clientEnd.requireExchange(t, formerEnd)
 		s.putFloatingIP(t, "198.51.100.10", successor)
 		require.False(t, successorEnd.canReach(t, clientEnd, deliveryTimeout), "the new owner has inherited the connection")
+	})
+}
+
+// runInGuest runs test on the kernel datapath. There ExpectFailure calls t.Parallel.
+func runInGuest(t *testing.T, test func(*testing.T)) {
+	if !qemutest.IsGuest() {
+		t.Parallel()
+	}
+	qemutest.Run(t, test, clustertest.GetBinaryVariable(t))
+}
+
+func (m *machine) canPingInFragments(destination netip.Addr) bool {
+	_, err := m.Run("ping -n -c 1 -w 5 -i 0.5 -s 3000 %s", destination)
+	return err == nil
+}
+
+func TestKernelDatapathAnswersAFragmentedPingOfARouter(t *testing.T) {
+	runInGuest(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "the router has not answered", func(t *testing.T) {
+			s := newSite(t)
+			s.applyIntent(t, newTenant("red")...)
+			guest := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
+			router := &machine{ip: netip.MustParseAddr("10.0.1.1"), port: guest.port}
+			guest.waitForPing(t, router)
+			require.True(t, guest.canPingInFragments(router.ip), "the router has not answered")
+		})
+	})
+}
+
+func TestKernelDatapathMetersARPBeforeItsUpcall(t *testing.T) {
+	runInGuest(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "an ARP request is an upcall", func(t *testing.T) {
+			s := newSite(t)
+			s.applyIntent(t, newTenant("red")...)
+			guest := s.addMachine(t, 0, "red-1", "10.0.1.10")
+			var flows string
+			ovstest.WaitUntil(t, "the datapath has a flow for the requests", func() bool {
+				guest.sendARPRequests(t, 100, netip.MustParseAddr("10.0.1.1"))
+				flows = s.hosts[0].MustRun(t, "ovs-appctl dpctl/dump-flows")
+				return strings.Contains(flows, "tip=10.0.1.1,")
+			})
+			require.NotRegexp(t, `arp\(.*actions:userspace\(.*slow_path`, flows, "an ARP request is an upcall, which no meter precedes")
+		})
+	})
+}
+
+func TestIncompleteDatagramsOfOneTenantDropNoFragmentOfAnother(t *testing.T) {
+	runInGuest(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "filled the fragment queue", func(t *testing.T) {
+			s := newSite(t)
+			s.applyIntent(t, slices.Concat(newTenant("red"), newTenant("blue"))...)
+			first, second := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+			flooder := s.addMachine(t, 0, "blue-1", "10.0.1.10", "blue-open")
+			ovstest.WaitUntil(t, "a fragmented ping passes", func() bool { return first.canPingInFragments(second.ip) })
+			// The queue is as large as it was, but keeps its fragments for longer than an emulated CPU needs.
+			require.NoError(t, s.hosts[0].Namespace.Enter(func() error { return os.WriteFile("/proc/sys/net/ipv4/ipfrag_time", []byte("600"), 0) }))
+			ovstest.WaitUntil(t, "the queue is full", func() bool {
+				flooder.sendIncompleteDatagrams(t, second.ip)
+				var usedBytes int
+				_, usage, _ := strings.Cut(s.hosts[0].Namespace.MustRun(t, "cat /proc/net/sockstat"), "FRAG:")
+				_, err := fmt.Sscanf(usage, " inuse %d memory %d", new(int), &usedBytes)
+				return err == nil && usedBytes > 4<<20
+			})
+			require.True(t, first.canPingInFragments(second.ip), "another tenant has filled the fragment queue")
+		})
+	})
+}
+
+func (m *machine) sendIncompleteDatagrams(t *testing.T, destination netip.Addr) {
+	m.sendFrames(t, 8000, unix.ETH_P_IP, func(index int) []byte {
+		const size, moreFragments = 1396, 0x20
+		header := slices.Concat([]byte{0x45, 0, size >> 8, size & 0xff, byte(index >> 8), byte(index), moreFragments, 0, 64, unix.IPPROTO_UDP, 0, 0}, m.ip.AsSlice(), destination.AsSlice())
+		binary.BigEndian.PutUint16(header[10:], computeChecksum(header))
+		return append(header, make([]byte, size-len(header))...)
+	})
+}
+
+func TestKernelDatapathPassesAnErrorToAServerUnderItsRule(t *testing.T) {
+	runInGuest(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "no error has reached the server", func(t *testing.T) {
+			testServerGetsTheErrorsOfAGatewayPort(t, &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "udp"})
+		})
+	})
+}
+
+// Each port stays within its own meter.
+func TestAnnouncementsOfManyPortsCannotExhaustTheSharedMeter(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "the meter of all tenants has dropped", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newSite(t)
+		s.applyIntent(t, append(newTenant("red"), intenttest.Put(newPort("red-1", netip.MustParseAddr("10.0.1.9"), "hv-1")))...)
+		var guests []*machine
+		for index := range 12 {
+			guests = append(guests, s.addMachine(t, 0, "red-1", fmt.Sprint("10.0.1.", 10+index)))
+			s.addPair(t, guests[index], virtualIP.String()+"/32", "")
+			guests[index].ip = virtualIP
+		}
+		for range 10 {
+			for _, guest := range guests {
+				guest.sendARPRequests(t, 20, virtualIP)
+			}
+		}
+		time.Sleep(silenceDuration)
+		require.Regexp(t, `\n0: packet_count:0 `, s.hosts[1].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=60001"), "the meter of all tenants has dropped announcements")
 	})
 }

@@ -3,7 +3,9 @@ package ovscluster
 import (
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,4 +42,27 @@ func (s *site) addClientBehind(t *testing.T, gateway, server *machine) *machine 
 	client.MustRun(t, "ip route add default via 192.168.0.1")
 	server.MustRun(t, "ip route add 192.168.0.0/24 via %s", gateway.ip)
 	return client
+}
+
+func TestServerGetsTheErrorsOfAGatewayPort(t *testing.T) {
+	clustertest.RunInParallel(t)
+	testServerGetsTheErrorsOfAGatewayPort(t, &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "udp"})
+}
+
+func testServerGetsTheErrorsOfAGatewayPort(t *testing.T, serverRule *holdfastv1.SecurityRule) {
+	s := newSite(t)
+	s.applyIntent(t, append(newTenant("red"), newGroup("red", "server", serverRule)...)...)
+	server, gateway := s.addMachine(t, 0, "red-1", "10.0.1.10", "server"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+	client := s.addClientBehind(t, gateway, server)
+	clientEnd, serverEnd := client.openEndpoint(t, client.ip, 5000), server.openEndpoint(t, server.ip, 5000)
+	clientEnd.requireExchange(t, serverEnd)
+	gateway.MustRun(t, "ip route replace prohibit %s", client.ip)
+	// Only an error has the addresses in this order.
+	stop := server.countFrames(t, slices.Concat(gateway.ip.AsSlice(), server.ip.AsSlice(), []byte{3, 13}))
+	for range 5 {
+		_, err := serverEnd.WriteToUDPAddrPort([]byte{0}, clientEnd.address)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+	}
+	require.Positive(t, stop(), "no error has reached the server")
 }

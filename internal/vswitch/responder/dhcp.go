@@ -13,6 +13,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
 const (
@@ -23,8 +24,10 @@ const (
 	rebindingDelaySeconds = 60
 	// minRebindingLease is the lease from which a client's default, 7/8 of it, is later than that.
 	minRebindingLease = rebindingDelaySeconds * 8 / 3
-	// fallbackServerIP, 169.254.0.67, identifies the server of a network without a gateway.
-	fallbackServerIP entry.IP = 0xa9fe0043
+	// defaultMessageSize is the size of the IP packet that every client accepts. ipUDPHeaderSize is part of it.
+	defaultMessageSize, ipUDPHeaderSize = 576, 28
+	// dhcpFileSize is the size of the field that holds further options if the option overload has the value overloadsFile.
+	dhcpFileSize, overloadsFile = 128, 1
 )
 
 // lease is what DHCP tells one port. It depends only on the view, so no agent keeps a record of it.
@@ -35,7 +38,11 @@ type lease struct {
 	dnsServers  []byte
 	// routes has those with a next hop, the default route included.
 	routes []entry.GuestRoute
+	// hasServerRoute says that the guest gets a route to flow.FallbackServerIP, for which the agent answers ARP.
+	hasServerRoute bool
 }
+
+func (l *lease) getServerIP() entry.IP { return cmp.Or(l.gateway, flow.FallbackServerIP) }
 
 // findLease returns nil unless port has an IP in a network with DHCP.
 func (r *Responder) findLease(port *localPort) *lease {
@@ -62,6 +69,7 @@ func (r *Responder) findLease(port *localPort) *lease {
 	if found.LeaseSeconds == 0 {
 		return nil
 	}
+	found.hasServerRoute = found.gateway == 0 && r.readLocalView().host.HasGuards
 	for _, index := range slices.Sorted(maps.Keys(dnsServers)) {
 		found.dnsServers = append(found.dnsServers, encodeIP(dnsServers[index])...)
 	}
@@ -73,6 +81,9 @@ func (r *Responder) findLease(port *localPort) *lease {
 // A next hop in another CIDR of the network is on the same link, and gets a route that says so.
 func (l *lease) encodeRoutes() (encoded []byte) {
 	var routes []entry.GuestRoute
+	if l.hasServerRoute {
+		routes = append(routes, entry.GuestRoute{Destination: entry.Prefix{IP: flow.FallbackServerIP, Length: 32}})
+	}
 	for _, route := range l.routes {
 		onLink := entry.GuestRoute{Destination: entry.Prefix{IP: route.NextHop, Length: 32}}
 		if !l.subnet.Contains(route.NextHop) && !slices.Contains(routes, onLink) {
@@ -100,7 +111,7 @@ func (l *lease) appendOptions(options layers.DHCPOptions, hasLeaseTime bool) lay
 	if hasLeaseTime {
 		add(layers.DHCPOptLeaseTime, binary.BigEndian.AppendUint32(nil, l.LeaseSeconds))
 	}
-	// A renewal is unicast, and cannot be sent without a gateway or from a former IP. Rebinding is broadcast, so it follows soon.
+	// A renewal is unicast, so a client may lack a route for it. Rebinding is broadcast, so it follows soon.
 	if renewalSeconds := l.LeaseSeconds / 2; hasLeaseTime && l.LeaseSeconds >= minRebindingLease && l.LeaseSeconds != math.MaxUint32 {
 		add(layers.DHCPOptT1, binary.BigEndian.AppendUint32(nil, renewalSeconds))
 		add(layers.DHCPOptT2, binary.BigEndian.AppendUint32(nil, renewalSeconds+rebindingDelaySeconds))
@@ -124,6 +135,20 @@ func findOption(message *layers.DHCPv4, code layers.DHCPOpt) []byte {
 		}
 	}
 	return nil
+}
+
+// overloadFile moves the short options of a lease, at most 56 bytes, into the field for a file name (RFC 2132, section 9.3).
+func overloadFile(reply *layers.DHCPv4) {
+	reply.File = make([]byte, 0, dhcpFileSize)
+	reply.Options = slices.DeleteFunc(reply.Options, func(option layers.DHCPOption) bool {
+		isMoved := slices.Contains([]layers.DHCPOpt{layers.DHCPOptT1, layers.DHCPOptT2, layers.DHCPOptRouter, layers.DHCPOptDNS, layers.DHCPOptInterfaceMTU}, option.Type)
+		if isMoved {
+			reply.File = append(append(reply.File, byte(option.Type), option.Length), option.Data...)
+		}
+		return isMoved
+	})
+	reply.File = append(reply.File, byte(layers.DHCPOptEnd))
+	reply.Options = append(reply.Options, layers.NewDHCPOption(layers.DHCPOptExtOptions, []byte{overloadsFile}))
 }
 
 // answerDHCP follows RFC 2131, sections 4.1 and 4.3. A release or a decline changes nothing.
@@ -152,7 +177,7 @@ func (r *Responder) answerDHCP(packet *Packet) error {
 	if replyType != layers.DHCPMsgTypeAck {
 		clientIP = 0
 	}
-	serverIP := cmp.Or(offered.gateway, fallbackServerIP)
+	serverIP := offered.getServerIP()
 	reply := &layers.DHCPv4{
 		Operation: layers.DHCPOpReply, HardwareType: layers.LinkTypeEthernet, Xid: request.Xid, Flags: request.Flags,
 		ClientIP: encodeIP(clientIP), YourClientIP: encodeIP(assignedIP), ClientHWAddr: request.ClientHWAddr,
@@ -165,6 +190,13 @@ func (r *Responder) answerDHCP(packet *Packet) error {
 	}
 	if replyType != layers.DHCPMsgTypeNak {
 		reply.Options = offered.appendOptions(reply.Options, assignedIP != 0)
+	}
+	maxSize := defaultMessageSize
+	if stated := findOption(request, layers.DHCPOptMaxMessageSize); len(stated) == 2 {
+		maxSize = max(maxSize, int(binary.BigEndian.Uint16(stated)))
+	}
+	if ipUDPHeaderSize+int(reply.Len()) > maxSize {
+		overloadFile(reply)
 	}
 	destinationMAC, destinationIP := port.interfaceMAC, cmp.Or(clientIP, assignedIP)
 	if destinationIP == 0 || clientIP == 0 && request.Flags&dhcpBroadcastFlag != 0 {

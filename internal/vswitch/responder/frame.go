@@ -62,6 +62,14 @@ func encodeARPRequest(sender Neighbor, target entry.IP) []byte {
 	})
 }
 
+func encodeARPReply(sender, target Neighbor) []byte {
+	return encodeFrame(sender.MAC, target.MAC, layers.EthernetTypeARP, &layers.ARP{
+		AddrType: layers.LinkTypeEthernet, Protocol: layers.EthernetTypeIPv4, Operation: layers.ARPReply,
+		SourceHwAddress: sender.MAC.AsSlice(), SourceProtAddress: encodeIP(sender.IP),
+		DstHwAddress: target.MAC.AsSlice(), DstProtAddress: encodeIP(target.IP),
+	})
+}
+
 // decodeARP returns the sender of an ARP packet of network, and its target IP. Both are zero if it is malformed.
 func decodeARP(network uint32, frame []byte) (sender Neighbor, target entry.IP) {
 	packet := decodeLayer[*layers.ARP](frame)

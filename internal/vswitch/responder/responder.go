@@ -114,6 +114,8 @@ func (r *Responder) HandlePacket(packet Packet) error {
 		return r.learnFromTunnel(&packet)
 	case flow.RequestProviderARP:
 		return r.learnFromProvider(&packet)
+	case flow.RequestUnverifiedARP:
+		return r.handleUnverifiedARP(&packet)
 	case flow.RequestOutboundError:
 		return r.translateError(&packet, true)
 	case flow.RequestInboundError:

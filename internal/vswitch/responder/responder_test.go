@@ -172,7 +172,7 @@ func TestDamagedFramesCauseNoPanicAndTakeNoAssignedAddress(t *testing.T) {
 		if random.IntN(4) == 0 {
 			frame = frame[:random.IntN(len(frame))]
 		}
-		f.exchange(t, flow.Request(random.IntN(int(flow.RequestInboundError)+2)), frame)
+		f.exchange(t, flow.Request(random.IntN(int(flow.RequestUnverifiedARP)+2)), frame)
 	}
 	for key := range f.flows {
 		require.Equal(t, virtualIP, key.IP)
@@ -183,4 +183,42 @@ func TestRebindingFollowsSoonAfterTheRenewal(t *testing.T) {
 	reply := decodeLayer[*layers.DHCPv4](newFixture().exchange(t, flow.RequestDHCP, encodeDHCPRequest(layers.DHCPMsgTypeRequest, localMAC, localIP))[0])
 	require.Equal(t, binary.BigEndian.AppendUint32(nil, 300), findOption(reply, layers.DHCPOptT1))
 	require.Equal(t, binary.BigEndian.AppendUint32(nil, 360), findOption(reply, layers.DHCPOptT2))
+}
+
+func TestLargeLeaseFitsIntoTheDefaultMessageSize(t *testing.T) {
+	f := newFixture()
+	add := func(added entry.Entry) {
+		f.records = append(f.records, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, 1), Entry: added})
+	}
+	for index := range entry.IP(25) {
+		add(entry.GuestRoute{Destination: entry.Prefix{IP: 0xc0a80000 + index, Length: 32}, NextHop: gatewayIP}.Encode())
+	}
+	for index := range uint8(8) {
+		add(entry.DNSServer{Index: index, IP: gatewayIP}.Encode())
+	}
+	frame := f.exchange(t, flow.RequestDHCP, encodeDHCPRequest(layers.DHCPMsgTypeRequest, localMAC, localIP))[0]
+	require.LessOrEqual(t, int(decodeLayer[*layers.IPv4](frame).Length), 576)
+	reply := decodeLayer[*layers.DHCPv4](frame)
+	require.Len(t, findOption(reply, layers.DHCPOptDNS), 8*4)
+	require.Len(t, findOption(reply, layers.DHCPOptClasslessStaticRoute), 25*9+5)
+	require.Equal(t, gatewayIP, decodeIP(findOption(reply, layers.DHCPOptRouter)))
+}
+
+func TestOwnIPReturnsToThePortsMAC(t *testing.T) {
+	const otherMAC entry.MAC = 0x02aa00000001
+	f, key := newFixture(), flow.LearnedKey{Network: 1, IP: localIP, Slot: 1}
+	f.records = slices.DeleteFunc(f.records, func(record entry.Record) bool { return record.Kind() == entry.KindHost })
+	for _, added := range []entry.Entry{
+		entry.Host{HasServices: true, HasGuards: true}.Encode(), entry.PortAddressPair{Slot: 1, Prefix: entry.Prefix{IP: localIP, Length: 32}, MAC: otherMAC}.Encode(),
+	} {
+		f.records = append(f.records, entry.Record{Partition: entry.NewPartitionID(entry.PartitionLocalPorts, 1), Entry: added})
+	}
+	f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, localIP, otherMAC}, gatewayIP))
+	for range refreshAge {
+		require.NoError(t, f.Tick())
+	}
+	require.Equal(t, []entry.MAC{otherMAC}, f.flows[key])
+	require.Contains(t, f.frames, encodeProbe(localIP))
+	f.exchange(t, flow.RequestUnverifiedARP, encodeARPReply(Neighbor{1, localIP, localMAC}, Neighbor{MAC: agentMAC}))
+	require.NotContains(t, f.flows, key)
 }

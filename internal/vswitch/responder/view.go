@@ -101,6 +101,11 @@ func (p *localPort) mayHoldAddress(ip entry.IP) bool {
 	return slices.Contains(p.ips, ip) || slices.ContainsFunc(p.pairs, func(pair entry.Prefix) bool { return pair.Contains(ip) })
 }
 
+// mayRedirectOwnIP reports whether ip is an IP of port that its guest may use from another MAC, and then receives for with that MAC.
+func (l *localView) mayRedirectOwnIP(port *localPort, ip entry.IP) bool {
+	return l.host.HasGuards && slices.Contains(port.ips, ip) && slices.ContainsFunc(port.pairs, func(pair entry.Prefix) bool { return pair.Contains(ip) })
+}
+
 // mayHoldAddress reports whether ip is an IP, or in an address pair, of a local port of network.
 func (l *localView) mayHoldAddress(network uint32, ip entry.IP) bool {
 	for _, port := range l.ports {

@@ -47,6 +47,9 @@ func (r *Responder) learnFromPort(packet *Packet) error {
 		return nil
 	}
 	sender, target := decodeARP(port.network, packet.Frame)
+	if local.mayRedirectOwnIP(port, sender.IP) {
+		return r.putDelivery(local, port, sender)
+	}
 	isFloating := slices.ContainsFunc(local.floatingIPs, func(floating entry.FloatingIP) bool {
 		return floating.Network == port.network && floating.IP == sender.IP
 	})
@@ -87,7 +90,7 @@ func (r *Responder) learnFromTunnel(packet *Packet) error {
 		return r.answerProbe(local, network, flow.LearnedKey{Network: sender.Network, IP: target}, host)
 	case target == 0:
 		port := local.findPort(sender.Network, entry.NewMAC(decodeLayer[*layers.Ethernet](packet.Frame).SrcMAC))
-		if port == nil || !port.migration.IsArriving || r.hasArrived[port.migration] || !network.isCandidate(sender.IP, port.mac) {
+		if port == nil || !port.migration.IsArriving || r.hasArrived[port.migration] || !network.isCandidate(sender.IP, port.mac) && !local.mayRedirectOwnIP(port, sender.IP) {
 			return nil
 		}
 		return r.putDelivery(local, port, sender)

@@ -1,0 +1,59 @@
+package flow
+
+import "slices"
+
+// registerARPKind is 0 until TableARPKind has set it. No ARP packet needs a group.
+const registerARPKind = RegisterGroup
+
+// Values of registerARPKind. An announcement has equal sender and target IPs.
+const (
+	arpKindAnnouncement = 1
+	arpKindOther        = 2
+)
+
+var (
+	matchUnknownARPKind = matchExact(registerARPKind, 0)
+	matchAnnouncement   = matchExact(registerARPKind, arpKindAnnouncement)
+	matchPortARP        = matchExact(RegisterRequest, uint64(RequestPortARP))
+	loadARPKind         = []Action{Move{FieldARPTargetIP, RegisterNeighborIP}, Move{FieldARPSenderIP, RegisterMark}, Resubmit{TableARPKind}}
+)
+
+// arpLimitFeature limits the ARP requests that a port sends to a physical network, where every hypervisor gets them, and
+// gives announcements a meter of their own there. Only a port with pairs, so none of another tenant, can send one.
+var arpLimitFeature = feature{
+	isGuard: true,
+	staticRules: slices.Concat([]Rule{
+		// A pair's ARP has passed the meter on its way to the agent.
+		{TableRemoteSwitch, priorityGuard - 1, []Match{matchARP, matchExact(RegisterRequest, 0)}, append(newRequest(requestBroadcast), Resubmit{TableRemoteSwitch})},
+		{TableAgent, priorityOverride - 1, []Match{matchExact(RegisterRequest, uint64(requestBroadcast))}, nil},
+
+		{TableProviderInput, priorityGuard, []Match{matchARP, matchUnknownARPKind, matchARPRequest}, slices.Concat(loadARPKind, []Action{Resubmit{TableProviderInput}})},
+		{TableProviderInput, priorityGuard, []Match{matchARP, matchAnnouncement, matchARPRequest},
+			slices.Concat([]Action{Resubmit{TableNeighbors}}, newSharedRequest(RequestProviderARP, meterProviderAnnouncement))},
+		newAgentRule(meterProviderAnnouncement),
+
+		// The switch must not answer a wide pair's announcement with the former holder's MAC. The agent passes it on.
+		{TableConntrack, priorityGuard + 1, []Match{matchARP, matchSending, matchUnknownARPKind, matchPortARP}, slices.Concat(loadARPKind, []Action{Resubmit{TableConntrack}})},
+		{TableConntrack, priorityGuard + 1, []Match{matchARP, matchSending, matchAnnouncement, matchPortARP}, nil},
+
+		{TableARPKind, priorityDefault, nil, []Action{SetField{registerARPKind, arpKindAnnouncement}}},
+	}, newAddressComparison()),
+	templates: map[shape]template{
+		// This flow has no output, because in its slow path Open vSwitch applies a meter only to the next one.
+		shapePortBroadcast: func(slot, _, _ uint64) Rule {
+			return Rule{TableAgent, priorityOverride, []Match{matchExact(RegisterSlot, slot), matchExact(RegisterRequest, uint64(requestBroadcast))}, []Action{Meter{uint32(slot)}}}
+		},
+	},
+}
+
+// newAddressComparison returns a flow for each way in which a bit of the two addresses can differ.
+func newAddressComparison() (rules []Rule) {
+	for index := range FieldARPSenderIP.Width() {
+		bit := uint64(1) << index
+		for _, value := range []uint64{0, bit} {
+			rules = append(rules, Rule{TableARPKind, priorityNormal,
+				[]Match{{RegisterNeighborIP, value, bit}, {RegisterMark, value ^ bit, bit}}, []Action{SetField{registerARPKind, arpKindOther}}})
+		}
+	}
+	return rules
+}

@@ -1,0 +1,128 @@
+package ovscluster
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+)
+
+func TestARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
+	clustertest.RunInParallel(t)
+	testARPOfOnePortCannotExhaustTheSharedMeters(t)
+}
+
+// The alias of the foreign port takes its requests through the slow path of the kernel datapath.
+func testARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
+	// The outside sees a broadcast on its bridge and on both links.
+	const requestCount, interfaceCount = 5000, 3
+	s, unusedIP := newProviderSite(t), netip.MustParseAddr("198.51.100.222")
+	s.shareNetwork(t)
+	own, foreign := s.addMachine(t, 0, "public", "198.51.100.20"), s.addMachine(t, 0, "public", "198.51.100.21")
+	s.makeForeign(t, foreign, foreign.port.Mac, "blue-open")
+	for _, sender := range []*machine{own, foreign} {
+		stop, start := s.outside.countFrames(t, slices.Concat(sender.ip.AsSlice(), make([]byte, 6), unusedIP.AsSlice())), time.Now()
+		sender.sendARPRequests(t, requestCount, unusedIP)
+		time.Sleep(silenceDuration)
+		// A new meter of the kernel can hold a second of its rate besides its burst.
+		require.LessOrEqual(t, stop()/interfaceCount, 150+int(50*time.Since(start).Seconds()), "the physical network got too many requests")
+	}
+	foreign.requireConnection(t, s.outside, 80)
+
+	// The requests have taken nothing from the meter of announcements, which the gateway's move needs.
+	readCount := func() string {
+		_, count, _ := strings.Cut(s.hosts[1].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=60005"), "packet_in_count:")
+		return strings.Fields(count)[0]
+	}
+	s.putFloatingIP(t, "198.51.100.10", s.addMachine(t, 1, "red-1", "10.0.1.10"))
+	ovstest.WaitUntil(t, "an announcement passes its own meter", func() bool {
+		s.outside.MustRun(t, "busybox arping -U -c 1 -I eth0 %s", s.outside.ip)
+		return readCount() != "0"
+	})
+}
+
+func TestFirstAnnouncementOfAWidePairIsNotAnswered(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newSite(t)
+	s.applyIntent(t, newTenant("red")...)
+	former, successor, client := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.12", "red-open")
+	s.addPair(t, former, "10.0.1.96/28", "")
+	s.addPair(t, successor, "10.0.1.96/28", "")
+	former.takeAddress(t, virtualIP, nil)
+	client.waitForNeighborAfterPing(t, virtualIP, former)
+	formerMAC, err := net.ParseMAC(former.port.Mac)
+	require.NoError(t, err)
+	const replyOperation = 2
+	stop := successor.countFrames(t, slices.Concat([]byte{replyOperation}, formerMAC, virtualIP.AsSlice()))
+	successor.takeAddress(t, virtualIP, former)
+	client.waitForNeighborAfterPing(t, virtualIP, successor)
+	require.Zero(t, stop(), "answers with the former holder's MAC")
+}
+
+func TestPortUsesItsOwnIPFromAnotherMACInAProviderNetwork(t *testing.T) {
+	clustertest.RunInParallel(t)
+	const otherMAC = "02:aa:00:00:00:01"
+	s := newProviderSite(t)
+	unfiltered, withPair, other := s.addMachine(t, 0, "public", "198.51.100.20"), s.addMachine(t, 0, "public", "198.51.100.21", "red-open"), s.addMachine(t, 0, "public", "198.51.100.22", "red-open")
+	unfiltered.port.PortSecurityDisabled = true
+	s.applyIntent(t, intenttest.Put(unfiltered.port))
+	s.addPair(t, withPair, "198.51.100.21/32", otherMAC)
+	for _, guest := range []*machine{unfiltered, withPair} {
+		guest.MustRun(t, "ip link set eth0 address %s", otherMAC)
+		guest.requireConnection(t, s.outside, 80)
+		other.requireConnection(t, guest, 80)
+	}
+}
+
+func TestGuestReachesItsDHCPServerToRenew(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newProviderSite(t)
+	s.applyIntent(t, intenttest.Put(&holdfastv1.Network{Id: "red-1", Tenant: "red", Cidrs: []string{"10.0.1.0/24"}, Dhcp: &holdfastv1.DHCP{}}),
+		intenttest.Put(&holdfastv1.Network{Id: "red-2", Tenant: "red", Cidrs: []string{"10.0.2.0/24"}, Dhcp: &holdfastv1.DHCP{Gateway: "10.0.2.1"}}))
+	withoutGateway := s.addMachine(t, 0, "red-1", "10.0.1.10")
+	require.Contains(t, withoutGateway.requestLease(t, ""), "169.254.0.67/32 0.0.0.0")
+	withoutGateway.MustRun(t, "ip route add 169.254.0.67 dev eth0")
+	withoutGateway.requireRenewalAnswer(t, "169.254.0.67")
+	for server, guest := range map[string]*machine{
+		"169.254.0.67": withoutGateway, "10.0.2.1": s.addMachine(t, 0, "red-2", "10.0.2.10"), "198.51.100.1": s.addMachine(t, 0, "public", "198.51.100.20"),
+	} {
+		guest.port.Ips = []string{guest.ip.Next().String()}
+		s.applyIntent(t, intenttest.Put(guest.port))
+		guest.MustRun(t, "ip neighbor flush dev eth0")
+		guest.requireRenewalAnswer(t, server)
+	}
+}
+
+// requireRenewalAnswer sends a unicast DHCP request for the machine's address to server.
+func (m *machine) requireRenewalAnswer(t *testing.T, server string) {
+	t.Helper()
+	mac, err := net.ParseMAC(m.port.Mac)
+	require.NoError(t, err)
+	request := make([]byte, 236)
+	copy(request, []byte{1, 1, 6})
+	copy(request[12:], m.ip.AsSlice())
+	copy(request[28:], mac)
+	request = append(request, 99, 130, 83, 99, 53, 1, 3, 255)
+	var socket *net.UDPConn
+	require.NoError(t, m.Enter(func() (err error) {
+		socket, err = net.ListenUDP("udp4", &net.UDPAddr{Port: 68})
+		return err
+	}))
+	defer socket.Close()
+	ovstest.WaitUntil(t, server+" answers the renewal", func() bool {
+		_, err := socket.WriteToUDPAddrPort(request, netip.AddrPortFrom(netip.MustParseAddr(server), 67))
+		require.NoError(t, err)
+		require.NoError(t, socket.SetReadDeadline(time.Now().Add(time.Second)))
+		_, err = socket.Read(make([]byte, 1500))
+		return err == nil
+	})
+}

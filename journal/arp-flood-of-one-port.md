@@ -1,0 +1,18 @@
+# One port's ARP flood hid the moves of other tenants' addresses
+
+**Found by** an independent tester, a model. At 3,600 requests a second from one port of a provider network, another hypervisor missed its gateway's new MAC for over 15 s.
+
+**Cause.** The physical network takes each request to every hypervisor, where all requests shared one meter toward the agent.
+
+**Fix,** at feature version 4. A port's requests to a physical network pass its own meter. Announcements, which only a port with pairs can send, have a meter of their own on the receiving side. The sender's meter is in a flow without an output, because by its source Open vSwitch's slow path applies a meter only to the next output.
+
+The comparison that recognizes an announcement also keeps the switch from answering a wide pair's first one with the former holder's MAC, which a tester had seen once.
+
+**Tests.** `TestARPOfOnePortCannotExhaustTheSharedMeters`, on both datapaths, and `TestFirstAnnouncementOfAWidePairIsNotAnswered`.
+
+**Cost.** A guest resolves at most 50 physical neighbors a second. Every switch has 71 more flows and one more meter, and each provider port one more flow. A wide pair's announcement reaches a physical network only through the agent, as a /32 pair's does.
+
+**What remains.**
+
+- Ten ports with pairs can exhaust the meter for announcements between agents. A meter for each network would need tens of thousands of them on a switch that knows many, and one for each tenant a number that no entry has. `TestAnnouncementsOfManyPortsCannotExhaustTheSharedMeter` is expected to fail.
+- On the kernel datapath every ARP request that the switch answers is an upcall, because the datapath cannot rewrite ARP. A meter would need a recirculation after it, which only MPLS actions or a group could force for ARP. That would not end the harm: a guest also causes an upcall with each new destination IP, and its IP packets cannot be metered. No code was tried. `TestKernelDatapathMetersARPBeforeItsUpcall` is expected to fail.
