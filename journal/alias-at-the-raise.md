@@ -1,6 +1,6 @@
 # A port from before the raise could keep a physical machine's MAC
 
-**Found by** the author of the [aliases](shared-network-addresses.md), a model. Another tenant's port that had the gateway's MAC at feature version 3 still cut its hypervisor off from the gateway at version 4. By reading, so did a port that became foreign by a change of tenant alone.
+**Found by** the author of the [aliases](shared-network-addresses.md), a model. Another tenant's port that had the gateway's MAC at feature version 3 still cut its hypervisor off from the gateway at version 4. An independent tester, a model, showed the same for a port that became foreign by a change of tenant alone.
 
 **Cause.** A port kept its MAC so that the raise would not interrupt it.
 

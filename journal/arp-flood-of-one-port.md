@@ -6,7 +6,7 @@
 
 **Fix,** at feature version 4. A port's requests to a physical network pass its own meter. Announcements, which only a port with pairs can send, have a meter of their own on the receiving side. The sender's meter is in a flow without an output, because by its source Open vSwitch's slow path applies a meter only to the next output.
 
-The comparison that recognizes an announcement also keeps the switch from answering a wide pair's first one with the former holder's MAC, which a tester had seen once.
+The comparison that recognizes an announcement also keeps the switch from answering a wide pair's first one with the former holder's MAC, which two testers had seen. A probe that a pair for all addresses admits gets no answer either.
 
 **Tests.** `TestARPOfOnePortCannotExhaustTheSharedMeters`, on both datapaths, and `TestFirstAnnouncementOfAWidePairIsNotAnswered`.
 

@@ -17,3 +17,13 @@ Two floating IPs that are congruent modulo 2,767 and whose ports have the same I
 **Cost.** Eight more flows for each floating IP and about 40 static ones. The userspace datapath holds an entry for each direction of a connection with fragments, outside the ports' limits, and creates the inbound one before the rules apply. Other packets take the same path as before. Nothing protects a cluster before the raise.
 
 **What remains.** On the kernel datapath, a reassembled datagram that waits in the agent for its next hop's MAC returns without its fragment size, and is dropped. The extended differential test showed that; it was so before.
+
+## The zones joined the fragments of two tenants
+
+**Found by** an independent tester, a model, as a regression of this fix. With the same floating IP and port IP in two VLANs, a guest read a datagram with the other tenant's first fragment in 6 of 6 tries, on both datapaths.
+
+**Cause.** The zone of a translation is a hash of its addresses, and reassembly knows only the zone and the IP header.
+
+**Fix.** The pass that reassembles on the kernel datapath uses the port's own zone. On the userspace datapath each fragment keeps its frame, whose two MACs now name the floating IP and the network, and the flows after conntrack match both. `TestFloatingIPsJoinNoFragmentsOfTwoTenants` runs on both datapaths. The cost is a lookup of the receiver for inbound fragments.
+
+**What remains.** The userspace datapath still translates in a shared zone. If two ports there have the same IP and the same connection, the second one's fragments are dropped. The port's own zone already has that connection without NAT, and 60,000 slots leave 5,535 other zones, so a unique one would have to be allocated for each binding. `TestFloatingIPsThatShareAZoneKeepTheirFragments` is expected to fail.

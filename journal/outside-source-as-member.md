@@ -6,8 +6,10 @@
 
 **Fix,** at feature version 4. A port records that it is in a provider network, and so does its member entry. For a connection that opens through a floating IP, table 31 sets a bit in the tenant register, which only those members ignore. The packet is marked by its source MAC, because no register is free, and none would reach a migration's target.
 
-**Test.** `TestOutsideSourceIsNoMemberOfAnotherRoutingDomain`, on both datapaths, and during a migration.
+Another tester, also a model, then showed that a pair or a floating IP passed the remote group of another tenant's port in a shared network. The same bit is now set for a floating IP of the port's own network, and for a foreign port for every address that no port of its routing domain has.
 
-**Cost.** Such a packet takes three more lookups in the slow path. A member in a private network that reaches a floating IP through a gateway VM without NAT no longer passes.
+**Tests.** `TestOutsideSourceIsNoMemberOfAnotherRoutingDomain`, on both datapaths and during a migration, and `TestPairOrFloatingIPIsNoMemberInAPrivateNetwork`.
 
-**What remains.** An egress rule still admits an outside destination that has a member's IP, and a port of a provider network admits any source with one, as a member behind a gateway VM needs.
+**Cost.** Such a packet takes three more lookups in the slow path. A member in a private network that reaches a floating IP or a foreign port through a gateway VM without NAT no longer passes, nor does one that lists its floating IP as a pair.
+
+**What remains.** An egress rule still admits an outside destination that has a member's IP, and a port of a provider network's own tenant admits a physical machine with one, as a member behind a gateway VM needs.

@@ -36,6 +36,9 @@ var arpLimitFeature = feature{
 		{TableConntrack, priorityGuard + 1, []Match{matchARP, matchSending, matchUnknownARPKind, matchPortARP}, slices.Concat(loadARPKind, []Action{Resubmit{TableConntrack}})},
 		{TableConntrack, priorityGuard + 1, []Match{matchARP, matchSending, matchAnnouncement, matchPortARP}, nil},
 
+		// A pair for all addresses admits a probe, whose answer the guest would take for an address conflict.
+		{TableResolved, priorityNormal + 2, []Match{matchARP, matchExact(RegisterOrigin, originVerified), matchExact(FieldARPSenderIP, 0)}, nil},
+
 		{TableARPKind, priorityDefault, nil, []Action{SetField{registerARPKind, arpKindAnnouncement}}},
 	}, newAddressComparison()),
 	templates: map[shape]template{

@@ -12,6 +12,7 @@ const (
 )
 
 // floatingOwnerFeature gives a floating IP the owner of its port, for the ports of its provider network.
+// It also keeps that address from passing for a member in a private network.
 var floatingOwnerFeature = feature{
 	isGuard: true,
 	staticRules: slices.Concat([]Rule{
@@ -23,7 +24,7 @@ var floatingOwnerFeature = feature{
 	templates: map[shape]template{
 		shapeFloatingOwner: func(network, ip, owner uint64) Rule {
 			return Rule{TableFloatingOwner, priorityNormal, []Match{matchExact(RegisterNeighborIP, ip), matchExact(RegisterNetwork, network)},
-				[]Action{SetField{RegisterOwner, owner}, SetField{RegisterDelivering, claimAssigned}}}
+				[]Action{SetField{RegisterOwner, owner}, SetField{RegisterDelivering, claimAssigned}, markOutside}}
 		},
 	},
 }

@@ -35,6 +35,7 @@ var foreignPortFeature = feature{
 		newTenantLookup(matchOriginal, matchReceiving, TableIngressRules),
 		newTenantLookup(matchReply, matchReceiving, TableEgressRules),
 		{TableResolved, priorityGuard, []Match{matchTenantLookup}, nil},
+		{TableNeighbors, priorityDefault + 1, []Match{matchTenantLookup}, []Action{Resubmit{TableResolved}}},
 		// Only some hypervisors have the neighbor of a floating IP, so it must not count as another tenant's.
 		{TableResolved, priorityGuard + 2, []Match{matchNoOwner, matchTenantLookup}, nil},
 
@@ -59,6 +60,10 @@ var foreignPortFeature = feature{
 		// An assigned address without a shapeForeignNeighbor belongs to the network's tenant.
 		shapeForeignRules: func(slot, _, _ uint64) Rule {
 			return Rule{TableResolved, priorityGuard + 1, []Match{matchExact(RegisterSlot, slot), matchTenantLookup}, []Action{SetField{RegisterTenant, 0}}}
+		},
+		// Any other address may be a pair's or a floating IP. The port's tenant can have it only in another provider network.
+		shapeForeignOwnerless: func(slot, _, _ uint64) Rule {
+			return Rule{TableResolved, priorityGuard + 3, []Match{matchExact(RegisterSlot, slot), matchNoOwner, matchTenantLookup}, []Action{markOutside}}
 		},
 		shapeForeignNeighbor: func(network, ip, tenant uint64) Rule {
 			return Rule{TableResolved, priorityGuard + 2, []Match{matchExact(RegisterNeighborIP, ip), matchTenantLookup, matchExact(RegisterNetwork, network)},

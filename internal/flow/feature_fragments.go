@@ -11,7 +11,9 @@ import (
 //
 // The flows take over after the stateless translation, and undo it. Open vSwitch changes the packet only at the next
 // conntrack action or output, so it never executes the pair. A packet that may be on the kernel datapath
-// first passes conntrack without a commit. There it returns as one datagram, which needs no entry.
+// first passes conntrack without a commit. There it returns as one datagram, which needs no entry. That pass
+// uses the port's own zone, because the kernel would join the fragments of two tenants that share a zone. The
+// userspace datapath returns each fragment with its own MACs, which name the floating IP and the network.
 
 // Registers that no other table uses between the rules of the sender and those of the receiver.
 const (
@@ -32,15 +34,17 @@ const (
 	phaseSourceTranslated      = 4
 	phaseDestinationTranslated = 8
 	phasePortLoaded            = 16
+	phaseReassembling          = 32
 )
 
 // translationZoneCount is a prime. Each direction has that many zones, above those of the ports.
 const translationZoneCount = 2767
 
 type translationDirection struct {
-	table             Table
-	ipField, macField Field
-	donePhase         uint64
+	table Table
+	// networkField is the other MAC, which later tables replace.
+	ipField, macField, networkField Field
+	donePhase                       uint64
 	// matchUserspace holds for a fragment that conntrack has already returned unassembled.
 	matchUserspace Match
 }
@@ -50,14 +54,18 @@ const directionOutbound, directionInbound = 0, 1
 var (
 	matchFragment         = Match{FieldFragment, IsFragment, IsFragment}
 	translationDirections = [...]translationDirection{
-		directionOutbound: {TableOutbound, FieldSourceIP, FieldEthSource, phaseSourceTranslated, matchState(StateTracked, 0)},
-		directionInbound:  {TableInbound, FieldDestinationIP, FieldEthDestination, phaseDestinationTranslated, matchExact(RegisterPhase, phaseSourceTranslated)},
+		directionOutbound: {TableOutbound, FieldSourceIP, FieldEthSource, FieldEthDestination, phaseSourceTranslated, matchState(StateTracked, 0)},
+		directionInbound:  {TableInbound, FieldDestinationIP, FieldEthDestination, FieldEthSource, phaseDestinationTranslated, matchExact(RegisterPhase, phaseSourceTranslated)},
 	}
 )
 
 var fragmentFeature = feature{
-	isGuard:     true,
-	staticRules: slices.Concat([]Rule{{Table: TableFragments}}, newFragmentRules(directionOutbound), newFragmentRules(directionInbound, matchNoOwner), newPortComparison()),
+	isGuard: true,
+	staticRules: slices.Concat([]Rule{
+		{Table: TableFragments},
+		{TablePortContext, priorityGuard, []Match{matchExact(RegisterLookup, lookupOwner)}, nil},
+		{TableOwners, priorityGuard + 1, []Match{matchExact(RegisterPhase, phaseReassembling)}, []Action{SetField{RegisterPhase, phaseTracked}, Resubmit{TableFragments}}},
+	}, newFragmentRules(directionOutbound), newFragmentRules(directionInbound, matchNoOwner), newPortComparison()),
 	// A scope has the network and the address after the translation. The other operands are those of packTranslation.
 	templates: map[shape]template{shapeFragmentStart: expandFragmentStart, shapeFragmentTracked: expandFragmentTracked},
 }
@@ -76,7 +84,7 @@ func newFragmentRules(index uint64, conditions ...Match) (rules []Rule) {
 	// The fragments of an incomplete datagram return invalid, and must not wait in the queue again.
 	rules = append(rules, Rule{TableFragments, priorityOverride - 1, []Match{matchState(StateTracked|StateInvalid, 0), matchIPv4, matchUDP, matchExact(registerStage, stageReassembled|index)}, nil})
 	return append(rules, Rule{TableFragments, priorityOverride, []Match{matchIPv4, matchExact(registerStage, stageReassembled|index), matchExact(FieldFragment, 0)},
-		[]Action{Move{RegisterNeighborIP, direction.ipField}, Resubmit{direction.table}}})
+		[]Action{Untrack{}, Move{RegisterNeighborIP, direction.ipField}, Resubmit{direction.table}}})
 }
 
 // newPortComparison drops a datagram whose source port conntrack has changed. That takes two
@@ -112,8 +120,13 @@ func appendFragmentTranslation(flows []Flow, floating entry.FloatingIP) []Flow {
 		direction, scope := uint64(index), packWords(addresses.network, uint32(addresses.newIP))
 		zone := entry.MaxSlot + 1 + direction*translationZoneCount + zoneIndex
 		for _, stage := range [...]uint64{stageReassembled | direction, stageTranslated | direction} {
+			// A key has only what its flow matches.
+			matchedZone := zone
+			if stage == stageReassembled|direction {
+				matchedZone = 0
+			}
 			flows = append(flows, newFlow(shapeFragmentStart, scope, stage, packTranslation(0, zone, addresses.oldIP)),
-				newFlow(shapeFragmentTracked, scope, packTranslation(stage, zone, floating.IP), 0))
+				newFlow(shapeFragmentTracked, scope, packTranslation(stage, matchedZone, floating.IP), 0))
 		}
 	}
 	return flows
@@ -140,27 +153,37 @@ func expandFragmentStart(scope, nextStage, value uint64) Rule {
 	matches := []Match{matchIPv4, matchExact(registerStage, stageStart|index), matchExact(RegisterNetwork, network), matchExact(direction.ipField, newIP)}
 	actions := []Action{
 		SetField{direction.ipField, uint64(oldIP)}, SetField{direction.macField, uint64(entry.GetFloatingMAC(floatingIP))},
-		SetField{registerTranslationZone, zone}, SetField{RegisterNeighborIP, newIP},
+		SetField{direction.networkField, network}, SetField{registerTranslationZone, zone}, SetField{RegisterNeighborIP, newIP},
 	}
 	if nextStage == stageTranslated|index {
 		return Rule{TableFragments, priorityNormal + 1, sortMatches(append(matches, direction.matchUserspace)...), append(actions, newTranslateActions(index, newIP)...)}
 	}
-	return Rule{TableFragments, priorityNormal, matches, append(actions, SetField{registerStage, nextStage}, Track{registerTranslationZone, TableFragments})}
+	if index == directionInbound {
+		actions = slices.Concat(loadReceiverSlot, actions)
+	}
+	return Rule{TableFragments, priorityNormal, matches, append(actions, SetField{registerStage, nextStage}, SetField{RegisterPhase, phaseReassembling}, Track{RegisterSlot, TableZone})}
 }
 
-// expandFragmentTracked matches the zone and the MAC, because the userspace datapath can return the fragments of any other packet.
+// loadReceiverSlot sets RegisterSlot for the destination IP. It makes no copy for a migration, and ends in TablePortContext.
+var loadReceiverSlot = []Action{
+	Push{RegisterDestination}, Push{RegisterReceiving}, SetField{RegisterLookup, lookupOwner}, SetField{RegisterDestination, copiedToBoth},
+	Move{FieldDestinationIP, RegisterNeighborIP}, Resubmit{TableNeighbors}, Resubmit{TableLocalSwitch},
+	SetField{RegisterOwner, 0}, SetField{RegisterLookup, lookupNone}, Pop{RegisterReceiving}, Pop{RegisterDestination},
+}
+
+// expandFragmentTracked matches the zone, unless TableZone has, and the MACs, because the userspace datapath can return the fragments of any other packet.
 // It admits an invalid packet: the zone sees only some segments of one direction, so TCP soon leaves its window, but is still translated.
 func expandFragmentTracked(scope, operands, _ uint64) Rule {
 	network, newIP := unpackWords(scope)
 	stage, zone, floatingIP := unpackTranslation(operands)
 	direction := translationDirections[stage&1]
 	matches := []Match{
-		matchState(StateTracked, 0), matchExact(FieldConntrackZone, zone), matchIPv4, matchExact(registerStage, stage), matchExact(RegisterNeighborIP, newIP),
-		matchExact(RegisterNetwork, network), matchExact(direction.macField, uint64(entry.GetFloatingMAC(floatingIP))),
+		matchState(StateTracked, 0), matchIPv4, matchExact(registerStage, stage), matchExact(RegisterNeighborIP, newIP),
+		matchExact(RegisterNetwork, network), matchExact(direction.macField, uint64(entry.GetFloatingMAC(floatingIP))), matchExact(direction.networkField, network),
 	}
 	if stage&^1 == stageReassembled {
-		return Rule{TableFragments, priorityNormal, matches, newTranslateActions(stage&1, newIP)}
+		return Rule{TableFragments, priorityNormal, sortMatches(matches...), newTranslateActions(stage&1, newIP)}
 	}
-	return Rule{TableFragments, priorityNormal, append(matches, matchExact(direction.ipField, newIP)),
+	return Rule{TableFragments, priorityNormal, sortMatches(append(matches, matchExact(FieldConntrackZone, zone), matchExact(direction.ipField, newIP))...),
 		[]Action{SetField{RegisterPhase, direction.donePhase}, Resubmit{direction.table}}}
 }

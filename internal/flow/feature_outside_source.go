@@ -6,8 +6,11 @@ import "slices"
 // a register, it also reaches the target of a migration. No port can have it, because it is a multicast address.
 const outsideMAC = 0xfffc << 32
 
-// outsideTenantBit is set in RegisterTenant for such a packet. Only the members in provider networks ignore it.
-const outsideTenantBit = 24
+// outsideTenantShift is the offset of the bits of RegisterTenant that no tenant has, and that only the members in provider networks ignore.
+const outsideTenantShift = 24
+
+// markOutside sets some of those bits if RegisterLookup is not 0.
+var markOutside = MoveBits{RegisterLookup, RegisterTenant, outsideTenantShift, 8}
 
 // deliveringFromOutside is the value of RegisterDelivering while the router's MAC replaces outsideMAC.
 const deliveringFromOutside = 4
@@ -32,7 +35,6 @@ var outsideSourceFeature = feature{
 
 func newOutsideTenantLookup() Rule {
 	lookup := newTenantLookup(matchOriginal, matchReceiving, TableIngressRules)
-	// RegisterReceiving is 1, and no tenant has these bits.
-	actions := slices.Insert(lookup.Actions, len(lookup.Actions)-1, Action(MoveBits{RegisterReceiving, RegisterTenant, outsideTenantBit, 8}))
+	actions := slices.Insert(lookup.Actions, slices.Index(lookup.Actions, Action(SetField{RegisterLookup, lookupNone})), Action(markOutside))
 	return Rule{lookup.Table, lookup.Priority + 1, append(lookup.Matches, matchOutsideMAC), actions}
 }

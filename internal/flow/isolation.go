@@ -126,7 +126,8 @@ func AppendPortZone(flows []Flow, zone entry.PortZone) []Flow {
 		flows = append(flows, newFlow(shapePortBroadcast, uint64(zone.Slot), 0, 0))
 	}
 	if zone.IsForeign {
-		flows = append(flows, newFlow(shapeForeignReceiver, uint64(zone.Slot), 0, 0), newFlow(shapeForeignRules, uint64(zone.Slot), 0, 0))
+		flows = append(flows, newFlow(shapeForeignReceiver, uint64(zone.Slot), 0, 0), newFlow(shapeForeignRules, uint64(zone.Slot), 0, 0),
+			newFlow(shapeForeignOwnerless, uint64(zone.Slot), 0, 0))
 	}
 	return flows
 }

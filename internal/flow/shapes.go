@@ -81,6 +81,7 @@ const (
 	shapeFormerMAC
 	shapePortBroadcast
 	shapeOwnClaim
+	shapeForeignOwnerless
 )
 
 const shapeShift = 56
@@ -335,7 +336,7 @@ func expandRoute(router uint64, route entry.Route) Rule {
 func expandMember(table Table, group uint32, member entry.Member) Rule {
 	matches := []Match{matchValid, matchExact(getRemoteField(table), uint64(member.IP)), matchIPv4, matchExact(RegisterTenant, uint64(member.Tenant))}
 	if member.IsInProvider {
-		matches[len(matches)-1].Mask &^= 1 << outsideTenantBit
+		matches[len(matches)-1].Mask = 1<<outsideTenantShift - 1
 	}
 	index, blockMask := splitGroupIndex(member.GroupIndex, member.HasGuards)
 	return Rule{table, priorityConjunctionBase + index, appendRuleContext(matches, blockMask), []Action{Conjunction{group, 1, 2}}}

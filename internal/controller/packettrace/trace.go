@@ -206,7 +206,7 @@ func (h *hop) addOwners(record entry.Record) {
 		var update view.Update
 		for _, rule := range h.snapshot.ListRules(number) {
 			update.Reset()
-			view.DeriveUpdate([]intent.Change{{New: rule}}, &update)
+			view.DeriveUpdate([]intent.Change{{New: rule, NewFeatureVersion: h.snapshot.GetFeatureVersion()}}, &update)
 			if slices.Contains(update.Added, record) {
 				h.addResource(intent.KindSecurityRule, rule.ID)
 			}

@@ -200,7 +200,8 @@ func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, rem
 			return false
 		case rule.RemoteGroup != "":
 			return !r.isOfOtherTenant(port, remote) && slices.ContainsFunc(r.portsByTenant[r.getTenant(port)], func(member *holdfastv1.Port) bool {
-				return slices.Contains(member.SecurityGroups, rule.RemoteGroup) && (hasIP(member, remote) || hasPair(member, remote, 32))
+				return slices.Contains(member.SecurityGroups, rule.RemoteGroup) && (hasIP(member, remote) || hasPair(member, remote, 32)) &&
+					(r.networks[member.Network].GetProvider() != nil || !r.isOutside(port, remote))
 			})
 		}
 		return rule.RemoteCidr == "" || parsePrefix(rule.RemoteCidr).Contains(remote.Addr())

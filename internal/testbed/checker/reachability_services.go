@@ -93,15 +93,28 @@ func (r *reachability) getNetworkMAC(port *holdfastv1.Port) entry.MAC {
 
 // isOfOtherTenant reports whether ip, in the routing domain of port, belongs to another tenant, whose addresses are in no remote group of port.
 func (r *reachability) isOfOtherTenant(port *holdfastv1.Port, ip entry.IP) bool {
-	if !r.hasGuards() {
-		return false
+	owner := r.findOwner(port, ip)
+	return r.hasGuards() && owner != nil && r.getTenant(owner) != r.getTenant(port)
+}
+
+// isOutside reports whether, for the rules of port, ip can be only a member in a provider network.
+func (r *reachability) isOutside(port *holdfastv1.Port, ip entry.IP) bool {
+	isAssociated := false
+	for portID, floatingIPs := range r.floatingByPort {
+		isAssociated = isAssociated || portID != "" && slices.ContainsFunc(floatingIPs, func(floating *holdfastv1.FloatingIP) bool {
+			return floating.Network == port.Network && parseIP(floating.Ip) == ip
+		})
 	}
+	return r.hasGuards() && isAssociated || r.isForeign(port) && r.findOwner(port, ip) == nil
+}
+
+// findOwner returns the port that has ip in the routing domain of port, or nil.
+func (r *reachability) findOwner(port *holdfastv1.Port, ip entry.IP) *holdfastv1.Port {
 	network := port.Network
 	for _, attachment := range r.routers[port.Network].GetInterfaces() {
 		if slices.ContainsFunc(r.networks[attachment.Network].GetCidrs(), func(cidr string) bool { return parsePrefix(cidr).Contains(ip.Addr()) }) {
 			network = attachment.Network
 		}
 	}
-	owner := findPort(r.portsByNetwork[network], func(other *holdfastv1.Port) bool { return hasIP(other, ip) })
-	return owner != nil && r.getTenant(owner) != r.getTenant(port)
+	return findPort(r.portsByNetwork[network], func(other *holdfastv1.Port) bool { return hasIP(other, ip) })
 }

@@ -178,10 +178,14 @@ func (w world) isForeign(port *holdfastv1.Port) bool {
 }
 
 // isOfOtherTenant reports whether a port of another tenant than that of port has address in its routing domain.
+// For a foreign port that also holds if no port there has it.
 func (w world) isOfOtherTenant(port *holdfastv1.Port, address netip.Addr) bool {
 	host := w.getTenant(port)
 	owner := w.findOwner(host, address)
-	return w.hasGuards && owner != nil && (owner.Network == port.Network || w.routers[host] != nil) && cmp.Or(owner.Tenant, host) != cmp.Or(port.Tenant, host)
+	if owner == nil || owner.Network != port.Network && w.routers[host] == nil {
+		return w.hasGuards && w.isForeign(port)
+	}
+	return w.hasGuards && cmp.Or(owner.Tenant, host) != cmp.Or(port.Tenant, host)
 }
 
 // isMember reports whether address is an IP of a port of group, or a single address among its pairs.

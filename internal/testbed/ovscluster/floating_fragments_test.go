@@ -3,14 +3,18 @@ package ovscluster
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
@@ -75,5 +79,51 @@ func testFloatingIPKeepsFragments(t *testing.T) {
 	require.NoError(t, exchangeData(s.addFragmentedClient(t, publicIPs[first]).requireConnection(t, &machine{ip: publicIPs[first], port: first.port}, 80), 200_000, deliveryTimeout))
 	if qemutest.IsGuest() {
 		require.NotRegexp(t, `zone=6\d{4}`, s.hosts[0].MustRun(t, "ovs-appctl dpctl/dump-conntrack"), "the kernel datapath needs no entry for a translation")
+	}
+}
+
+func TestFloatingIPsJoinNoFragmentsOfTwoTenants(t *testing.T) {
+	clustertest.RunInParallel(t)
+	testFloatingIPsJoinNoFragmentsOfTwoTenants(t)
+}
+
+// Each tenant has a VLAN of its own, with the same floating IP for the same port IP.
+func testFloatingIPsJoinNoFragmentsOfTwoTenants(t *testing.T) {
+	const fragmentSize, moreFragments = 800, 0x2000
+	s, floatingIP, tenants := newProviderSite(t), netip.MustParseAddr("198.51.100.10"), []string{"red", "blue"}
+	s.applyIntent(t, newTenant("blue")...)
+	var receivers []*endpoint
+	var stops []func() int
+	for index, tenant := range tenants {
+		guest := s.addMachine(t, 0, tenant+"-1", "10.0.1.10", tenant+"-open")
+		s.applyIntent(t, intenttest.Put(&holdfastv1.FloatingIP{Id: tenant, Network: tenant, Ip: floatingIP.String(), Port: guest.port.Id}), intenttest.Put(&holdfastv1.Network{
+			Id: tenant, Tenant: tenant, Cidrs: []string{"198.51.100.0/24"}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical", Vlan: uint32(100 + index)},
+		}))
+		receivers, stops = append(receivers, guest.openEndpoint(t, guest.ip, 5000)), append(stops, guest.countFrames(t, bytes.Repeat([]byte{tenants[1-index][0]}, 64)))
+	}
+	// sendDatagram sends its first fragment in the VLAN of one tenant, and its last in that of another.
+	sendDatagram := func(id byte, tenantIndexes [2]int) {
+		s.outside.sendRawFrames(t, "host0", 2, func(index int) []byte {
+			header := slices.Concat([]byte{0x45, 0, 0, 0, 0, id, 0, 0, 64, unix.IPPROTO_UDP, 0, 0}, remoteAddress.AsSlice(), floatingIP.AsSlice())
+			binary.BigEndian.PutUint16(header[2:], 20+fragmentSize)
+			binary.BigEndian.PutUint16(header[6:], []uint16{moreFragments, fragmentSize / 8}[index])
+			binary.BigEndian.PutUint16(header[10:], computeChecksum(header))
+			payload := bytes.Repeat([]byte{tenants[tenantIndexes[index]][0]}, fragmentSize)
+			if index == 0 {
+				binary.BigEndian.PutUint64(payload, 5000<<48|5000<<32|2*fragmentSize<<16) // A UDP header without a checksum.
+			}
+			return slices.Concat([]byte{0x0e, 0x46}, floatingIP.AsSlice(), []byte{2, 0, 0, 0, 0xff, 1, 0x81, 0, 0, byte(100 + tenantIndexes[index]), 8, 0}, header, payload)
+		})
+	}
+	sendDatagram(1, [2]int{0, 1})
+	sendDatagram(2, [2]int{1, 0})
+	for index, receiver := range receivers {
+		sendDatagram(byte(3+index), [2]int{index, index})
+		require.NoError(t, receiver.SetReadDeadline(time.Now().Add(deliveryTimeout)))
+		_, err := receiver.Read(make([]byte, 2*fragmentSize))
+		require.NoError(t, err, "the datagram of %s", tenants[index])
+	}
+	for index, stop := range stops {
+		require.Zero(t, stop(), "frames of the other tenant at %s", tenants[index])
 	}
 }

@@ -66,6 +66,9 @@ func TestFirstAnnouncementOfAWidePairIsNotAnswered(t *testing.T) {
 	successor.takeAddress(t, virtualIP, former)
 	client.waitForNeighborAfterPing(t, virtualIP, successor)
 	require.Zero(t, stop(), "answers with the former holder's MAC")
+
+	s.addPair(t, successor, "0.0.0.0/0", "")
+	successor.MustRun(t, "busybox arping -D -c 2 -I eth0 %s", virtualIP) // It fails if the probe gets an answer.
 }
 
 func TestPortUsesItsOwnIPFromAnotherMACInAProviderNetwork(t *testing.T) {

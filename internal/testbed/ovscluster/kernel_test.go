@@ -21,6 +21,7 @@ func TestKernelDatapath(t *testing.T) {
 		"PathMTUDiscoveryOfAServer":           testPathMTUDiscoveryOfAServer,
 		"OutsideSourceIsNoMember":             testOutsideSourceIsNoMemberOfAnotherRoutingDomain,
 		"ARPOfOnePortIsMetered":               testARPOfOnePortCannotExhaustTheSharedMeters,
+		"FloatingIPsJoinNoFragments":          testFloatingIPsJoinNoFragmentsOfTwoTenants,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

@@ -28,8 +28,12 @@ func (m *machine) sendFrames(t *testing.T, count int, ethType uint16, encodePayl
 	mac, err := net.ParseMAC(m.port.Mac)
 	require.NoError(t, err)
 	header := slices.Concat(bytes.Repeat([]byte{0xff}, 6), mac, []byte{byte(ethType >> 8), byte(ethType)})
+	m.sendRawFrames(t, "eth0", count, func(index int) []byte { return slices.Concat(header, encodePayload(index)) })
+}
+
+func (m *machine) sendRawFrames(t *testing.T, deviceName string, count int, encodeFrame func(index int) []byte) {
 	require.NoError(t, m.Enter(func() error {
-		device, err := net.InterfaceByName("eth0")
+		device, err := net.InterfaceByName(deviceName)
 		if err != nil {
 			return err
 		}
@@ -39,7 +43,7 @@ func (m *machine) sendFrames(t *testing.T, count int, ethType uint16, encodePayl
 		}
 		defer unix.Close(socket)
 		for index := 0; index < count && err == nil; index++ {
-			err = unix.Sendto(socket, slices.Concat(header, encodePayload(index)), 0, &unix.SockaddrLinklayer{Ifindex: device.Index})
+			err = unix.Sendto(socket, encodeFrame(index), 0, &unix.SockaddrLinklayer{Ifindex: device.Index})
 			if index%10 == 0 {
 				time.Sleep(time.Millisecond)
 			}
@@ -172,5 +176,28 @@ func TestAnnouncementsOfManyPortsCannotExhaustTheSharedMeter(t *testing.T) {
 		}
 		time.Sleep(silenceDuration)
 		require.Regexp(t, `\n0: packet_count:0 `, s.hosts[1].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=60001"), "the meter of all tenants has dropped announcements")
+	})
+}
+
+func TestFloatingIPsThatShareAZoneKeepTheirFragments(t *testing.T) {
+	knownbug.ExpectFailure(t, "2400 bytes from the second tenant", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newProviderSite(t)
+		s.applyIntent(t, append(newTenant("blue"), intenttest.Put(&holdfastv1.Network{
+			Id: "public", Tenant: "red", Cidrs: []string{"198.51.96.0/20"}, Dhcp: &holdfastv1.DHCP{Gateway: s.outside.ip.String()}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"},
+		}))...)
+		s.outside.MustRun(t, "ip route add 198.51.96.0/20 dev eth0")
+		server := s.outside.openEndpoint(t, s.outside.ip, 4500)
+		// The addresses are 2,767 apart.
+		for index, tenant := range [][2]string{{"red", "198.51.100.10"}, {"blue", "198.51.110.217"}} {
+			guest := s.addMachine(t, 0, tenant[0]+"-1", "10.0.1.10", tenant[0]+"-open")
+			s.putFloatingIP(t, tenant[1], guest)
+			guest.waitForPing(t, s.outside)
+			_, err := guest.openEndpoint(t, guest.ip, 4500).WriteToUDPAddrPort(make([]byte, 2400), server.address)
+			require.NoError(t, err)
+			require.NoError(t, server.SetReadDeadline(time.Now().Add([]time.Duration{deliveryTimeout, 5 * time.Second}[index])))
+			_, err = server.Read(make([]byte, 2400))
+			require.NoError(t, err, "2400 bytes from the %s tenant", []string{"first", "second"}[index])
+		}
 	})
 }

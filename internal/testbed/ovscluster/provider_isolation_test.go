@@ -140,3 +140,27 @@ func TestConnectionsOfAProviderNetworkSurviveTheRaise(t *testing.T) {
 	client.requireConnection(t, &machine{ip: serverEnd.address.Addr(), port: server.port}, 80)
 	s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
 }
+
+func TestPairOrFloatingIPIsNoMemberInAPrivateNetwork(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s, pairIP := newProviderSite(t), netip.MustParseAddr("198.51.100.30")
+	s.shareNetwork(t)
+	for _, tenant := range []string{"red", "blue"} {
+		group := tenant + "-members"
+		s.applyIntent(t, append(newGroup(tenant, group, &holdfastv1.SecurityRule{Direction: "ingress", RemoteGroup: group}),
+			intenttest.Put(&holdfastv1.Network{Id: tenant + "-private", Tenant: tenant, Cidrs: []string{"198.51.100.0/24"}}),
+			intenttest.Put(newPort(tenant+"-private", pairIP, "", group)), intenttest.Put(newPort(tenant+"-private", netip.MustParseAddr("198.51.100.10"), "", group)))...)
+	}
+	own, foreign := s.addMachine(t, 0, "public", "198.51.100.20", "red-members"), s.addMachine(t, 0, "public", "198.51.100.66")
+	s.makeForeign(t, foreign, foreign.port.Mac, "blue-members")
+	withPair, private := s.addMachine(t, 1, "public", "198.51.100.21", "red-open", "red-members"), s.addMachine(t, 1, "blue-1", "10.0.1.10", "blue-open")
+	s.putFloatingIP(t, "198.51.100.10", private)
+	s.addPair(t, withPair, pairIP.String()+"/32", "")
+	withPair.takeAddress(t, pairIP, nil)
+	private.waitForPing(t, s.outside)
+	require.True(t, withPair.canSendDatagram(t, pairIP, own, deliveryTimeout), "a member's pair")
+	require.False(t, withPair.canSendDatagram(t, pairIP, foreign, 2*silenceDuration), "another tenant's pair")
+	for _, receiver := range []*machine{own, foreign} {
+		require.False(t, private.canSendDatagram(t, private.ip, receiver, 2*silenceDuration), "a floating IP at %s", receiver.port.Id)
+	}
+}

@@ -89,3 +89,9 @@ func TestFloodOfOneSourceDelaysNoOther(t *testing.T) {
 		require.Len(t, slots, 1+maxQueuedPackets)
 	})
 }
+
+func TestWidePairsDisplaceNoVRRPPeerWithTheSameAddress(t *testing.T) {
+	f := newFixture()
+	f.addPairs(2*maxVRRPPeers, 1, func(int) entry.Prefix { return entry.Prefix{} })
+	require.Contains(t, f.readNetworkView(1).listVRRPPeers(localMAC), remoteMAC)
+}

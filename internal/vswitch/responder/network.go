@@ -135,6 +135,7 @@ func (n *networkView) isReservedVirtualIP(ip entry.IP) bool {
 }
 
 // listVRRPPeers returns up to maxVRRPPeers other ports that may hold one of the addresses that the port with mac may hold.
+// Ports with wider pairs than its own come last, the widest at the end.
 func (n *networkView) listVRRPPeers(mac entry.MAC) (peers []entry.MAC) {
 	addPeer := func(other entry.MAC) (hasSpace bool) {
 		if index, found := slices.BinarySearch(peers, other); !found && other != mac {
@@ -143,14 +144,18 @@ func (n *networkView) listVRRPPeers(mac entry.MAC) (peers []entry.MAC) {
 		return len(peers) < maxVRRPPeers
 	}
 	for _, own := range n.prefixes[mac] {
-		if !n.scanContaining(own.IP, 0, own.Length, addPeer) {
-			return peers
-		}
 		for _, other := range n.findCandidates(own) {
 			if !own.Contains(other.Prefix.IP) {
 				break
 			}
 			if !addPeer(other.MAC) {
+				return peers
+			}
+		}
+	}
+	for length := 31; length >= 0; length-- {
+		for _, own := range n.prefixes[mac] {
+			if length < int(own.Length) && !n.scanContaining(own.IP, uint8(length), uint8(length), addPeer) {
 				return peers
 			}
 		}
