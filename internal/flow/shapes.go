@@ -86,6 +86,12 @@ const (
 
 const shapeShift = 56
 
+// entryKeyMask removes the entry.Kind from a key.
+const entryKeyMask = 1<<60 - 1
+
+// providerMemberBit, in the operands of a member's flow, stands for its IsInProvider.
+const providerMemberBit = 1 << 48
+
 func newFlow(kind shape, scope, operands, value uint64) Flow {
 	return Flow{Key{uint64(kind)<<shapeShift | scope, operands}, value}
 }
@@ -148,7 +154,7 @@ func NewRemoteMAC(network uint32, location entry.MACLocation) Flow {
 
 // NewNeighbor resolves an IP of network, for the ARP responder, for routing and for the lookup of owners.
 func NewNeighbor(network uint32, neighbor entry.Neighbor) Flow {
-	return newFlow(shapeNeighbor, uint64(network), entry.Neighbor{IP: neighbor.IP, Role: neighbor.Role}.Encode().Key, neighbor.Encode().Value)
+	return newFlow(shapeNeighbor, uint64(network), entry.Neighbor{IP: neighbor.IP, Role: neighbor.Role}.Encode().Key&entryKeyMask, neighbor.Encode().Value)
 }
 
 // GetNeighbor is the inverse of NewNeighbor.
@@ -186,13 +192,13 @@ func NewRule(group uint32, rule entry.Rule) Flow {
 	return newFlow(shapeRule, packWords(uint32(encoded.Value), group), encoded.Key, uint64(remoteGroup))
 }
 
-// memberTableShift is the offset of the table in the operands of a member's flow, above the fields of its entry's key.
-const memberTableShift = 48
-
 // NewMember is the first clause of group's conjunction, in egress or in ingress rules.
 func NewMember(group uint32, egress bool, member entry.Member) Flow {
-	encoded := member.Encode()
-	return newFlow(shapeMember, encoded.Value, uint64(getRuleTable(egress))<<memberTableShift|encoded.Key&(1<<memberTableShift-1), uint64(group))
+	operands := packWords(uint32(getRuleTable(egress)), uint32(member.IP))
+	if member.IsInProvider {
+		operands |= providerMemberBit
+	}
+	return newFlow(shapeMember, member.Encode().Value, operands, uint64(group))
 }
 
 // NewConjunction admits connections that satisfy both clauses of group's conjunction.
@@ -286,7 +292,10 @@ func (f Flow) Expand() Rule {
 		rule.RemoteGroup = uint32(value)
 		return expandRule(group, rule)
 	case shapeMember:
-		return expandMember(Table(operands>>memberTableShift), uint32(value), entry.Entry{Key: operands, Value: scope}.Member())
+		table, ip := unpackWords(operands &^ providerMemberBit)
+		member := entry.Entry{Key: ip, Value: scope}.Member()
+		member.IsInProvider = operands&providerMemberBit != 0
+		return expandMember(Table(table), uint32(value), member)
 	case shapeConjunction:
 		index, group := unpackWords(scope)
 		return Rule{Table(operands), priorityConjunctionBase + uint16(index),
