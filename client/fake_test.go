@@ -36,6 +36,9 @@ type fakeController struct {
 	isPaused  atomic.Bool
 	clusterID atomic.Pointer[string]
 
+	// editStatus, if set, changes each LocalStatus.
+	editStatus atomic.Pointer[func(*holdfastv1.LocalStatus)]
+
 	// routing feeds the controller's WatchRouting streams.
 	routing chan *holdfastv1.Routing
 
@@ -202,6 +205,9 @@ func (c *fakeController) GetLocalStatus(ctx context.Context, _ *connect.Request[
 	}
 	for _, controller := range c.cluster.controllers {
 		status.Members = append(status.Members, controller.member)
+	}
+	if editStatus := c.editStatus.Load(); editStatus != nil {
+		(*editStatus)(status)
 	}
 	return connect.NewResponse(status), c.waitWhilePaused(ctx)
 }

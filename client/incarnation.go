@@ -12,7 +12,7 @@ import (
 )
 
 // CheckEndpoints returns an error while two endpoints accept writes for different clusters, as after a quorum
-// was forced on two survivors. The client then sends no call but those for a status, because the writes to one of them would be lost.
+// was forced on two survivors. The client then sends no call but those for a status, and suspends its watches, because the writes to one of them would be lost.
 func (c *Client) CheckEndpoints() error {
 	if err := c.pool.conflict.Load(); err != nil {
 		return *err
@@ -30,6 +30,7 @@ func (p *pool) updateConflict() {
 			if first.status.IsInOtherCluster(second.status.ClusterId, second.status.Origin) {
 				p.conflict.Store(new(fmt.Errorf("the endpoints belong to two clusters that both accept writes: %s (%s) to %q, and %s (%s) to %q; stop the obsolete one, or correct the endpoints",
 					second.status.Name, second.address, second.status.ClusterId, first.status.Name, first.address, first.status.ClusterId)))
+				p.signalChange()
 				return
 			}
 		}
@@ -37,14 +38,31 @@ func (p *pool) updateConflict() {
 	p.conflict.Store(nil)
 }
 
-// isKnownVoter reports whether e lists other as a voter. Otherwise other may serve another cluster, and the first call awaits its answer.
-func (e *endpoint) isKnownVoter(other *endpoint) bool {
+// findMember returns the member that the status of e lists at the address of other, or nil.
+func (e *endpoint) findMember(other *endpoint) *holdfastv1.Member {
 	for _, member := range e.status.GetMembers() {
-		if member.Voter && member.ApiAddress == other.address {
-			return true
+		if member.ApiAddress == other.address {
+			return member
 		}
 	}
-	return false
+	return nil
+}
+
+// mayDisagreeWith reports whether other may serve another cluster than e: as a seed that e does not list as a voter,
+// or as a suspect. A majority that a forced quorum has made obsolete still lists the forced controller as a voter.
+func (e *endpoint) mayDisagreeWith(other *endpoint) bool {
+	member := e.findMember(other)
+	return other.isSeed && !member.GetVoter() ||
+		slices.ContainsFunc(e.status.GetSuspects(), func(suspect *holdfastv1.Suspect) bool { return suspect.Name == member.GetName() && !suspect.Recovering })
+}
+
+// isOtherClusterPending reports whether an endpoint that a controller has found in another cluster is still in its first probe. It requires p.mutex.
+func (p *pool) isOtherClusterPending() bool {
+	return slices.ContainsFunc(p.getEndpoints(), func(pending *endpoint) bool {
+		return !pending.isProbed && slices.ContainsFunc(p.getEndpoints(), func(answered *endpoint) bool {
+			return slices.Contains(answered.status.GetMembersInOtherCluster(), answered.findMember(pending).GetName())
+		})
+	})
 }
 
 // checkEndpoints is Client.CheckEndpoints, unless c asks for a status.

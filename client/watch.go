@@ -127,8 +127,11 @@ func followStream[Response any](ctx context.Context, owner *pool, open streamOpe
 		if target == nil {
 			target = owner.selectEndpoint(func(e *endpoint) bool { return slices.Contains(tried, e) })
 		}
-		if target == nil {
-			if len(tried) == 0 {
+		conflict := owner.conflict.Load()
+		if target == nil || conflict != nil {
+			if conflict != nil {
+				failure = connect.NewError(connect.CodeUnavailable, *conflict)
+			} else if len(tried) == 0 {
 				failure = owner.getConnectError()
 				if connect.CodeOf(failure) == connect.CodeUnauthenticated {
 					return failure
@@ -167,13 +170,13 @@ func followStream[Response any](ctx context.Context, owner *pool, open streamOpe
 	return errClosed
 }
 
-// receiveStream passes responses to handle until that returns false, the stream fails or target is to be avoided.
+// receiveStream passes responses to handle until that returns false, the stream fails, target is to be avoided or the endpoints belong to two clusters.
 func receiveStream[Response any](ctx context.Context, owner *pool, target *endpoint, open streamOpener[Response], handle func(*Response) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for changed := owner.getChangeSignal(); ctx.Err() == nil && !owner.isAvoided(target); {
+		for changed := owner.getChangeSignal(); ctx.Err() == nil && !owner.isAvoided(target) && owner.conflict.Load() == nil; {
 			select {
 			case <-changed:
 				changed = owner.getChangeSignal()

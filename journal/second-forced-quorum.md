@@ -11,3 +11,15 @@
 **Cost.** A new client waits up to 250 ms for a silent endpoint that the first answer does not list as a voter. A client that reaches only one side, or that is not the Go client, still writes to it.
 
 **Tests.** `TestSecondForcedQuorumIsRefusedAndALostVoterIsReplaced`, `TestStatusAndClientNoticeTwoForcedQuorums`.
+
+## An obsolete majority
+
+**Found by** another tester, a model. The two lost voters returned after a forced quorum and elected a leader. About half of all commands then succeeded against them, and those writes were lost. Watches ignored the conflict, and `status` with one endpoint warned but exited with 0.
+
+**Cause.** The old majority still lists the forced controller as a voter, so a new client did not await its answer.
+
+**Fix.** The first call also waits, for 250 ms, for a voter that the first answer suspects; that works with controllers of every release. A controller that has found a member in another cluster with a majority says so in `LocalStatus`, and the client then waits for 2 s, which covers a remote site. Watches are suspended during a conflict. Waiting for every endpoint would have added a distant site's three round trips to each command.
+
+**Cost.** While a suspected controller neither answers nor refuses connections, each command starts 250 ms later.
+
+**Tests.** `TestFirstCallAwaitsAVoterThatMayServeAnotherCluster`, `TestWatchIsSuspendedWhileTheEndpointsBelongToTwoClusters`, `TestObsoleteMajorityAndForcedQuorumReportEachOther`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +39,11 @@ func newStatusCommand() *cobra.Command {
 		}
 		if err := o.client.CheckEndpoints(); err != nil {
 			return exitError{exitCheckFailed, err}
+		}
+		if slices.ContainsFunc(status.GetWarnings(), func(warning string) bool {
+			return strings.HasSuffix(warning, holdfastv1.WarningOtherClusterAcceptsWrites)
+		}) {
+			return newExitError(exitCheckFailed, "the members belong to two clusters")
 		}
 		if !status.GetHasQuorum() {
 			return newExitError(exitUnavailable, "the cluster has no quorum: writes are refused")

@@ -44,10 +44,12 @@ type controller struct {
 	hostChecks   hostCheckCache
 	metrics      *monitor.Metrics
 	history      monitor.History
-	progress     progressTracker
-	ports        portStatusState
-	callers      callerRegistry
-	denials      denialLog
+	// membersInOtherCluster is the result of the last sampleCluster.
+	membersInOtherCluster atomic.Pointer[[]string]
+	progress              progressTracker
+	ports                 portStatusState
+	callers               callerRegistry
+	denials               denialLog
 
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}

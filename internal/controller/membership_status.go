@@ -89,7 +89,7 @@ func (c *controller) describeMembership(status *holdfastv1.GetStatusResponse, re
 		}
 		warning := fmt.Sprintf("%s answers, but %v.", result.Member.Name, other)
 		if other.Status.HasMajority() {
-			warning += " That cluster accepts writes: stop the controllers of the obsolete one, and start them with empty data directories."
+			warning += " " + holdfastv1.WarningOtherClusterAcceptsWrites
 		}
 		replaceSilenceWarning(status, result.Member.Name, warning)
 	}

@@ -48,9 +48,14 @@ func (c *controller) checkReady(status consensus.Status) error {
 // sampleCluster feeds the status page. It also keeps the connections to the other members open.
 func (c *controller) sampleCluster(ctx context.Context) {
 	now, reports := time.Now(), map[string]*peerapi.Report{}
+	var membersInOtherCluster []string
 	for _, result := range c.peers.GatherReports(ctx, false) {
 		reports[result.Member.Name] = result.Report
+		if other, isOther := errors.AsType[*peers.OtherClusterError](result.Err); isOther && other.Status.HasMajority() {
+			membersInOtherCluster = append(membersInOtherCluster, result.Member.Name)
+		}
 	}
+	c.membersInOtherCluster.Store(&membersInOtherCluster)
 	// The calls of a non-member are denied, and those that a pause of this process has interrupted have expired.
 	if c.node.IsPeer(c.config.Name) && time.Since(now) < 2*peers.ReportTimeout {
 		c.history.Record(now, reports)

@@ -58,6 +58,9 @@ func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
 		Members: exportMembers(node.Members), SupportedFeatureVersion: intent.SupportedFeatureVersion,
 		Suspects: c.exportSuspects(),
 	}
+	if names := c.membersInOtherCluster.Load(); names != nil {
+		status.MembersInOtherCluster = *names
+	}
 	if node.State != consensus.StateProven {
 		status.RecoveryState = string(node.State)
 		if node.Detail != "" {

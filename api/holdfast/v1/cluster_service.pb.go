@@ -180,9 +180,11 @@ type LocalStatus struct {
 	// The controllers that a majority of voters suspects, sorted by name. It may include this one.
 	Suspects []*Suspect `protobuf:"bytes,19,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	// Distinguishes incarnations that were given the same cluster_id; 0 if it is not known.
-	Origin        uint64 `protobuf:"fixed64,24,opt,name=origin,proto3" json:"origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Origin uint64 `protobuf:"fixed64,24,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The names of the members that have last answered from another cluster which accepts writes.
+	MembersInOtherCluster []string `protobuf:"bytes,25,rep,name=members_in_other_cluster,json=membersInOtherCluster,proto3" json:"members_in_other_cluster,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LocalStatus) Reset() {
@@ -353,6 +355,13 @@ func (x *LocalStatus) GetOrigin() uint64 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *LocalStatus) GetMembersInOtherCluster() []string {
+	if x != nil {
+		return x.MembersInOtherCluster
+	}
+	return nil
 }
 
 // Suspect is a controller that leadership, agents and clients avoid.
@@ -1957,7 +1966,7 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\ragent_address\x18\x04 \x01(\tR\fagentAddress\x12\x14\n" +
 	"\x05voter\x18\x05 \x01(\bR\x05voter\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\"\x17\n" +
-	"\x15GetLocalStatusRequest\"\xbe\x05\n" +
+	"\x15GetLocalStatusRequest\"\xf7\x05\n" +
 	"\vLocalStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1981,7 +1990,8 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\amembers\x18\x11 \x03(\v2\x13.holdfast.v1.MemberR\amembers\x12:\n" +
 	"\x19supported_feature_version\x18\x12 \x01(\rR\x17supportedFeatureVersion\x120\n" +
 	"\bsuspects\x18\x13 \x03(\v2\x14.holdfast.v1.SuspectR\bsuspects\x12\x16\n" +
-	"\x06origin\x18\x18 \x01(\x06R\x06origin\"S\n" +
+	"\x06origin\x18\x18 \x01(\x06R\x06origin\x127\n" +
+	"\x18members_in_other_cluster\x18\x19 \x03(\tR\x15membersInOtherCluster\"S\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1e\n" +

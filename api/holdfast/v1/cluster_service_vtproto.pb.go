@@ -98,6 +98,11 @@ func (m *LocalStatus) CloneVT() *LocalStatus {
 		}
 		r.Suspects = tmpContainer
 	}
+	if rhs := m.MembersInOtherCluster; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MembersInOtherCluster = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -812,6 +817,15 @@ func (this *LocalStatus) EqualVT(that *LocalStatus) bool {
 	}
 	if this.Origin != that.Origin {
 		return false
+	}
+	if len(this.MembersInOtherCluster) != len(that.MembersInOtherCluster) {
+		return false
+	}
+	for i, vx := range this.MembersInOtherCluster {
+		vy := that.MembersInOtherCluster[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1735,6 +1749,17 @@ func (m *LocalStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MembersInOtherCluster) > 0 {
+		for iNdEx := len(m.MembersInOtherCluster) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MembersInOtherCluster[iNdEx])
+			copy(dAtA[i:], m.MembersInOtherCluster[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MembersInOtherCluster[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if m.Origin != 0 {
 		i -= 8
@@ -3456,6 +3481,12 @@ func (m *LocalStatus) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 10
 	}
+	if len(m.MembersInOtherCluster) > 0 {
+		for _, s := range m.MembersInOtherCluster {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4807,6 +4838,38 @@ func (m *LocalStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembersInOtherCluster", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MembersInOtherCluster = append(m.MembersInOtherCluster, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

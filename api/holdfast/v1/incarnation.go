@@ -8,3 +8,6 @@ func (s *LocalStatus) IsInOtherCluster(clusterID string, origin uint64) bool {
 	}
 	return s.ClusterId != clusterID || (s.Origin != 0 && origin != 0 && s.Origin != origin)
 }
+
+// WarningOtherClusterAcceptsWrites ends a warning of GetStatusResponse about a member in another incarnation.
+const WarningOtherClusterAcceptsWrites = "That cluster accepts writes: stop the controllers of the obsolete one, and start them with empty data directories."
