@@ -20,7 +20,7 @@ const foreignAddressInUse = "is used by port %q, which belongs to another tenant
 func MayClaimSharedAddress(request *holdfastv1.ApplyRequest) bool {
 	return slices.ContainsFunc(request.GetOperations(), func(operation *holdfastv1.Operation) bool {
 		put := operation.GetPut()
-		return put.GetPort().GetTenant() != "" || put.GetRouter() != nil ||
+		return put.GetPort().GetTenant() != "" || put.GetRouter() != nil || put.GetNetwork().GetShared() ||
 			len(put.GetPort().GetAllowedAddressPairs())+len(put.GetNetwork().GetDhcp().GetDnsServers()) > 0
 	})
 }
@@ -165,6 +165,28 @@ func (t *transaction) checkDNSServers(network, old *Network) *Error {
 		}
 		if id := t.findForeignPort(serverNetwork, server); id != "" {
 			return newConflict(newElementField("dhcp.dns_servers", index, "").String(), server, foreignAddressInUse, id)
+		}
+	}
+	return nil
+}
+
+// checkNarrowedPairs checks the pairs that are narrower than their CIDR only because network changes its CIDRs. old may be nil.
+func (t *transaction) checkNarrowedPairs(network, old *Network) *Error {
+	if !t.isGuarding || !network.IsShared || old == nil || slices.Equal(network.CIDRs, old.CIDRs) {
+		return nil
+	}
+	for _, port := range t.ListExtendedPorts(network.Number) {
+		if err := t.chargeWork(1 + len(port.Pairs)); err != nil {
+			return err
+		}
+		for index, pair := range port.Pairs {
+			if !network.isNarrowerThanCIDR(pair.Prefix) || old.isNarrowerThanCIDR(pair.Prefix) {
+				continue
+			}
+			if err := t.checkPairPrefix(newElementField("allowed_address_pairs", index, "cidr"), network.Number, pair.Prefix); err != nil {
+				cidr, _ := network.findCIDR(pair.Prefix.IP)
+				return newError(err.Code, "cidrs", cidr.String(), "is wider than a pair of port %q: %v", port.ID, err)
+			}
 		}
 	}
 	return nil
