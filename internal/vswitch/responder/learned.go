@@ -237,16 +237,15 @@ func (r *Responder) refreshFlow(local *localView, network *networkView, key flow
 	// The agent of a holder on another hypervisor may be down for any time.
 	case learned.age > maxAge && (key.Slot != 0 || !network.isCandidate(key.IP, learned.macs[0]) || network.locations[learned.macs[0]] == local.host.TunnelIP):
 		return r.deleteLearned(key)
-	case key.IsDelivery() && local.mayRedirectOwnIP(port, key.IP):
-		// The switch does not pass on the guest's requests from its port's own MAC.
-		if !key.IsARP && learned.age%refreshAge == 0 {
+	case key.IsDelivery():
+		if !network.isCandidate(key.IP, port.mac) && !local.mayRedirectOwnIP(port, key.IP) {
+			break
+		}
+		// The probes of a holder's flow confirm its deliveries too. There is none for the port's own IP, after a migration, or in a restored table.
+		if !key.IsARP && learned.age%refreshAge == 0 && r.learned[key.Network][flow.LearnedKey{Network: key.Network, IP: key.IP}] == nil {
 			return r.sendToPort(port.slot, encodeProbe(key.IP))
 		}
 		return nil
-	case key.IsDelivery():
-		if network.isCandidate(key.IP, port.mac) {
-			return nil
-		}
 	case key.Slot != 0:
 		_, err = r.putLearned(key, network.listVRRPPeers(port.mac)...)
 		return err

@@ -222,3 +222,18 @@ func TestOwnIPReturnsToThePortsMAC(t *testing.T) {
 	f.exchange(t, flow.RequestUnverifiedARP, encodeARPReply(Neighbor{1, localIP, localMAC}, Neighbor{MAC: agentMAC}))
 	require.NotContains(t, f.flows, key)
 }
+
+func TestDeliveryWithoutAHolderFlowIsConfirmed(t *testing.T) {
+	const pairMAC entry.MAC = 0x02aa00000001
+	f, key := newFixture(), flow.LearnedKey{Network: 1, IP: virtualIP, Slot: 1}
+	f.flows[key] = []entry.MAC{pairMAC}
+	f.Responder = New(f, f.readRecords, []flow.Rule{key.NewRule(f.flows[key])})
+	for range 2 * maxAge {
+		f.frames = nil
+		require.NoError(t, f.Tick())
+		if slices.ContainsFunc(f.frames, func(frame []byte) bool { return slices.Equal(frame, encodeProbe(virtualIP)) }) {
+			f.exchange(t, flow.RequestPortARP, encodeARPReply(Neighbor{1, virtualIP, pairMAC}, Neighbor{MAC: agentMAC}))
+		}
+	}
+	require.Equal(t, []entry.MAC{pairMAC}, f.flows[key])
+}
