@@ -4,7 +4,7 @@
 
 **Cause.** The physical network takes each request to every hypervisor, where all requests shared one meter toward the agent.
 
-**Fix,** at feature version 4. A port's requests to a physical network pass its own meter. Announcements, which only a port with pairs can send, have a meter of their own on the receiving side. The sender's meter is in a flow without an output, because by its source Open vSwitch's slow path applies a meter only to the next output.
+**Fix,** at feature version 4. A port's requests to a physical network pass its own meter. Announcements, which only a port with pairs can send, have a meter of their own on the receiving side. The sender's meter is in a flow without an output, because by its source Open vSwitch's slow path applies a meter only to the next output. That still failed on the kernel datapath for a port with an alias: its requests need the slow path, and the mapped bridge floods them to several ports, so 2,276 of 5,000 left. The receiving switches therefore do not pass an alias's ordinary requests to their agents.
 
 The comparison that recognizes an announcement also keeps the switch from answering a wide pair's first one with the former holder's MAC, which two testers had seen. A probe that a pair for all addresses admits gets no answer either.
 
@@ -14,5 +14,6 @@ The comparison that recognizes an announcement also keeps the switch from answer
 
 **What remains.**
 
+- On the kernel datapath the requests of a port with an alias reach the physical network as fast as the slow path passes them. By reading, those for a virtual IP without a known holder still count toward the shared meter.
 - Ten ports with pairs can exhaust the meter for announcements between agents. A meter for each network would need tens of thousands of them on a switch that knows many, and one for each tenant a number that no entry has. `TestAnnouncementsOfManyPortsCannotExhaustTheSharedMeter` is expected to fail.
 - On the kernel datapath every ARP request that the switch answers is an upcall, because the datapath cannot rewrite ARP. A meter would need a recirculation after it, which only MPLS actions or a group could force for ARP. That would not end the harm: a guest also causes an upcall with each new destination IP, and its IP packets cannot be metered. No code was tried. `TestKernelDatapathMetersARPBeforeItsUpcall` is expected to fail.

@@ -1,6 +1,10 @@
 package flow
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
 
 // registerARPKind is 0 until TableARPKind has set it. No ARP packet needs a group.
 const registerARPKind = RegisterGroup
@@ -15,6 +19,7 @@ var (
 	matchUnknownARPKind = matchExact(registerARPKind, 0)
 	matchAnnouncement   = matchExact(registerARPKind, arpKindAnnouncement)
 	matchPortARP        = matchExact(RegisterRequest, uint64(RequestPortARP))
+	matchAddressAlias   = Match{FieldEthSource, uint64(entry.ComputeAlias("", []entry.IP{0})), 0xffff << 32}
 	loadARPKind         = []Action{Move{FieldARPTargetIP, RegisterNeighborIP}, Move{FieldARPSenderIP, RegisterMark}, Resubmit{TableARPKind}}
 )
 
@@ -31,6 +36,9 @@ var arpLimitFeature = feature{
 		{TableProviderInput, priorityGuard, []Match{matchARP, matchAnnouncement, matchARPRequest},
 			slices.Concat([]Action{Resubmit{TableNeighbors}}, newSharedRequest(RequestProviderARP, meterProviderAnnouncement))},
 		newAgentRule(meterProviderAnnouncement),
+		// On the kernel datapath, the requests of a port with an alias take the slow path, where its meter covers only the
+		// first port of the mapped bridge. The agent needs none of them, because that port's agent announces its addresses.
+		{TableProviderInput, priorityGuard, []Match{matchARP, matchExact(registerARPKind, arpKindOther), matchAddressAlias, matchARPRequest}, []Action{Resubmit{TableNeighbors}}},
 
 		// The switch must not answer a wide pair's announcement with the former holder's MAC. The agent passes it on.
 		{TableConntrack, priorityGuard + 1, []Match{matchARP, matchSending, matchUnknownARPKind, matchPortARP}, slices.Concat(loadARPKind, []Action{Resubmit{TableConntrack}})},

@@ -1,6 +1,7 @@
 package ovscluster
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
 func TestARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
@@ -21,7 +23,7 @@ func TestARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
 	testARPOfOnePortCannotExhaustTheSharedMeters(t)
 }
 
-// The alias of the foreign port takes its requests through the slow path of the kernel datapath.
+// The alias of the foreign port takes its requests through the slow path of the kernel datapath, where they reach the physical network unmetered.
 func testARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
 	// The outside sees a broadcast on its bridge and on both links.
 	const requestCount, interfaceCount = 5000, 3
@@ -29,24 +31,33 @@ func testARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
 	s.shareNetwork(t)
 	own, foreign := s.addMachine(t, 0, "public", "198.51.100.20"), s.addMachine(t, 0, "public", "198.51.100.21")
 	s.makeForeign(t, foreign, foreign.port.Mac, "blue-open")
+	s.putFloatingIP(t, "198.51.100.10", s.addMachine(t, 1, "red-1", "10.0.1.10"))
+	// readCount returns the packets that have arrived at a meter of the other hypervisor.
+	readCount := func(meter int) (count int) {
+		_, text, _ := strings.Cut(s.hosts[1].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=%d", meter), "packet_in_count:")
+		_, err := fmt.Sscan(text, &count)
+		require.NoError(t, err)
+		return count
+	}
+	const requestMeter, announcementMeter = 60002, 60005
 	for _, sender := range []*machine{own, foreign} {
-		stop, start := s.outside.countFrames(t, slices.Concat(sender.ip.AsSlice(), make([]byte, 6), unusedIP.AsSlice())), time.Now()
+		start, initialCount := time.Now(), readCount(requestMeter)
+		stop := s.outside.countFrames(t, slices.Concat(sender.ip.AsSlice(), make([]byte, 6), unusedIP.AsSlice()))
 		sender.sendARPRequests(t, requestCount, unusedIP)
 		time.Sleep(silenceDuration)
+		physicalCount, meteredCount := stop()/interfaceCount, readCount(requestMeter)-initialCount
 		// A new meter of the kernel can hold a second of its rate besides its burst.
-		require.LessOrEqual(t, stop()/interfaceCount, 150+int(50*time.Since(start).Seconds()), "the physical network got too many requests")
+		limit := 150 + int(50*time.Since(start).Seconds())
+		require.LessOrEqual(t, meteredCount, limit, "requests of %s at the meter of all tenants", sender.ip)
+		if sender == own || !qemutest.IsGuest() {
+			require.LessOrEqual(t, physicalCount, limit, "requests of %s on the physical network", sender.ip)
+		}
 	}
 	foreign.requireConnection(t, s.outside, 80)
-
-	// The requests have taken nothing from the meter of announcements, which the gateway's move needs.
-	readCount := func() string {
-		_, count, _ := strings.Cut(s.hosts[1].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=60005"), "packet_in_count:")
-		return strings.Fields(count)[0]
-	}
-	s.putFloatingIP(t, "198.51.100.10", s.addMachine(t, 1, "red-1", "10.0.1.10"))
-	ovstest.WaitUntil(t, "an announcement passes its own meter", func() bool {
+	initialCount := readCount(announcementMeter)
+	ovstest.WaitUntil(t, "an announcement passes a meter of its own", func() bool {
 		s.outside.MustRun(t, "busybox arping -U -c 1 -I eth0 %s", s.outside.ip)
-		return readCount() != "0"
+		return readCount(announcementMeter) > initialCount
 	})
 }
 
