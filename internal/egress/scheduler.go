@@ -235,6 +235,10 @@ func (s *Scheduler) pollSockets() {
 		if !t.isStalled(now) || now.Sub(t.lastPoll) > now.Sub(t.lastProgress)/8 {
 			t.pollSocket(now)
 		}
+		if t.isStalled(now) && !t.isStallCounted {
+			t.isStallCounted = true
+			s.window.addStall()
+		}
 		t.isActive = t.reservedSize > 0 || t.getInFlightSize() > 0 && (t.isWaiting || !t.isStalled(now))
 		return !t.isActive
 	})

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // sendAll takes the turns for size bytes, on a new path of l.
@@ -146,24 +144,22 @@ func TestSilentReceiversDelayNoOtherAndStillGetTheirTurn(t *testing.T) {
 
 // Behind an MTU black hole an agent still probes, so nothing marks it before its turn.
 func TestReceiversBehindABlackHoleDelayNoOther(t *testing.T) {
-	knownbug.ExpectFailure(t, "the healthy receiver was late", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const deadCount, size = 2000, 2 * SliceSize
-			l := newLink(t.Context(), newLinkConfig(), 0, 0)
-			for range deadCount {
-				socket := &modelSocket{link: l, roundTrip: l.roundTrips[0], isDead: true}
-				transfer := l.scheduler.NewTransfer(socket, size, 1)
-				go func() {
-					if transfer.WaitForTurn(t.Context()) == nil {
-						socket.write(transfer.GetSliceSize())
-						transfer.EndTurn(transfer.GetSliceSize())
-					}
-				}()
-			}
-			synctest.Wait()
-			duration := sendAll(t, l, size)
-			time.Sleep(time.Minute)
-			require.Less(t, duration, 5*time.Second, "the healthy receiver was late")
-		})
+	synctest.Test(t, func(t *testing.T) {
+		const deadCount, size = 2000, 2 * SliceSize
+		l := newLink(t.Context(), newLinkConfig(), 0, 0)
+		for range deadCount {
+			socket := &modelSocket{link: l, roundTrip: l.roundTrips[0], isDead: true}
+			transfer := l.scheduler.NewTransfer(socket, size, 1)
+			go func() {
+				if transfer.WaitForTurn(t.Context()) == nil {
+					socket.write(transfer.GetSliceSize())
+					transfer.EndTurn(transfer.GetSliceSize())
+				}
+			}()
+		}
+		synctest.Wait()
+		duration := sendAll(t, l, size)
+		time.Sleep(time.Minute)
+		require.Less(t, duration, 5*time.Second, "the healthy receiver was late")
 	})
 }

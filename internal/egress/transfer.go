@@ -26,6 +26,8 @@ type Transfer struct {
 	// socket is nil if the transfer's bytes are not counted.
 	socket              syscall.RawConn
 	isWaiting, isActive bool
+	// isStallCounted is set from a stall until the next acknowledgement.
+	isStallCounted bool
 	// reservedSize stands for the slice of the current turn.
 	reservedSize int
 	// expectedSize bounds the first reservation, so that many short transfers can prepare their content at once.
@@ -87,7 +89,7 @@ func (t *Transfer) pollSocket(now time.Time) {
 	w := &t.scheduler.window
 	if byteCount := min(info.Bytes_acked, t.endOffset) - t.acknowledgedOffset; byteCount > 0 {
 		w.addAcknowledgement(int(byteCount), t.minRoundTrip, t.isStalled(now))
-		t.lastProgress = now
+		t.lastProgress, t.isStallCounted = now, false
 	}
 	t.acknowledgedOffset, t.endOffset = info.Bytes_acked, max(t.endOffset, info.Bytes_acked)
 	// A waiting transfer has written all its bytes, so no miscount can outlast an empty socket.

@@ -16,6 +16,9 @@ const (
 	maxHeadroom = 3 * targetDelay
 	// minWindow is the number of bytes that may always be in flight.
 	minWindow = 16 << 10
+	// Each stallsPerMinWindow stalls in a row admit another minWindow, up to maxMinWindowCount in all.
+	stallsPerMinWindow = 16
+	maxMinWindowCount  = 4
 	// The rate halves in rateHalfLife samples that the window has limited, and otherwise in idleHalfLife.
 	rateHalfLife = 16
 	idleHalfLife = time.Second
@@ -37,6 +40,9 @@ type window struct {
 	baseDelay time.Duration
 	// queueDelay is the least such delay of the last sample, with the queue. It halves in a sample without any.
 	queueDelay time.Duration
+	// stallCount counts the stalls since the last sign of a queue. Bytes that a black hole has
+	// dropped stay in flight for a stall timeout and raise no rate, so minWindow alone would pass few receivers.
+	stallCount int
 	sample     rateSample
 }
 
@@ -67,7 +73,11 @@ func (w *window) getStallTimeout(minRoundTrip time.Duration) time.Duration {
 func (w *window) getSize() int { return max(minWindow, int(w.rate*w.getFlightTime(0).Seconds())) }
 
 func (w *window) hasRoom(inFlight load) bool {
-	return inFlight.byteCount < minWindow || inFlight.rate < w.rate
+	return inFlight.byteCount < minWindow*(1+w.stallCount/stallsPerMinWindow) || inFlight.rate < w.rate
+}
+
+func (w *window) addStall() {
+	w.stallCount = min(w.stallCount+1, (maxMinWindowCount-1)*stallsPerMinWindow)
 }
 
 // addAcknowledgement counts at most half a window of late bytes per sample.
@@ -75,6 +85,7 @@ func (w *window) hasRoom(inFlight load) bool {
 func (w *window) addAcknowledgement(byteCount int, minRoundTrip time.Duration, isLate bool) {
 	s := &w.sample
 	if isLate {
+		w.stallCount = 0
 		byteCount = max(0, min(byteCount, w.getSize()/2-s.lateByteCount))
 		s.lateByteCount += byteCount
 	}
@@ -85,6 +96,9 @@ func (w *window) addAcknowledgement(byteCount int, minRoundTrip time.Duration, i
 func (w *window) addDelay(delay time.Duration) {
 	delay = min(delay, maxDelay)
 	w.baseDelay = min(w.baseDelay, delay)
+	if delay > targetDelay {
+		w.stallCount = 0
+	}
 	if s := &w.sample; !s.hasDelay || delay < s.minDelay {
 		s.minDelay, s.hasDelay = delay, true
 	}
@@ -102,6 +116,9 @@ func (w *window) updateRate(now time.Time) {
 	halvingCount := elapsed.Seconds() / idleHalfLife.Seconds()
 	if s.isLimited {
 		halvingCount = max(halvingCount, 1.0/rateHalfLife)
+	}
+	if elapsed > idleHalfLife || !s.isLimited {
+		w.stallCount = 0
 	}
 	w.queueDelay /= 2
 	if s.hasDelay {
