@@ -95,7 +95,9 @@ func (r *retainedInput) load() (*reconcile.Input, error) {
 		if frame.Type == protocol.TypeSnapshotBegin {
 			input.Detach()
 		}
-		if err == nil {
+		if err == nil && frame.Type == protocol.TypeHello {
+			err = checkFeatureMarker(frame.Payload)
+		} else if err == nil {
 			_, err = input.Receive(frame, func(*reconcile.Change) {})
 		}
 		if err != nil {
@@ -112,12 +114,12 @@ func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) {
 	switch {
 	case r.directory == "":
 	case change.IsReplayable && change.IsFirst:
-		err = r.replaceFile(*r.frames)
-	case change.IsReplayable && r.file != nil && r.appendedSize <= maxAppendedSize:
+		err = r.replaceFile(encodeFeatureMarker(input), *r.frames)
+	case change.IsReplayable && r.file != nil && r.appendedSize <= maxAppendedSize && !slices.ContainsFunc(change.Added, isHost):
 		r.appendedSize += len(*r.frames)
 		_, err = r.file.Write(*r.frames)
 	default:
-		err = r.replaceFile(encodeInput(input))
+		err = r.replaceFile(encodeFeatureMarker(input), encodeInput(input))
 	}
 	if err != nil {
 		r.close()
@@ -129,7 +131,29 @@ func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) {
 	r.failed = err != nil
 }
 
-func (r *retainedInput) replaceFile(frames []byte) error {
+func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }
+
+// encodeFeatureMarker returns the frame that starts the file of an input from feature version 4 on, or nil. That version adds
+// bits to known entries, which an earlier release would misread and write to the switch. It rejects a file with this frame instead.
+func encodeFeatureMarker(input *reconcile.Input) []byte {
+	for record := range input.Select(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionLocalPorts }) {
+		if isHost(record) && record.Host().HasGuards {
+			return protocol.AppendMessage(nil, &protocol.Hello{SupportedFeatureVersion: 4})
+		}
+	}
+	return nil
+}
+
+func checkFeatureMarker(payload []byte) error {
+	var marker protocol.Hello
+	err := marker.UnmarshalVT(payload)
+	if err == nil && marker.SupportedFeatureVersion > protocol.SupportedFeatureVersion {
+		return fmt.Errorf("the input has feature version %d, expected at most %d", marker.SupportedFeatureVersion, protocol.SupportedFeatureVersion)
+	}
+	return err
+}
+
+func (r *retainedInput) replaceFile(marker, frames []byte) error {
 	r.close()
 	if err := os.MkdirAll(r.directory, 0o700); err != nil {
 		return err
@@ -139,8 +163,10 @@ func (r *retainedInput) replaceFile(frames []byte) error {
 		return err
 	}
 	r.file, r.appendedSize = file, 0
-	if _, err := file.Write(frames); err != nil {
-		return err
+	for _, part := range [...][]byte{marker, frames} {
+		if _, err := file.Write(part); err != nil {
+			return err
+		}
 	}
 	return os.Rename(file.Name(), r.getPath())
 }

@@ -229,3 +229,13 @@ func (idleTransport) dial(*contact)                                {}
 func (idleTransport) sendProbe(*contact, *protocol.Probe)          {}
 func (idleTransport) startSession(*contact, *protocol.Probe, bool) {}
 func (idleTransport) closeContact(*contact, error)                 {}
+
+func TestRetainedInputOfALaterFeatureVersionIsIgnored(t *testing.T) {
+	source, directory := &frameSource{records: map[uint64]entry.Record{}}, t.TempDir()
+	frames := source.encodeSnapshot()
+	for version, isLoaded := range map[uint32]bool{protocol.SupportedFeatureVersion: true, protocol.SupportedFeatureVersion + 1: false} {
+		marker := protocol.AppendMessage(nil, &protocol.Hello{SupportedFeatureVersion: version})
+		require.NoError(t, os.WriteFile(filepath.Join(directory, retainedFileName), append(marker, frames...), 0o600))
+		require.Equal(t, isLoaded, openTestTable(t, directory).input.GetFence().IsPinned(), "feature version %d", version)
+	}
+}

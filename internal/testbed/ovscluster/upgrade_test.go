@@ -168,6 +168,13 @@ func testUpgrade(t *testing.T, initialFeatureVersion uint32, minDifferenceCount 
 	waitForAgents(s.Agents...)
 	observers[1].requireOneExactBatch(t, minDifferenceCount)
 	observers[0].requireNoWrites(t, "after the raise")
+
+	// The previous release must not repair the table from an input that it misreads.
+	restartAgent(s.Agents[0], previous)
+	waitForOutput("outdated (1): hv-0", "status")
+	observers[0].requireNoWrites(t, "a downgraded agent keeps its table")
+	restartAgent(s.Agents[0], current)
+	waitForAgents(s.Agents...)
 	waitForOutput("2 of 2 switches match", "verify")
 	require.NotContains(t, runCommand("status"), "outdated")
 	stream := stopStream()
