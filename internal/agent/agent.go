@@ -150,6 +150,7 @@ func New(config Config) (*Agent, error) {
 		unreachableLog: rate.Sometimes{Interval: 30 * time.Second}, expectedEpoch: config.Switch.GetState().Fence.Epoch,
 	}
 	a.selector, a.versions = newSelector(&a.config, a), loadVersionReporter(&a.config)
+	a.selector.pinnedClusterHash = a.getPinnedClusterHash()
 	a.learned = &learnedControllers{config: &a.config, background: &a.background}
 	a.setControllers(a.learned.listInitialControllers())
 	return a, nil
@@ -236,6 +237,10 @@ func (a *Agent) update(source *link, record func(*selector)) {
 		a.selector.recordBusy() // On an overloaded host, timers run long before a reader does.
 	}
 	a.timer.Reset(a.selector.decide())
+}
+
+func (a *Agent) getPinnedClusterHash() uint64 {
+	return protocol.HashClusterID(a.config.Switch.GetState().Fence.Cluster)
 }
 
 // hasDuplicate requires mutex.

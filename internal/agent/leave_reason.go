@@ -19,6 +19,7 @@ var (
 	errStalled    = &leaveReason{"stalled", "the snapshot or large delta is making no progress"}
 	errLeaving    = &leaveReason{"leaving", "the master is drained or stopping"}
 	errDiverged   = &leaveReason{"diverged", "another controller has the switch's history, which the master lacks"}
+	errForeign    = &leaveReason{"foreign", "another controller is of the switch's cluster, and the master is not"}
 	errReturning  = &leaveReason{"returning", "a preferred controller has returned"}
 	errSuperseded = &leaveReason{"superseded", "the session was superseded"}
 

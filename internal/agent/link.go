@@ -171,7 +171,7 @@ func (l *link) handleWelcome(payload []byte) error {
 	return nil
 }
 
-// handleStatus also accepts the placement, unless the controller lags. One
+// handleStatus also accepts the placement, unless the controller lags or is of another incarnation. One
 // that recovers from an empty or old disk does not know the current members.
 func (l *link) handleStatus(payload []byte, session *session) (err error) {
 	l.update(func(s *selector) {
@@ -184,11 +184,11 @@ func (l *link) handleStatus(payload []byte, session *session) (err error) {
 		if status.RepeatsSuspects {
 			status.Suspects = suspects
 		}
-		if l.pendingWelcome != nil && !protocol.IsLagging(status.GetStaleness()) {
+		s.recordStatus(l.contact)
+		if l.pendingWelcome != nil && !protocol.IsLagging(status.GetStaleness()) && !s.isOtherCluster(l.contact.candidate) {
 			l.agent.setControllers(l.agent.learned.recordPlacement(l.pendingWelcome.Controllers))
 			l.pendingWelcome = nil
 		}
-		s.recordStatus(l.contact)
 		if session != nil {
 			session.handleStatus(status)
 		}

@@ -37,7 +37,9 @@ const (
 type master struct {
 	*contact
 	// lastStatus is the contact's status, which outlives it.
-	lastStatus                        *protocol.Status
+	lastStatus *protocol.Status
+	// clusterHash is the contact's, and outlives it too.
+	clusterHash                       uint64
 	helloTime, sweepTime              instant
 	lastRead, lastDelta, lastProgress instant
 	nextRequest                       instant
@@ -71,6 +73,13 @@ func (s *selector) recordRead(viewSize int) {
 
 // recordBusy means that the agent itself is not reading, which is no fault of the master.
 func (s *selector) recordBusy() { s.master.lastRead, s.master.lastProgress = s.now, s.now }
+
+// recordSnapshotBegin takes the incarnation from the snapshot, since a controller of an earlier release states it nowhere else.
+func (s *selector) recordSnapshotBegin(cluster string, isFork bool) {
+	m := &s.master
+	m.clusterHash, m.isDiverged = protocol.HashClusterID(cluster), isFork
+	m.candidate.clusterHash = m.clusterHash
+}
 
 func (s *selector) recordSweep() {
 	s.master.sweepTime, s.master.lastProgress, s.helloCount = s.now, s.now, 0
@@ -180,7 +189,7 @@ func (s *selector) findFailure() *leaveReason {
 func (s *selector) hasVerdict() bool {
 	m := &s.master
 	return s.config.Tuning.MasterTimeout == 0 && (m.status.IsFailing(m.peerName) || slices.ContainsFunc(s.contacts, func(c *contact) bool {
-		return c.statusTime > m.helloTime && c.status.IsFailing(m.peerName)
+		return c.statusTime > m.helloTime && c.status.IsFailing(m.peerName) && !s.isOtherCluster(c.candidate)
 	})) && s.isDue(s.nextVerdict)
 }
 
@@ -226,6 +235,14 @@ func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
 	m := &s.master
 	findUsable := func(isEligible func(*contact) bool) *contact {
 		return s.findContact(func(c *contact) bool { return isEligible(c) && s.isUsable(c) })
+	}
+	if m.contact != nil && m.queryCount == 0 && s.isMasterForeign() {
+		// A query may be the adoption. Any controller that delivers changes is better than a hold.
+		if found := s.findContact(func(c *contact) bool {
+			return c.clusterHash == s.pinnedClusterHash && c.confirmedTime > m.helloTime && s.isCurrent(c)
+		}); found != nil {
+			return found, errForeign
+		}
 	}
 	switch {
 	case fault == errNoMaster:
@@ -336,7 +353,7 @@ func (s *selector) leaveMaster(reason *leaveReason) {
 func (s *selector) startSession(c *contact) {
 	s.contacts = slices.DeleteFunc(s.contacts, func(other *contact) bool { return other == c })
 	c.status.StalenessMs, c.status.Leaving = 0, false // Only the session's own reports are faults.
-	s.master = master{contact: c, lastStatus: &c.status, helloTime: s.now, lastRead: s.now, lastProgress: s.now, gapTimeout: maxGapTimeout}
+	s.master = master{contact: c, lastStatus: &c.status, clusterHash: c.clusterHash, helloTime: s.now, lastRead: s.now, lastProgress: s.now, gapTimeout: maxGapTimeout}
 	s.helloCount++
 	s.faultStart, s.nextReview = 0, s.now+s.addJitter(reviewInterval)
 	s.nextHello = s.now + s.addJitter(min(s.getOutageAge()/backoffDivisor, maxCheapBackoff))

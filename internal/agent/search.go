@@ -169,11 +169,15 @@ func (s *selector) dialBetterStandby() {
 			c.lastAttempt = 0
 		}
 	}
+	hasStandby := false
 	for _, c := range s.candidates {
-		if slices.ContainsFunc(s.contacts, func(open *contact) bool { return open.candidate == c && s.isUsable(open) }) {
+		hasStandby = hasStandby || slices.ContainsFunc(s.contacts, func(open *contact) bool { return open.candidate == c && s.isUsable(open) })
+		// A held agent goes on to look for its own incarnation, which the master's may suspect.
+		mayBePinned := s.isMasterForeign() && !areDifferentClusters(c.clusterHash, s.pinnedClusterHash)
+		if hasStandby && !s.isMasterForeign() {
 			return
 		}
-		if c.lastAttempt == 0 && s.canDial(c) && !s.isSuspected(c.Name) {
+		if c.lastAttempt == 0 && (mayBePinned || !hasStandby && !s.isSuspected(c.Name)) && s.canDial(c) {
 			s.dial(c)
 			return
 		}
@@ -190,7 +194,7 @@ func (s *selector) closeSpareContacts() {
 		}
 	}
 	for index := len(s.contacts) - 1; index >= 0 && best != nil; index-- {
-		if c := s.contacts[index]; c != best && (s.isResponsive(c) || getIndex(c) >= getIndex(best)) {
+		if c := s.contacts[index]; c != best && (s.isResponsive(c) || getIndex(c) >= getIndex(best) && !s.isMasterForeign()) {
 			s.close(c, errEvicted, 0)
 		}
 	}

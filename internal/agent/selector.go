@@ -44,6 +44,8 @@ type candidate struct {
 	lastDial instant
 	// stallCount counts the sessions whose frames stopped arriving, since one that outlasted the hold-down.
 	stallCount int
+	// clusterHash is the last protocol.HashClusterID that it has stated, or 0.
+	clusterHash uint64
 }
 
 // getHoldDown grows, because a path that drops only large packets looks healthy until the next large delta.
@@ -100,6 +102,8 @@ type selector struct {
 	// sweep. helloCount counts the sessions since the last sweep.
 	slowTransferCount, helloCount int
 	isLastDialWeighted            bool
+	// pinnedClusterHash is the protocol.HashClusterID of the switch's incarnation.
+	pinnedClusterHash uint64
 	searchBudget
 }
 
@@ -179,6 +183,7 @@ func (s *selector) recordHandshake(c *contact, peerName string) {
 // recordStatus follows an update of c.status.
 func (s *selector) recordStatus(c *contact) {
 	c.statusTime, c.nonLaggingSince = s.now, cmp.Or(c.nonLaggingSince, s.now)
+	c.clusterHash = cmp.Or(c.status.ClusterHash, c.clusterHash)
 	if protocol.IsLagging(c.status.GetStaleness()) {
 		c.nonLaggingSince = 0
 	}
@@ -259,7 +264,20 @@ func (s *selector) getRank(name string) uint {
 // isSuspected consults the last master too, whose verdicts outlive its session.
 func (s *selector) isSuspected(name string) bool {
 	return s.config.Tuning.MasterTimeout == 0 && (s.master.lastStatus.IsSuspected(name) ||
-		slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.status.IsSuspected(name) }))
+		slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.status.IsSuspected(name) && !s.isOtherCluster(c.candidate) }))
+}
+
+func areDifferentClusters(a, b uint64) bool { return a != 0 && b != 0 && a != b }
+
+// isOtherCluster reports whether c is of another incarnation than the last master, or before the first one than the
+// switch. Its verdicts and members are those of other controllers, which may have the same names.
+func (s *selector) isOtherCluster(c *candidate) bool {
+	return areDifferentClusters(c.clusterHash, cmp.Or(s.master.clusterHash, s.pinnedClusterHash))
+}
+
+// isMasterForeign reports whether the table is held because the last master is of another incarnation.
+func (s *selector) isMasterForeign() bool {
+	return areDifferentClusters(s.master.clusterHash, s.pinnedClusterHash)
 }
 
 // isResponsive reports whether c has answered, and no probe is overdue.
@@ -277,7 +295,10 @@ func (s *selector) canServe(c *contact) bool {
 	return s.isCurrent(c) && !c.status.Leaving && !c.status.IsFull
 }
 
-func (s *selector) isUsable(c *contact) bool { return s.canServe(c) && !s.isSuspected(c.peerName) }
+// isUsable leaves a suspect, and a controller of another incarnation, for when no other serves.
+func (s *selector) isUsable(c *contact) bool {
+	return s.canServe(c) && !s.isSuspected(c.peerName) && !s.isOtherCluster(c.candidate)
+}
 
 // findContact returns the contact that satisfies isEligible and comes first in a round, or nil.
 func (s *selector) findContact(isEligible func(*contact) bool) (found *contact) {

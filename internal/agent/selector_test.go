@@ -62,6 +62,8 @@ type model struct {
 	heartbeatInterval time.Duration
 	executionStart    time.Duration
 	connections       []*modelConnection
+	// completeStatus, unless nil, changes each Status.
+	completeStatus func(*modelConnection)
 
 	dials, hellos       []string
 	reasons             []error
@@ -170,6 +172,9 @@ func (m *model) sendStatus(s *selector, c *modelConnection, current behavior) {
 		size = int(m.heartbeatInterval * (8 << 10) / time.Second)
 	default:
 		size = modelSnapshotSize
+	}
+	if m.completeStatus != nil {
+		m.completeStatus(c)
 	}
 	s.recordStatus(c.contact)
 	if c.hasHello {

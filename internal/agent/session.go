@@ -259,7 +259,10 @@ func (s *session) handleView(frame protocol.Frame) error {
 		}
 		s.isGranted, a.expectedEpoch = true, begin.Epoch
 		isFork := a.table.prepareSnapshot(&begin)
-		s.update(func(selector *selector) { selector.master.isDiverged = isFork })
+		s.update(func(selector *selector) {
+			selector.pinnedClusterHash = a.getPinnedClusterHash()
+			selector.recordSnapshotBegin(begin.Cluster, isFork)
+		})
 	}
 	s.viewSize += frame.GetSize()
 	entryCount, err := a.table.receive(frame)
@@ -280,6 +283,7 @@ func (s *session) handleView(frame protocol.Frame) error {
 func (s *session) recordSweep() {
 	a, master := s.agent, s.controller.Name
 	a.table.flush(true)
+	a.update(nil, func(selector *selector) { selector.pinnedClusterHash = a.getPinnedClusterHash() })
 	s.countSnapshot()
 	a.updateStatus(func(status *Status) {
 		status.Master, status.LastSweep = master, time.Now()
@@ -313,7 +317,10 @@ func (s *session) handleQuery(payload []byte) error {
 		if reply := s.agent.queries.runQuery(s.ctx, query); reply != nil {
 			s.sendMessage(reply)
 		}
-		s.update(func(selector *selector) { selector.master.queryCount-- })
+		s.update(func(selector *selector) {
+			selector.master.queryCount--
+			selector.pinnedClusterHash = s.agent.getPinnedClusterHash()
+		})
 	})
 	return nil
 }

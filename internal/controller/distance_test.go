@@ -32,4 +32,12 @@ func TestDistantControllersServeClientsAndAgents(t *testing.T) {
 		}
 		return status.Agents.ConnectedCount == 12 && status.Agents.StaleCount == 0
 	})
+
+	// A return needs a controller that is current, and has not lagged for its hold-down.
+	restarted := f.Controllers[1]
+	f.waitForSessions(restarted.Name, true)
+	restarted.Kill()
+	f.waitForSessions(restarted.Name, false)
+	f.startControllers(restarted)
+	f.waitForSessions(restarted.Name, true)
 }

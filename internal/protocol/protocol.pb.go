@@ -689,6 +689,8 @@ type Status struct {
 	// On a standby connection: the controller is full, and its link or its present sessions are behind.
 	// An agent keeps a master that is only slow. Optional in version 3.
 	IsOverloaded bool `protobuf:"varint,41,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// On a standby connection: HashClusterID of the controller's incarnation, or 0 before it has a state. Optional in version 3.
+	ClusterHash uint64 `protobuf:"fixed64,42,opt,name=cluster_hash,json=clusterHash,proto3" json:"cluster_hash,omitempty"`
 	// Version 3. With receipt: the number of the controller's agents. The more, the less often each saves its receipt.
 	SessionCount uint32 `protobuf:"varint,60,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	// Version 3. After a Hello: suspects is left out, because it is that of the previous Status.
@@ -826,6 +828,13 @@ func (x *Status) GetIsOverloaded() bool {
 		return x.IsOverloaded
 	}
 	return false
+}
+
+func (x *Status) GetClusterHash() uint64 {
+	if x != nil {
+		return x.ClusterHash
+	}
+	return 0
 }
 
 func (x *Status) GetSessionCount() uint32 {
@@ -2046,7 +2055,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xe7\x04\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\x8a\x05\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -2063,7 +2072,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x11transfer_progress\x18\x14 \x01(\x04R\x10transferProgress\x12'\n" +
 	"\x0fis_transferring\x18\x15 \x01(\bR\x0eisTransferring\x12\x17\n" +
 	"\ais_full\x18( \x01(\bR\x06isFull\x12#\n" +
-	"\ris_overloaded\x18) \x01(\bR\fisOverloaded\x12#\n" +
+	"\ris_overloaded\x18) \x01(\bR\fisOverloaded\x12!\n" +
+	"\fcluster_hash\x18* \x01(\x06R\vclusterHash\x12#\n" +
 	"\rsession_count\x18< \x01(\rR\fsessionCount\x12)\n" +
 	"\x10repeats_suspects\x18\f \x01(\bR\x0frepeatsSuspects\x12\x1d\n" +
 	"\n" +

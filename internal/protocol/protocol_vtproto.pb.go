@@ -157,6 +157,7 @@ func (m *Status) CloneVT() *Status {
 	r.IsTransferring = m.IsTransferring
 	r.IsFull = m.IsFull
 	r.IsOverloaded = m.IsOverloaded
+	r.ClusterHash = m.ClusterHash
 	r.SessionCount = m.SessionCount
 	r.RepeatsSuspects = m.RepeatsSuspects
 	r.BacklogMs = m.BacklogMs
@@ -791,6 +792,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsOverloaded != that.IsOverloaded {
+		return false
+	}
+	if this.ClusterHash != that.ClusterHash {
 		return false
 	}
 	if this.SessionCount != that.SessionCount {
@@ -1753,6 +1757,14 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.ClusterHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterHash))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.IsOverloaded {
 		i--
@@ -3113,6 +3125,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.IsOverloaded {
 		n += 3
+	}
+	if m.ClusterHash != 0 {
+		n += 10
 	}
 	if m.SessionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionCount))
@@ -4821,6 +4836,16 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverloaded = bool(v != 0)
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterHash", wireType)
+			}
+			m.ClusterHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionCount", wireType)

@@ -69,5 +69,8 @@ func (h *Hub) encodeStandbyStatus(status *protocol.Status) []byte {
 func (h *Hub) getStandbyStatus() *protocol.Status {
 	status := h.getStatus()
 	status.Leaving, status.IsFull, status.IsOverloaded = h.isLeaving(), h.isFull.Load(), h.isOverloaded.Load()
+	if h.hasState.Load() {
+		status.ClusterHash = protocol.HashClusterID(h.config.GetClusterID())
+	}
 	return status
 }
