@@ -69,10 +69,7 @@ var migrationFeature = feature{
 		// The forced commit corrects the direction of an entry that the copy of a reply has created.
 		shapeTransfer: func(scope, mac, slot uint64) Rule {
 			prefix, network := unpackWords(scope)
-			actions := []Action{SetField{RegisterSlot, slot}, SetField{RegisterOrigin, originTransfer}, MoveBits{FieldEthDestination, RegisterMark, 0, 32}, Track{RegisterSlot, TableZone}}
-			if entry.MAC(prefix<<32) == TransferOriginal {
-				actions[len(actions)-1] = CommitMark{RegisterSlot, RegisterMark, TableZone, true}
-			}
+			actions := NewTransferActions(uint16(slot), entry.MAC(prefix<<32) == TransferOriginal)
 			return Rule{TableLocalSwitch, priorityNormal - 1,
 				[]Match{matchIPv4, matchExact(RegisterNetwork, network), matchTunnel, matchExact(FieldEthSource, mac), {FieldEthDestination, prefix << 32, 0xffff << 32}}, actions}
 		},
@@ -97,6 +94,15 @@ var migrationFeature = feature{
 			},
 		},
 	},
+}
+
+// NewTransferActions returns the actions with which a transfer packet recreates its connection in the zone of slot.
+func NewTransferActions(slot uint16, isOriginal bool) []Action {
+	actions := []Action{SetField{RegisterSlot, uint64(slot)}, SetField{RegisterOrigin, originTransfer}, MoveBits{FieldEthDestination, RegisterMark, 0, 32}, Track{RegisterSlot, TableZone}}
+	if isOriginal {
+		actions[len(actions)-1] = CommitMark{RegisterSlot, RegisterMark, TableZone, true}
+	}
+	return actions
 }
 
 func compilePortMigration(record entry.Record) (list flowList) {

@@ -47,6 +47,11 @@ type connectionState struct {
 	isHalfOpen bool
 }
 
+type movedConnection struct {
+	origins
+	owners [2]string
+}
+
 // delivery is a frame that a VM receives.
 type delivery struct {
 	vif
@@ -69,6 +74,9 @@ type oracle struct {
 	// abandonedHandshakes has the connections, without owners, that were half-open when an
 	// address changed its owner. Conntrack rejects an ACK for them before it sees the new owner.
 	abandonedHandshakes map[connectionKey]bool
+	// movedConnections has, by a key without owners, the states from before a move without a
+	// migration target. The former hypervisor's agent may install each at any later time.
+	movedConnections map[connectionKey][]movedConnection
 	// announcements may arrive at any time after the change that has caused them.
 	announcements map[delivery]bool
 	// isUserspace selects which of the datapaths' limits in docs/pipeline.md apply.
@@ -99,6 +107,9 @@ func (o *oracle) beginChange(next world) {
 			o.connections[key] = state
 		case before.GetHypervisor() != after.GetHypervisor() || tenant != previous.getTenant(before):
 			delete(o.connections, key)
+			if after != nil && tenant == previous.getTenant(before) && (key.protocol == "tcp" || key.protocol == "udp") {
+				o.recordMove(key, state.origins)
+			}
 		case o.isReassigned(tenant, key.tuple) || before.GetNetwork() != after.GetNetwork() || before.GetPortSecurityDisabled() != after.GetPortSecurityDisabled() || before.GetTenant() != after.GetTenant() ||
 			(previous.routers[tenant] == nil) != (next.routers[tenant] == nil) ||
 			!slices.Equal(previous.listInterfaces(key.portID), next.listInterfaces(key.portID)):
@@ -107,6 +118,14 @@ func (o *oracle) beginChange(next world) {
 			o.connections[key] = state
 		}
 	}
+}
+
+func (o *oracle) recordMove(key connectionKey, state origins) {
+	if o.movedConnections == nil {
+		o.movedConnections = map[connectionKey][]movedConnection{}
+	}
+	ownerless := connectionKey{portID: key.portID, tuple: key.tuple}
+	o.movedConnections[ownerless] = append(o.movedConnections[ownerless], movedConnection{state, key.owners})
 }
 
 func (o *oracle) endChange() { o.worlds = o.worlds[len(o.worlds)-1:] }
@@ -234,6 +253,13 @@ func (o *oracle) passPort(port endpoint, isSending bool, p packet, arrival verdi
 	state := o.connections[key]
 	if time.Since(state.lastSeen) > maxCertainIdleTime {
 		state.origins |= untracked
+	}
+	for _, moved := range o.movedConnections[connectionKey{portID: key.portID, tuple: key.tuple}] {
+		if moved.owners == key.owners {
+			state.origins |= moved.origins
+		} else {
+			state.origins |= untracked // An entry of former owners replaces the present one.
+		}
 	}
 	if o.isUserspace && p.protocol == "sctp" {
 		// Open vSwitch 3.1 takes all SCTP packets between two addresses for one connection.

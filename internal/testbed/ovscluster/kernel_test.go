@@ -14,6 +14,7 @@ func TestKernelDatapath(t *testing.T) {
 		"ProviderNetworks":                    testProviderNetworks,
 		"VirtualIPs":                          testVirtualIPs,
 		"LiveMigration":                       testLiveMigration,
+		"MoveWithoutATarget":                  testConnectionsKeepTheirDirectionInAMoveWithoutATarget,
 		"GuestsBoot":                          testGuestsBoot,
 		"LargeDatagram":                       testLargeDatagramKeepsThePacketConnection,
 		"FloatingIPKeepsFragments":            testFloatingIPKeepsFragments,

@@ -3,7 +3,6 @@ package ovs
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -25,10 +24,14 @@ func (s *Switch) transferContinuously(ctx context.Context) {
 	lastMessage := ""
 	for wait.SleepUntilSignal(ctx, migrationPollInterval, s.migrationSignal) {
 		bridge := s.database.Load().getBridge()
-		if bridge == nil || s.liveLink.Load() == nil || !responder.HasMigrations(s.readView) {
+		if bridge == nil || s.liveLink.Load() == nil {
 			continue
 		}
-		if err := s.transferConnections(ctx, datapath{s.config.RunDirectory, bridge.getDatapathType()}); err == nil {
+		tracker, run := connectionTracker{datapath{s.config.RunDirectory, bridge.getDatapathType()}, s}, s.restoreSequenceCheck
+		if responder.HasMigrations(s.readView) {
+			run = s.transferConnections
+		}
+		if err := run(ctx, tracker); err == nil {
 			lastMessage = ""
 		} else if ctx.Err() == nil && err.Error() != lastMessage {
 			lastMessage = err.Error()
@@ -37,7 +40,21 @@ func (s *Switch) transferContinuously(ctx context.Context) {
 	}
 }
 
-func (s *Switch) transferConnections(ctx context.Context, tracker datapath) error {
+func (s *Switch) restoreSequenceCheck(_ context.Context, tracker connectionTracker) error {
+	if !s.isOwned.Load() {
+		return nil
+	}
+	isRestored, err := s.sequenceCheck.restoreCheck(tracker.datapath)
+	if isRestored {
+		s.logger.Info("changed a setting", "change", "turn the check of TCP sequence numbers on, because no transferred connection remains")
+	}
+	if err != nil {
+		return fmt.Errorf("restore the check of TCP sequence numbers: %w", err)
+	}
+	return nil
+}
+
+func (s *Switch) transferConnections(ctx context.Context, tracker connectionTracker) error {
 	connection, err := openflow.Dial(ctx, s.getManagementSocket(), requestTimeout, func() {})
 	if err != nil {
 		return err
@@ -78,14 +95,16 @@ func (d datapath) ListConnections(zones []uint16) (connections map[uint16][]vswi
 	return connections, nil
 }
 
+// connectionTracker is a Switch's responder.Zones.
+type connectionTracker struct {
+	datapath
+	owner *Switch
+}
+
 // AcceptAnySequence implements responder.Datapath.
-func (d datapath) AcceptAnySequence(zones []uint16) error {
-	if d.kind == kernelDatapath {
-		return runInSwitchNamespace(d.runDirectory, func() error { return conntrack.AcceptAnySequence(zones) })
+func (t connectionTracker) AcceptAnySequence(zones []uint16) error {
+	if t.kind == kernelDatapath {
+		return runInSwitchNamespace(t.runDirectory, func() error { return conntrack.AcceptAnySequence(zones) })
 	}
-	status, err := d.runCommand("ct-get-tcp-seq-chk")
-	if err == nil && !strings.Contains(status, "disabled") {
-		_, err = d.runCommand("ct-disable-tcp-seq-chk")
-	}
-	return err
+	return t.owner.sequenceCheck.disableCheck(t.datapath, zones)
 }

@@ -51,11 +51,16 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	packets := make(chan *openflow.PacketIn, packetQueueLength)
 	connection, err := openflow.DialForPackets(ctx, s.getManagementSocket(), requestTimeout, func(packet *openflow.PacketIn) {
 		// Before an adoption, the packets are for another controller.
-		if packet.Cookie&^(shardCount-1) == cookiePrefix {
-			select {
-			case packets <- packet:
-			default: // The guest repeats its request.
-			}
+		if packet.Cookie&^(shardCount-1) != cookiePrefix {
+			return
+		}
+		if message := (responder.Packet{Fields: packet.Fields, Frame: packet.Frame}); responder.IsRelocationMessage(message) {
+			s.forwardRelocationMessage(message)
+			return
+		}
+		select {
+		case packets <- packet:
+		default: // The guest repeats its request.
 		}
 	})
 	if err != nil {
@@ -137,6 +142,7 @@ func (s *Switch) announceNeighbors(change *tableChange) {
 	if slices.ContainsFunc(change.puts, isLocal) || slices.ContainsFunc(change.deletes, isLocal) {
 		wait.Signal(s.localSignal)
 		wait.Signal(s.migrationSignal)
+		wait.Signal(s.portSignal)
 	}
 	var changed []responder.NeighborChange
 	for _, put := range change.neighbors {

@@ -77,6 +77,12 @@ type Switch struct {
 	changedNeighbors chan []responder.NeighborChange
 	// localSignal tells it, and migrationSignal tells transferContinuously, of a write that may add a local address or a migration.
 	localSignal, migrationSignal chan struct{}
+	// portSignal tells relocateConnections of such a write, and relocationSignal of an element in relocationPackets.
+	portSignal, relocationSignal chan struct{}
+	relocationPackets            chan responder.Packet
+	// retainedZones is sorted. See responder.Zones.
+	retainedZones atomic.Pointer[[]uint16]
+	sequenceCheck sequenceCheck
 
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
@@ -131,7 +137,8 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.maintenanceSignal, s.maintenance.filter.tableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
 	s.observation, s.dutyErrors = &observation{}, map[duty]string{}
-	s.migrationSignal = make(chan struct{}, 1)
+	s.migrationSignal, s.portSignal, s.relocationSignal = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	s.relocationPackets = make(chan responder.Packet, relocationQueueLength)
 	s.changedNeighbors, s.localSignal = make(chan []responder.NeighborChange, packetQueueLength), make(chan struct{}, 1)
 	state, err := file.loadState()
 	if err != nil {
@@ -142,6 +149,9 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.zones, err = loadZoneOwnerFile(config)
 	if err != nil {
 		logger.Warn("discarding the owners of the conntrack zones; the entries of deleted ports stay until they expire", "error", err)
+	}
+	if err := s.sequenceCheck.loadZones(config); err != nil {
+		logger.Warn("discarding the zones of transferred connections; the check of TCP sequence numbers stays off until Open vSwitch restarts", "error", err)
 	}
 
 	slowStart := time.AfterFunc(slowStartThreshold, func() {
@@ -162,6 +172,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.workers.Go(func() { s.guardMegaflows(lifetime) })
 	s.workers.Go(func() { s.respondContinuously(lifetime) })
 	s.workers.Go(func() { s.transferContinuously(lifetime) })
+	s.workers.Go(func() { s.relocateContinuously(lifetime) })
 	select {
 	case <-s.invalidated: // The caller's first Synchronize covers it.
 		s.needsReadBack.Store(false)

@@ -101,7 +101,7 @@ func (s *Switch) flushContinuously(ctx context.Context) {
 	}
 }
 
-// flushReleasedZones walks the table at most once.
+// flushReleasedZones walks a large table at most once.
 func (s *Switch) flushReleasedZones() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -109,17 +109,25 @@ func (s *Switch) flushReleasedZones() error {
 	if link == nil || !link.IsMaster() || link.needsSynchronize || s.zones.used == nil || len(s.zones.owners) == len(s.zones.used) && !s.zones.isUnsaved {
 		return nil
 	}
-	target, released := s.getDatapath(), s.zones.listReleased(s.zones.used)
+	target := s.getDatapath()
+	released, retained := s.splitRetained(s.zones.listReleased(s.zones.used))
 	remaining := s.removeEmptyZones(target, released)
 	flushCount := len(remaining)
-	if target.kind != kernelDatapath {
-		flushCount = min(flushCount, 1)
+	var err error
+	switch {
+	case target.isFlushCheap(flushCount):
+		err = link.FlushZones(remaining)
+	case target.kind == kernelDatapath:
+		err = s.flushLargeTable(target, remaining)
+	default:
+		flushCount = 1
+		err = s.flushLargeTable(target, remaining[:flushCount])
 	}
-	if err := s.flushLargeTable(target, remaining[:flushCount]); err != nil {
+	if err != nil {
 		return err
 	}
 	owners := maps.Clone(s.zones.used)
-	for _, zone := range remaining[flushCount:] {
+	for _, zone := range append(retained, remaining[flushCount:]...) {
 		owners[zone] = foreignOwner
 	}
 	s.recordOwners(owners)

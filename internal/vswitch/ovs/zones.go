@@ -166,7 +166,7 @@ func (s *Switch) prepareZones(next zoneOwners, mode vswitch.SynchronizeMode) err
 }
 
 // releaseZones empties the zones whose owner the write of next has removed, and deletes the meters of free slots.
-// In a large table it leaves the free zones to flushContinuously.
+// It leaves the retained zones to flushContinuously, and in a large table all free ones.
 func (s *Switch) releaseZones(next zoneOwners) error {
 	s.zones.used = next
 	released := s.zones.listReleased(next)
@@ -181,13 +181,14 @@ func (s *Switch) releaseZones(next zoneOwners) error {
 	}
 	target, changed, owners := s.getDatapath(), listDifferingZones(s.zones.owners, next), maps.Clone(next)
 	var err error
+	_, deferred := s.splitRetained(released)
 	if target.isFlushCheap(len(changed)) {
-		err = s.link.FlushZones(changed)
+		err = s.link.FlushZones(slices.DeleteFunc(changed, func(zone uint16) bool { return slices.Contains(deferred, zone) }))
 	} else {
-		err = s.flushLargeTable(target, listDifferingZones(next, s.zones.owners))
-		for _, zone := range released {
-			owners[zone] = foreignOwner
-		}
+		deferred, err = released, s.flushLargeTable(target, listDifferingZones(next, s.zones.owners))
+	}
+	for _, zone := range deferred {
+		owners[zone] = foreignOwner
 	}
 	if err == nil {
 		s.recordOwners(owners)

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -71,4 +72,15 @@ func ParseDump(output string) (connections []vswitch.TrackedConnection) {
 		}
 	}
 	return connections
+}
+
+// ParseTCPTuples returns a text for each TCP entry of that output, in any state. The result is sorted.
+func ParseTCPTuples(output string) (tuples []string) {
+	for _, match := range dumpPattern.FindAllStringSubmatch(output, -1) {
+		if match[1] == "tcp" {
+			tuples = append(tuples, strings.Join(match[2:6], " "))
+		}
+	}
+	slices.Sort(tuples)
+	return tuples
 }

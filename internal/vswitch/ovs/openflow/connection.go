@@ -109,6 +109,15 @@ func Dial(ctx context.Context, path string, timeout time.Duration, onOtherWriter
 	return c, nil
 }
 
+// DialWithoutMonitor is Dial for a connection that only sends packets.
+func DialWithoutMonitor(ctx context.Context, path string, timeout time.Duration) (*Connection, error) {
+	c := &Connection{timeout: timeout}
+	if _, err := c.start(ctx, path, typeBarrierRequest, nil); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
 // start connects, and returns the reply to the first request.
 func (c *Connection) start(ctx context.Context, path string, messageType uint8, body []byte) ([]byte, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "unix", path)

@@ -1,0 +1,311 @@
+package responder
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// This file gives a port that has changed its hypervisor without a migration its connections, in their original directions.
+// The former hypervisor's view may no longer have the port's network. Its agent therefore asks other
+// hypervisors of the routing domain for the new location, and then sends the connections to the agent there.
+
+const (
+	// RelocationInterval is the greatest time between two passes, and that before the first repetition of a message.
+	RelocationInterval = 250 * time.Millisecond
+	// maxRelocationInterval ends the repetitions, whose interval doubles, about 30 s after the last progress.
+	maxRelocationInterval = 16 * time.Second
+
+	// maxContactCount hypervisors are remembered for each routing domain, and contactsPerAttempt of them are asked at a time.
+	maxContactCount    = 9
+	contactsPerAttempt = 3
+	// maxListedZoneCount, for each pass, bounds the walks of the userspace datapath's conntrack table.
+	maxListedZoneCount = 8
+	// maxSentBatchCount, for each pass, stays well below the receivers' meters.
+	maxSentBatchCount = 16
+)
+
+// Zones is what a Relocation needs of a switch's conntrack zones.
+type Zones interface {
+	Datapath
+	// RetainZones defers the flush of each of zones, after its port has left, until a call that omits it.
+	RetainZones(zones []uint16)
+	// IsZonePrepared reports whether the flush that precedes a port's flows is over.
+	IsZonePrepared(zone uint16) bool
+}
+
+// portIdentity is equal on both hypervisors of a move, and differs for a port that is created again or changes its tenant.
+type portIdentity struct {
+	Network uint32
+	MAC     entry.MAC
+	Owner   entry.Owner
+}
+
+// residentPort is a local port that does not migrate.
+type residentPort struct {
+	slot uint16
+	// contacts has the tunnel IPs of other hypervisors of its routing domain.
+	contacts []entry.IP
+}
+
+// departure is a former residentPort. Until isListed, its connections are still in its zone.
+type departure struct {
+	residentPort
+	isListed bool
+	// batches has the unacknowledged connections by their message's index.
+	batches map[uint32][]vswitch.TrackedConnection
+	// location is 0 while the port's new tunnel IP is unknown.
+	location     entry.IP
+	attemptCount int
+	nextAttempt  time.Time
+}
+
+// Relocation is not safe for concurrent use.
+type Relocation struct {
+	responder *Responder
+	zones     Zones
+	// local and residents are from the last call of ReadPorts.
+	local      *localView
+	residents  map[portIdentity]residentPort
+	departures map[portIdentity]*departure
+	// filledZones has those that have got TCP connections since the last pass.
+	filledZones map[uint16]bool
+}
+
+// NewRelocation returns a Relocation for the switch whose flows derive from the view of readView.
+func NewRelocation(target Switch, zones Zones, readView vswitch.ViewReader) *Relocation {
+	return &Relocation{responder: New(target, readView, nil), zones: zones, local: &localView{}, departures: map[portIdentity]*departure{}, filledZones: map[uint16]bool{}}
+}
+
+// ReadPorts must follow each write of a local port's flows, and be called every TickInterval.
+func (r *Relocation) ReadPorts() {
+	r.responder.cache.reset()
+	local := r.responder.readLocalView()
+	if !local.host.HasServices {
+		return
+	}
+	residents, migrating := r.readResidents(local)
+	// The view can change between two reads, and a port that has just left would lose its owner and contacts.
+	if again := r.responder.buildLocalView(); !maps.EqualFunc(local.ports, again.ports, func(a, b *localPort) bool { return a.network == b.network && a.mac == b.mac }) {
+		return
+	}
+	for identity, port := range r.residents {
+		// A slot that has another port was flushed for it.
+		if _, isResident := residents[identity]; !isResident && !migrating[identity] && local.ports[port.slot] == nil {
+			r.departures[identity] = &departure{residentPort: port}
+		}
+	}
+	maps.DeleteFunc(r.departures, func(identity portIdentity, _ *departure) bool {
+		_, isResident := residents[identity]
+		return isResident || migrating[identity]
+	})
+	r.local, r.residents = local, residents
+	r.retainZones()
+}
+
+// readResidents returns the local ports that do not migrate, and the others.
+func (r *Relocation) readResidents(local *localView) (residents map[portIdentity]residentPort, migrating map[portIdentity]bool) {
+	// A domain is the partition of a router, or of a network that has none.
+	routers, owners := map[uint32]entry.PartitionID{}, map[portIdentity]entry.Owner{}
+	for _, port := range local.ports {
+		owners[portIdentity{Network: port.network, MAC: port.mac}] = 0
+	}
+	getDomain := func(network uint32) entry.PartitionID {
+		if router, found := routers[network]; found {
+			return router
+		}
+		return entry.NewPartitionID(entry.PartitionNetwork, network)
+	}
+	r.responder.cache.reader(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionRouter }, func(record entry.Record) {
+		if record.Kind() == entry.KindRouterInterface {
+			routers[record.RouterInterface().Network] = record.Partition
+		}
+	})
+	contacts := map[entry.PartitionID][]entry.IP{}
+	r.responder.cache.reader(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionNetwork }, func(record entry.Record) {
+		switch record.Kind() {
+		case entry.KindNeighbor:
+			key := portIdentity{Network: record.Partition.Number(), MAC: record.Neighbor().MAC}
+			if _, isLocal := owners[key]; isLocal {
+				owners[key] = max(owners[key], record.Neighbor().Owner)
+			}
+		case entry.KindMACLocation:
+			domain, host := getDomain(record.Partition.Number()), record.MACLocation().TunnelIP
+			if known := contacts[domain]; len(known) < maxContactCount && host != local.host.TunnelIP && !slices.Contains(known, host) {
+				contacts[domain] = append(known, host)
+			}
+		}
+	})
+	residents, migrating = make(map[portIdentity]residentPort, len(local.ports)), map[portIdentity]bool{}
+	for _, port := range local.ports {
+		identity := portIdentity{port.network, port.mac, owners[portIdentity{Network: port.network, MAC: port.mac}]}
+		if port.isMigrating() {
+			migrating[identity] = true
+		} else {
+			residents[identity] = residentPort{port.slot, contacts[getDomain(port.network)]}
+		}
+	}
+	return residents, migrating
+}
+
+func (r *Relocation) retainZones() {
+	var zones []uint16
+	for _, port := range r.residents {
+		zones = append(zones, port.slot)
+	}
+	for _, departed := range r.departures {
+		if !departed.isListed {
+			zones = append(zones, departed.slot)
+		}
+	}
+	r.zones.RetainZones(zones)
+}
+
+// RunPass lists the connections of ports that have left, sends those that are due, and completes the received ones.
+func (r *Relocation) RunPass(now time.Time) (err error) {
+	if len(r.filledZones) > 0 {
+		if err = r.zones.AcceptAnySequence(slices.Collect(maps.Keys(r.filledZones))); err == nil {
+			clear(r.filledZones)
+		}
+	}
+	err = errors.Join(err, r.listDepartures())
+	sentCount := 0
+	for identity, departed := range r.departures {
+		switch {
+		case !departed.isListed || now.Before(departed.nextAttempt) || sentCount >= maxSentBatchCount:
+		case len(departed.batches) == 0 || RelocationInterval<<departed.attemptCount > 2*maxRelocationInterval:
+			delete(r.departures, identity)
+		default:
+			count, sendErr := r.sendDeparture(identity, departed, maxSentBatchCount-sentCount)
+			sentCount, err = sentCount+count, errors.Join(err, sendErr)
+			departed.nextAttempt = now.Add(min(RelocationInterval<<departed.attemptCount, maxRelocationInterval))
+			departed.attemptCount++
+		}
+	}
+	return err
+}
+
+// findLocation returns 0 unless the view binds the port with the MAC of identity.
+func (r *Relocation) findLocation(identity portIdentity) entry.IP {
+	return r.responder.readNetworkView(identity.Network).locations[identity.MAC]
+}
+
+// listDepartures gives up the connections that it cannot list, so that no flush waits for long.
+func (r *Relocation) listDepartures() (err error) {
+	var listed []*departure
+	var zones []uint16
+	for identity, departed := range r.departures {
+		if !departed.isListed && len(zones) < maxListedZoneCount {
+			departed.isListed, listed = true, append(listed, departed)
+			if len(departed.contacts) > 0 || r.findLocation(identity) != 0 {
+				zones = append(zones, departed.slot)
+			}
+		}
+	}
+	if len(listed) == 0 {
+		return nil
+	}
+	defer r.retainZones()
+	if len(zones) == 0 {
+		return nil
+	}
+	connections, err := r.zones.ListConnections(zones)
+	for _, departed := range listed {
+		departed.batches = map[uint32][]vswitch.TrackedConnection{}
+		for batch := range slices.Chunk(connections[departed.slot], connectionsPerMessage) {
+			departed.batches[uint32(len(departed.batches))+1] = batch
+		}
+	}
+	return err
+}
+
+// sendDeparture sends up to maxBatchCount batches, and asks for the location while that is unknown or does not answer.
+func (r *Relocation) sendDeparture(identity portIdentity, departed *departure, maxBatchCount int) (batchCount int, err error) {
+	if location := r.findLocation(identity); location != 0 {
+		departed.location = location
+	}
+	if departed.location == 0 || departed.attemptCount > 0 {
+		var hosts []entry.IP
+		for index := range min(contactsPerAttempt, len(departed.contacts)) {
+			hosts = append(hosts, departed.contacts[(departed.attemptCount*contactsPerAttempt+index)%len(departed.contacts)])
+		}
+		err = r.sendMessage(hosts, relocationMessage{portIdentity: identity})
+	}
+	for index, connections := range departed.batches {
+		if departed.location == 0 || batchCount == maxBatchCount {
+			break
+		}
+		err = errors.Join(err, r.sendMessage([]entry.IP{departed.location}, relocationMessage{portIdentity: identity, index: index, connections: connections}))
+		batchCount++
+	}
+	return batchCount, err
+}
+
+func (r *Relocation) sendMessage(hosts []entry.IP, message relocationMessage) error {
+	return r.responder.sendToHosts(r.local, message.Network, hosts, message.encodeFrame())
+}
+
+// HandlePacket takes a packet for which IsRelocationMessage holds. It returns only errors of the switch.
+func (r *Relocation) HandlePacket(packet Packet, now time.Time) error {
+	message, isValid := decodeRelocationMessage(&packet)
+	if !isValid || !r.local.host.HasServices {
+		return nil
+	}
+	if message.location != 0 {
+		r.handleAnswer(message, now)
+		return nil
+	}
+	answer := relocationMessage{portIdentity: message.portIdentity, index: message.index, location: r.local.host.TunnelIP}
+	if port, isResident := r.residents[message.portIdentity]; !isResident {
+		answer.index, answer.location = 0, r.findLocation(message.portIdentity)
+	} else if !r.zones.IsZonePrepared(port.slot) {
+		return nil
+	} else if err := r.installConnections(port.slot, message); err != nil {
+		return err
+	}
+	if answer.location == 0 {
+		return nil
+	}
+	return r.sendMessage([]entry.IP{entry.IP(packet.Fields[flow.FieldTunnelSource])}, answer)
+}
+
+// handleAnswer makes the next attempt due after any progress. A hypervisor that lags still names the former location.
+func (r *Relocation) handleAnswer(answer relocationMessage, now time.Time) {
+	departed := r.departures[answer.portIdentity]
+	if departed == nil || answer.location == r.local.host.TunnelIP {
+		return
+	}
+	if departed.batches[answer.index] != nil {
+		delete(departed.batches, answer.index)
+		departed.attemptCount, departed.nextAttempt = 0, now.Add(RelocationInterval)
+	} else if departed.location == 0 {
+		departed.nextAttempt = time.Time{}
+	}
+	departed.location = answer.location
+}
+
+func (r *Relocation) installConnections(slot uint16, message relocationMessage) error {
+	for _, connection := range message.connections {
+		if connection.Protocol == flow.ProtocolTCP {
+			r.filledZones[slot] = true
+		}
+		// The userspace datapath gives TCP its long timeout only once each side has acknowledged the other.
+		directions := []bool{false, true, false}
+		if connection.IsUnanswered {
+			directions = directions[:1]
+		} else if connection.Protocol == flow.ProtocolUDP {
+			directions = directions[:2]
+		}
+		for _, isReply := range directions {
+			if err := r.responder.target.SendPacket(flow.PortAgent, flow.NewTransferActions(slot, !isReply), encodeTransfer(message.MAC, connection.Connection, isReply)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

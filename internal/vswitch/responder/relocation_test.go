@@ -1,0 +1,170 @@
+package responder
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// relocationHost is the switch and the zones of its Relocation.
+type relocationHost struct {
+	*fixture
+	*Relocation
+	tunnelIP    entry.IP
+	hosts       map[entry.IP]*relocationHost
+	received    []Packet
+	connections []vswitch.TrackedConnection
+	retained    []uint16
+	// installedCount is the number of packets in the original direction that it has committed.
+	installedCount, sentCount int
+	isUnprepared              bool
+}
+
+func (h *relocationHost) SendPacket(_ uint32, actions []flow.Action, frame []byte) error {
+	packet := Packet{Frame: frame}
+	packet.Fields[flow.RegisterRequest], packet.Fields[flow.RegisterNetwork], packet.Fields[flow.FieldTunnelSource] = uint64(flow.RequestTunnelARP), 1, uint64(h.tunnelIP)
+	for _, action := range actions {
+		if set, isSet := action.(flow.SetField); isSet && set.Field == flow.FieldTunnelDestination {
+			h.hosts[entry.IP(set.Value)].received = append(h.hosts[entry.IP(set.Value)].received, packet)
+			h.sentCount++
+		} else if commit, isCommit := action.(flow.CommitMark); isCommit && commit.Force {
+			h.installedCount++
+		}
+	}
+	return nil
+}
+
+func (h *relocationHost) ListConnections([]uint16) (map[uint16][]vswitch.TrackedConnection, error) {
+	return map[uint16][]vswitch.TrackedConnection{1: h.connections}, nil
+}
+func (h *relocationHost) AcceptAnySequence([]uint16) error { return nil }
+func (h *relocationHost) RetainZones(zones []uint16)       { h.retained = zones }
+func (h *relocationHost) IsZonePrepared(uint16) bool       { return !h.isUnprepared }
+
+const formerHost, contactHost, newHost entry.IP = 1, 2, 3
+
+// setView gives the host the view of an intent with the port localMAC at location, and with remoteMAC at contactHost.
+func (h *relocationHost) setView(location entry.IP, owner entry.Owner) {
+	h.records = nil
+	h.addRecord(entry.PartitionLocalPorts, entry.Host{TunnelIP: h.tunnelIP, HasServices: true}.Encode())
+	if h.tunnelIP == location {
+		h.addRecord(entry.PartitionLocalPorts, entry.PortMAC{Slot: 1, Network: 1, MAC: localMAC}.Encode())
+	}
+	if h.tunnelIP == location || h.tunnelIP == contactHost {
+		h.addRecord(entry.PartitionNetwork, entry.Neighbor{IP: localIP, MAC: localMAC, Owner: owner}.Encode())
+		h.addRecord(entry.PartitionNetwork, entry.MACLocation{MAC: localMAC, TunnelIP: location}.Encode())
+		h.addRecord(entry.PartitionNetwork, entry.MACLocation{MAC: remoteMAC, TunnelIP: contactHost}.Encode())
+	}
+	h.ReadPorts()
+}
+
+const movedConnectionCount = 2000
+
+// newRelocationHosts has the port at formerHost, with connections.
+func newRelocationHosts() map[entry.IP]*relocationHost {
+	hosts := map[entry.IP]*relocationHost{}
+	for _, tunnelIP := range []entry.IP{formerHost, contactHost, newHost} {
+		h := &relocationHost{fixture: newFixture(), tunnelIP: tunnelIP, hosts: hosts}
+		h.Relocation, hosts[tunnelIP] = NewRelocation(h, h, h.readRecords), h
+		h.setView(formerHost, 7)
+	}
+	for port := range uint16(movedConnectionCount) {
+		hosts[formerHost].connections = append(hosts[formerHost].connections, vswitch.TrackedConnection{Connection: vswitch.Connection{
+			Protocol: flow.ProtocolUDP, Source: netip.AddrPortFrom(localIP.Addr(), port), Destination: netip.AddrPortFrom(virtualIP.Addr(), 80), Mark: 7 << 16,
+		}})
+	}
+	return hosts
+}
+
+// runPasses delivers the frames for which isLost, which may be nil, does not hold.
+func runPasses(t *testing.T, hosts map[entry.IP]*relocationHost, now *time.Time, duration time.Duration, isLost func() bool) {
+	for end := now.Add(duration); now.Before(end); *now = now.Add(RelocationInterval) {
+		for _, tunnelIP := range []entry.IP{formerHost, contactHost, newHost} {
+			h, packets := hosts[tunnelIP], hosts[tunnelIP].received
+			h.received = nil
+			for _, packet := range packets {
+				require.True(t, IsRelocationMessage(packet))
+				require.Empty(t, h.exchange(t, flow.RequestTunnelARP, packet.Frame), "an earlier release ignores it")
+				if isLost == nil || !isLost() {
+					require.NoError(t, h.Relocation.HandlePacket(packet, *now))
+				}
+			}
+			require.NoError(t, h.RunPass(*now))
+		}
+	}
+}
+
+func TestConnectionsReachAHypervisorThatOnlyAThirdOneKnows(t *testing.T) {
+	hosts, now := newRelocationHosts(), time.Now()
+	hosts[formerHost].setView(newHost, 7)
+	require.Equal(t, []uint16{1}, hosts[formerHost].retained)
+	runPasses(t, hosts, &now, 2*time.Second, nil)
+	require.Empty(t, hosts[formerHost].retained)
+
+	hosts[contactHost].setView(newHost, 7)
+	hosts[newHost].isUnprepared = true
+	hosts[newHost].setView(newHost, 7)
+	runPasses(t, hosts, &now, 3*time.Second, nil)
+	require.Zero(t, hosts[newHost].installedCount, "the zone's flush is still to come")
+
+	hosts[newHost].isUnprepared = false
+	runPasses(t, hosts, &now, 20*time.Second, nil)
+	require.Equal(t, movedConnectionCount, hosts[newHost].installedCount)
+	require.Empty(t, hosts[formerHost].departures)
+}
+
+func TestLostRelocationMessagesAreRepeated(t *testing.T) {
+	hosts, now, frameCount := newRelocationHosts(), time.Now(), 0
+	for _, h := range hosts {
+		h.setView(newHost, 7)
+	}
+	runPasses(t, hosts, &now, 20*time.Second, func() bool {
+		frameCount++
+		return frameCount <= 20 && frameCount%3 == 1
+	})
+	require.GreaterOrEqual(t, hosts[newHost].installedCount, movedConnectionCount)
+	require.Empty(t, hosts[formerHost].departures)
+}
+
+func TestPortThatIsCreatedAgainGetsNoConnection(t *testing.T) {
+	hosts, now := newRelocationHosts(), time.Now()
+	for _, h := range hosts {
+		h.setView(newHost, 8)
+	}
+	runPasses(t, hosts, &now, time.Minute, nil)
+	require.Zero(t, hosts[newHost].installedCount)
+	require.Empty(t, hosts[formerHost].departures)
+}
+
+func TestEndOfAMigrationSendsNoRelocationMessage(t *testing.T) {
+	hosts, now := newRelocationHosts(), time.Now()
+	former := hosts[formerHost]
+	former.addRecord(entry.PartitionLocalPorts, entry.PortMigration{Slot: 1, Network: 1, MAC: localMAC}.Encode())
+	former.ReadPorts()
+	former.setView(newHost, 7)
+	runPasses(t, hosts, &now, time.Second, nil)
+	require.Zero(t, former.sentCount)
+	require.Empty(t, former.retained)
+}
+
+func TestTruncatedRelocationMessageIsIgnored(t *testing.T) {
+	hosts := newRelocationHosts()
+	receiver, sender := hosts[formerHost], hosts[contactHost]
+	require.NoError(t, sender.sendMessage([]entry.IP{formerHost}, relocationMessage{portIdentity{1, localMAC, 7}, 1, 0, receiver.connections[:1]}))
+	packet := receiver.received[0]
+	for length := range len(packet.Frame) {
+		if truncated := (Packet{packet.Fields, slices.Clone(packet.Frame[:length])}); IsRelocationMessage(truncated) {
+			require.NoError(t, receiver.Relocation.HandlePacket(truncated, time.Now()))
+		}
+	}
+	require.Zero(t, receiver.installedCount)
+	require.NoError(t, receiver.Relocation.HandlePacket(packet, time.Now()))
+	require.Equal(t, 1, receiver.installedCount)
+}
