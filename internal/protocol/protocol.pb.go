@@ -939,9 +939,13 @@ type Hello struct {
 	// Version 2. After the snapshot, the controller's frames may arrive over UDP: see package datagram.
 	AcceptsDatagrams bool `protobuf:"varint,14,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
 	// Version 3. Some of the partitions are from an interrupted transfer, and so not from switch_version.
-	IsResumed     bool `protobuf:"varint,30,opt,name=is_resumed,json=isResumed,proto3" json:"is_resumed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsResumed bool `protobuf:"varint,30,opt,name=is_resumed,json=isResumed,proto3" json:"is_resumed,omitempty"`
+	// The large ones among those, and the highest key of each. A packed transfer is sorted
+	// by key, so a sketch need not cover the keys above it. Optional in version 3.
+	ResumedPartitions []uint64 `protobuf:"varint,31,rep,packed,name=resumed_partitions,json=resumedPartitions,proto3" json:"resumed_partitions,omitempty"`
+	LastKeys          []uint64 `protobuf:"fixed64,32,rep,packed,name=last_keys,json=lastKeys,proto3" json:"last_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1070,6 +1074,20 @@ func (x *Hello) GetIsResumed() bool {
 		return x.IsResumed
 	}
 	return false
+}
+
+func (x *Hello) GetResumedPartitions() []uint64 {
+	if x != nil {
+		return x.ResumedPartitions
+	}
+	return nil
+}
+
+func (x *Hello) GetLastKeys() []uint64 {
+	if x != nil {
+		return x.LastKeys
+	}
+	return nil
 }
 
 // Refusal rejects a Hello or ends a session.
@@ -2080,7 +2098,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"backlog_ms\x18\v \x01(\rR\tbacklogMs\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xae\x04\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xfa\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -2102,7 +2120,9 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x10follows_mismatch\x18\f \x01(\bR\x0ffollowsMismatch\x12+\n" +
 	"\x11accepts_datagrams\x18\x0e \x01(\bR\x10acceptsDatagrams\x12\x1d\n" +
 	"\n" +
-	"is_resumed\x18\x1e \x01(\bR\tisResumed\"\xc4\x02\n" +
+	"is_resumed\x18\x1e \x01(\bR\tisResumed\x12-\n" +
+	"\x12resumed_partitions\x18\x1f \x03(\x04R\x11resumedPartitions\x12\x1b\n" +
+	"\tlast_keys\x18  \x03(\x06R\blastKeys\"\xc4\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

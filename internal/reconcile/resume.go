@@ -17,6 +17,9 @@ import (
 // that leave the view would accumulate while no snapshot completes.
 const maxInheritedCount = 1 << 20
 
+// minResumedCount is the number of entries from which a partition's transfer continues after its last key.
+const minResumedCount = 1024
+
 // FillHello lists the partitions that the agent has received, and the low halves of their digests.
 func (in *Input) FillHello(hello *protocol.Hello) {
 	hello.Partitions, hello.Digests = make([]uint64, 0, in.partitions.Len()), make([]uint64, 0, in.partitions.Len())
@@ -36,12 +39,19 @@ func (in *Input) FillHello(hello *protocol.Hello) {
 		if staged := &in.stage.partitions[index]; staged.getCount() > 0 {
 			p, _ := in.partitions.Get(key{uint64(staged.id)})
 			add(uint64(staged.id), p.digestLow+staged.difference.DigestLow)
+			if staged.getCount() >= minResumedCount {
+				var lastKey uint64
+				for held := range staged.listEntries {
+					lastKey = max(lastKey, held.Key)
+				}
+				hello.ResumedPartitions, hello.LastKeys = append(hello.ResumedPartitions, uint64(staged.id)), append(hello.LastKeys, lastKey)
+			}
 		}
 	}
 }
 
 // Detach ends the session. The input then accepts nothing but a new snapshot.
-// It keeps what is staged, apart from a partition whose replacement is incomplete.
+// It keeps what is staged, apart from an incomplete replacement that is short or not sorted by key.
 func (in *Input) Detach() {
 	in.phase = phaseDetached
 	if in.stage == nil {
@@ -57,7 +67,8 @@ func (in *Input) Detach() {
 		stagedCount += 1 + staged.puts.Len() + staged.deletes.Len()
 	}
 	s.partitions = slices.DeleteFunc(s.partitions, func(staged stagedPartition) bool {
-		isDropped := staged.missingCount > 0 || stagedCount > maxInheritedCount && staged.generation != in.generation
+		isResumable := !staged.isUnsorted && staged.getCount() >= minResumedCount
+		isDropped := staged.missingCount > 0 && !isResumable || stagedCount > maxInheritedCount && staged.generation != in.generation
 		if isDropped {
 			in.wastedSize += uint64(staged.receivedSize)
 		}
@@ -65,6 +76,7 @@ func (in *Input) Detach() {
 	})
 	s.indexes.Clear()
 	for index := range s.partitions {
+		s.partitions[index].missingCount = 0
 		s.indexes.Put(key{uint64(s.partitions[index].id)}, index)
 	}
 	if len(s.partitions) == 0 {

@@ -54,6 +54,9 @@ type stagedPartition struct {
 	generation uint64
 	// missingCount is the number of entries that the last Replace announced and that have not arrived.
 	missingCount int
+	// lastKey is that of the last of those entries that has arrived, and isUnsorted is set if one was below its predecessor's.
+	lastKey    uint64
+	isUnsorted bool
 	// receivedSize is the number of bytes of the snapshots' blocks since the last Replace.
 	receivedSize int
 	// difference is the partition's new summary minus its current one, as of collectChange.
@@ -83,7 +86,7 @@ func (s *stage) addPartition(id entry.PartitionID, current entryTable, generatio
 }
 
 func (p *stagedPartition) reset() {
-	p.marked, p.missingCount, p.receivedSize = false, 0, 0
+	p.marked, p.missingCount, p.receivedSize, p.lastKey, p.isUnsorted = false, 0, 0, 0, false
 	p.puts.Clear()
 	p.deletes.Clear()
 }
@@ -115,6 +118,7 @@ func (p *stagedPartition) put(block *entry.Block) error {
 		if !received.IsValid() {
 			return fmt.Errorf("%w: entry of unknown kind %d", entry.ErrMalformed, received.Kind())
 		}
+		p.lastKey, p.isUnsorted = received.Key, p.isUnsorted || received.Key < p.lastKey
 		entryKey := key{received.Key}
 		slot, found := p.current.Find(entryKey)
 		if found && p.marked {

@@ -220,6 +220,7 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 			return err
 		}
 		inventory := view.NewInventory(hello.Partitions, hello.Digests, hello.AcceptsPatches)
+		inventory.SetLastKeys(hello.ResumedPartitions, hello.LastKeys)
 		c.hasSentHello = true
 		c.standby.mutex.Lock() // After this, SetSuspects writes to c no more.
 		c.standby.master = ""

@@ -18,6 +18,8 @@ type backlog struct {
 	deferredSize int
 	// declinesPatches defers a partition at its first change.
 	declinesPatches bool
+	// lastKeys is from the subscriber's Inventory.
+	lastKeys map[entry.PartitionID]uint64
 }
 
 type backlogPartition struct {

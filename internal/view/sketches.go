@@ -1,6 +1,7 @@
 package view
 
 import (
+	"math"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -32,6 +33,8 @@ type reconciledPartition struct {
 	image *image
 	// heldDigest is the agent's, and digest is the image's.
 	heldDigest, digest uint64
+	// The agent has no key above lastKey, so its sketch covers only the entries up to that.
+	lastKey uint64
 	// patch leads from the one to the other. It is nil until a sketch is decoded.
 	patch     []entry.Chunk
 	hasSketch bool
@@ -52,7 +55,11 @@ func (s *Store) StartReconciliation(subscriber *Subscriber, seed entry.Seed) *Re
 	r, indexes := &Reconciliation{seed, s.version, map[entry.PartitionID]*reconciledPartition{}}, s.listSketchable(subscriber)
 	for _, index := range indexes[:min(len(indexes), maxSketchCount)] {
 		p := s.partitions.get(index)
-		r.partitions[p.getID()] = &reconciledPartition{image: s.getImage(index), heldDigest: subscriber.trackPartition(p).digest, digest: p.digestLow}
+		lastKey, isResumed := subscriber.backlog.lastKeys[p.getID()]
+		if !isResumed {
+			lastKey = math.MaxUint64
+		}
+		r.partitions[p.getID()] = &reconciledPartition{image: s.getImage(index), heldDigest: subscriber.trackPartition(p).digest, digest: p.digestLow, lastKey: lastKey}
 	}
 	return r
 }
@@ -71,10 +78,12 @@ func (s *Store) FinishReconciliation(subscriber *Subscriber, r *Reconciliation) 
 	s.patchDeferred(subscriber) // The history has the changes since the images.
 }
 
-// listFingerprints appends the fingerprints of whole's entries to buffer.
-func (r *Reconciliation) listFingerprints(whole *image, buffer []uint64) []uint64 {
-	for current := range whole.listEntries {
-		buffer = append(buffer, r.seed.Fingerprint(current))
+// listFingerprints appends the fingerprints of the image's entries up to lastKey to buffer.
+func (r *Reconciliation) listFingerprints(reconciled *reconciledPartition, buffer []uint64) []uint64 {
+	for current := range reconciled.image.listEntries {
+		if current.Key <= reconciled.lastKey {
+			buffer = append(buffer, r.seed.Fingerprint(current))
+		}
 	}
 	return buffer
 }
@@ -88,7 +97,7 @@ func (r *Reconciliation) NewRequest() *protocol.SketchRequest {
 		if packedSize < minSketchedSize {
 			continue
 		}
-		fingerprints = r.listFingerprints(reconciled.image, fingerprints[:0])
+		fingerprints = r.listFingerprints(reconciled, fingerprints[:0])
 		estimator := sketch.NewEstimator(fingerprints)
 		// The patch takes about a third as many bytes as the table, and the two together must be shorter than the partition.
 		maxTableSize := min(packedSize*3/4, remainingSize)
@@ -105,16 +114,15 @@ func (r *Reconciliation) ComputePatches(answer *protocol.Sketches) {
 	for _, received := range answer.Sketches {
 		reconciled := r.partitions[entry.PartitionID(received.Partition)]
 		if reconciled != nil && !reconciled.hasSketch && len(received.Cells)*sketch.CellSize <= entry.GetSize(reconciled.image.getPacked()) {
-			reconciled.hasSketch, reconciled.patch = true, r.computePatch(reconciled.image, received.Cells)
+			reconciled.hasSketch, reconciled.patch = true, r.computePatch(reconciled, received.Cells)
 		}
 	}
 }
 
-// computePatch returns the blocks that turn the entries in table into those of whole, or nil.
-func (r *Reconciliation) computePatch(whole *image, table sketch.Table) []entry.Chunk {
-	difference, isDecoded := table.DecodeDifference(r.listFingerprints(whole, nil))
-	// Equal fingerprints beside different digests mean a collision.
-	if !isDecoded || len(difference) == 0 {
+// computePatch returns the blocks that turn the entries in table into those of the image, or nil.
+func (r *Reconciliation) computePatch(reconciled *reconciledPartition, table sketch.Table) []entry.Chunk {
+	difference, isDecoded := table.DecodeDifference(r.listFingerprints(reconciled, nil))
+	if !isDecoded {
 		return nil
 	}
 	// The fingerprints that no entry of the image claims are those of the agent's stale entries.
@@ -125,13 +133,20 @@ func (r *Reconciliation) computePatch(whole *image, table sketch.Table) []entry.
 	}
 	var missing []entry.Entry
 	var stale []uint64
+	whole := reconciled.image
 	for current := range whole.listEntries {
-		if _, isMissing := unclaimed.Delete([1]uint64{r.seed.Fingerprint(current)}); isMissing {
+		if current.Key > reconciled.lastKey {
+			missing = append(missing, current)
+		} else if _, isMissing := unclaimed.Delete([1]uint64{r.seed.Fingerprint(current)}); isMissing {
 			missing = append(missing, current)
 		}
 	}
 	for fingerprint := range unclaimed.All() {
 		stale = append(stale, fingerprint[0])
+	}
+	// Equal fingerprints beside different digests mean a collision.
+	if len(missing)+len(stale) == 0 {
+		return nil
 	}
 	var encoder entry.Encoder
 	encoder.DeleteFingerprints(whole.id, stale)

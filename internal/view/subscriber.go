@@ -100,6 +100,18 @@ type Inventory struct {
 	// Version, unless 0, is the version of the agent's content.
 	Version        uint64
 	hasMissedPatch bool
+	lastKeys       map[entry.PartitionID]uint64
+}
+
+// SetLastKeys records that the agent has no key above the one in lastKeys in each of partitions.
+func (i *Inventory) SetLastKeys(partitions, lastKeys []uint64) {
+	// The bound is for a malformed Hello. Each such partition takes a sketch.
+	for index := range min(len(partitions), len(lastKeys), maxSketchCount) {
+		if i.lastKeys == nil {
+			i.lastKeys = map[entry.PartitionID]uint64{}
+		}
+		i.lastKeys[entry.PartitionID(partitions[index])] = lastKeys[index]
+	}
 }
 
 // HasMissedPatch reports whether Subscribe replaced a partition because the history,
@@ -153,6 +165,7 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 			deferred := subscriber.deferPartition(p, true)
 			if known && inventory.acceptsPatches {
 				deferred.digest, deferred.searchedVersion = digest, s.version
+				subscriber.backlog.lastKeys = inventory.lastKeys
 			}
 			hasMissed = hasMissed || outcome == patchNotFound
 		}

@@ -55,6 +55,7 @@ func (x transfer) encodeFrames(cost *transferCost) (frames []protocol.Frame) {
 	x.input.FillHello(&hello)
 	cost.helloSize += hello.SizeVT()
 	inventory := view.NewInventory(hello.Partitions, hello.Digests, true)
+	inventory.SetLastKeys(hello.ResumedPartitions, hello.LastKeys)
 	if !hello.IsResumed {
 		inventory.Version = x.input.GetFence().Version
 	}

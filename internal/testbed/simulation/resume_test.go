@@ -68,3 +68,31 @@ func TestSnapshotCompletesAlthoughEachMasterDiesDuringIt(t *testing.T) {
 		require.Equal(w.t, vswitch.Difference{Adds: state.FlowCount}, state.Writes)
 	})
 }
+
+func TestSnapshotCompletesAlthoughNoConnectionCarriesItsLargestPartition(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		// The network takes about 250 KB.
+		const survivedSize = 110_000
+		w.createNetwork()
+		for index := 1; index < 20; index++ {
+			w.apply(putPorts(index*portCount, portCount, "hv-2")...)
+		}
+		h := w.addHypervisor("hv-0")
+		for _, c := range w.controllers {
+			h.routes[c.name].configure(func(r *route) {
+				r.bytesPerSecond = 1 << 20
+				r.onDownstream = func(total int) {
+					if total > survivedSize {
+						r.down.close()
+					}
+				}
+			})
+		}
+		h.startAgent()
+		w.waitForDelivery(deliveryBound)
+		status, state := h.agent.GetStatus(), h.GetState()
+		require.Greater(w.t, status.SnapshotBytes-status.WastedSnapshotBytes, uint64(survivedSize))
+		require.Equal(w.t, vswitch.Difference{Adds: state.FlowCount}, state.Writes)
+	})
+}
