@@ -35,4 +35,6 @@ the cut reached all switches in 1.3 to 3.2 s in five runs, and in 5.5 s in one.
 Voters without weight now serve a fleet whose masters have failed, and that loads them. `Status` has one more optional field; an agent of the
 previous release behaves as before. In the selector's model, five voters serve 20,000 agents within 5 s. Their connection budget
 makes that 8 s for 40,000, and a voter that connects but lags costs its agents one more interval. A higher rate is what stopped the
-writes in [congestion-collapse.md](congestion-collapse.md), so the budget stays, and `TestVotersWithoutWeightServeFortyThousandAgentsInTime` is an expected failure.
+writes in [congestion-collapse.md](congestion-collapse.md), so the budget stays. With 2,000 a second the model served 40,000 agents in time, but lagging voters
+then got that rate too, above the 1,500 that `TestFleetInSearchOfMastersSparesTheVoters` allows. An agent cannot tell the two cases apart before it has connected.
+`TestVotersWithoutWeightServeFortyThousandAgentsInTime` is an expected failure.

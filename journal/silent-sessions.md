@@ -14,6 +14,12 @@ can take it, and it counts in neither figure. The delta then took 0.5 s, in one 
 
 **Cost.** In the first 1.5 s after a cut, dead sessions still take turns. An agent whose probes are late waits behind the others.
 
-**Left open.** A second tester showed that 780 agents that lose only large packets still delay the others by about 6 s. They keep probing, and only
-a turn reveals them. A larger window after such stalls would also grow under congestion, where they look the same; that was not attempted.
-`TestReceiversBehindABlackHoleDelayNoOther` is an expected failure.
+## Receivers behind an MTU black hole
+
+A second tester, a model, showed that 780 agents that lose only large packets still delayed the others by about 6 s. They keep probing, and only a turn reveals them. Each held a part of the minimum window for a stall timeout, and no acknowledgement raised the rate.
+
+Every 16 stalls in a row now admit another minimum window, up to four in all. Congestion also stalls transfers, but its acknowledgements arrive late, and any late one ends the allowance. So does a delay above the target, or a window that is not full. The last healthy switch had the change after 8.0 s before and 3.2 s after, in one run each on four cores.
+
+**Test.** `TestReceiversBehindABlackHoleDelayNoOther`.
+
+**Cost.** While no receiver acknowledges, up to about 25 Mbit/s are sent instead of 6. The time still grows with the number of such receivers.

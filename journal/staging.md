@@ -32,7 +32,7 @@ An agent that left a controller discarded its stage. Under overload agents leave
 | Apply each complete partition to the input | The input would be at no version, and a repair of the switch would install it |
 | Keep the stage, and list its digests in the `Hello` | Chosen. The controller needs no code for it, so the previous release resumes too |
 
-Partitions from several versions can meet in one stage. That is safe, because each is patched or kept by its digest, and the end marker verifies the sum. A partition whose replacement is incomplete is dropped, since the agent's old content is the better base for a patch. So a link must carry the largest partition in one session; resuming inside a partition was not built.
+Partitions from several versions can meet in one stage. That is safe, because each is patched or kept by its digest, and the end marker verifies the sum. [resume-within-a-partition.md](resume-within-a-partition.md) covers a partition whose replacement is incomplete.
 
 Its own gain, in `TestSnapshotCompletesAlthoughEachMasterDiesDuringIt`: every controller dies after 110 KB of a snapshot of about 210 KB. The agent finishes on the second controller, and wastes under a tenth of the bytes. Without the stage, no controller could finish.
 
