@@ -174,6 +174,11 @@ func (s *Switch) examineDatapath(link *link, target datapath, requirements vswit
 		return findings
 	}
 	findings.canTrace, findings.routes = true, s.traceTunnels(target.kind, requirements)
+	if isLost, err := link.upcalls.isEveryUpcallLost(target); err != nil {
+		findings.addProblem(vswitch.ScopeSetup, "cannot read the datapath's counters: %v", err)
+	} else if isLost {
+		findings.addProblem(vswitch.ScopeSwitch, "the kernel datapath loses every upcall, so nothing is forwarded; restart ovs-vswitchd")
+	}
 	if err := target.enableReassembly(); err != nil {
 		findings.addProblem(vswitch.ScopeSetup, "cannot enable the reassembly of fragments: %v", err)
 	}

@@ -117,6 +117,8 @@ type link struct {
 	meteredFlows map[openflow.FlowID]openflow.Flow
 	// hasCountedZones follows datapath.startCounting for all zones.
 	hasCountedZones bool
+	// upcalls is guarded by maintenance.mutex.
+	upcalls upcallCheck
 }
 
 var _ vswitch.Switch = (*Switch)(nil)
