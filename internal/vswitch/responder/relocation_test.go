@@ -93,7 +93,7 @@ func runPasses(t *testing.T, hosts map[entry.IP]*relocationHost, now *time.Time,
 				require.True(t, IsRelocationMessage(packet))
 				require.Empty(t, h.exchange(t, flow.RequestTunnelARP, packet.Frame), "an earlier release ignores it")
 				if isLost == nil || !isLost() {
-					require.NoError(t, h.Relocation.HandlePacket(packet, *now))
+					require.NoError(t, h.HandlePacket(packet, *now))
 				}
 			}
 			require.NoError(t, h.RunPass(*now))
@@ -161,10 +161,10 @@ func TestTruncatedRelocationMessageIsIgnored(t *testing.T) {
 	packet := receiver.received[0]
 	for length := range len(packet.Frame) {
 		if truncated := (Packet{packet.Fields, slices.Clone(packet.Frame[:length])}); IsRelocationMessage(truncated) {
-			require.NoError(t, receiver.Relocation.HandlePacket(truncated, time.Now()))
+			require.NoError(t, receiver.HandlePacket(truncated, time.Now()))
 		}
 	}
 	require.Zero(t, receiver.installedCount)
-	require.NoError(t, receiver.Relocation.HandlePacket(packet, time.Now()))
+	require.NoError(t, receiver.HandlePacket(packet, time.Now()))
 	require.Equal(t, 1, receiver.installedCount)
 }
