@@ -1,14 +1,17 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,6 +113,17 @@ func (c *Credentials) getMaterial() *material {
 	return c.current.Load()
 }
 
+// hasIncompleteBlock reports whether content has a PEM block that is truncated or damaged, which pem.Decode skips.
+func hasIncompleteBlock(content []byte) bool {
+	const blockStart = "\n-----BEGIN "
+	text, blockCount := "\n"+string(content), 0
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		blockCount++
+	}
+	lastLine := text[strings.LastIndexByte(text, '\n'):]
+	return blockCount < strings.Count(text, blockStart) || lastLine != "\n" && strings.HasPrefix(blockStart, lastLine)
+}
+
 func (c *Credentials) reloadIfChanged() {
 	stamps := readStamps(c.files)
 	if stamps == c.stamps {
@@ -125,6 +139,9 @@ func (c *Credentials) reloadIfChanged() {
 	c.stamps = stamps
 	if err == nil && id != c.identity {
 		err = fmt.Errorf("%s has identity %s, expected %s", c.files.CertificateFile, id, c.identity)
+	}
+	if err == nil && hasIncompleteBlock(loaded.caPEM) && !bytes.Equal(loaded.caPEM, c.current.Load().caPEM) {
+		err = fmt.Errorf("CA file %s has an incomplete PEM block", c.files.CAFile)
 	}
 	if err != nil {
 		slog.Warn(failureMessage, "error", err)

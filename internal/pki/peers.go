@@ -22,6 +22,8 @@ type peerTable struct {
 	initialCAs []byte
 	// verifiedCAs has the content of the CA file that each peer is known to be trusted by.
 	verifiedCAs map[*watchedPeer][]byte
+	// previousCAs is the content of the CA file at the last check.
+	previousCAs []byte
 	isChecking  bool
 }
 
@@ -79,11 +81,16 @@ func (c *Credentials) checkPeers() {
 }
 
 // takeUnverified returns the peers that have not been verified against caPEM, and records that they are.
+// It returns none at the first check with caPEM, which may be a file that is still being written.
 func (t *peerTable) takeUnverified(caPEM []byte) (unverified []*watchedPeer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !bytes.Equal(caPEM, t.initialCAs) {
 		t.initialCAs = nil
+	}
+	if !bytes.Equal(caPEM, t.previousCAs) {
+		t.previousCAs = caPEM
+		return nil
 	}
 	for peer, verified := range t.verifiedCAs {
 		if !bytes.Equal(verified, caPEM) {
