@@ -18,4 +18,12 @@ Two more of the kind: the error with which a daemon exits was written directly, 
 
 **Cost.** A killed agent can lose its last 20 ms of log lines. A daemon that was started in a terminal outlives it.
 
-**Remaining.** The Go runtime writes a panic directly to descriptor 2, so a daemon that crashes while its sink is blocked exits only when that is read again (`TestCrashedDaemonExitsDespiteABlockedLogSink`). A nonblocking copy of the descriptor exists for a pipe, but not for journald's socket; no fix was tried.
+## A crash
+
+The Go runtime writes a crash report directly to descriptor 2, so a daemon that crashed while its sink was blocked exited only when that was read again.
+
+**Fix.** The log uses a duplicate of the descriptor. While one of its writes has lasted 250 ms, or if the sink is full at the start, descriptor 2 refers to the null device. `TestCrashedDaemonExitsDespiteABlockedLogSink` and `TestLogSinkGetsACrashReportAfterItHasBlocked` show both directions.
+
+**Cost.** The report of such a crash is lost.
+
+**Remaining.** If no log line has blocked yet, the report itself can fill the buffer of a stopped reader: `TestCrashedDaemonExitsIfItsReportFillsTheLogSink` is expected to fail. A nonblocking descriptor would end that, but would cut long reports whenever a healthy reader is slower than the runtime, and for a socket the mode is shared with other processes. A timer that kills a silent process would also kill one that is only paused.

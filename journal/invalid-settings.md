@@ -11,3 +11,5 @@
 **Test.** `TestEveryInvalidSettingExitsWithTheCodeThatIsNotRestarted`.
 
 **Cost.** A daemon with one of the two settings that were accepted no longer starts.
+
+A tester's reading found one more, which the same test confirmed: `--bridge=a/b` failed on the name of its state file, and exited with 1. A slash or a backslash is now invalid.

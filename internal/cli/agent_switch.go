@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -39,6 +40,9 @@ func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory, stateD
 		}
 		if !slices.Contains([]string{"system", "netdev", "dummy"}, o.ovs.DatapathType) { // The last is that of tests.
 			return nil, nil, newExitError(exitInvalid, "--datapath-type %q is neither system nor netdev", o.ovs.DatapathType)
+		}
+		if strings.ContainsAny(o.ovs.Bridge, `/\`) {
+			return nil, nil, newExitError(exitInvalid, "--bridge %q has a slash or a backslash, which Open vSwitch does not accept", o.ovs.Bridge)
 		}
 		config := o.ovs
 		config.RuntimeDirectory, config.StateDirectory = runtimeDirectory, stateDirectory

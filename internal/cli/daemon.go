@@ -21,7 +21,8 @@ import (
 // default slog logger. Required flags may come from the file. The logger and the
 // command's error use the returned writer, which never blocks and which Main closes.
 func addDaemonFlags(command *cobra.Command) *logbuffer.Writer {
-	logWriter := logbuffer.NewWriter(os.Stderr)
+	sink := &logSink{file: os.Stderr}
+	logWriter := logbuffer.NewWriter(sink)
 	command.SetErr(logWriter)
 	flags := command.Flags()
 	configFile := flags.String("config", "", "YAML `file` whose keys are flag names; flags on the command line take precedence")
@@ -31,6 +32,9 @@ func addDaemonFlags(command *cobra.Command) *logbuffer.Writer {
 		// The default action of both ends the process, and the Go runtime raises SIGPIPE for
 		// a closed standard error. Unlike signal.Ignore, this does not affect child processes.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
+		if err := sink.open(); err != nil {
+			return exitError{exitFailure, err}
+		}
 		if *configFile != "" {
 			if err := applyConfigFile(command.Flags(), *configFile); err != nil {
 				return err

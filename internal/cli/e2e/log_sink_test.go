@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
@@ -130,20 +131,74 @@ func TestFailedDaemonExitsDespiteABlockedLogSink(t *testing.T) {
 	require.EqualError(t, daemon.Wait(), "exit status 1")
 }
 
-// SIGABRT makes the Go runtime write its stack traces and exit, as a panic does.
+// crashController runs a controller on sink, calls prepare, and requires that it exits after SIGABRT.
+// That makes the Go runtime write its stack traces and exit, as a panic does.
+func crashController(t *testing.T, sink *os.File, prepare func(ctx context.Context, running *cluster.Cluster, processID int)) {
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	defer cancel()
+	controller := running.Controllers[0]
+	require.NoError(t, controller.Stop(ctx))
+	daemon := startWithSink(ctx, t, sink, slices.Concat(controller.Command, []string{"--audit-log="}))
+	require.NoError(t, cluster.WaitUntil(ctx, func() error {
+		return exec.CommandContext(ctx, running.Binary, "get", "all", "--config", running.ClientConfigFile).Run()
+	}))
+	if prepare != nil {
+		prepare(ctx, running, daemon.Process.Pid)
+	}
+	require.NoError(t, daemon.Process.Signal(syscall.SIGABRT))
+	defer time.AfterFunc(5*time.Second, cancel).Stop()
+	require.EqualError(t, daemon.Wait(), "exit status 2", "the crashed daemon has not exited")
+}
+
 func TestCrashedDaemonExitsDespiteABlockedLogSink(t *testing.T) {
-	knownbug.ExpectFailure(t, "the crashed daemon has not exited", func(t *testing.T) {
-		running := clustertest.Start(t, cluster.Options{VoterCount: 1})
-		ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
-		defer cancel()
-		controller := running.Controllers[0]
-		require.NoError(t, controller.Stop(ctx))
-		daemon := startWithSink(ctx, t, openFailedSink(t, true), controller.Command)
+	t.Parallel()
+	crashController(t, openFailedSink(t, true), nil)
+}
+
+func openPipe(t *testing.T) (reader, writer *os.File) {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	t.Cleanup(func() { reader.Close(); writer.Close() })
+	_, err = unix.FcntlInt(writer.Fd(), unix.F_SETPIPE_SZ, 4*os.Getpagesize())
+	require.NoError(t, err)
+	return reader, writer
+}
+
+func TestLogSinkGetsACrashReportAfterItHasBlocked(t *testing.T) {
+	t.Parallel()
+	reader, writer := openPipe(t)
+	output := make(chan []byte, 1)
+	crashController(t, writer, func(ctx context.Context, running *cluster.Cluster, processID int) {
+		checkTarget := func(prefix string) error {
+			target, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/2", processID))
+			if !strings.HasPrefix(target, prefix) {
+				return errors.Join(err, fmt.Errorf("standard error is %q, expected %q", target, prefix))
+			}
+			return nil
+		}
 		require.NoError(t, cluster.WaitUntil(ctx, func() error {
-			return exec.CommandContext(ctx, running.Binary, "get", "all", "--config", running.ClientConfigFile).Run()
+			var groups []string
+			for index := range 16 { // They give a long audit record.
+				groups = append(groups, fmt.Sprintf("g%0200d", index))
+			}
+			runWithInput(t, running, formatGroups(groups...), "apply", "-f", "-")
+			return checkTarget(os.DevNull)
 		}))
-		require.NoError(t, daemon.Process.Signal(syscall.SIGABRT))
-		defer time.AfterFunc(5*time.Second, cancel).Stop()
-		require.EqualError(t, daemon.Wait(), "exit status 2", "the crashed daemon has not exited")
+		go func() {
+			content, _ := io.ReadAll(reader) // The test checks the content.
+			output <- content
+		}()
+		runWithInput(t, running, formatGroups("last"), "apply", "-f", "-")
+		require.NoError(t, cluster.WaitUntil(ctx, func() error { return checkTarget("pipe:") }))
+	})
+	require.NoError(t, writer.Close())
+	require.Contains(t, string(<-output), "SIGABRT: abort")
+}
+
+func TestCrashedDaemonExitsIfItsReportFillsTheLogSink(t *testing.T) {
+	knownbug.ExpectFailure(t, "the crashed daemon has not exited", func(t *testing.T) {
+		_, writer := openPipe(t)
+		crashController(t, writer, nil)
 	})
 }

@@ -51,6 +51,7 @@ func TestEveryInvalidSettingExitsWithTheCodeThatIsNotRestarted(t *testing.T) {
 		},
 		pki.RoleAgent: {
 			"--switch=openvswitch", "--controllers=127.0.0.1", "--bridge-mappings=br-ex", "--master-timeout=100ms", "--datapath-type=kernel", "--hypervisor=other", "--listen=7404",
+			"--bridge=a/b",
 		},
 	} {
 		directory := t.TempDir()
