@@ -27,7 +27,8 @@ func NewApplyRequest(operations ...*holdfastv1.Operation) *holdfastv1.ApplyReque
 //
 //   - ErrRefused, by errors.Is: this call has no effect.
 //   - ErrOutcomeUnknown, by errors.Is: ctx ended, or DefaultTimeout passed if it
-//     has no deadline, after an attempt that may take effect.
+//     has no deadline, after an attempt that may take effect. Or issued_at is
+//     out_of_range, so that an earlier call's outcome cannot be detected.
 //   - A *connect.Error that rejects the transaction or the caller, such as
 //     invalid_argument or permission_denied: this call has no effect.
 func (c *Client) Apply(ctx context.Context, request *holdfastv1.ApplyRequest) (version uint64, err error) {

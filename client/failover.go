@@ -76,7 +76,7 @@ func (t failoverTransport) sendRequest(request *http.Request) (*http.Response, e
 	}
 	// Connect would give a reset connection the code "canceled", as if the caller had left.
 	err = state.getError()
-	if request.Context().Err() == nil && !errors.As(err, new(*connect.Error)) {
+	if request.Context().Err() == nil && !connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnauthenticated {
 		err = connect.NewError(connect.CodeUnavailable, err)
 	}
 	return nil, err

@@ -96,3 +96,16 @@ func TestInterruptedMaintenanceCallSaysWhetherItCanTakeEffect(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.NotErrorIs(t, err, client.ErrOutcomeUnknown, "nothing was sent")
 }
+
+// The reset normally hits the read of the fence, and sometimes a probe.
+func TestMaintenanceCallIsUnavailableAfterAConnectionReset(t *testing.T) {
+	cluster, dialer := startFakeCluster(t, 1), new(resettingDialer)
+	cluster.setBehavior(func(context.Context) error { return nil })
+	service := cluster.newClientWithDialer(t, dialer, cluster.controllers[0]).Cluster()
+	for index := range 20 {
+		dialer.isArmed.Store(index%2 == 1)
+		if _, err := service.Revoke(t.Context(), connect.NewRequest(&holdfastv1.RevokeRequest{})); err != nil {
+			require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "%v", err)
+		}
+	}
+}

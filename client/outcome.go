@@ -14,8 +14,9 @@ var (
 	// refused or never sent. The call can never take effect.
 	ErrRefused = errors.New("transaction refused")
 	// ErrOutcomeUnknown means that the transaction may have been applied, or may
-	// still be. Repeating a request from NewApplyRequest resolves it. A maintenance
-	// call of a stub returns it too; that cannot take effect after a later one.
+	// still be. Repeating a request from NewApplyRequest resolves it, unless the error
+	// has the code out_of_range: then read the resources. A maintenance call
+	// of a stub returns it too; that cannot take effect after a later one.
 	ErrOutcomeUnknown = errors.New("transaction outcome unknown")
 )
 

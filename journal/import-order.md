@@ -21,3 +21,5 @@
 **Fix.** `import` reads each old port that it deletes. The ports and routers that take one of its addresses join its unit. Running such units first would not do: one may need an address that another frees.
 
 **Test.** `TestImportReusesTheAddressesOfAFloatingIPsDeletedPort`. **Cost.** One `Get` for each such port.
+
+Deleting a large tenant needs no such order: `TestImportPutsRulesBeforeTheirPorts` also deletes the rule before its ports, within the same budget.

@@ -17,3 +17,5 @@ Three related wrong answers were fixed with it:
 **Tests.** `TestPageOfAVersionThatIsGoneFails`, `TestPageTokenOfAnotherHistoryFails`, `TestListFailsIfAControllerIgnoresAFilter`, `TestPageWithStatusStaysWithinItsSizeLimit`, `TestWatchOfAnUnnamedHistoryResumesOnThePreviousRelease`, `TestUnknownFilterIsRejected`, `TestWatchFromAnUnnamedHistoryDoesNotContinueInANamedOne`.
 
 **Cost.** A token now expires, so a program that pages slowly must handle `out_of_range`. `get` holds the listing in memory. Below feature version 4, only the caller can notice a restore between two pages.
+
+**The previous release's client.** A tester (a model) noticed by reading that `Client.List` of `7c16761`, given an expired token, would repeat its request without a pause until its context ends: it starts again after `out_of_range`, with the caller's token. A client of an earlier release now gets `failed_precondition` for a token without a `version`. `TestPageOfAVersionThatIsGoneFails` checks both codes; the loop itself was not run.

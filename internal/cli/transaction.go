@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/pflag"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -70,6 +71,8 @@ func (o *operator) runTransaction(content intentfile.Content, options transactio
 	}
 	result, err := commitItems(request, content.Items, mayBeRepeated)
 	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown) && connect.CodeOf(err) == connect.CodeOutOfRange:
+		return fmt.Errorf("%w\nto resolve the outcome, read the resources", err)
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return fmt.Errorf("%w\nto resolve the outcome, repeat the command now with --request-id %s", err, request.RequestId)
 	case err != nil && mayBeRepeated:

@@ -21,9 +21,10 @@ var exportCheckPosition = intent.Position{Kind: intent.KindRouter, ID: strings.R
 
 // mayBeEarlierExport reports whether request has the form that such a command sends for the routers.
 func mayBeEarlierExport(request *holdfastv1.ListRequest, header http.Header) bool {
-	if request.Kind != "router" || request.PageSize != intent.MaxPageSize || request.Version != 0 || request.IncludeStatus {
-		return false
-	}
+	return request.Kind == "router" && request.PageSize == intent.MaxPageSize && request.Version == 0 && !request.IncludeStatus && isEarlierClient(header)
+}
+
+func isEarlierClient(header http.Header) bool {
 	schemaVersion, err := apiserver.ParseSchemaVersion(header)
 	return err == nil && schemaVersion == holdfastv1.BaseSchemaVersion
 }

@@ -40,6 +40,10 @@ func TestPageOfAVersionThatIsGoneFails(t *testing.T) {
 				f.requireOutcome(err, "out_of_range", "compacted")
 				return nil
 			})
+			// Client.List of the previous release would repeat its request for ever after out_of_range.
+			earlier := f.dialWithoutSchemaVersion(f.Controllers[0])
+			f.requireOutcome(getCallError(f, earlier.List, request), "failed_precondition", "compacted")
+			f.requireOutcome(getCallError(f, earlier.List, &holdfastv1.ListRequest{PageToken: request.PageToken, Version: first.Version}), "out_of_range", "compacted")
 			f.apply(putHypervisor(0))
 			_, err := f.client.List(f.ctx, request)
 			require.ErrorIs(t, err, client.ErrCompacted)

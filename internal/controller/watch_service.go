@@ -78,6 +78,15 @@ func (c *controller) formatPageToken(page *holdfastv1.ListResponse) string {
 }
 
 func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
+	response, err := s.listPage(ctx, call)
+	// After out_of_range without a version, Client.List of the previous release repeats its request at once, token included.
+	if connect.CodeOf(err) == connect.CodeOutOfRange && call.Msg.Version == 0 && isEarlierClient(call.Header()) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.Unwrap(err))
+	}
+	return response, err
+}
+
+func (s intentService) listPage(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
 	request, feed := call.Msg, s.machine.Feed
 	filter, err := parseFilter(request)
 	if err != nil {

@@ -127,6 +127,15 @@ func TestStaleApplyStaysFailedWhenItIsRepeated(t *testing.T) {
 	}
 }
 
+func TestExpiredRequestAdvisesNoRepetition(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	exitCode, output := tryWithInput(running, `{request_id: old, issued_at: "2020-01-01T00:00:00Z", operations: [{put: {security_group: {id: a, tenant: acme}}}]}`, "apply", "-f", "-")
+	require.Equal(t, 5, exitCode, output)
+	require.Contains(t, output, "read the resources")
+	require.NotContains(t, output, "repeat the command")
+}
+
 func TestApplyReportsOnlyAStateThatExisted(t *testing.T) {
 	t.Parallel()
 	running := clustertest.Start(t, cluster.Options{VoterCount: 1})

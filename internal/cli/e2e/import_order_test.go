@@ -129,4 +129,12 @@ func TestImportPutsRulesBeforeTheirPorts(t *testing.T) {
 	file.WriteString(`- security_group: {id: g, tenant: acme}
 - security_rule: {id: r, security_group: g, direction: ingress, remote_group: g}`)
 	runWithInput(t, running, file.String(), "import", "-f", "-")
+	runWithInput(t, running, file.String(), "import", "-f", "-")
+
+	// The deletes, of which the rule is the first, fit the same budget.
+	deletes := "- delete: {kind: security_rule, id: r}\n"
+	for index := range portCount {
+		deletes += fmt.Sprintf("- delete: {kind: port, id: p%d}\n", index)
+	}
+	runWithInput(t, running, deletes, "import", "-f", "-", "--batch-size=10")
 }
