@@ -10,4 +10,6 @@
 
 **Tests.** `TestHeldSwitchExchangesNoPacketWithTheNextTenantOfANetwork`, with real packets, and `TestTagFollowsTheTenantFromFeatureVersion4`.
 
-**Cost.** Two more flows for each local port of such a network. During the change, two switches exchange no packet of the network until both have it, which also pauses the ports of other tenants in a shared one. A change made before the raise leaves the tag as it was. The tag is no secret, so it protects against the accident, and not against a tenant who computes a MAC for it.
+**Cost.** Two more flows for each local port of such a network. During the change, two switches exchange no packet of the network until both have it, which lasts for as long as an agent is down. A change made before the raise leaves the tag as it was. The tag is no secret, so it protects against the accident, and not against a tenant who computes a MAC for it.
+
+**A regression.** An independent tester, a model, showed that this also cut off the unchanged ports of other tenants in a shared network. A network that stays shared admits both tenants anyway, and now keeps its tag (`TestNetworkThatStaysSharedKeepsItsTag`). So does one that is shared, given away and made private again in three steps.

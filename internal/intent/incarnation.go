@@ -36,18 +36,19 @@ func (s *Settings) beginIncarnation() {
 	s.FeatureVersion, s.IncarnationPending = max(s.FeatureVersion, FeatureVersion2), true
 }
 
-// selectTag returns the tag of a network of tenant whose old form, which may be nil, is old.
-func (s *Snapshot) selectTag(old Resource, tenant uint32) entry.NetworkTag {
+// selectTag returns the tag of next, whose old form, which may be nil, is old.
+func (s *Snapshot) selectTag(old Resource, next *Network) entry.NetworkTag {
 	network, exists := old.(*Network)
 	switch {
 	case !exists:
 		return entry.NetworkTag(s.settings.IncarnationTag)
-	case network.Tenant == tenant || s.GetFeatureVersion() < FeatureVersion4:
+	// A network that stays shared admits both tenants anyway, and its other tenants' ports must keep forwarding.
+	case network.Tenant == next.Tenant || network.IsShared && next.IsShared || s.GetFeatureVersion() < FeatureVersion4:
 		return network.Tag
 	}
 	// A switch that is held or lags still has the former tenant's ports at this VNI. The result
 	// depends only on the first and the present tenant, so incarnations that agree on those exchange packets.
-	return network.Tag ^ entry.NetworkTag(xxh3.HashString(s.GetTenantName(network.Tenant))^xxh3.HashString(s.GetTenantName(tenant)))
+	return network.Tag ^ entry.NetworkTag(xxh3.HashString(s.GetTenantName(network.Tenant))^xxh3.HashString(s.GetTenantName(next.Tenant)))
 }
 
 // separateIncarnation runs before the first transaction of an incarnation. Its

@@ -76,3 +76,13 @@ func TestTagFollowsTheTenantFromFeatureVersion4(t *testing.T) {
 		require.NotZero(t, tags[1])
 	}
 }
+
+func TestNetworkThatStaysSharedKeepsItsTag(t *testing.T) {
+	state := intent.NewStateAt(intent.FeatureVersion4)
+	applyValid(t, state, `network: {id: net, tenant: red, shared: true}
+		port: {id: port, network: net, tenant: green, mac: "02:00:00:00:00:01"}`)
+	applyValid(t, state, "network: {id: net, tenant: blue, shared: true}")
+	require.Zero(t, findPort(state, "port").NetworkTag)
+	applyValid(t, state, "network: {id: net, tenant: green}")
+	require.NotZero(t, findPort(state, "port").NetworkTag)
+}

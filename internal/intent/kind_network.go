@@ -129,7 +129,7 @@ func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
 }
 
 func (n *Network) addToIndexes(t *transaction, current *operation) *Error {
-	n.Tag = t.selectTag(current.Old, n.Tenant)
+	n.Tag = t.selectTag(current.Old, n)
 	return t.claimProvider(n, current.Old)
 }
 
