@@ -11,11 +11,11 @@
 **Fix.**
 
 - With a request ID, each path that ends without a transaction records a last attempt that is rejected and changes nothing: a probe for a failure, and a marker with another impossible version for "nothing to apply". A repetition that meets a rejected attempt sends the marker under the same ID, and so learns which it was. A transaction without effect would have given a version too, but no put is without effect: it raises the resource's version.
-- If a controller omits the outcome, the client asks an upgraded one. If there is none, the command tries the payloads that it can rebuild. For that, `delete KIND ID` sends no versions to a controller of an earlier release.
+- If a controller omits the outcome, the client asks an upgraded one. If there is none, the command tries the payloads that it can rebuild. For that, `delete KIND ID` sends no versions while every controller is known to run an earlier release. The first version asked only one controller, and a tester showed that concurrent deletes then all succeeded during an upgrade.
 - Without `Watch`, a dry run with the versions that were read confirms "nothing to apply".
 
 Only `apply` and `delete` take a request ID. Their other returns come before any request, are the recorded outcome of one, or are a failure of the connection, which is not final.
 
-**Tests.** `TestCommandWithNothingToApplyKeepsThatOutcome`, `TestStaleApplyStaysFailedWhenItIsRepeated`, `TestCommandsKeepTheirOutcomesOnEarlierControllers`, `TestStaleFilesApplyOnBusyControllersWithoutAWatch`, `TestRepeatedDeleteGetsItsOutcomeFromAnUpgradedFollower`.
+**Tests.** `TestCommandWithNothingToApplyKeepsThatOutcome`, `TestStaleApplyStaysFailedWhenItIsRepeated`, `TestCommandsKeepTheirOutcomesOnEarlierControllers`, `TestStaleFilesApplyOnBusyControllersWithoutAWatch`, `TestRepeatedDeleteGetsItsOutcomeFromAnUpgradedFollower`, `TestOneOfConcurrentDeletesSucceedsDuringAnUpgrade`.
 
-**Cost.** One more rejection in the audit log for such a command, and one `GetLocalStatus` for `delete KIND ID`. Until the controllers are upgraded, concurrent `delete KIND ID` commands can all exit with 0, as with their own release's command line. Without any upgraded controller, a repeated `delete -f` that had skipped missing resources exits with 5 if one of its resources exists again; that release's command line exits with 2.
+**Cost.** One more rejection in the audit log for such a command, and one `GetLocalStatus` for `delete KIND ID`. Until the first controller is upgraded, concurrent `delete KIND ID` commands can all exit with 0, as with that release's command line (`TestOneOfConcurrentDeletesSucceedsBeforeAnUpgrade`, which is expected to fail). Recording each target's version in a rejected probe would close that, at one log entry for each target and attempt. A member that is down counts as upgraded, because no answer is better than a wrong one: the repetition of a command that ran meanwhile exits with 5 unless an upgraded controller answers. Without any upgraded controller, a repeated `delete -f` that had skipped missing resources exits with 5 if one of its resources exists again; that release's command line exits with 2.

@@ -129,10 +129,16 @@ func (o *operator) recordOutcome(request *holdfastv1.ApplyRequest, items []inten
 	return earlier, err
 }
 
-// canReportOutcomes reports whether the controller names the outcome of a reused request ID. It assumes so without a status.
+// canReportOutcomes reports whether a controller names the outcome of a reused request ID. It assumes so unless every member is known not to.
 func (o *operator) canReportOutcomes() bool {
-	status, err := callAPI(o, o.client.Cluster().GetLocalStatus, &holdfastv1.GetLocalStatusRequest{})
-	return err != nil || status.SupportedFeatureVersion >= intent.FeatureVersion4
+	local, err := callAPI(o, o.client.Cluster().GetLocalStatus, &holdfastv1.GetLocalStatusRequest{})
+	if err != nil || local.SupportedFeatureVersion >= intent.FeatureVersion4 {
+		return true
+	}
+	status, err := o.getClusterStatus()
+	return err != nil || slices.ContainsFunc(status.Controllers, func(controller *holdfastv1.ControllerStatus) bool {
+		return controller.Status == nil || controller.Status.SupportedFeatureVersion >= intent.FeatureVersion4
+	})
 }
 
 // deleteAllOrFail deletes the targets of items only in a state in which all of them exist.

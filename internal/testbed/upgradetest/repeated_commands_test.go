@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,8 @@ import (
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
@@ -100,4 +103,36 @@ func TestRepeatedDeleteGetsItsOutcomeFromAnUpgradedFollower(t *testing.T) {
 	// A command exits with 5 if it has not yet connected to the follower.
 	d.waitForOutput(outcome, arguments...)
 	d.runCommand(d.current, "get", "security_group", "a", "b")
+}
+
+func (d *deployment) requireOneSuccessOfConcurrentDeletes() {
+	for round := range 20 {
+		d.putGroups("a")
+		var successCount atomic.Int32
+		var commands sync.WaitGroup
+		for range 4 {
+			commands.Go(func() {
+				if _, err := d.tryCommand(d.current, "delete", "security_group", "a"); err == nil {
+					successCount.Add(1)
+				}
+			})
+		}
+		commands.Wait()
+		require.LessOrEqual(d.t, successCount.Load(), int32(1), "round %d: several deletes succeeded", round)
+		d.requireExitCode(3, "get", "security_group", "a")
+	}
+}
+
+func TestOneOfConcurrentDeletesSucceedsDuringAnUpgrade(t *testing.T) {
+	clustertest.RunInParallel(t)
+	d := startDeployment(t, cluster.Options{VoterCount: 3})
+	d.replaceController(0, d.current)
+	d.requireOneSuccessOfConcurrentDeletes()
+}
+
+func TestOneOfConcurrentDeletesSucceedsBeforeAnUpgrade(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "several deletes succeeded", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		startDeployment(t, cluster.Options{VoterCount: 3}).requireOneSuccessOfConcurrentDeletes()
+	})
 }
