@@ -92,6 +92,9 @@ func TestFloodOfOneSourceDelaysNoOther(t *testing.T) {
 
 func TestWidePairsDisplaceNoVRRPPeerWithTheSameAddress(t *testing.T) {
 	f := newFixture()
-	f.addPairs(2*maxVRRPPeers, 1, func(int) entry.Prefix { return entry.Prefix{} })
+	for index := range entry.MAC(maxVRRPPeers) {
+		unfiltered := entry.AddressCandidate{MAC: remoteMAC + 1 + index}
+		f.records = append(f.records, entry.Record{Partition: entry.NewPartitionID(entry.PartitionNetwork, 1), Entry: unfiltered.Encode()})
+	}
 	require.Contains(t, f.readNetworkView(1).listVRRPPeers(localMAC), remoteMAC)
 }

@@ -190,7 +190,7 @@ func TestLargeLeaseFitsIntoTheDefaultMessageSize(t *testing.T) {
 	add := func(added entry.Entry) {
 		f.records = append(f.records, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, 1), Entry: added})
 	}
-	for index := range entry.IP(25) {
+	for index := range entry.IP(26) {
 		add(entry.GuestRoute{Destination: entry.Prefix{IP: 0xc0a80000 + index, Length: 32}, NextHop: gatewayIP}.Encode())
 	}
 	for index := range uint8(8) {
@@ -200,7 +200,7 @@ func TestLargeLeaseFitsIntoTheDefaultMessageSize(t *testing.T) {
 	require.LessOrEqual(t, int(decodeLayer[*layers.IPv4](frame).Length), 576)
 	reply := decodeLayer[*layers.DHCPv4](frame)
 	require.Len(t, findOption(reply, layers.DHCPOptDNS), 8*4)
-	require.Len(t, findOption(reply, layers.DHCPOptClasslessStaticRoute), 25*9+5)
+	require.Len(t, findOption(reply, layers.DHCPOptClasslessStaticRoute), 26*9+5)
 	require.Equal(t, gatewayIP, decodeIP(findOption(reply, layers.DHCPOptRouter)))
 }
 
