@@ -91,10 +91,8 @@ func (c *controller) fenceCalls(next connect.UnaryFunc) connect.UnaryFunc {
 			if err == nil {
 				return response, nil
 			}
-			if fence.IsAdvanced() { // The handlers with several proposals continue where they ended.
-				hasEffect, callerFence = true, noCallerFence
-			}
-			isRepeatable := callerFence == noCallerFence && (fence.IsAdvanced() || time.Since(startedAt) < maxRepeatedAttemptDuration && time.Now().Before(deadline))
+			hasEffect = hasEffect || fence.IsAdvanced() // The handlers with several proposals continue where they ended.
+			isRepeatable := callerFence == noCallerFence && time.Since(startedAt) < maxRepeatedAttemptDuration && time.Now().Before(deadline)
 			if apiserver.GetOutcome(err) == apiserver.ReasonConflict && isRepeatable && wait.Sleep(ctx, rand.N(maxConflictBackoff)) == nil {
 				continue
 			}

@@ -82,6 +82,41 @@ func TestReplacementTakesTheRoleOfANonVoter(t *testing.T) {
 	require.Equal(t, []string{"controller-0 true", "controller-2 false"}, listRoles(mustCall(f, admin.GetLocalStatus, &holdfastv1.GetLocalStatusRequest{}).Members))
 }
 
+func TestWaitingReplacementDoesNotContinueAfterALaterMemberCall(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
+	admin := f.dial(f.Controllers[0])
+	joiner, member := f.prepareController()
+	request := connect.NewRequest(&holdfastv1.ReplaceMemberRequest{Name: "controller-1", Replacement: member})
+	request.Header().Set(holdfastv1.FenceHeader, fmt.Sprint(f.apply(putHypervisor(0))))
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := admin.ReplaceMember(f.ctx, request)
+		outcome <- err
+	}()
+	f.waitForStatus(f.Controllers[0], func(status *holdfastv1.GetStatusResponse) bool { return len(status.Controllers) == 3 })
+	mustCall(f, admin.RemoveMember, &holdfastv1.RemoveMemberRequest{Name: member.Name})
+	mustCall(f, admin.AddMember, &holdfastv1.AddMemberRequest{Member: member})
+	f.startController(joiner)
+	f.requireOutcome(<-outcome, "unavailable", "in part")
+	require.Len(t, mustCall(f, admin.GetLocalStatus, &holdfastv1.GetLocalStatusRequest{}).Members, 3)
+}
+
+func TestMemberCallWithSeveralStepsDoesNotConflictWithItself(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
+	for range 16 {
+		defer f.startLoad()()
+	}
+	admin, spare := f.client.Cluster(), f.Controllers[1]
+	member := &holdfastv1.Member{Name: spare.Name, PeerAddress: spare.PeerAddress, ApiAddress: spare.APIAddress, AgentAddress: spare.AgentAddress}
+	spare.Kill()
+	for range 20 {
+		mustCall(f, admin.SetWeight, &holdfastv1.SetWeightRequest{Controller: member.Name, Weight: 1})
+		mustCall(f, admin.RemoveMember, &holdfastv1.RemoveMemberRequest{Name: member.Name})
+		mustCall(f, admin.AddMember, &holdfastv1.AddMemberRequest{Member: member}) // It first resets the weight.
+	}
+}
+
 func TestPendingReplacementIsNotTakenForAnother(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	admin := f.dial(f.Controllers[0])

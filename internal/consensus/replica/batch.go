@@ -90,6 +90,7 @@ func (r *Replica) refuseBatch() {
 
 // appendBatch appends the batch if it is due, and returns the next deadline of proposals.
 func (r *Replica) appendBatch() time.Duration {
+	r.advanceFence() // The batch must not count toward the index of a membership change.
 	wakeAt := never
 	isBusy := r.lastBatchLength >= busyBatchLength || r.state.CommitIndex < r.batchEndIndexes[0]
 	if len(r.batch) > 0 && r.now < r.nextBatchAt && isBusy {
@@ -126,6 +127,7 @@ func (r *Replica) proposeBatch() {
 		return
 	}
 	r.processReady()
+	r.dateBatchKeys(batch, r.state.LastIndex+1-uint64(len(entries)))
 	copy(r.batchEndIndexes[:], r.batchEndIndexes[1:])
 	r.batchEndIndexes[maxEagerBatches-1] = r.state.LastIndex
 	r.nextBatchAt, r.lastBatchLength = r.now+batchInterval, len(entries)

@@ -45,6 +45,30 @@ func (r *Replica) admitFence(proposal *schema.RelayedProposal) bool {
 	return true
 }
 
+// dateBatchKeys gives the keys of batch, which was appended from firstIndex, the index of their own entry.
+// A later one would make the next proposal of the same call stale.
+func (r *Replica) dateBatchKeys(batch []acceptedRelay, firstIndex uint64) {
+	state, index := &r.fences, firstIndex
+	for _, relay := range batch {
+		for _, proposal := range relay.proposals {
+			if position := slices.Index(state.admitted, proposal); position >= 0 {
+				state.admitted = slices.Delete(state.admitted, position, position+1)
+				for _, key := range proposal.WrittenKeys {
+					state.writeIndexes[key] = index
+				}
+			}
+			index++
+		}
+	}
+	state.dropExcessKeys(r.state.LastIndex)
+}
+
+func (s *fenceState) dropExcessKeys(lastIndex uint64) {
+	if len(s.admitted) == 0 && len(s.writeIndexes) > maxFenceKeyCount {
+		*s = fenceState{minFence: lastIndex}
+	}
+}
+
 // advanceFence dates the keys of the admitted proposals that have been appended or refused.
 func (r *Replica) advanceFence() {
 	state := &r.fences
@@ -62,7 +86,5 @@ func (r *Replica) advanceFence() {
 		}
 		return true
 	})
-	if len(state.admitted) == 0 && len(state.writeIndexes) > maxFenceKeyCount {
-		*state = fenceState{minFence: r.state.LastIndex}
-	}
+	state.dropExcessKeys(r.state.LastIndex)
 }
