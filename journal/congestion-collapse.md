@@ -108,3 +108,5 @@ Alternately on 32 idle cores, at 13,000 packets/s with seed 2:
 |---|---|---|
 | `7c16761` | 2,649; 3,026; 3,211 | 16.2; 18.1; 17.4 |
 | `6331de7` | 454; 805; 1,324 | 13.4; 12.3; 10.4 |
+
+Before these two changes, at 20,000 packets/s, the seeds 1, 2 and 3 had 0, 2 and 66 late changes (the worst 5,848 ms), and 595, 4,816 and 3,780 false failovers. Their fault-window p99 was 705, 4,732 and 5,384 ms, the longest time without a commit 63, 68 and 78 ms, and each had converged when the site returned.
