@@ -13,3 +13,18 @@
 | Violations; redundant writes | 0; 0 | 0; 0 |
 
 No cost exceeds the spread between runs. The run has in-memory switches and five voters, so it does not time the added flows on Open vSwitch, or a single voter's second sync.
+
+## With the marker's sync in every commit
+
+The same command, for [that fix](damage-before-the-marker-sync.md). The host took CPU time from both commits, most in the first pair of runs and least in the third.
+
+| | `7c16761` | `d64c2ad` |
+|---|---|---|
+| Median to the acknowledgement | 6.9; 4.9; 3.6 | 8.1; 6.1; 5.6 |
+| p99 to the acknowledgement | 23.6; 13.8; 7.5 | 22.4; 15.0; 10.7 |
+| Steady p99 | 40.9; 25.1; 20.2 | 29.2; 28.4; 26.5 |
+| p99 in the 5 s after the crash | 53.0; 37.8; 22.5 | 52.6; 25.7; 23.0 |
+| Controllers' cores, mean | 1.64; 1.67; 1.71 | 1.62; 1.65; 1.70 |
+| Violations; redundant writes | 0; 0 | 0; 0 |
+
+An acknowledgement took 1.2 to 2.0 ms longer in each pair. On a slower disk the cost is one more of its syncs.
