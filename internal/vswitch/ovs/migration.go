@@ -64,9 +64,8 @@ func (s *Switch) transferConnections(ctx context.Context, tracker connectionTrac
 	transfer := responder.NewTransfer(connection, tracker, s.readView)
 	for err == nil && responder.HasMigrations(s.readView) {
 		start := time.Now()
-		// A pass that lists a large table takes at most a fifth of a core.
 		if err = transfer.RunPass(); err == nil {
-			err = wait.Sleep(ctx, max(transferInterval, 4*time.Since(start)))
+			err = wait.Sleep(ctx, max(transferInterval, transfer.GetPause(time.Since(start))))
 		}
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package responder
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
@@ -10,6 +11,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
+
+// minTransferGroupSize exceeds the userspace datapath's batch of 32 packets. Fewer connections rely on the repetitions.
+const minTransferGroupSize = 64
 
 // Datapath is what a Transfer needs of the connection tracker.
 type Datapath interface {
@@ -31,6 +35,8 @@ type Transfer struct {
 	isLeaving map[uint16]bool
 	// arrivingZones has those of the previous pass.
 	arrivingZones []uint16
+	// sendDuration is the part of the last pass that followed its walks of the conntrack table.
+	sendDuration time.Duration
 }
 
 type transferKey struct {
@@ -52,6 +58,7 @@ func HasMigrations(readView vswitch.ViewReader) bool {
 // RunPass sends the new connections. It repeats the others at doubling intervals, because the target may have been programmed later.
 func (t *Transfer) RunPass() error {
 	t.responder.cache.reset()
+	t.sendDuration = 0
 	local := t.responder.readLocalView()
 	var zones, arrivingZones []uint16
 	for _, migration := range local.migrations {
@@ -75,32 +82,54 @@ func (t *Transfer) RunPass() error {
 	if err != nil {
 		return err
 	}
+	sendStart := time.Now()
 	ages, isLeaving := map[transferKey]int{}, map[uint16]bool{}
 	for _, migration := range local.migrations {
 		target := t.findTarget(migration)
 		isLeaving[migration.Slot] = !migration.IsArriving
+		var due []vswitch.TrackedConnection
 		for _, connection := range connections[migration.Slot] {
 			key := transferKey{target, migration.Slot, connection}
 			if connection.IsUnanswered && t.isLeaving[migration.Slot] && t.ages[key] == 0 && local.mayBeFromCopy(migration, connection.Connection) {
 				continue
 			}
 			ages[key] = t.ages[key] + 1
-			if target == 0 || !isAnnouncementDue(t.ages[key]) {
-				continue
+			if target != 0 && isAnnouncementDue(t.ages[key]) {
+				due = append(due, connection)
 			}
-			// The reply makes the entry established, so that it has the long timeout.
-			for _, isReply := range [...]bool{false, true} {
-				if isReply && connection.IsUnanswered {
-					break
-				}
-				if err := t.responder.sendToHosts(local, migration.Network, []entry.IP{target}, encodeTransfer(migration.MAC, connection.Connection, isReply)); err != nil {
-					return err
-				}
+		}
+		groupCount := max(1, len(due)/minTransferGroupSize)
+		for index := range groupCount {
+			group := due[index*len(due)/groupCount : (index+1)*len(due)/groupCount]
+			if err := t.sendConnections(local, migration, target, group); err != nil {
+				return err
 			}
 		}
 	}
-	t.ages, t.isLeaving = ages, isLeaving
+	t.ages, t.isLeaving, t.sendDuration = ages, isLeaving, time.Since(sendStart)
 	return nil
+}
+
+// sendConnections sends three packets for an answered connection: both connection trackers give an entry the long timeout only with a
+// packet after its first reply. The userspace datapath regroups the packets of one batch by flow, so those of a connection are kept apart.
+func (t *Transfer) sendConnections(local *localView, migration entry.PortMigration, target entry.IP, connections []vswitch.TrackedConnection) error {
+	for round, isReply := range [...]bool{false, true, false} {
+		for _, connection := range connections {
+			if round > 0 && connection.IsUnanswered {
+				continue
+			}
+			if err := t.responder.sendToHosts(local, migration.Network, []entry.IP{target}, encodeTransfer(migration.MAC, connection.Connection, isReply)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// GetPause returns how long to wait after a pass that took passDuration, so that walks of a large table take at most
+// a fifth of a core. Sending does not count: a pause for it would delay new connections and the repetition of lost packets.
+func (t *Transfer) GetPause(passDuration time.Duration) time.Duration {
+	return 4 * (passDuration - t.sendDuration)
 }
 
 // mayBeFromCopy reports whether both hypervisors of migration get the packets from the source of connection. If the guest has

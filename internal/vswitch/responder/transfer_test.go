@@ -1,0 +1,56 @@
+package responder
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// transferHost takes a millisecond to list its connections, and a second to send a packet.
+type transferHost struct {
+	*fixture
+	connections []vswitch.TrackedConnection
+	frames      [][]byte
+}
+
+func (h *transferHost) SendPacket(_ uint32, _ []flow.Action, frame []byte) error {
+	time.Sleep(time.Second)
+	h.frames = append(h.frames, frame)
+	return nil
+}
+
+func (h *transferHost) ListConnections([]uint16) (map[uint16][]vswitch.TrackedConnection, error) {
+	time.Sleep(time.Millisecond)
+	return map[uint16][]vswitch.TrackedConnection{1: h.connections}, nil
+}
+
+func (*transferHost) AcceptAnySequence([]uint16) error { return nil }
+
+func TestOnePassEstablishesConnectionsAndDelaysNoRepetition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := vswitch.Connection{Protocol: flow.ProtocolTCP, Source: netip.AddrPortFrom(localIP.Addr(), 5000), Destination: netip.AddrPortFrom(virtualIP.Addr(), 80)}
+		second := first
+		second.Source = netip.AddrPortFrom(localIP.Addr(), 5001)
+		h := &transferHost{fixture: newFixture(), connections: []vswitch.TrackedConnection{{Connection: first}, {Connection: second}}}
+		h.records = nil
+		h.addRecord(entry.PartitionLocalPorts, entry.Host{TunnelIP: formerHost, HasServices: true}.Encode())
+		h.addRecord(entry.PartitionLocalPorts, entry.PortMAC{Slot: 1, Network: 1, MAC: localMAC}.Encode())
+		h.addRecord(entry.PartitionServices, entry.PortMigration{Slot: 1, Network: 1, MAC: localMAC}.Encode())
+		h.addRecord(entry.PartitionNetwork, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: localMAC, TunnelIP: newHost}, IsTarget: true}.Encode())
+		transfer, start := NewTransfer(h, h, h.readRecords), time.Now()
+		require.NoError(t, transfer.RunPass())
+
+		originals := [][]byte{encodeTransfer(localMAC, first, false), encodeTransfer(localMAC, second, false)}
+		replies := [][]byte{encodeTransfer(localMAC, first, true), encodeTransfer(localMAC, second, true)}
+		require.Equal(t, slices.Concat(originals, replies, originals), h.frames)
+		require.Equal(t, 4*time.Millisecond, transfer.GetPause(time.Since(start)))
+	})
+}
