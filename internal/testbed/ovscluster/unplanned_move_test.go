@@ -140,9 +140,11 @@ func TestSequenceCheckReturnsWhenTheMigratedConnectionsHaveEnded(t *testing.T) {
 	require.False(t, g.isSequenceChecked(t))
 	require.True(t, canSend(g.serverEnd, g.downloadEnd, deliveryTimeout))
 
-	// A closed connection's entry would expire after 30 s.
-	g.site.hosts[1].MustRun(t, "ovs-appctl dpctl/flush-conntrack")
-	ovstest.WaitUntil(t, "the check is on again", func() bool { return g.isSequenceChecked(t) })
+	ovstest.WaitUntil(t, "the check is on again", func() bool {
+		// A closed connection's entry would expire after 30 s. A delayed acknowledgment can create one again.
+		g.site.hosts[1].MustRun(t, "ovs-appctl dpctl/flush-conntrack")
+		return g.isSequenceChecked(t)
+	})
 	g.requireConnection(t, g.peer, 80)
 }
 

@@ -86,7 +86,10 @@ func NewRelocation(target Switch, zones Zones, readView vswitch.ViewReader) *Rel
 func (r *Relocation) ReadPorts() {
 	r.responder.cache.reset()
 	local := r.responder.readLocalView()
-	if !local.host.HasServices {
+	if !local.host.HasServices { // The switch then passes no message, as after the hypervisor's deletion.
+		r.local, r.residents = local, nil
+		clear(r.departures)
+		r.retainZones()
 		return
 	}
 	residents, migrating := r.readResidents(local)

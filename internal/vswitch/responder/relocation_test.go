@@ -168,3 +168,10 @@ func TestTruncatedRelocationMessageIsIgnored(t *testing.T) {
 	require.NoError(t, receiver.HandlePacket(packet, time.Now()))
 	require.Equal(t, 1, receiver.installedCount)
 }
+
+func TestDeletedHypervisorRetainsNoZone(t *testing.T) {
+	former := newRelocationHosts()[formerHost]
+	former.records = nil
+	former.ReadPorts()
+	require.Empty(t, former.retained)
+}
