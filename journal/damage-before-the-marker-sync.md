@@ -13,4 +13,14 @@
 
 **Cost.** Each write of the log takes two syncs in sequence, so a commit takes one sync longer. The `slow_disk` threshold of 20 ms applies to both together.
 
+`holdfast bench --profile nalora --scenario crash-leader`, alternately before and after, on 32 idle cores of an AMD EPYC. Times are in ms. No run had a violation or a redundant write.
+
+| | Before | After |
+|---|---|---|
+| Median to the acknowledgement | 5.2; 4.5; 4.8 | 5.8; 5.6; 6.7 |
+| Steady median to the last switch | 14.7; 13.7; 14.0 | 15.6; 15.4; 15.8 |
+| Steady p99 | 31.4; 21.5; 21.2 | 26.7; 26.1; 25.7 |
+| p99 in the 5 s after the crash | 28.9; 22.2; 24.7 | 25.3; 24.0; 31.4 |
+| p99 in the recovery | 23.7; 22.4; 22.5 | 28.7; 29.2; 29.9 |
+
 **Test.** `TestDamageToTheLastWriteBeforeAPowerCutIsDetected`. It replaces `TestDamageAfterTheLastSyncOfTheMarkerIsDetected`, which wrote an old marker back by hand and so could pass under no fix: its files were those of `TestTornWriteRecoversUnaided`. The new test keeps only what was synced.
