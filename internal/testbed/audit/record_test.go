@@ -146,6 +146,8 @@ type record struct {
 	majorityLosses []majorityLoss
 	// outages suspend both 5 s bounds, and agentOutages only that of delivery.
 	outages, agentOutages []interval
+	// forks are the intervals in which the cluster ran a history that the model lacks.
+	forks []interval
 	// overloads are the intervals with over-limit requests.
 	overloads []interval
 	// stalls are the intervals in which the harness itself did not run.

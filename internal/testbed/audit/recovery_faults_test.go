@@ -285,6 +285,7 @@ func forkHistory(r *run) {
 	defer r.beginInterval(&r.record.agentOutages)(recoveryAllowance)
 	lastVersion := r.commitVersion()
 	r.gate.Lock()
+	defer r.beginInterval(&r.record.forks)(0)
 	defer r.gate.Unlock()
 	for _, group := range r.agentGroups {
 		group.process.Pause()
