@@ -15,6 +15,8 @@ const (
 	discoveryInterval = 200 * time.Millisecond
 	// seedCheckInterval applies while the replica has a leader, to a seed that is no member's peer address.
 	seedCheckInterval = 5 * time.Second
+	// quorumLossDelay exceeds the time in which a leader without a quorum steps down, and its followers forget it.
+	quorumLossDelay = 1500 * time.Millisecond
 )
 
 // runDiscovery asks seed for the membership while the replica cannot find its cluster. Otherwise
@@ -71,6 +73,7 @@ func (n *Node) shouldReplaceDirectory(err error) bool {
 	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.EBADMSG) {
 		return errors.Is(err, ErrCorrupt)
 	}
+	time.Sleep(quorumLossDelay) // Until then, a leader may still count this member's previous process.
 	return slices.ContainsFunc(n.config.Seeds, func(seed string) bool {
 		report, _ := transport.QueryMember(n.config.Credentials, &schema.Member{PeerAddress: seed}, memberQueryTimeout)
 		return report.GetHasLeader() && report.Membership.FindMember(n.config.Name) != nil

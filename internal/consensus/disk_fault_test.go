@@ -147,3 +147,22 @@ func TestUnreadableDirectoryIsSetAsideOnlyBesideAQuorum(t *testing.T) {
 		})
 	}
 }
+
+// The leader has not noticed yet that its quorum needs this member.
+func TestUnreadableDirectoryIsKeptAfterAQuickRestart(t *testing.T) {
+	t.Parallel()
+	var fault atomic.Pointer[diskFault]
+	c := startTestCluster(t, 2, injectFaults(&fault))
+	leader, followers := c.waitForLeader()
+	member := followers[0]
+	member.stop()
+	fault.Store(&diskFault{member.getWALPattern(), errorfs.OpIsRead, syscall.EIO})
+	config := member.config
+	config.Listener, config.StateMachine, config.Seeds = member.duplicateListener(), &listMachine{t: t}, []string{leader.address}
+	node, err := Start(config)
+	if err == nil {
+		require.NoError(t, node.Close())
+	}
+	require.Zero(t, member.countQuarantines(), "the log was set aside")
+	require.ErrorIs(t, err, syscall.EIO)
+}
