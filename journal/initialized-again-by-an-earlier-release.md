@@ -20,8 +20,10 @@ Otherwise it has diverged, as before. A refused checkpoint follows the same rule
 | Verify each peer's membership before following it | A lagging member looks like another founding until it leads, so it would add a round trip to some failovers of every cluster. |
 | Refuse a connection whose founding membership has this voter as a non-voter | It was there, and is removed. It needed the sender to run this release. By reading, it also refused a founder that had been down while a founding non-voter was promoted. |
 
+**Second fix.** A second tester, a model, gave the foreign log the voters' term at the end of theirs. An earlier release sends [no digests](reused-terms.md), so nothing contradicted, and the voters appended its entries to their own. A replica now drops an append without a digest until the leader's report has shown its membership, unless that leader asked for its vote. A leader of this history has the applied membership at least in its log. A voter's failover is unchanged; a non-voter, or a member that starts, waits for one probe and the next heartbeat if the leader runs an earlier release.
+
 **Cost.** The foreign controller's term can cause an election. A diverged replica reports that one round trip later.
 
-**Limits.** Another founding whose voters include a majority of this cluster's and are no fewer cannot elect a leader without them, unless it has as many voters outside the cluster. An earlier release sends [no digests](reused-terms.md), so its log is not noticed if it has the same term at the end of a voter's log.
+**Limits.** Another founding whose voters include a majority of this cluster's and are no fewer cannot elect a leader without them, unless it has as many voters outside the cluster.
 
-**Tests.** `TestMemberThatAnEarlierReleaseInitializedAgainDoesNotLead` (12 variants, all of which failed), `TestSeedThatAnEarlierReleaseInitializedIsNoEvidence`.
+**Tests.** `TestMemberThatAnEarlierReleaseInitializedAgainDoesNotLead` (12 variants, all of which failed), `TestSeedThatAnEarlierReleaseInitializedIsNoEvidence`, `TestOtherFoundingOfAnEarlierReleaseWithTheSameTermIsIgnored`. `TestLeaderWithoutDigestsIsFollowedThroughRestartsAndMemberChanges` guards against too strict a rule.

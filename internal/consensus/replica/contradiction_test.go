@@ -64,6 +64,69 @@ func TestMemberThatAnEarlierReleaseInitializedAgainDoesNotLead(t *testing.T) {
 	}
 }
 
+// removeDigests makes the appends and read confirmations of every node those of an earlier release.
+func (s *simulation) removeDigests() {
+	s.onSend = func(_, _ *simulatedNode, message schema.Message) {
+		if message.Raft != nil {
+			message.Raft.Vote = nil
+		} else if response := message.Control.GetReadResponse(); response != nil {
+			response.Digest = 0
+		}
+	}
+}
+
+// Its log has the voters' term at the end of theirs, and goes on.
+func TestOtherFoundingOfAnEarlierReleaseWithTheSameTermIsIgnored(t *testing.T) {
+	s := newSimulation(1, 3, 0)
+	s.removeDigests()
+	voters, foreign := s.nodes[:2], s.nodes[2]
+	s.startAll()
+	requireResumed(t, s, voters[0])
+	foreign.initializeAgain(1, 3, func(index int) bool { return index == 2 })
+	s.partition(foreign)
+	s.runFor(time.Second)
+	foreign.start()
+	s.runFor(recoveryTimeout)
+	foreign.writeToFork(20)
+	require.Equal(t, voters[0].replica.term, foreign.replica.term)
+	foreign.crash(true)
+	foreign.start()
+	s.runFor(time.Second)
+	s.partition()
+	require.NoError(t, catchPanic(func() error {
+		for _, n := range voters {
+			requireResumed(t, s, n)
+			require.False(t, n.disk.state.IsDiverged)
+			require.Less(t, n.disk.state.LastIndex, uint64(20), "%s has appended the other founding's entries", n.name)
+		}
+		return nil
+	}))
+}
+
+func TestLeaderWithoutDigestsIsFollowedThroughRestartsAndMemberChanges(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newSimulation(seed, 3, 2)
+		s.removeDigests()
+		s.startAll()
+		defer s.startLoad(20 * time.Millisecond)()
+		for range 6 {
+			s.runFor(time.Second)
+			n := s.nodes[s.random.IntN(len(s.nodes))]
+			if s.random.IntN(2) == 0 {
+				n.powerOff()
+			} else {
+				n.crash(true)
+			}
+			s.runFor(s.drawDuration(time.Second))
+			n.start()
+			require.True(t, s.runUntil(recoveryTimeout, func() bool { return n.isHealthy() && n.replica.GetReplicaLag().IsValid }), "seed %d", seed)
+		}
+		for _, n := range s.nodes {
+			require.NoError(t, s.proposeAndWait(n), "seed %d", seed)
+		}
+	}
+}
+
 // The seed is initialized with the founders and itself, at a later feature version.
 func TestSeedThatAnEarlierReleaseInitializedIsNoEvidence(t *testing.T) {
 	s := newSimulation(1, 3, 0)

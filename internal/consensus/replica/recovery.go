@@ -148,7 +148,11 @@ func (r *diskRecovery) receiveProbe(from *peer, probe *schema.Probe) {
 }
 
 func (r *diskRecovery) receiveReport(from *peer, report *schema.Report) {
-	if report.Nonce != r.nonce || r.isOtherCluster(report.ClusterId) || !r.admitMembership(report.ClusterId, report.Membership) {
+	if report.Nonce != r.nonce || r.isOtherCluster(report.ClusterId) {
+		return
+	}
+	r.verifyLeader(from, report)
+	if !r.admitMembership(report.ClusterId, report.Membership) {
 		return
 	}
 	if report.IsLeader && report.Membership.GetIndex() <= r.membership.GetIndex() && r.prevailsOver(report.Membership) {

@@ -405,7 +405,7 @@ func (r *Replica) admitLeaderMessage(from *peer, message *raftpb.Message) bool {
 		r.recovery.recordContradiction(from, message.GetTerm(), evidence)
 		return false
 	}
-	return true
+	return message.Vote != nil || r.recovery.admitAppendWithoutDigest(from, message.GetTerm())
 }
 
 // isSurplusResponse downsamples the burst of heartbeat responses from a member that was paused.
