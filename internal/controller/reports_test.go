@@ -221,7 +221,9 @@ func TestSwitchesAgreeWheneverVerifyTraceOrPortStatusSucceeds(t *testing.T) {
 			for round, kind := range intent.ListKinds() {
 				pausedIndex := random.IntN(len(c.fleets))
 				f.fleet = c.fleets[pausedIndex]
-				f.requireNoError(f.fleet.WaitForVersion(f.ctx, c.version))
+				for _, fleet := range c.fleets {
+					f.requireNoError(fleet.WaitForVersion(f.ctx, c.version))
+				}
 				c.desiredTables, c.pausedTables = map[string]map[string]uint64{}, map[string]string{}
 				c.recordDesiredTables()
 				for _, hypervisor := range intenttest.ListHypervisors() {
