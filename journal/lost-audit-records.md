@@ -8,8 +8,10 @@
 
 **Fix.** The lines that a sink fails to take, or that a call stops waiting for, go to `audit-fallback.log` in the data directory before the call is answered. Refusing writes instead would let a full log disk stop the network. `--audit-log` is synced once per batch of answers. A sync that has lasted 250 ms is no longer waited for, and later records still reach the file meanwhile.
 
+The first version waited for every sync below 250 ms. An independent tester, a model, showed that a follower with syncs of 200 ms then answered in 211 to 404 ms, against 11 to 25 ms before. After a sync of more than 20 ms, the limit of the `slow_disk` verdict, calls therefore stop waiting until one is quicker (`TestSlowAuditDiskDelaysNoAnswer`).
+
 **Cost.** With `--audit-log`, an answer waits for one more sync, on the called controller's disk; changes reach the switches without it. A record can be in both files. The fallback takes up to 256 MiB of the data disk, and holds the whole log if the records go to standard error.
 
-**Limits.** A record is still lost if both files fail, if the power fails while the sink is blocked, or when a size limit discards it. Standard error cannot be synced.
+**Limits.** A record is still lost if both files fail, if the power fails while the sink is blocked or slow, or when a size limit discards it. Standard error cannot be synced.
 
 **Tests.** `TestAcknowledgedWritesAreAuditedDespiteAFailedSink` and `TestAcknowledgedWriteIsAuditedAfterAPowerCut`.

@@ -16,6 +16,8 @@
 
 **Fix.** Each controller keeps the hashes and versions of the last 500,000 deletions, and the versions that its switches have reported. Both follow the intent in its checkpoints. A switch from before the withdrawal log is awaited for a new resource unless it is known to be past the last deletion of that ID, or past the point before which deletions are unknown. A restore and a forced quorum set that point, because a switch may hold any resource of the discarded log.
 
-**Cost.** Up to 8 MB of memory, and at most that in a checkpoint. A hypervisor that is down and not in maintenance now also fails the wait for a first creation if it has missed over 500,000 deletions, a restore or a forced quorum, or if its last reported version was lost: it went down before the upgrade, or its last master is gone. No bounded record can answer the first case.
+An independent tester, a model, showed that a quiet cluster lost the reported versions at its first restart after an upgrade, because it had written no checkpoint. A planned stop now writes one if a switch has passed that point since the last (`TestPlannedRestartKeepsTheVersionsThatSwitchesHaveConfirmed`).
+
+**Cost.** Up to 8 MB of memory, and at most that in a checkpoint. A hypervisor that is down and not in maintenance now also fails the wait for a first creation if it has missed over 500,000 deletions, a restore or a forced quorum, or if its last reported version was lost: it went down before the upgrade, or its last master is gone, or has crashed before its first checkpoint since then. No bounded record can answer the first case.
 
 **Tests.** `TestWaitAwaitsTheHolderOfAResourceThatWasDeletedBeforeTheControllersStart`, `TestWaitAfterAForcedQuorumAwaitsTheSwitchesOfTheDiscardedLog`, `TestWaitIgnoresAHostThatHadADeletionBeforeItWentDown` and `TestDeletionsOutlastTheWithdrawals`. `TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart` used a restore in place of a restart, and so required the wrong answer for a resource that was created after the backup. It now restarts from a checkpoint.

@@ -154,7 +154,7 @@ func (a *applier) isCheckpointDue(hasBacklog bool) bool {
 }
 
 // PrepareStop writes a checkpoint if that takes less time than the next start would need to replay the log.
-// The node keeps running. It returns when the checkpoint is recorded, or when ctx ends.
+// The node keeps running. A StateMachine whose method NeedsCheckpoint returns true gets one in any case. It returns when the checkpoint is recorded, or when ctx ends.
 func (n *Node) PrepareStop(ctx context.Context) {
 	started := make(chan uint64, 1)
 	go func() { started <- n.applier.startFinalCheckpoint(ctx) }() // A stalled state machine holds the mutex.
@@ -174,6 +174,9 @@ func (a *applier) startFinalCheckpoint(ctx context.Context) (index uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	isWorthwhile := a.applyDuration > max(minStopApplyDuration, time.Duration(a.checkpointDuration.Load()))
+	if machine, canRequest := a.config.StateMachine.(interface{ NeedsCheckpoint() bool }); canRequest && machine.NeedsCheckpoint() {
+		isWorthwhile = true
+	}
 	if isWorthwhile && a.lastEntry != nil && ctx.Err() == nil && a.ctx.Err() == nil && !a.isWritingCheckpoint.Swap(true) {
 		a.startCheckpoint()
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +46,28 @@ func TestAcknowledgedWritesAreAuditedDespiteAFailedSink(t *testing.T) {
 				require.Contains(t, string(content), fmt.Sprintf(`"outcome":"ok","request_id":%q`, requestID))
 			}
 		})
+	}
+}
+
+func TestSlowAuditDiskDelaysNoAnswer(t *testing.T) {
+	const syncDelay = 150 * time.Millisecond
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, InterceptSyncs: true})
+	slow := f.Controllers[1]
+	defer slow.DelaySyncs(syncDelay)() //nolint:errcheck // It returns nil.
+	service := f.dial(slow)
+	// A call that waits for a sync takes at least syncDelay. The first ones also sync the directory, which counts as a stall.
+	applyQuickly := func() error {
+		startedAt := time.Now()
+		_, err := tryCall(f, service.Apply, client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24")))
+		if elapsed := time.Since(startedAt); err == nil && elapsed >= syncDelay {
+			return fmt.Errorf("the call took %s, expected less than %s", elapsed, syncDelay)
+		}
+		return err
+	}
+	for range 5 {
+		f.waitUntil(applyQuickly)
+		time.Sleep(2 * syncDelay)
 	}
 }
 

@@ -310,6 +310,20 @@ func TestWaitIgnoresAHostThatHadADeletionBeforeItWentDown(t *testing.T) {
 	require.NotContains(t, f.listAwaited(f.apply(recreated), true, recreated), "hv-1")
 }
 
+func TestPlannedRestartKeepsTheVersionsThatSwitchesHaveConfirmed(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	f.apply(putHypervisor(0), putHypervisor(1))
+	f.restoreOnlyController() // Like that of an earlier release, its checkpoint has no trailer.
+	f.startFleet(2)
+	require.True(t, mustCall(f, f.client.Intent().WaitForVersion, &holdfastv1.WaitForVersionRequest{Version: f.apply(putPort(0)), AllHypervisors: true, TimeoutMs: 60_000}).Reached)
+	f.fleet.Kill()
+	f.requireNoError(f.Controllers[0].Stop(f.ctx))
+	f.startControllers(f.Controllers[0])
+	created := putNetwork("new", "10.1.0.0/24")
+	require.Empty(t, f.listAwaited(f.apply(created), true, created))
+}
+
 func TestWaitAfterAForcedQuorumAwaitsTheSwitchesOfTheDiscardedLog(t *testing.T) {
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1})

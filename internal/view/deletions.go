@@ -53,6 +53,18 @@ func (l *WithdrawalLog) ExportDeletions() DeletionHistory {
 	return exported
 }
 
+// HasConfirmedHorizon reports whether a switch is past the horizon of the deletions now, and was not in saved.
+func (l *WithdrawalLog) HasConfirmedHorizon(saved map[string]uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for hypervisor, version := range l.deletions.ConfirmedVersions {
+		if saved[hypervisor] < l.deletions.Horizon && version >= l.deletions.Horizon {
+			return true
+		}
+	}
+	return false
+}
+
 // ImportDeletions replaces the deletions by those of history, and adds its confirmed versions.
 func (l *WithdrawalLog) ImportDeletions(history DeletionHistory) {
 	l.mutex.Lock()

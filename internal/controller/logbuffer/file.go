@@ -25,17 +25,22 @@ type File struct {
 	syncer       fileSyncer
 }
 
+// slowSyncDuration is that of a sync after which writes do not wait for the next, so that a slow disk delays no client.
+const slowSyncDuration = 20 * time.Millisecond
+
 // fileSyncer syncs file at each Write, whatever its data.
 type fileSyncer struct {
-	file atomic.Pointer[os.File]
+	file   atomic.Pointer[os.File]
+	isSlow atomic.Bool
 	// namedFile is the last file whose directory entry was synced.
 	namedFile  *os.File
 	failureLog rate.Sometimes
 }
 
 func (s *fileSyncer) Write(data []byte) (int, error) {
-	file := s.file.Load()
+	file, startedAt := s.file.Load(), time.Now()
 	err := file.Sync()
+	s.isSlow.Store(time.Since(startedAt) > slowSyncDuration)
 	if s.namedFile != file {
 		s.namedFile, err = file, errors.Join(err, durable.SyncDirectory(vfs.Default, filepath.Dir(file.Name())))
 	}
@@ -85,7 +90,9 @@ func (f *File) Write(data []byte) (count int, err error) {
 	if isRegular && f.syncRequests != nil {
 		f.syncer.file.Store(f.file)
 		_, _ = f.syncRequests.Write([]byte{0}) // It always succeeds.
-		f.syncRequests.Flush()
+		if !f.syncer.isSlow.Load() {
+			f.syncRequests.Flush()
+		}
 	}
 	return count, err
 }

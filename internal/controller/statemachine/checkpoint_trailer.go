@@ -53,3 +53,9 @@ func readTrailer(source io.Reader, snapshot *intent.Snapshot) (trailer checkpoin
 
 // GetIncarnationVersion returns the version of the last forced quorum that the local replica knows, or 0. It takes no lock.
 func (m *Machine) GetIncarnationVersion() uint64 { return m.incarnationVersion.Load() }
+
+// NeedsCheckpoint reports whether a restart from the last checkpoint would make first creations await a switch again.
+func (m *Machine) NeedsCheckpoint() bool {
+	saved, _ := m.savedVersions.Load().(map[string]uint64)
+	return m.Withdrawals.HasConfirmedHorizon(saved)
+}

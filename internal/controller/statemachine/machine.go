@@ -27,6 +27,8 @@ type Machine struct {
 	// requestBytes and attemptExpiry are State.EstimateRequestBytes and State.GetAttemptExpiry.
 	requestBytes, attemptExpiry atomic.Int64
 	incarnationVersion          atomic.Uint64
+	// savedVersions has the view.DeletionHistory.ConfirmedVersions of the last checkpoint.
+	savedVersions atomic.Value
 	// raisedAt is when this replica first had its feature version. It is stored before settings.
 	raisedAt atomic.Pointer[time.Time]
 	// lastStamp is nil until a command of the last term has been applied.
@@ -118,7 +120,9 @@ func (m *Machine) publishState() {
 // Checkpoint is ShareSnapshot, with a checkpointTrailer.
 func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) {
 	snapshot, release := m.ShareSnapshot()
-	return &checkpointPayload{snapshot, checkpointTrailer{m.Withdrawals.ExportDeletions(), m.GetIncarnationVersion()}}, release
+	trailer := checkpointTrailer{m.Withdrawals.ExportDeletions(), m.GetIncarnationVersion()}
+	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
+	return &checkpointPayload{snapshot, trailer}, release
 }
 
 // Restore replaces the intent with the checkpoint at index, and ends all sessions.
@@ -143,6 +147,7 @@ func (m *Machine) Restore(index uint64, reader io.Reader) error {
 	defer m.mutex.Unlock()
 	m.state = state
 	m.Withdrawals.ImportDeletions(trailer.Deletions)
+	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
 	m.incarnationVersion.Store(trailer.IncarnationVersion)
 	m.attemptExpiry.Store(state.GetAttemptExpiry())
 	m.Feed.Reset(state.Peek())
