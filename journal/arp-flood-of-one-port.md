@@ -6,11 +6,11 @@
 
 **Fix,** at feature version 4. A port's requests to a physical network pass its own meter. Announcements, which only a port with pairs can send, have a meter of their own on the receiving side. The sender's meter is in a flow without an output, because by its source Open vSwitch's slow path applies a meter only to the next output. That still failed on the kernel datapath for a port with an alias: its requests need the slow path, and the mapped bridge floods them to several ports, so 2,276 of 5,000 left. The receiving switches therefore do not pass an alias's ordinary requests to their agents.
 
-The comparison that recognizes an announcement also keeps the switch from answering a wide pair's first one with the former holder's MAC, which two testers had seen. A probe that a pair for all addresses admits gets no answer either.
+The comparison that recognizes an announcement also keeps the switch from answering a wide pair's first one with the former holder's MAC, which two testers had seen. A probe that a pair for all addresses admits gets no answer either. A first version dropped the announcement and left it to the agent; a tester showed that physical machines then missed a move while the agent was down.
 
-**Tests.** `TestARPOfOnePortCannotExhaustTheSharedMeters`, on both datapaths, and `TestFirstAnnouncementOfAWidePairIsNotAnswered`.
+**Tests.** `TestARPOfOnePortCannotExhaustTheSharedMeters`, on both datapaths, `TestFirstAnnouncementOfAWidePairIsNotAnswered` and `TestAnnouncementOfAWidePairNeedsNoAgent`.
 
-**Cost.** A guest resolves at most 50 physical neighbors a second. Every switch has 71 more flows and one more meter, and each provider port one more flow. A wide pair's announcement reaches a physical network only through the agent, as a /32 pair's does.
+**Cost.** A guest resolves at most 50 physical neighbors a second. Every switch has 71 more flows and one more meter, and each provider port two more flows.
 
 **What remains.**
 

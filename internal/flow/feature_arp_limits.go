@@ -40,7 +40,7 @@ var arpLimitFeature = feature{
 		// first port of the mapped bridge. The agent needs none of them, because that port's agent announces its addresses.
 		{TableProviderInput, priorityGuard, []Match{matchARP, matchExact(registerARPKind, arpKindOther), matchAddressAlias, matchARPRequest}, []Action{Resubmit{TableNeighbors}}},
 
-		// The switch must not answer a wide pair's announcement with the former holder's MAC. The agent passes it on.
+		// The switch must not answer a wide pair's announcement with the former holder's MAC.
 		{TableConntrack, priorityGuard + 1, []Match{matchARP, matchSending, matchUnknownARPKind, matchPortARP}, slices.Concat(loadARPKind, []Action{Resubmit{TableConntrack}})},
 		{TableConntrack, priorityGuard + 1, []Match{matchARP, matchSending, matchAnnouncement, matchPortARP}, nil},
 
@@ -50,6 +50,13 @@ var arpLimitFeature = feature{
 		{TableARPKind, priorityDefault, nil, []Action{SetField{registerARPKind, arpKindAnnouncement}}},
 	}, newAddressComparison()),
 	templates: map[shape]template{
+		// A physical network follows a move even while the agent is down.
+		shapePortAnnouncement: func(slot, _, _ uint64) Rule {
+			const broadcastMAC = 1<<48 - 1
+			return Rule{TableConntrack, priorityGuard + 2,
+				[]Match{matchARP, matchExact(RegisterSlot, slot), matchSending, matchAnnouncement, matchPortARP, matchExact(FieldEthDestination, broadcastMAC)},
+				[]Action{Resubmit{TableRemoteSwitch}}}
+		},
 		// This flow has no output, because in its slow path Open vSwitch applies a meter only to the next one.
 		shapePortBroadcast: func(slot, _, _ uint64) Rule {
 			return Rule{TableAgent, priorityOverride, []Match{matchExact(RegisterSlot, slot), matchExact(RegisterRequest, uint64(requestBroadcast))}, []Action{Meter{uint32(slot)}}}

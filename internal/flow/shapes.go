@@ -82,6 +82,7 @@ const (
 	shapePortBroadcast
 	shapeOwnClaim
 	shapeForeignOwnerless
+	shapePortAnnouncement
 )
 
 const shapeShift = 56

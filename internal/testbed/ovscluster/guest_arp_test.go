@@ -140,3 +140,15 @@ func (m *machine) requireRenewalAnswer(t *testing.T, server string) {
 		return err == nil
 	})
 }
+
+func TestAnnouncementOfAWidePairNeedsNoAgent(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s, ip := newProviderSite(t), netip.MustParseAddr("198.51.100.200")
+	guest := s.addMachine(t, 0, "public", "198.51.100.20", "red-open")
+	s.addPair(t, guest, "198.51.100.192/28", "")
+	s.Agents[0].Kill()
+	stop := s.outside.countFrames(t, slices.Concat(ip.AsSlice(), []byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}, ip.AsSlice()))
+	guest.takeAddress(t, ip, nil)
+	guest.MustRun(t, "busybox arping -U -c 3 -I eth0 %s", ip)
+	require.Positive(t, stop(), "announcements on the physical network")
+}

@@ -65,6 +65,8 @@ type Responder struct {
 	hasArrived map[entry.PortMigration]bool
 	// forgottenAges has the ticks since the holder of an address was deleted, whose MAC guests may still have cached.
 	forgottenAges map[flow.LearnedKey]int
+	// ownAnswerTicks has the tickCount at which a guest has recently used its own IP from its port's MAC.
+	ownAnswerTicks map[flow.LearnedKey]int
 	// segments has the provider networks as they were last seen.
 	segments  map[uint32]entry.Provider
 	tickCount int
@@ -75,7 +77,7 @@ func New(target Switch, readView vswitch.ViewReader, learned []flow.Rule) *Respo
 	r := &Responder{
 		target: target, cache: viewCache{reader: readView}, learned: map[uint32]map[flow.LearnedKey]*learnedFlow{},
 		queries: map[flow.LearnedKey]*query{}, arrivalAges: map[uint32]int{}, forgottenAges: map[flow.LearnedKey]int{},
-		hasArrived: map[entry.PortMigration]bool{},
+		hasArrived: map[entry.PortMigration]bool{}, ownAnswerTicks: map[flow.LearnedKey]int{},
 	}
 	r.cache.reset()
 	r.adoptLearned(learned)
@@ -93,6 +95,7 @@ func (r *Responder) Tick() error {
 	advanceGuestCacheAges(r.forgottenAges)
 	var err error
 	r.tickCount++
+	r.expireOwnAnswers()
 	if r.tickCount%repairInterval == 0 && r.mayNeedLearned(local) {
 		err = r.repairLearned()
 	}

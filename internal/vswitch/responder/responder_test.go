@@ -213,13 +213,24 @@ func TestOwnIPReturnsToThePortsMAC(t *testing.T) {
 	} {
 		f.records = append(f.records, entry.Record{Partition: entry.NewPartitionID(entry.PartitionLocalPorts, 1), Entry: added})
 	}
-	f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, localIP, otherMAC}, gatewayIP))
+	answer := func(request flow.Request, mac entry.MAC) {
+		f.exchange(t, request, encodeARPReply(Neighbor{1, localIP, mac}, Neighbor{MAC: agentMAC}))
+	}
+	require.Equal(t, [][]byte{encodeProbe(localIP)}, f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, localIP, otherMAC}, gatewayIP)))
+	require.NotContains(t, f.flows, key, "a request alone")
+	answer(flow.RequestUnverifiedARP, localMAC)
+	answer(flow.RequestPortARP, otherMAC)
+	require.NotContains(t, f.flows, key, "both devices answer")
+	for range maxQueryAge {
+		require.NoError(t, f.Tick())
+	}
+	answer(flow.RequestPortARP, otherMAC)
 	for range refreshAge {
 		require.NoError(t, f.Tick())
 	}
 	require.Equal(t, []entry.MAC{otherMAC}, f.flows[key])
 	require.Contains(t, f.frames, encodeProbe(localIP))
-	f.exchange(t, flow.RequestUnverifiedARP, encodeARPReply(Neighbor{1, localIP, localMAC}, Neighbor{MAC: agentMAC}))
+	answer(flow.RequestUnverifiedARP, localMAC)
 	require.NotContains(t, f.flows, key)
 }
 

@@ -23,7 +23,7 @@ func (r *Responder) handleUnverifiedARP(packet *Packet) error {
 		if !local.mayRedirectOwnIP(port, sender.IP) {
 			return nil
 		}
-		return r.putDelivery(local, port, sender)
+		return r.learnOwnIP(local, port, sender, true)
 	}
 	offered := r.findLease(port)
 	if offered == nil || target != offered.getServerIP() || slices.Contains(port.ips, target) {
