@@ -15,7 +15,10 @@ socket=' net(/http)? ' no_socket='testbed/sim|^[^ ]*/view '
 virtual_time='testing/synctest|testbed/simnet'
 # These run on one goroutine, so the race detector would find nothing in their long simulations.
 sequential='^[^ ]*/consensus/(replica|health)'
-mapfile -t cluster_packages < <(list_packages "$cluster" testbed/qemutest)
+# These check the promises' deadlines of 1 and 5 s under load.
+deadline='testbed/(runner|checker|history) '
+mapfile -t cluster_packages < <(list_packages "$cluster" "testbed/qemutest|$deadline")
+mapfile -t deadline_packages < <(list_packages "$cluster" testbed/qemutest | grep -Fx -f <(list_packages "$deadline"))
 mapfile -t guest_packages < <(list_packages testbed/qemutest)
 mapfile -t socket_packages < <(list_packages "$socket" "$cluster|$no_socket")
 mapfile -t socket_race_packages < <(list_packages "$socket" "$cluster|$no_socket|$virtual_time")
@@ -66,6 +69,8 @@ run_main_stages() {
   local parallel_count=$((core_count >= 8 ? 2 * core_count : 1))
   HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" -parallel $parallel_count "${cluster_packages[@]}"
   wait
+
+  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests of deadlines" -parallel $parallel_count "${deadline_packages[@]}"
 
   # Beside loaded clusters, an emulated guest can need more than the client's 2 s for a TLS handshake.
   HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests with guests" -parallel $parallel_count "${guest_packages[@]}"

@@ -14,8 +14,8 @@ import (
 const (
 	// slotVariable names a directory of lock files that the test processes of several packages share.
 	slotVariable = "HOLDFAST_TEST_SLOT_DIRECTORY"
-	// coresPerSlot covers the 2.5 cores that a small loaded cluster uses on average.
-	coresPerSlot     = 3
+	// coresPerSlot covers the 2.5 cores that a small loaded cluster uses on average, also while a host takes a quarter of them.
+	coresPerSlot     = 4
 	slotPollInterval = 100 * time.Millisecond
 )
 

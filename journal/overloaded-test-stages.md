@@ -1,0 +1,11 @@
+# Scenarios missed their deadlines on an overloaded test machine
+
+**Found by** a full CI run, and before it by fixers, who are models, on a busy machine.
+
+**Symptom.** `cold-start`, `chaos`, `majority-loss` and `majority-partition` had late changes or slow refusals. In each, the driver itself had not run for 340 to 698 ms. The load average was 230 to 320 on 32 cores, and just after the run the host was taking a quarter of them.
+
+**Cause.** One stage ran the scenarios beside the race detector's clusters and about 100 cluster tests that take no slot, and it allowed one loaded cluster per three cores. Nothing was left for a host that takes some.
+
+**Fix.** The packages that check deadlines have a stage of their own, and a slot has four cores. No limit, timing, workload or seed changed.
+
+**Cost.** CI takes longer.
