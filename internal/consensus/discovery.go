@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -70,6 +71,9 @@ func (n *Node) ListSilentSeeds() []string {
 // A file system with checksums reports corruption as a read error, and so does a bad sector. But that
 // error may also be transient, or affect every member, so the content is given up only while others have a quorum.
 func (n *Node) shouldReplaceDirectory(err error) bool {
+	if errors.Is(err, logstore.ErrOpenAbandoned) {
+		return false
+	}
 	if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.EBADMSG) {
 		return errors.Is(err, ErrCorrupt)
 	}

@@ -166,3 +166,19 @@ func TestUnreadableDirectoryIsKeptAfterAQuickRestart(t *testing.T) {
 	require.Zero(t, member.countQuarantines(), "the log was set aside")
 	require.ErrorIs(t, err, syscall.EIO)
 }
+
+func TestWriteErrorAtAStartSetsNothingAside(t *testing.T) {
+	t.Parallel()
+	var fault atomic.Pointer[diskFault]
+	c := startTestCluster(t, 3, injectFaults(&fault))
+	leader, followers := c.waitForLeader()
+	member := followers[0]
+	member.stop()
+	fault.Store(&diskFault{member.getWALPattern(), errorfs.OpIsWrite, syscall.EIO})
+	config := member.config
+	config.Listener, config.StateMachine, config.Seeds = member.duplicateListener(), &listMachine{t: t}, []string{leader.address}
+	_, err := Start(config)
+	require.Zero(t, member.countQuarantines(), "the log was set aside")
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotErrorIs(t, err, ErrCorrupt)
+}

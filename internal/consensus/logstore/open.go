@@ -24,6 +24,10 @@ import (
 // backgroundRetryDelay paces Pebble, which repeats a failed flush or compaction at once and without end.
 const backgroundRetryDelay = 100 * time.Millisecond
 
+// ErrOpenAbandoned marks a failure of Open after the whole log was read. Pebble may still
+// hold its lock and use the directory, so this process must neither move nor reopen that.
+var ErrOpenAbandoned = errors.New("cannot open the log for writing")
+
 // Options configures a Store.
 type Options struct {
 	FileSystem vfs.FS
@@ -182,6 +186,9 @@ func openPebble(directory string, options Options, isReadOnly bool) (*Store, err
 				_ = store.Close() // The caller has the first error.
 			}
 		}()
+		if !isReadOnly {
+			failure = fmt.Errorf("%w: %w", ErrOpenAbandoned, failure)
+		}
 		return nil, failure
 	}
 }
