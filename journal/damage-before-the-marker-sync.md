@@ -11,7 +11,7 @@
 | Sync the log and the marker at once | A marker ahead of the log would mean either a torn write or damage. Taking it for damage would make an ordinary power cut need `force-quorum`. |
 | Write the last batch into the marker too, and repair from it | No added latency, but a second log, with twice the bytes. |
 
-**Cost.** Each write of the log takes two syncs in sequence, so a commit takes one sync longer. The `slow_disk` threshold of 20 ms applies to both together.
+**Cost.** Each write of the log takes two syncs in sequence, so a commit takes one sync longer. The `slow_disk` threshold applies to both together, so it went from 20 to 40 ms (`TestDiskWithSyncsBelowTheThresholdIsNotSuspected`).
 
 `holdfast bench --profile nalora --scenario crash-leader`, alternately before and after, on 32 idle cores of an AMD EPYC. Times are in ms. No run had a violation or a redundant write.
 

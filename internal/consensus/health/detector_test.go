@@ -71,6 +71,13 @@ func TestFaultIsDetectedNamedAndReleased(t *testing.T) {
 	}
 }
 
+func TestDiskWithSyncsBelowTheThresholdIsNotSuspected(t *testing.T) {
+	s := newSimulation(1, 3, 0, nil)
+	s.nodes[0].progress.SyncDelay = 2 * 18 * ms
+	s.runFor(5 * time.Second)
+	require.Empty(t, s.verdicts)
+}
+
 func TestSuspectLearnsItsVerdict(t *testing.T) {
 	s := newSimulation(1, 3, 0, nil)
 	faults["slow_disk"].inject(s.nodes[0])
