@@ -15,7 +15,7 @@ Only the newest WAL counts for the first, because each start writes one, so a di
 
 Counting every directory without a marker as a copy was rejected: a single voter that is upgraded with a reboot would need `resume`.
 
-**Cost.** If the data directories of all voters are copied to other disks as part of the upgrade, the cluster waits for `resume`, as it does for this release's. So does `TestDataDirectoryOfEachReleaseOpens`, which copies its files and is indistinguishable from the fork. A clock that was set back can have the same effect, once. A second tester showed another way: every voter's directory was moved under the earlier release, nothing was written and no agent connected since, and all voters reboot into this release at once. A WAL that is younger than the other files would show such a start, but a slow `cp -r` leaves that too, so it still waits.
+**Cost.** If the data directories of all voters are copied to other disks as part of the upgrade, the cluster waits for `resume`, as it does for this release's. So does `TestDataDirectoryOfEachReleaseOpens`, which copies its files and is indistinguishable from the fork. A clock that was set back can have the same effect, once. A second tester, a model, showed that the second rule also held for directories that were moved with `cp -a` and had run since without any command. It now applies only if no file has a kept modification time. After a plain `cp -r` and no command, a start leaves nothing that a slow copy would not, so such a cluster waits too.
 
 **Limits.** A file system without creation times shows no such copy. Nor does a copy without its modification times, if it is put beside older files or its log has no command. Those remain in the README's row for snapshots.
 

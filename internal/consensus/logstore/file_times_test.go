@@ -12,20 +12,28 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-// fileClockStep exceeds the resolution of the kernel's file times.
-const fileClockStep = 30 * time.Millisecond
+// waitForFileClock returns once the kernel's coarse file times are later than the call.
+func waitForFileClock(t *testing.T) {
+	path, start := filepath.Join(t.TempDir(), "clock"), time.Now()
+	require.Eventually(t, func() bool {
+		if os.WriteFile(path, []byte{0}, 0o600) != nil {
+			return false
+		}
+		info, err := os.Stat(path)
+		return err == nil && info.ModTime().After(start.Add(10*time.Millisecond))
+	}, time.Minute, 5*time.Millisecond)
+}
 
 // writeWithoutMarker appends a command as an earlier release does.
 func writeWithoutMarker(t *testing.T, directory string, index uint64) {
 	store, _, err := openStore(t, vfs.Default, directory)
 	require.NoError(t, err)
-	time.Sleep(fileClockStep)
 	write := buildWrite(0, index, index, 1)
 	write.Entries[0].Data = schema.NewCommandEntry(schema.EntryHeader{UnixNano: time.Now().UnixNano()}, []byte("command")).Data
 	require.NoError(t, store.Write(write))
 	require.NoError(t, store.Close())
 	require.NoError(t, os.Remove(filepath.Join(directory, MarkerFileName)))
-	time.Sleep(fileClockStep)
+	waitForFileClock(t)
 }
 
 // replaceFiles makes each file that matches pattern a copy of itself, with its modification time, as rsync does.
@@ -54,6 +62,14 @@ func TestCopyOfALogWithoutAMarkerIsRecognized(t *testing.T) {
 			replaceFiles(t, filepath.Join(directory, "*.log"))
 			return directory
 		}, true},
+		"moved_and_started_since": {func(t *testing.T, directory string) string {
+			replaceFiles(t, filepath.Join(directory, "*"))
+			store, _, err := openStore(t, vfs.Default, directory)
+			require.NoError(t, err)
+			require.NoError(t, store.Close())
+			require.NoError(t, os.Remove(filepath.Join(directory, MarkerFileName)))
+			return directory
+		}, false},
 		"moved_and_used_since": {func(t *testing.T, directory string) string {
 			replaceFiles(t, filepath.Join(directory, "*"))
 			writeWithoutMarker(t, directory, 2)

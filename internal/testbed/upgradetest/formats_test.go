@@ -124,6 +124,21 @@ func TestSingleVoterThatIsUpgradedWithARebootResumesUnaided(t *testing.T) {
 	d.startController(d.current)
 }
 
+func TestVotersThatAreUpgradedInAPowerCutResumeUnaided(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, cluster.Options{VoterCount: 3})
+	_, err := d.Commit(d.ctx, buildEmptyChange())
+	require.NoError(t, err)
+	for _, controller := range d.Controllers {
+		require.NoError(t, controller.PowerOff())
+	}
+	for _, controller := range d.Controllers {
+		controller.Command[0] = d.current
+		require.NoError(t, controller.Start())
+	}
+	require.NoError(t, d.WaitUntilReady(d.ctx))
+}
+
 func TestBackupOfEachReleaseRestores(t *testing.T) {
 	runWithEachFixture(t, func(_ *testing.T, d *deployment, f fixture) {
 		d.restoreBackup(d.current, f.getPath("intent.backup"))
