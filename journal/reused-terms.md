@@ -20,6 +20,6 @@
 
 **Cost.** 4 bytes of memory for each entry in the log, and up to 6 bytes in each append and 5 in each read confirmation. No feature version.
 
-**Limits.** A digest is unknown, and so matches, before the first command after a log's compacted entry if the process has started or installed a checkpoint since, and for an entry that the leader has not synced yet. A leader of an earlier release sends none, so only the second check and the index apply to it. If the returning voter wins an election instead, the others report that they have diverged: one of the two histories is lost either way.
+**Limits.** A digest is unknown, and so matches, before the first command after a log's compacted entry if the process has started or installed a checkpoint since, and for an entry that the leader has not synced yet. A leader of an earlier release sends none, so only the second check and the index apply to it (`TestHistoriesThatReuseATermAreToldApartWithoutDigests` is expected to fail). If the returning voter wins an election instead, the others report that they have diverged: one of the two histories is lost either way.
 
 **Tests.** `TestHistoriesThatReuseATermAreToldApart` has a lost history that is shorter than the new one, as long, and longer. Without the fix, five of its six lengths failed. `TestAppendShowsAReusedTerm`.

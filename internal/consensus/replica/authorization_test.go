@@ -194,3 +194,20 @@ func TestFounderWithoutAnOriginRecognizesItsCluster(t *testing.T) {
 		requireResumed(t, s, absent)
 	}
 }
+
+func TestLaterMembershipOfAnotherFoundingIsRecognizedWithoutAnOrigin(t *testing.T) {
+	_, _, followers := startSimulation(t, 1, nil)
+	r := followers[0].replica
+	founding := r.membership.CloneVT()
+	founding.SetOrigin()
+	founding.Index++
+	require.True(t, r.isOtherFounding(founding), "a member was initialized again at a later feature version")
+
+	// A leader of the earlier release keeps the origin at an addition, and records no ancestor.
+	extended := founding.CloneVT()
+	extended.Index = r.committedIndex + 100
+	extended.Members = append(extended.Members, &schema.Member{Name: "node-09", PeerAddress: "node-09:1"})
+	require.False(t, r.isOtherFounding(extended))
+	extended.SetOrigin()
+	require.True(t, r.isOtherFounding(extended))
+}

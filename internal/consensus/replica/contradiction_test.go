@@ -147,33 +147,47 @@ func TestSeedThatAnEarlierReleaseInitializedIsNoEvidence(t *testing.T) {
 	requireResumed(t, s, voters[0])
 }
 
-// The new history has 3 writes. With 100, the lost one has been compacted beyond them.
+// checkReusedTermIsNoticed loses lostWriteCount writes, repeats their term with 3 others, and starts their holder.
+// After an election, the leader's append starts at the end of the holder's log and repeats none of its entries.
+func checkReusedTermIsNoticed(t *testing.T, s *simulation, lostWriteCount int, hasElection bool) {
+	restored, holder, lagging := s.nodes[0], s.nodes[1], s.nodes[2]
+	restored.isForked, holder.isForked = true, true
+	oldDisk, oldRecord := restored.disk, restored.record
+	startNodes(restored, holder)
+	s.runFor(time.Second)
+	holder.writeToFork(lostWriteCount)
+	s.runFor(time.Second)
+	restored.crash(true)
+	holder.crash(true)
+	s.runFor(time.Second) // A heartbeat in flight would tell the lagging voter the term.
+	restored.disk, restored.record, restored.isForked = oldDisk, oldRecord, false
+	startNodes(restored, lagging)
+	for range 3 {
+		requireResumed(t, s, restored)
+	}
+	require.Equal(t, holder.disk.state.Term, restored.disk.state.Term)
+	if hasElection {
+		restored.crash(true)
+		restored.start()
+		requireResumed(t, s, restored)
+	}
+
+	holder.start()
+	s.runFor(recoveryTimeout)
+	require.True(t, holder.disk.state.IsDiverged, "the other history was not noticed")
+	requireWaiting(t, s, holder, "diverged")
+	require.False(t, holder.replica.GetReplicaLag().IsValid, "it has answered from the lost history")
+	require.NoError(t, s.proposeAndWait(lagging))
+}
+
+// With 100 writes, the lost history has been compacted beyond the new one.
 func TestHistoriesThatReuseATermAreToldApart(t *testing.T) {
 	for _, lostWriteCount := range []int{1, 2, 3, 4, 20, 100} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprintf("lost_writes_%d_seed_%d", lostWriteCount, seed), func(t *testing.T) {
-				s := newSimulation(seed, 3, 0)
-				restored, holder, lagging := s.nodes[0], s.nodes[1], s.nodes[2]
-				restored.isForked, holder.isForked = true, true
-				oldDisk, oldRecord := restored.disk, restored.record
-				startNodes(restored, holder)
-				s.runFor(time.Second)
-				holder.writeToFork(lostWriteCount)
-				s.runFor(time.Second)
-				restored.crash(true)
-				holder.crash(true)
-				s.runFor(time.Second) // A heartbeat in flight would tell the lagging voter the term.
-				restored.disk, restored.record, restored.isForked = oldDisk, oldRecord, false
-				startNodes(restored, lagging)
-				for range 3 {
-					requireResumed(t, s, restored)
+				for _, hasElection := range []bool{false, true} {
+					checkReusedTermIsNoticed(t, newSimulation(seed, 3, 0), lostWriteCount, hasElection)
 				}
-				require.Equal(t, holder.disk.state.Term, restored.disk.state.Term)
-
-				holder.start()
-				requireWaiting(t, s, holder, "diverged")
-				require.False(t, holder.replica.GetReplicaLag().IsValid, "it has answered from the lost history")
-				require.NoError(t, s.proposeAndWait(lagging))
 			})
 		}
 	}

@@ -29,3 +29,11 @@ func TestVoterThatIsRestoredWithItsMemoryLosesNoWrite(t *testing.T) {
 		}))
 	})
 }
+
+func TestHistoriesThatReuseATermAreToldApartWithoutDigests(t *testing.T) {
+	knownbug.ExpectFailure(t, "the other history was not noticed", func(t *testing.T) {
+		s := newSimulation(1, 3, 0)
+		s.removeDigests()
+		checkReusedTermIsNoticed(t, s, 2, true)
+	})
+}
