@@ -10,4 +10,4 @@
 
 **Tests.** `TestPortWithTheGatewayMACFromBeforeTheRaiseInterruptsNobody`, `TestConnectionsOfAProviderNetworkSurviveTheRaise` and `TestForeignPortOfAProviderNetworkHasAnAlias`.
 
-**Cost.** The raise rewrites the stored ports of provider networks. While only some switches have the raise, the other ports of the provider network can lose packets to such a port; that was not measured. A physical network that admits only known MACs must admit the aliases first. Each aliased IP has one more local flow.
+**Cost.** The raise rewrites the stored ports of provider networks. While only some switches have the raise, the other ports of the provider network can lose packets to such a port; that was not measured. A tester, a model, showed that with `--allow-unchecked` it lasted as long as the port's agent was down, so the raise now refuses that case and names the port (`TestRaiseWaitsForTheAgentOfAPortThatGetsAnAlias`). An agent that stops between that check and its write still leaves the port cut off from them. A physical network that admits only known MACs must admit the aliases first. Each aliased IP has one more local flow.

@@ -29,21 +29,26 @@ const (
 type hostCheck struct {
 	// failed and unchecked have one "HYPERVISOR (reason)" for each host that would break, and for each that may.
 	failed, unchecked []string
+	// uncheckedIDs has the hypervisors of unchecked.
+	uncheckedIDs []string
 }
 
 // checkHosts asks the agents about target, which all connected ones support.
 func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*holdfastv1.AgentStatus) (check hostCheck) {
 	snapshot := c.machine.GetHypervisorSnapshot()
 	describe := func(hypervisor, reason string) string { return fmt.Sprintf("%s (%s)", hypervisor, reason) }
+	addUnchecked := func(hypervisor, reason string) {
+		check.unchecked, check.uncheckedIDs = append(check.unchecked, describe(hypervisor, reason)), append(check.uncheckedIDs, hypervisor)
+	}
 	query := &peerapi.QuerySwitchesRequest{Kind: protocol.Query_KIND_CHECK_FEATURE_VERSION, FeatureVersion: target}
 	for _, agent := range agents {
 		switch {
 		// A hypervisor that is not registered, or has never had an agent, has no traffic to lose.
 		case !agent.Registered || agent.State == agentUnconnected && !snapshot.MayHaveHadAgent(agent.Hypervisor):
 		case agent.State == agentUnconnected:
-			check.unchecked = append(check.unchecked, describe(agent.Hypervisor, "no agent is connected"))
+			addUnchecked(agent.Hypervisor, "no agent is connected")
 		case agent.SupportedFeatureVersion < firstCheckingFeatureVersion:
-			check.unchecked = append(check.unchecked, describe(agent.Hypervisor, "its agent is of a release without this check"))
+			addUnchecked(agent.Hypervisor, "its agent is of a release without this check")
 		default:
 			query.Hypervisors = append(query.Hypervisors, agent.Hypervisor)
 		}
@@ -57,7 +62,7 @@ func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*ho
 			}
 		}
 		if reply.Error != "" {
-			check.unchecked = append(check.unchecked, describe(reply.Hypervisor, reply.Error))
+			addUnchecked(reply.Hypervisor, reply.Error)
 		} else if len(messages) > 0 {
 			check.failed = append(check.failed, describe(reply.Hypervisor, messages[0]))
 		}
@@ -73,6 +78,23 @@ func (h hostCheck) listBlockers(target uint32, allowsUnchecked bool) (blockers [
 		blockers = append(blockers, fmt.Sprintf("these hypervisors cannot be checked for %d, which --allow-unchecked accepts: %s", target, joinBlockerNames(h.unchecked)))
 	}
 	return blockers
+}
+
+// listAliasBlockers names the ports on hypervisors that the raise to target would give an alias. A switch without the raise drops the frames to it.
+func (c *controller) listAliasBlockers(target uint32, hypervisors []string) []string {
+	snapshot, release := c.machine.ShareSnapshot()
+	defer release()
+	var ports []string
+	for _, hypervisor := range hypervisors {
+		for _, port := range snapshot.ListPortsThatGetAnAlias(hypervisor, target) {
+			ports = append(ports, fmt.Sprintf("%s (on %s)", port.ID, hypervisor))
+		}
+	}
+	if len(ports) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("these ports get another MAC in their provider network at %d, and would be cut off until their agent has the raise; start it or unbind them: %s",
+		target, joinBlockerNames(ports))}
 }
 
 func joinBlockerNames(names []string) string {

@@ -58,7 +58,8 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 	if err != nil {
 		return nil, err
 	}
-	if blockers := c.checkHosts(ctx, target, agents).listBlockers(target, request.AllowUnchecked); len(blockers) > 0 {
+	check := c.checkHosts(ctx, target, agents)
+	if blockers := append(check.listBlockers(target, request.AllowUnchecked), c.listAliasBlockers(target, check.uncheckedIDs)...); len(blockers) > 0 {
 		return nil, newRaiseRefusal(target, blockers)
 	}
 	summary := summarizeAgents(agents, maxListedAgents)

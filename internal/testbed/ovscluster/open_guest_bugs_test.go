@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -164,17 +165,17 @@ func TestAnnouncementsOfManyPortsCannotExhaustTheSharedMeter(t *testing.T) {
 		s := newSite(t)
 		s.applyIntent(t, append(newTenant("red"), intenttest.Put(newPort("red-1", netip.MustParseAddr("10.0.1.9"), "hv-1")))...)
 		var guests []*machine
-		for index := range 12 {
+		for index := range 16 {
 			guests = append(guests, s.addMachine(t, 0, "red-1", fmt.Sprint("10.0.1.", 10+index)))
 			s.addPair(t, guests[index], virtualIP.String()+"/32", "")
 			guests[index].ip = virtualIP
 		}
-		for range 10 {
-			for _, guest := range guests {
-				guest.sendARPRequests(t, 20, virtualIP)
-			}
+		var senders sync.WaitGroup
+		for _, guest := range guests {
+			senders.Go(func() { guest.sendARPRequests(t, 1000, virtualIP) })
 		}
-		time.Sleep(silenceDuration)
+		senders.Wait()
+		time.Sleep(2 * silenceDuration)
 		require.Regexp(t, `\n0: packet_count:0 `, s.hosts[1].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=60001"), "the meter of all tenants has dropped announcements")
 	})
 }
@@ -188,12 +189,16 @@ func TestFloatingIPsThatShareAZoneKeepTheirFragments(t *testing.T) {
 		}))...)
 		s.outside.MustRun(t, "ip route add 198.51.96.0/20 dev eth0")
 		server := s.outside.openEndpoint(t, s.outside.ip, 4500)
+		var clients []*endpoint
 		// The addresses are 2,767 apart.
-		for index, tenant := range [][2]string{{"red", "198.51.100.10"}, {"blue", "198.51.110.217"}} {
+		for _, tenant := range [][2]string{{"red", "198.51.100.10"}, {"blue", "198.51.110.217"}} {
 			guest := s.addMachine(t, 0, tenant[0]+"-1", "10.0.1.10", tenant[0]+"-open")
 			s.putFloatingIP(t, tenant[1], guest)
 			guest.waitForPing(t, s.outside)
-			_, err := guest.openEndpoint(t, guest.ip, 4500).WriteToUDPAddrPort(make([]byte, 2400), server.address)
+			clients = append(clients, guest.openEndpoint(t, guest.ip, 4500))
+		}
+		for index, client := range clients {
+			_, err := client.WriteToUDPAddrPort(make([]byte, 2400), server.address)
 			require.NoError(t, err)
 			require.NoError(t, server.SetReadDeadline(time.Now().Add([]time.Duration{deliveryTimeout, 5 * time.Second}[index])))
 			_, err = server.Read(make([]byte, 2400))

@@ -126,10 +126,10 @@ func TestConnectionsOfAProviderNetworkSurviveTheRaise(t *testing.T) {
 	s.makeForeign(t, foreign, foreign.port.Mac, "blue-open")
 	clientEnd, serverEnd := client.openEndpoint(t, client.ip, 5000), server.openEndpoint(t, server.ip, 5000)
 	serverEnd.address = netip.AddrPortFrom(s.putFloatingIP(t, "198.51.100.10", server).ip, 5000)
-	clientEnd.requireExchange(t, serverEnd)
 	// This machine ignores the announcement of the alias.
 	s.outside.MustRun(t, "ip neighbor replace %s lladdr %s dev eth0", foreign.ip, foreign.port.Mac)
 	connections := []net.Conn{s.outside.requireConnection(t, foreign, 80), client.requireConnection(t, foreign, 80)}
+	clientEnd.requireExchange(t, serverEnd)
 
 	s.waitForCommand(t, 0, "raised", "feature-version raise 4")
 	s.applyIntent(t, intenttest.Put(client.port), intenttest.Put(server.port))
@@ -163,4 +163,19 @@ func TestPairOrFloatingIPIsNoMemberInAPrivateNetwork(t *testing.T) {
 	for _, receiver := range []*machine{own, foreign} {
 		require.False(t, private.canSendDatagram(t, private.ip, receiver, 2*silenceDuration), "a floating IP at %s", receiver.port.Id)
 	}
+}
+
+func TestRaiseWaitsForTheAgentOfAPortThatGetsAnAlias(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newProviderSiteWithOptions(t, cluster.Options{FeatureVersion: intent.FeatureVersion3})
+	s.shareNetwork(t)
+	foreign, own := newPort("public", netip.MustParseAddr("198.51.100.66"), "hv-1"), newPort("public", netip.MustParseAddr("198.51.100.20"), "hv-1")
+	foreign.Tenant = "blue"
+	s.applyIntent(t, intenttest.Put(foreign), intenttest.Put(own))
+	s.Agents[1].Kill()
+	s.waitForCommand(t, 2, "unbind them: "+foreign.Id+" (on hv-1)", "feature-version raise 4 --allow-unchecked --dry-run")
+	foreign.Hypervisor = ""
+	_, err := s.Commit(s.ctx, intenttest.Put(foreign))
+	require.NoError(t, err)
+	s.waitForCommand(t, 0, "raised", "feature-version raise 4 --allow-unchecked")
 }
