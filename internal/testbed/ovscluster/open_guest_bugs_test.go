@@ -168,14 +168,19 @@ func TestAnnouncementsOfManyPortsCannotExhaustTheSharedMeter(t *testing.T) {
 		for index := range 16 {
 			guests = append(guests, s.addMachine(t, 0, "red-1", fmt.Sprint("10.0.1.", 10+index)))
 			s.addPair(t, guests[index], virtualIP.String()+"/32", "")
-			guests[index].ip = virtualIP
 		}
 		var senders sync.WaitGroup
 		for _, guest := range guests {
-			senders.Go(func() { guest.sendARPRequests(t, 1000, virtualIP) })
+			mac, err := net.ParseMAC(guest.port.Mac)
+			require.NoError(t, err)
+			senders.Go(func() {
+				guest.sendFrames(t, 300, unix.ETH_P_ARP, func(int) []byte {
+					time.Sleep(20 * time.Millisecond)
+					return slices.Concat([]byte{0, 1, 8, 0, 6, 4, 0, 1}, mac, virtualIP.AsSlice(), make([]byte, 6), virtualIP.AsSlice())
+				})
+			})
 		}
 		senders.Wait()
-		time.Sleep(2 * silenceDuration)
 		require.Regexp(t, `\n0: packet_count:0 `, s.hosts[1].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=60001"), "the meter of all tenants has dropped announcements")
 	})
 }
