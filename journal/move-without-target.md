@@ -36,4 +36,4 @@ My first version sent two packets for each connection, as a migration does in ea
 
 ## Left open
 
-The direction is lost if the former agent is down or of an earlier release, if no other hypervisor has a port in the routing domain while the former one has none left, and for other protocols than TCP and UDP. Nothing else knows the direction in the first case. The second would need the stored field. `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` is an expected failure.
+The direction is lost if the former agent is down or of an earlier release, if no hypervisor has another port of the routing domain both before and after the move, as an independent tester, a model, showed with two ports in one transaction, and for other protocols than TCP and UDP. Nothing else knows the direction in the first case. The second would need the stored field. `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` and `TestPortsThatMoveTogetherKeepTheirConnections` are expected failures.

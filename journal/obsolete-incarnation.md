@@ -11,3 +11,5 @@
 **Tests.** `incarnation_test.go` in `internal/agent`.
 
 **Cost.** Nine bytes in a standby's `Status`. An agent reaches a restored cluster up to 1 s later, and not at all while a controller of its own incarnation is current. A controller of an earlier release sends no hash, so the agent learns its incarnation only from a session.
+
+**A regression.** The agent kept what such a session had shown across connections, and so avoided that controller after a restore; another tester, a model, found that. It now forgets the incarnation at each handshake (`TestIncarnationOfAControllerIsForgottenWithItsConnection`).

@@ -64,3 +64,19 @@ func TestAgentWhoseIncarnationIsGoneTakesAnother(t *testing.T) {
 		}
 	}
 }
+
+// A controller of an earlier release states its incarnation only in a snapshot.
+func TestIncarnationOfAControllerIsForgottenWithItsConnection(t *testing.T) {
+	m := newSteadyModel(t, 1, 3)
+	first := m.selector.candidates[0]
+	m.deliverEvent(func(s *selector) { s.recordSnapshotBegin("before the restore", false) })
+	m.setBehavior(0, 1, behaviorStopped)
+	m.waitUntil(5*time.Second, func() bool { return m.isServed() && m.selector.master.candidate != first })
+	m.deliverEvent(func(s *selector) {
+		s.recordSnapshotBegin("after the restore", false)
+		s.pinnedClusterHash = s.master.clusterHash
+	})
+	m.completeStatus = func(c *modelConnection) { c.status.AcceptsReturn = c.candidate == first && !c.hasHello }
+	m.setBehavior(0, 1, behaviorHealthy)
+	m.waitUntil(20*time.Second, func() bool { return m.isServed() && m.selector.master.candidate == first })
+}

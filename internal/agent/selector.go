@@ -44,7 +44,7 @@ type candidate struct {
 	lastDial instant
 	// stallCount counts the sessions whose frames stopped arriving, since one that outlasted the hold-down.
 	stallCount int
-	// clusterHash is the last protocol.HashClusterID that it has stated, or 0.
+	// clusterHash is the last protocol.HashClusterID that it has stated since its last handshake, or 0.
 	clusterHash uint64
 }
 
@@ -173,6 +173,7 @@ func (s *selector) recordConnection(c *contact) {
 // recordHandshake takes the name in c's certificate.
 func (s *selector) recordHandshake(c *contact, peerName string) {
 	c.peerName, c.openTime, c.askTime = peerName, s.now, 0
+	c.clusterHash = 0 // The controller may have been restored, and an earlier release would not say so.
 	if s.master.contact != nil && s.master.peerName == peerName {
 		s.close(c, errIsMaster, 0)
 	} else {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -174,4 +175,17 @@ func TestDeletedHypervisorRetainsNoZone(t *testing.T) {
 	former.records = nil
 	former.ReadPorts()
 	require.Empty(t, former.retained)
+}
+
+// Every hypervisor that the former one knows has lost the network in the same transaction.
+func TestPortsThatMoveTogetherKeepTheirConnections(t *testing.T) {
+	knownbug.ExpectFailure(t, "the connections have not arrived", func(t *testing.T) {
+		hosts, now := newRelocationHosts(), time.Now()
+		for _, h := range hosts {
+			h.setView(newHost, 7)
+		}
+		hosts[contactHost].deleteRecords(entry.KindMACLocation)
+		runPasses(t, hosts, &now, time.Minute, nil)
+		require.Equal(t, movedConnectionCount, hosts[newHost].installedCount, "the connections have not arrived")
+	})
 }
