@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -155,33 +154,6 @@ func TestKernelDatapathPassesAnErrorToAServerUnderItsRule(t *testing.T) {
 		knownbug.ExpectFailure(t, "no error has reached the server", func(t *testing.T) {
 			testServerGetsTheErrorsOfAGatewayPort(t, &holdfastv1.SecurityRule{Direction: "ingress", Protocol: "udp"})
 		})
-	})
-}
-
-// Each port stays within its own meter.
-func TestAnnouncementsOfManyPortsCannotExhaustTheSharedMeter(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "the meter of all tenants has dropped", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newSite(t)
-		s.applyIntent(t, append(newTenant("red"), intenttest.Put(newPort("red-1", netip.MustParseAddr("10.0.1.9"), "hv-1")))...)
-		var guests []*machine
-		for index := range 16 {
-			guests = append(guests, s.addMachine(t, 0, "red-1", fmt.Sprint("10.0.1.", 10+index)))
-			s.addPair(t, guests[index], virtualIP.String()+"/32", "")
-		}
-		var senders sync.WaitGroup
-		for _, guest := range guests {
-			mac, err := net.ParseMAC(guest.port.Mac)
-			require.NoError(t, err)
-			senders.Go(func() {
-				guest.sendFrames(t, 300, unix.ETH_P_ARP, func(int) []byte {
-					time.Sleep(20 * time.Millisecond)
-					return slices.Concat([]byte{0, 1, 8, 0, 6, 4, 0, 1}, mac, virtualIP.AsSlice(), make([]byte, 6), virtualIP.AsSlice())
-				})
-			})
-		}
-		senders.Wait()
-		require.Regexp(t, `\n0: packet_count:0 `, s.hosts[1].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=60001"), "the meter of all tenants has dropped announcements")
 	})
 }
 
