@@ -8,4 +8,6 @@
 
 **Fix.** The packages that check deadlines have a stage of their own, and a slot has four cores. No limit, timing, workload or seed changed.
 
+The tests with QEMU guests took no slot at all, and had grown to over 20 guests of two CPUs each, at once. When other work ran beside that stage, 15 of them failed, with soft lockups of the guest's kernel or expired timeouts. A guest now takes a slot of three cores.
+
 **Cost.** CI takes longer.

@@ -102,7 +102,7 @@ func TestBinaryLinksNoTestCode(t *testing.T) {
 	const testify = "github.com/stretchr/testify"
 	testOnly := []string{
 		"internal/testbed/planted", "internal/testbed/qemutest", "internal/testbed/clustertest", "internal/testbed/browsertest", "internal/testbed/release",
-		"internal/testbed/knownbug",
+		"internal/testbed/knownbug", "internal/testbed/slot",
 		"internal/intent/intenttest", "internal/vswitch/vswitchtest",
 	}
 	for _, name := range testOnly {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/slot"
 )
 
 // startTimeout allows for a machine that many test packages share.
@@ -44,10 +45,10 @@ func runTests(m *testing.M) (err error) {
 		return err
 	}
 	defer os.RemoveAll(binaryDirectory)
-	slotDirectory = cmp.Or(os.Getenv(slotVariable), binaryDirectory)
+	slotDirectory = cmp.Or(os.Getenv(slot.DirectoryVariable), binaryDirectory)
 	reportPrefix := filepath.Join(binaryDirectory, "race")
 	// A test process that a test starts runs within its parent's slot.
-	if err := errors.Join(os.Unsetenv(slotVariable), os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+reportPrefix)); err != nil {
+	if err := errors.Join(os.Unsetenv(slot.DirectoryVariable), os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+reportPrefix)); err != nil {
 		return err
 	}
 	m.Run()

@@ -22,11 +22,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/slot"
 )
 
 // The default clock source, an emulated HPET, makes every clock read a system call.
 // Without address randomization, QEMU reuses the code that it translated for a program.
 const kernelParameters = "console=ttyS0 quiet panic=-1 tsc=reliable clocksource=tsc no_timer_check norandmaps mitigations=off cryptomgr.notests"
+
+// coresPerGuest covers a guest's two CPUs and QEMU's other threads. Guests that lack CPU time miss their timeouts.
+const coresPerGuest = 3
+
+// slotDirectory is read before TestMain removes the variable. Without it, only the flag -parallel limits the guests.
+var slotDirectory = os.Getenv(slot.DirectoryVariable)
 
 // IsGuest reports whether this process runs in a guest that Run has started.
 func IsGuest() bool { return os.Getenv(ovstest.GuestVariable) != "" }
@@ -43,6 +50,9 @@ func Run(t *testing.T, test func(t *testing.T), environment ...string) {
 		return
 	}
 	kernel := requireKernel(t)
+	if slotDirectory != "" {
+		slot.Acquire(t, filepath.Join(slotDirectory, "guest-"), coresPerGuest)
+	}
 	outputDirectory, initrd := t.TempDir(), filepath.Join(t.TempDir(), "initrd")
 	require.NoError(t, kernel.writeInitrd(initrd, initScript, buildJob(t, environment), "virtio_pci", "9pnet_virtio", "9p"))
 	// QEMU's option parser reads a doubled comma as a comma.
