@@ -25,11 +25,13 @@ The shared limits gained nothing, and let one class delay the others. The backpr
 | Reads of 1 KiB | 512; 4 | 4 | 1 of 3 |
 | Reads, calls, rejections and stream messages | 128; 2 | 4 | 0 of 5 |
 | The same | 1,024; 4 | 8 | 1 of 4 |
-| The same (chosen) | 256; 4 | 8 | 0 of 8 |
+| The same | 256; 4 | 8 | 0 of 8 |
 
 Reads alone were not enough: calls that a rate limit has delayed, and messages that a stream has buffered, become runnable without one.
 
-**What is left.** The leader still stalled for about 65 ms in 2 of those 8 runs, against 64 to 434 ms in every run before. In an execution trace of an earlier variant, the long runs were in allocations and flushes while the heap grew from 30 to 670 MB, which suggests page faults and collection. No turn can divide those, so an election remains possible on a loaded host.
+A second reader, a model, then measured that a busy client's median read took 4 times as long merely because 900 watches were open, and 8 times beside 150 busy clients. Turns are therefore taken only for 1 s after 64 goroutines have waited per thread. In alternating runs beside the project's CI, on a host that lost about 8 cores, that build had an election in 4 of 8 runs, the one before in 2 of 4, and the one without turns in 2 of 2. At a load average of 114 to 167 it had one in all 8.
+
+**What is left.** The leader still stalled for about 65 ms in 2 of the table's last 8 runs, against 64 to 434 ms in every run before. In an execution trace of an earlier variant, the long runs were in allocations and flushes while the heap grew from 30 to 670 MB, which suggests page faults and collection. No turn can divide those, so elections still occur on a loaded host.
 
 **Cost.** The floods were served 5,600 to 8,000 times in 4 s, against 6,800 to 14,300. A client's urgent call waits with the other calls of its connection.
 

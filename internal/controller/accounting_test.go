@@ -113,7 +113,6 @@ func TestAcknowledgedWritesAreAuditedAfterAKill(t *testing.T) {
 	content, err := os.ReadFile(auditFile)
 	f.requireNoError(err)
 	diverted, _ := os.ReadFile(filepath.Join(f.Controllers[0].DataDirectory, "audit-fallback.log")) // It exists only after a stall of the disk.
-	content = append(append(content, '\n'), diverted...)
 	audited := map[string]bool{}
 	for line := range strings.Lines(string(content)) {
 		var record struct {
@@ -124,14 +123,19 @@ func TestAcknowledgedWritesAreAuditedAfterAKill(t *testing.T) {
 			audited[record.RequestID] = true
 		}
 	}
-	acknowledgedCount, missingCount := 0, 0
+	acknowledgedCount, missingCount, divertedCount := 0, 0, 0
 	for requestID := range acknowledged.Range {
-		if acknowledgedCount++; !audited[requestID.(string)] {
+		switch acknowledgedCount++; {
+		case audited[requestID.(string)]:
+		case strings.Contains(string(diverted), fmt.Sprintf(`"outcome":"ok","request_id":%q`, requestID)):
+			divertedCount++
+		default:
 			missingCount++
 		}
 	}
 	require.Greater(t, acknowledgedCount, 800)
 	require.Zero(t, missingCount, "acknowledged writes without an audit record")
+	require.Less(t, divertedCount, 300, "only a kill during a stall leaves records in the fallback alone, and not those of a whole round")
 }
 
 func TestDuplicateIdentityIsNamedInsteadOfSucceeding(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -78,19 +77,19 @@ func TestAcknowledgedWriteIsAuditedAfterAPowerCut(t *testing.T) {
 	controller.Kill()
 	auditFile := filepath.Join(controller.DataDirectory, "audit.log") // The power cut affects only this directory.
 	controller.Command = append(controller.Command, "--audit-log", auditFile)
-	f.startControllers(controller)
-	// A call waits only 250 ms for a sync, which a loaded machine can exceed.
-	f.waitUntil(func() error {
-		request := client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24"))
-		if _, err := f.client.Apply(f.ctx, request); err != nil {
-			return err
-		}
+	// A process always waits for its first sync, but only for 250 ms, which a loaded machine can exceed.
+	for checkedCount := 0; checkedCount < 3; {
+		f.startControllers(controller)
+		f.requireNoError(f.WaitUntilReady(f.ctx))
+		request, startedAt := client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24")), time.Now()
+		mustCall(f, f.dial(controller).Apply, request)
+		elapsed := time.Since(startedAt)
 		f.requireNoError(controller.PowerOff())
-		content, err := os.ReadFile(auditFile)
-		if !strings.Contains(string(content), request.RequestId) {
-			f.startControllers(controller)
-			return fmt.Errorf("request %s has no record", request.RequestId)
+		if elapsed < 250*time.Millisecond {
+			checkedCount++
+			content, err := os.ReadFile(auditFile)
+			f.requireNoError(err)
+			require.Contains(t, string(content), request.RequestId)
 		}
-		return err
-	})
+	}
 }

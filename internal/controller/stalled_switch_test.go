@@ -111,10 +111,10 @@ func TestSwitchThatReturnsWithoutOldChangesIsStaleAtOnce(t *testing.T) {
 	epoch, _, connection := f.acquireSession(controller, "hv-0", 0)
 	f.requireNoError(connection.Close())
 	f.apply(putPort(0))
-	time.Sleep(8 * time.Second) // Versions are dated once a second.
+	time.Sleep(6 * time.Second)
 	f.acquireSession(controller, "hv-0", epoch)
 	state := mustCall(f, f.dial(controller).ListAgents, &holdfastv1.ListAgentsRequest{}).Agents[0].State
-	require.NotEqual(t, "current", state, "the switch lacks a change of 8 s ago")
+	require.NotEqual(t, "current", state, "the switch lacks a change of 6 s ago")
 }
 
 func TestSwitchFromBeforeAForcedQuorumIsNeverCurrent(t *testing.T) {

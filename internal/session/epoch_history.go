@@ -22,6 +22,19 @@ func (h epochHistory) recordEpoch(epoch uint64, now time.Time) epochHistory {
 	return append(h, versionSample{epoch, now})
 }
 
+// recordVersion is recordEpoch for the versions of the log. It dates each at most versionSampleInterval early, and reaches back over 6 s.
+func (h epochHistory) recordVersion(version uint64, now time.Time) epochHistory {
+	const maxVersionSampleCount, versionSampleInterval = 64, 100 * time.Millisecond
+	switch count := len(h); {
+	case count > 0 && now.Sub(h[count-1].sampledAt) < versionSampleInterval:
+		h[count-1].version = version
+		return h
+	case count == maxVersionSampleCount:
+		h = h[:copy(h, h[1:])]
+	}
+	return append(h, versionSample{version, now})
+}
+
 // getUnreachedAge returns the time since the oldest epoch above switchVersion was acquired, or 0.
 func (h epochHistory) getUnreachedAge(switchVersion uint64, now time.Time) time.Duration {
 	for _, sample := range h {

@@ -228,6 +228,7 @@ func (h *Hub) Publish(publications ...Publication) {
 			h.applyAcquisition(acquisition)
 		}
 		h.store.Apply(publication.Version, publication.Update)
+		h.versions = h.versions.recordVersion(publication.Version, now)
 	}
 }
 
@@ -247,7 +248,7 @@ func (h *Hub) Reset(version uint64, state iter.Seq[*view.Update]) {
 		}
 		c.subscriber = nil
 	}
-	h.store, h.clusterID = store, clusterID
+	h.store, h.clusterID, h.versions = store, clusterID, h.versions.recordVersion(version, time.Now())
 	h.hasState.Store(true)
 }
 

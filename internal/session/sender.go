@@ -158,9 +158,6 @@ func (s *sender) scanConnections(now time.Time, status *protocol.Status) {
 	if !now.Before(s.nextBacklog) {
 		s.nextBacklog = now.Add(protocol.HeartbeatInterval)
 		s.measureBacklog(now)
-		if h.store != nil {
-			h.versions = h.versions.recordEpoch(h.store.GetVersion(), now)
-		}
 		h.isFull.Store(!h.hasRoom(status))
 		h.isOverloaded.Store(h.isFull.Load() && (!h.keepsUp() || h.packetLimiter.IsOverloaded()))
 	}

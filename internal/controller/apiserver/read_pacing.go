@@ -11,9 +11,13 @@ import (
 // sees a call only after its frames have been parsed and its goroutine has run. The bound on
 // all classes together is therefore at the connections. See journal/combined-floods.md.
 const (
-	// A connection with minPacedCallCount calls in progress is paced while all connections have minFloodCallCount.
+	// A connection with minPacedCallCount calls in progress is paced during a flood, while all connections have minFloodCallCount.
 	minPacedCallCount = 4
 	minFloodCallCount = 256
+	// A flood lasts until floodHoldDuration after floodBacklogPerThread goroutines have last waited for each thread
+	// or for a turn. A controller that is merely busy has shorter bursts, and turns would only delay its clients.
+	floodBacklogPerThread = 64
+	floodHoldDuration     = time.Second
 	// pacedReadBytes holds about 30 small requests.
 	pacedReadBytes = 4 << 10
 	// A turn lasts until fewer than maxRunnablePerThread goroutines wait for each thread, at most maxPollCount times pollInterval.
@@ -25,25 +29,45 @@ const (
 // readPacer lets the reads, calls and stream messages of the connections with many calls take turns, at the rate at which the process can serve them.
 type readPacer struct {
 	callCount atomic.Int64
-	// turn has an element during a turn.
-	turn        chan struct{}
-	isSaturated func() bool
+	// turn has an element during a turn, and waitingCount counts the goroutines that wait for one.
+	turn         chan struct{}
+	waitingCount atomic.Int64
+	// nextSample and floodEnd are durations since startedAt.
+	startedAt            time.Time
+	nextSample, floodEnd atomic.Int64
+	readScheduler        func() (runnableCount, threadCount int64)
 }
 
-func newReadPacer(isSaturated func() bool) *readPacer {
-	return &readPacer{turn: make(chan struct{}, 1), isSaturated: isSaturated}
+func newReadPacer(readScheduler func() (runnableCount, threadCount int64)) *readPacer {
+	return &readPacer{turn: make(chan struct{}, 1), startedAt: time.Now(), readScheduler: readScheduler}
 }
 
-func isSchedulerSaturated() bool {
+func readSchedulerMetrics() (runnableCount, threadCount int64) {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() >= maxRunnablePerThread*samples[1].Value.Uint64()
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+}
+
+// isFlooded samples the scheduler at most once per pollInterval.
+func (p *readPacer) isFlooded() bool {
+	now := int64(time.Since(p.startedAt))
+	if next := p.nextSample.Load(); now >= next && p.nextSample.CompareAndSwap(next, now+int64(pollInterval)) {
+		if runnableCount, threadCount := p.readScheduler(); runnableCount+p.waitingCount.Load() >= floodBacklogPerThread*threadCount {
+			p.floodEnd.Store(now + int64(floodHoldDuration))
+		}
+	}
+	return now < p.floodEnd.Load()
 }
 
 func (p *readPacer) waitForTurn() {
+	p.waitingCount.Add(1)
 	p.turn <- struct{}{}
+	p.waitingCount.Add(-1)
 	defer func() { <-p.turn }()
-	for pollCount := 0; pollCount < maxPollCount && p.isSaturated(); pollCount++ {
+	for range maxPollCount {
+		if runnableCount, threadCount := p.readScheduler(); runnableCount < maxRunnablePerThread*threadCount {
+			return
+		}
 		time.Sleep(pollInterval)
 	}
 }
@@ -64,7 +88,7 @@ func (c *pacedConn) addCalls(count int64) {
 }
 
 func (c *pacedConn) isPaced() bool {
-	return c.callCount.Load() >= minPacedCallCount && c.pacer.callCount.Load() >= minFloodCallCount
+	return c.callCount.Load() >= minPacedCallCount && c.pacer.callCount.Load() >= minFloodCallCount && c.pacer.isFlooded()
 }
 
 // Read waits after the bytes have arrived, so an idle connection takes no turn.

@@ -17,8 +17,8 @@ func (endlessConn) Read(buffer []byte) (int, error) { return len(buffer), nil }
 
 func TestOnlyBusyConnectionsOfASaturatedProcessTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		isSaturated := true
-		pacer := newReadPacer(func() bool { return isSaturated })
+		runnableCount := int64(floodBacklogPerThread)
+		pacer := newReadPacer(func() (int64, int64) { return runnableCount, 1 })
 		busy, light := &pacedConn{Conn: endlessConn{}, pacer: pacer}, &pacedConn{Conn: endlessConn{}, pacer: pacer}
 		measureReads := func(connection *pacedConn) time.Duration {
 			startedAt := time.Now()
@@ -33,9 +33,13 @@ func TestOnlyBusyConnectionsOfASaturatedProcessTakeTurns(t *testing.T) {
 		busy.addCalls(minFloodCallCount - minPacedCallCount)
 		require.Zero(t, measureReads(busy), "the calls are no flood")
 		busy.addCalls(1)
+		require.True(t, busy.isPaced())
 		require.Equal(t, 3*maxPollCount*pollInterval, measureReads(busy))
 		require.Zero(t, measureReads(light))
-		isSaturated = false
+		runnableCount = maxRunnablePerThread - 1
 		require.Zero(t, measureReads(busy))
+		runnableCount = floodBacklogPerThread / 2
+		time.Sleep(floodHoldDuration)
+		require.Zero(t, measureReads(busy), "the process is only busy")
 	})
 }

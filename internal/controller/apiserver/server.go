@@ -145,7 +145,7 @@ func New(config Config) *Server {
 
 // Serve accepts connections until Shutdown, after which it returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.server.ServeTLS(pacedListener{lossrepair.WrapListener(listener), newReadPacer(isSchedulerSaturated)}, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.server.ServeTLS(pacedListener{lossrepair.WrapListener(listener), newReadPacer(readSchedulerMetrics)}, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
