@@ -23,7 +23,8 @@ func TestARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
 	testARPOfOnePortCannotExhaustTheSharedMeters(t)
 }
 
-// The alias of the foreign port takes its requests through the slow path of the kernel datapath, where they reach the physical network unmetered.
+// The alias of the foreign port takes its requests through the slow path of the kernel datapath, where TestKernelDatapathMetersTheARPOfAForeignPort
+// has their bound on the physical network.
 func testARPOfOnePortCannotExhaustTheSharedMeters(t *testing.T) {
 	// The outside sees a broadcast on its bridge and on both links.
 	const requestCount, interfaceCount = 5000, 3

@@ -118,6 +118,23 @@ func TestKernelDatapathMetersARPBeforeItsUpcall(t *testing.T) {
 	})
 }
 
+// A slow guest can lose enough upcalls to stay within the bound.
+func TestKernelDatapathMetersTheARPOfAForeignPort(t *testing.T) {
+	runInGuest(t, func(t *testing.T) {
+		knownbug.ExpectIntermittentFailure(t, "the physical network got too many requests", func(t *testing.T) {
+			const requestCount, interfaceCount = 5000, 3
+			s, unusedIP := newProviderSite(t), netip.MustParseAddr("198.51.100.222")
+			s.shareNetwork(t)
+			foreign := s.addMachine(t, 0, "public", "198.51.100.21")
+			s.makeForeign(t, foreign, foreign.port.Mac, "blue-open")
+			stop, start := s.outside.countFrames(t, slices.Concat(foreign.ip.AsSlice(), make([]byte, 6), unusedIP.AsSlice())), time.Now()
+			foreign.sendARPRequests(t, requestCount, unusedIP)
+			time.Sleep(silenceDuration)
+			require.LessOrEqual(t, stop()/interfaceCount, 150+int(50*time.Since(start).Seconds()), "the physical network got too many requests")
+		})
+	})
+}
+
 func TestIncompleteDatagramsOfOneTenantDropNoFragmentOfAnother(t *testing.T) {
 	runInGuest(t, func(t *testing.T) {
 		knownbug.ExpectFailure(t, "filled the fragment queue", func(t *testing.T) {

@@ -59,10 +59,14 @@ func testServerGetsTheErrorsOfAGatewayPort(t *testing.T, serverRule *holdfastv1.
 	gateway.MustRun(t, "ip route replace prohibit %s", client.ip)
 	// Only an error has the addresses in this order.
 	stop := server.countFrames(t, slices.Concat(gateway.ip.AsSlice(), server.ip.AsSlice(), []byte{3, 13}))
-	for range 5 {
-		_, err := serverEnd.WriteToUDPAddrPort([]byte{0}, clientEnd.address)
+	const datagramCount = 5
+	marker := []byte("a quoted datagram")
+	stopQuotes := server.countFrames(t, marker)
+	for range datagramCount {
+		_, err := serverEnd.WriteToUDPAddrPort(marker, clientEnd.address)
 		require.NoError(t, err)
 		time.Sleep(time.Second)
 	}
 	require.Positive(t, stop(), "no error has reached the server")
+	require.Greater(t, stopQuotes(), datagramCount, "no error quotes the payload; the server sees its own datagrams too")
 }
