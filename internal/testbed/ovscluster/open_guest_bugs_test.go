@@ -118,7 +118,7 @@ func TestKernelDatapathMetersARPBeforeItsUpcall(t *testing.T) {
 	})
 }
 
-// A slow guest can lose enough upcalls to stay within the bound.
+// The meter covers only the first port to which the mapped bridge floods, and that order varies.
 func TestKernelDatapathMetersTheARPOfAForeignPort(t *testing.T) {
 	runInGuest(t, func(t *testing.T) {
 		knownbug.ExpectIntermittentFailure(t, "the physical network got too many requests", func(t *testing.T) {
