@@ -189,3 +189,16 @@ func TestPortsThatMoveTogetherKeepTheirConnections(t *testing.T) {
 		require.Equal(t, movedConnectionCount, hosts[newHost].installedCount, "the connections have not arrived")
 	})
 }
+
+// A forced commit replaces the entry of a UDP connection that the port has opened on its new hypervisor meanwhile.
+func TestLateTransferReplacesNoLiveConnection(t *testing.T) {
+	knownbug.ExpectFailure(t, "obsolete entries were committed with force", func(t *testing.T) {
+		hosts, now := newRelocationHosts(), time.Now()
+		hosts[contactHost].setView(newHost, 7)
+		hosts[newHost].setView(newHost, 7)
+		runPasses(t, hosts, &now, time.Minute, nil)
+		hosts[formerHost].setView(newHost, 7)
+		runPasses(t, hosts, &now, time.Minute, nil)
+		require.Zero(t, hosts[newHost].installedCount, "obsolete entries were committed with force")
+	})
+}
