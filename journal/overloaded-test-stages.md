@@ -10,4 +10,6 @@
 
 The tests with QEMU guests took no slot at all, and had grown to over 20 guests of two CPUs each, at once. When other work ran beside that stage, 15 of them failed, with soft lockups of the guest's kernel or expired timeouts. A guest now takes a slot of three cores.
 
+In the next run, `TestInvalidMembershipChangesAreRefused` got an unknown outcome instead of a refusal. Its process ran 32 tests at once, most with a cluster, under the race detector. It stalled for 290 ms, so the leader rightly stepped down. The socket tests now run one test per four cores in each package.
+
 **Cost.** CI takes longer.

@@ -58,9 +58,11 @@ run_main_stages() {
   run_race_stage "the computations" "${computation_race_packages[@]}"
   wait
 
-  start_in_background run_stage "the socket tests" "${socket_packages[@]}"
+  # Dozens of clusters in one process stall it for longer than a leader's quorum check.
+  local socket_flags=(-parallel $((core_count >= 8 ? core_count / 4 : 2)))
+  start_in_background run_stage "the socket tests" "${socket_flags[@]}" "${socket_packages[@]}"
   start_in_background run_race_stage "the socket tests with virtual time" -cpu 1 "${socket_virtual_time_packages[@]}"
-  run_race_stage "the socket tests" "${socket_race_packages[@]}"
+  run_race_stage "the socket tests" "${socket_flags[@]}" "${socket_race_packages[@]}"
   wait
 
   go build -buildvcs=false -o "$work_directory/holdfast" ./cmd/holdfast
