@@ -15,6 +15,17 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/netns"
 )
 
+// waitForLocalRoute is needed because Linux adds the route of a new IPv6 address in a work queue, even with nodad.
+func waitForLocalRoute(address string) error {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		output, err := exec.Command("ip", "-6", "route", "show", "table", "local", address).Output()
+		if err != nil || len(output) > 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("address %s has no local route after a minute", address)
+}
+
 func TestSocketAnswersALinkLocalPeer(t *testing.T) {
 	namespace, err := netns.New()
 	if err != nil && os.Getenv("CI") != "true" {
@@ -30,6 +41,9 @@ func TestSocketAnswersALinkLocalPeer(t *testing.T) {
 		command.Stdin = strings.NewReader("link set lo up\naddress add fe80::1/64 dev lo nodad\n")
 		if output, err := command.CombinedOutput(); err != nil {
 			return fmt.Errorf("ip: %w: %s", err, output)
+		}
+		if err := waitForLocalRoute("fe80::1"); err != nil {
+			return err
 		}
 		if socket, err = Listen(&net.TCPAddr{Port: int(dialed.Port())}); err == nil {
 			client, err = net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(dialed))
