@@ -42,8 +42,8 @@ func newImportCommand() *cobra.Command {
 		Long: `Load intent of any size. import checks the syntax and the values of every
 resource first, then sends transactions in dependency order. It is not atomic:
 a missing reference or an address conflict stops it and leaves the earlier
-transactions applied. Repeating an import is safe. It ignores the version that
-get writes into a file.`,
+transactions applied. Repeating an import is safe. The version that get writes
+into a file is no precondition.`,
 		Example: "  holdfast get all -o yaml > intent.yaml\n  holdfast import -f intent.yaml",
 		Args:    cobra.NoArgs,
 	}
@@ -105,6 +105,7 @@ func planImport(content intentfile.Content) (stages [stageCount][]intentfile.Ite
 	if err := cmp.Or(checkValues(content.Items), checks.Wait()); err != nil {
 		return stages, err
 	}
+	markExportedConflicts(content.Items)
 	for _, item := range content.Items {
 		name := intentfile.GetTargetName(item.Operation)
 		isReferent := name.Kind == "hypervisor" || name.Kind == "network" || name.Kind == "security_group"
@@ -127,12 +128,15 @@ func planImport(content intentfile.Content) (stages [stageCount][]intentfile.Ite
 const (
 	rankFirst = iota
 	rankPutPort
+	rankPutConflictingPort // After it, a port with a pair for one of its IPs would be refused.
 	rankPutFloatingIP
 	rankDeletePort
 )
 
 func getImportRank(item intentfile.Item) int {
 	switch put, deleted := item.Operation.GetPut(), item.Operation.GetDelete(); {
+	case put.GetPort() != nil && put.Version == holdfastv1.ImportedConflictVersion:
+		return rankPutConflictingPort
 	case put.GetPort() != nil:
 		return rankPutPort
 	case put.GetFloatingIp() != nil:

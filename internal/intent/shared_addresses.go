@@ -12,7 +12,7 @@ import (
 // This file keeps a foreign port from having an address to which the network's tenant directs traffic: a
 // next hop of the router, a DNS server of the routing domain, or an address of a pair that is narrower than
 // its CIDR. Whichever comes second is refused. Earlier feature versions stored such conflicts, so
-// a value that the resource already had is accepted again. All checks need the end state.
+// a value that the resource already had is accepted again, and so is a port that an import marks. All checks need the end state.
 
 const foreignAddressInUse = "is used by port %q, which belongs to another tenant"
 
@@ -25,9 +25,15 @@ func MayClaimSharedAddress(request *holdfastv1.ApplyRequest) bool {
 	})
 }
 
-// findForeignPort returns the ID of the foreign port that has ip in network, or "".
+// importsConflict reports whether this transaction creates the port id with holdfastv1.ImportedConflictVersion.
+func (t *transaction) importsConflict(id string) bool {
+	index, isNamed := t.lastIndexes[resourceName{KindPort, id}]
+	return isNamed && index >= 0 && t.operations[index].Old == nil && t.operations[index].source.GetVersion() == holdfastv1.ImportedConflictVersion
+}
+
+// findForeignPort returns the ID of the foreign port that has ip in network, or "". It ignores one that importsConflict reports.
 func (t *transaction) findForeignPort(network uint32, ip entry.IP) string {
-	if kind, id := t.GetIPOwner(network, ip); kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 {
+	if kind, id := t.GetIPOwner(network, ip); kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 && !t.importsConflict(id) {
 		return id
 	}
 	return ""
@@ -117,7 +123,7 @@ func (t *transaction) checkSharedAddresses(current *operation) *Error {
 
 func (t *transaction) checkForeignIPs(port, old *Port, network *Network) *Error {
 	for index, ip := range port.IPs {
-		if slices.Contains(old.IPs, ip) {
+		if slices.Contains(old.IPs, ip) || t.importsConflict(port.ID) {
 			continue
 		}
 		roles, err := t.listAddressRoles(network)

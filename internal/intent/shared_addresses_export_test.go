@@ -3,14 +3,15 @@ package intent_test
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func TestWiderCIDRCannotMakeAPairReserveAForeignAddress(t *testing.T) {
@@ -39,12 +40,20 @@ func TestWiderCIDRCannotMakeAPairReserveAForeignAddress(t *testing.T) {
 	applyValid(t, state, fmt.Sprintf(network, "10.0.0.0/22"))
 }
 
-func TestNewClusterAcceptsTheSharedAddressesOfAnUpgradedOne(t *testing.T) {
-	knownbug.ExpectFailure(t, "belongs to another tenant", func(t *testing.T) {
-		export := sharedIntent + "\n" + foreignPort + "\n" + fmt.Sprintf(pairPort, "10.0.0.66/32")
-		applyValid(t, intent.NewStateAt(intent.FeatureVersion3), export)
-		if rejection := intenttest.Apply(intent.NewState(), parseRequest(t, export)).Result.Error; rejection != nil {
-			t.Fatal(rejection.Error())
-		}
-	})
+func TestOnlyANewPortWithTheImportedConflictVersionMayHaveAReservedAddress(t *testing.T) {
+	ownPort := fmt.Sprintf(pairPort, "10.0.0.66/32")
+	applyWithVersion := func(state *intent.State, text string, version uint64) *intent.Error {
+		request := parseRequest(t, text)
+		request.Operations[0].GetPut().Version = version
+		return intenttest.Apply(state, request).Result.Error
+	}
+	state := intent.NewState()
+	applyValid(t, state, sharedIntent)
+	require.Nil(t, applyWithVersion(state, foreignPort+"\n"+ownPort, holdfastv1.ImportedConflictVersion))
+
+	state = intent.NewState()
+	applyValid(t, state, sharedIntent+"\n"+ownPort)
+	require.NotNil(t, applyWithVersion(state, foreignPort, 7), "a copy of another port has a version too")
+	applyValid(t, state, strings.Replace(foreignPort, "10.0.0.66", "10.0.0.67", 1))
+	require.NotNil(t, applyWithVersion(state, foreignPort, holdfastv1.ImportedConflictVersion), "the port exists")
 }

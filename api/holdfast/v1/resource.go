@@ -1,6 +1,13 @@
 package holdfastv1
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
+
+// ImportedConflictVersion is a Resource.Version that no response has. In the put that creates a port, it admits IPs to
+// which the tenant of a shared network directs traffic. `holdfast import` sets it for such a port of an export.
+const ImportedConflictVersion uint64 = math.MaxUint64
 
 // GetLabels returns the labels of the resource, whatever its kind.
 func (x *Resource) GetLabels() map[string]string {

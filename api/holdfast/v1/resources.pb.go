@@ -994,7 +994,8 @@ type Resource struct {
 	//	*Resource_Router
 	//	*Resource_FloatingIp
 	Kind isResource_Kind `protobuf_oneof:"kind"`
-	// The intent version of the resource's last put, even if that changed nothing. Set in responses and ignored in a put.
+	// The intent version of the resource's last put, even if that changed nothing. Set in responses and ignored in a put,
+	// except for 2^64 - 1: with that, a new port may have IPs to which the tenant of its shared network directs traffic.
 	Version       uint64 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"net/netip"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intentfile"
+)
+
+// reservedPrefixes has the addresses of each shared network to which its tenant directs traffic.
+type reservedPrefixes map[string]map[netip.Prefix]bool
+
+// addAddresses ignores a network that is not a key of r.
+func (r reservedPrefixes) addAddresses(network string, addresses ...string) {
+	if prefixes := r[network]; prefixes != nil {
+		for _, text := range addresses {
+			address, _ := netip.ParseAddr(text) // checkValues has accepted it.
+			prefixes[netip.PrefixFrom(address, 32)] = true
+		}
+	}
+}
+
+func (r reservedPrefixes) addRouter(router *holdfastv1.Router, networks map[string]*holdfastv1.Network) {
+	var targets []string
+	for _, route := range router.GetRoutes() {
+		targets = append(targets, route.NextHop)
+	}
+	for _, attachment := range router.GetInterfaces() {
+		targets = append(targets, networks[attachment.Network].GetDhcp().GetDnsServers()...)
+	}
+	for _, attachment := range router.GetInterfaces() {
+		r.addAddresses(attachment.Network, targets...)
+	}
+}
+
+func (r reservedPrefixes) addNarrowPairs(port *holdfastv1.Port, network *holdfastv1.Network) {
+	for _, pair := range port.GetAllowedAddressPairs() {
+		prefix, _ := netip.ParsePrefix(pair.Cidr)
+		if r[port.Network] != nil && slices.ContainsFunc(network.Cidrs, func(text string) bool {
+			cidr, _ := netip.ParsePrefix(text)
+			return cidr.Contains(prefix.Addr()) && (prefix.Bits() > cidr.Bits() || prefix.IsSingleIP())
+		}) {
+			r[port.Network][prefix] = true
+		}
+	}
+}
+
+func (r reservedPrefixes) containsAddress(network, text string) bool {
+	address, _ := netip.ParseAddr(text)
+	for length := 32; length > 0 && len(r[network]) > 0; length-- {
+		if r[network][netip.PrefixFrom(address, length).Masked()] {
+			return true
+		}
+	}
+	return false
+}
+
+// markExportedConflicts gives holdfastv1.ImportedConflictVersion to each port that has an address to which the tenant of
+// its shared network directs traffic. Only resources with a version count, because those have existed together in a cluster.
+func markExportedConflicts(items []intentfile.Item) {
+	var exported []*holdfastv1.Resource
+	networks, reserved := map[string]*holdfastv1.Network{}, reservedPrefixes{}
+	for _, item := range items {
+		if put := item.Operation.GetPut(); put.GetVersion() != 0 {
+			exported = append(exported, put)
+			if network := put.GetNetwork(); network != nil {
+				networks[network.Id] = network
+			}
+		}
+	}
+	for id, network := range networks {
+		if network.Shared {
+			reserved[id] = map[netip.Prefix]bool{}
+			reserved.addAddresses(id, network.GetDhcp().GetDnsServers()...)
+		}
+	}
+	for _, resource := range exported {
+		reserved.addRouter(resource.GetRouter(), networks)
+		reserved.addNarrowPairs(resource.GetPort(), networks[resource.GetPort().GetNetwork()])
+	}
+	for _, resource := range exported {
+		port := resource.GetPort()
+		isForeign := port.GetTenant() != "" && port.Tenant != networks[port.Network].GetTenant()
+		if isForeign && slices.ContainsFunc(port.Ips, func(ip string) bool { return reserved.containsAddress(port.Network, ip) }) {
+			resource.Version = holdfastv1.ImportedConflictVersion
+		}
+	}
+}
