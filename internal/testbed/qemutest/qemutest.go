@@ -2,8 +2,9 @@
 // kernel features that the host may lack, such as the Open vSwitch datapath.
 //
 // The guest has no network device. It sees the host's file system read-only,
-// and has a tmpfs on /run, which holds $TMPDIR. Its CPU is emulated and 10 to
-// 30 times slower than the host's, so it tests function, not timing.
+// and has a tmpfs on /run, which holds $TMPDIR. Its one CPU is emulated, and
+// its clock advances by 1 ns for each instruction, and in real time while the CPU is idle.
+// So a timeout in the guest does not depend on the host's speed or load.
 package qemutest
 
 import (
@@ -29,8 +30,8 @@ import (
 // Without address randomization, QEMU reuses the code that it translated for a program.
 const kernelParameters = "console=ttyS0 quiet panic=-1 tsc=reliable clocksource=tsc no_timer_check norandmaps mitigations=off cryptomgr.notests"
 
-// coresPerGuest covers a guest's two CPUs and QEMU's other threads. Guests that lack CPU time miss their timeouts.
-const coresPerGuest = 3
+// coresPerGuest covers a guest's CPU and QEMU's threads for file access.
+const coresPerGuest = 2
 
 // slotDirectory is read before TestMain removes the variable. Without it, only the flag -parallel limits the guests.
 var slotDirectory = os.Getenv(slot.DirectoryVariable)
@@ -57,7 +58,7 @@ func Run(t *testing.T, test func(t *testing.T), environment ...string) {
 	require.NoError(t, kernel.writeInitrd(initrd, initScript, buildJob(t, environment), "virtio_pci", "9pnet_virtio", "9p"))
 	// QEMU's option parser reads a doubled comma as a comma.
 	outputOption := strings.ReplaceAll(outputDirectory, ",", ",,")
-	command := exec.CommandContext(t.Context(), "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-smp", "2", "-m", "2048",
+	command := exec.CommandContext(t.Context(), "qemu-system-x86_64", "-accel", "tcg", "-icount", "shift=0", "-m", "2048",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
 		"-kernel", kernel.image, "-initrd", initrd, "-append", kernelParameters,
 		"-virtfs", "local,path=/,mount_tag=root,security_model=none,readonly=on,multidevs=remap",
