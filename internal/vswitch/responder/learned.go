@@ -189,12 +189,17 @@ func (r *Responder) getQuery(key flow.LearnedKey) *query {
 // askForHolder sends ARP requests to the candidates, and to the physical network if a floating IP needs the answer.
 func (r *Responder) askForHolder(local *localView, network *networkView, key flow.LearnedKey) error {
 	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToHosts(local, key.Network, network.listCandidateHosts(key.IP), encodeProbe(key.IP)))
+	// A router may ignore a sender outside its subnet. The longest common prefix selects one in the same CIDR, if there is one.
+	var sender entry.FloatingIP
 	for _, floating := range local.floatingIPs {
-		if floating.Network == key.Network && isUnicast(key.IP) {
-			return errors.Join(err, r.sendToProvider(key.Network, encodeARPRequest(getFloatingNeighbor(floating), key.IP)))
+		if floating.Network == key.Network && (sender.IP == 0 || floating.IP^key.IP < sender.IP^key.IP) {
+			sender = floating
 		}
 	}
-	return err
+	if sender.IP == 0 || !isUnicast(key.IP) {
+		return err
+	}
+	return errors.Join(err, r.sendToProvider(key.Network, encodeARPRequest(getFloatingNeighbor(sender), key.IP)))
 }
 
 // refreshLearned advances all ages.

@@ -137,3 +137,12 @@ func TestUnansweredProbeForAnAdoptedHolderIsRepeated(t *testing.T) {
 	f.runTicks(t, refreshAge-1)
 	require.Empty(t, f.frames, "the holder has answered")
 }
+
+func TestNextHopIsAskedFromAFloatingIPOfItsCIDR(t *testing.T) {
+	f := newFixture()
+	for _, ip := range []entry.IP{0x09000005, virtualIP + 20, 0x0a000105} {
+		f.addRecord(entry.PartitionLocalPorts, entry.FloatingIP{Network: 1, IP: ip, PortNetwork: 2, PortIP: ip}.Encode())
+	}
+	sender := Neighbor{1, virtualIP + 20, entry.GetFloatingMAC(virtualIP + 20)}
+	require.Contains(t, f.exchange(t, flow.RequestResolve, []byte("waiting packet")), encodeARPRequest(sender, virtualIP))
+}
