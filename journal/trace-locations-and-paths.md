@@ -15,3 +15,5 @@
 **Not changed.** The mapped bridge is the operator's, like the underlay: its uplink, flows and VLAN tags are not checked. Removing a tag from its patch port was considered and rejected, because an upgrade would then move a flat network's traffic to another VLAN.
 
 **Tests.** `TestTraceFollowsAMigratingGuest`, `TestTraceAndStatusFollowThePhysicalNetwork`, `TestTraceConfirmsNoDropOnASwitchThatLacksTheIntent` and `TestVerdictsAndErrors`. Each case failed without its fix.
+
+**The reason named one location.** During a migration it said that the port's `hypervisor` receives the packet, also after the guest had left. The intent cannot say where the guest is, so the reason now names both hypervisors. `TestTraceFollowsAMigratingGuest` checks the text.

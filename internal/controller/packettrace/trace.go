@@ -107,6 +107,10 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	case trace.Delivered:
 		response.Verdict, response.DeliveredPort = "delivered", snapshot.GetPortIDBySlot(lastHop.hypervisor.Number, uint16(last.Port))
 		response.Reason = fmt.Sprintf("Port %s on %s receives the packet.", response.DeliveredPort, lastHop.hypervisor.ID)
+		if port, found := snapshot.FindResource(intent.KindPort, response.DeliveredPort).(*intent.Port); found && port.Target.Hypervisor != 0 {
+			response.Reason = fmt.Sprintf("Port %s receives the packet. It migrates, so its guest is on %s or on %s.", port.ID,
+				snapshot.GetID(intent.KindHypervisor, port.Hypervisor), snapshot.GetID(intent.KindHypervisor, port.Target.Hypervisor))
+		}
 	default:
 		response.Reason = lastHop.explainDrop(last)
 	}

@@ -21,7 +21,7 @@ func TestTraceFollowsAMigratingGuest(t *testing.T) {
 	s.hosts[0].MustRun(t, "ovs-vsctl del-port guest")
 	s.waitForCommand(t, exitCheckFailed, "no live interface", "wait %s --timeout 500ms", guest.port.Id)
 	peer.waitForPing(t, guest)
-	s.waitForCommand(t, 0, "receives the packet", "trace %s %s", peer.port.Id, guest.port.Id)
+	s.waitForCommand(t, 0, "receives the packet. It migrates, so its guest is on hv-0 or on hv-1", "trace %s %s", peer.port.Id, guest.port.Id)
 	s.waitForCommand(t, 0, "receives the packet", "trace %s %s", guest.port.Id, peer.port.Id)
 
 	s.hosts[1].MustRun(t, "ovs-vsctl del-port guest")
