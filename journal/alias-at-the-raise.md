@@ -10,6 +10,6 @@
 
 **Tests.** `TestPortWithTheGatewayMACFromBeforeTheRaiseInterruptsNobody`, `TestConnectionsOfAProviderNetworkSurviveTheRaise` and `TestForeignPortOfAProviderNetworkHasAnAlias`.
 
-The first of them failed after the fix in its original form: the mapped bridge had learned the gateway's MAC from the port before the raise, and keeps that until the gateway sends a frame or the entry ages out. The test now has the gateway send first, and still fails without the fix.
+The first of them failed after the fix in its original form: the mapped bridge had learned the gateway's MAC from the port before the raise, and keeps that until the gateway sends a frame or the entry ages out. A version in which the gateway pinged first was weaker, as a second reader, a model, noted. The test now flushes that bridge's table, as aging would, and has the port send. The gateway sends nothing, and the next datagram must reach it.
 
 **Cost.** The raise rewrites the stored ports of provider networks. While only some switches have the raise, the other ports of the provider network can lose packets to such a port; that was not measured. A tester, a model, showed that with `--allow-unchecked` it lasted as long as the port's agent was down, so the raise now refuses that case and names the port (`TestRaiseWaitsForTheAgentOfAPortThatGetsAnAlias`). An agent that stops between that check and its write still leaves the port cut off from them. A physical network that admits only known MACs must admit the aliases first. Each aliased IP has one more local flow.

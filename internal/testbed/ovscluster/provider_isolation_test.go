@@ -107,8 +107,10 @@ func TestPortWithTheGatewayMACFromBeforeTheRaiseInterruptsNobody(t *testing.T) {
 	stop := foreign.countFrames(t, marker)
 	_, err := sender.listenUDP(t, sender.ip).WriteToUDPAddrPort(marker, netip.AddrPortFrom(s.outside.ip, 9))
 	require.NoError(t, err)
-	// A physical switch that has learned the MAC on the port's link needs one frame from the gateway.
-	s.outside.waitForPing(t, sender)
+	// The mapped bridge has learned the MAC from the port before the raise. That entry ages out, and no frame of the port may renew it.
+	s.hosts[0].MustRun(t, "ovs-appctl fdb/flush br-ex")
+	s.hosts[0].MustRun(t, "ovs-appctl revalidator/purge")
+	require.True(t, foreign.canSendDatagram(t, foreign.ip, s.addMachine(t, 1, "public", "198.51.100.21", "red-open"), deliveryTimeout))
 	isReachable := sender.canSendDatagram(t, sender.ip, s.outside, 5*time.Second)
 	require.Zero(t, stop(), "frames at the other tenant's port")
 	require.True(t, isReachable, "the gateway is unreachable")
