@@ -12,4 +12,4 @@ Another tester, also a model, then showed that a pair or a floating IP passed th
 
 **Cost.** Such a packet takes three more lookups in the slow path. A member in a private network that reaches a floating IP or a foreign port through a gateway VM without NAT no longer passes, nor does one that lists its floating IP as a pair.
 
-**What remains.** An egress rule still admits an outside destination that has a member's IP, and a port of a provider network's own tenant admits a physical machine with one, as a member behind a gateway VM needs.
+Destinations, and the peers of a provider network's own ports, were fixed later: [outside-destination-as-member.md](outside-destination-as-member.md).

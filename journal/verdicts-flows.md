@@ -7,6 +7,7 @@
 | One in 65,534 new owners of an address inherits its connections | open | `TestOwnerWithTheFormerHashInheritsNoConnection`; [connection-owners.md](connection-owners.md) |
 | After a move without `migration_target`, removing an ingress rule may not cut a connection | open | Fixed for TCP and UDP while the former agent runs, from feature version 3. `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` shows the rest; [move-without-target.md](move-without-target.md) |
 | In a shared network, `remote_group` admits another tenant's port, pair or floating IP with a member's address | fixed | `TestForeignPortGetsNoTrafficOrAccessOfOthers`, `TestPairOrFloatingIPIsNoMemberInAPrivateNetwork` |
+| `remote_group` admits an outside destination, or a provider port's physical peer, with the IP of a member in a private network | fixed | `TestOutsideDestinationIsNoMemberOfAnotherRoutingDomain`, `TestPhysicalMachineIsNoMemberOfAPrivateNetwork` |
 | An unreserved virtual IP can be taken by another tenant | fixed | `TestForeignPortCannotHaveAnAddressThatTheOwnerUses`. A port of the network's own tenant may take it, which breaks no promise. |
 | An unreserved virtual IP can be forged from outside | fixed | `TestOutsideSourceIsNoMemberDuringAMigration`, `TestOutsideSourceIsNoMemberOfAnotherRoutingDomain` |
 | One VM can make its hypervisor drop all fragments, on both datapaths | open | `TestIncompleteDatagramsOfOneTenantDropNoFragmentOfAnother`; [kernel-fragments.md](kernel-fragments.md) |

@@ -57,14 +57,16 @@ type AddressCandidate struct {
 	MAC    MAC
 	Index  uint8
 	Prefix Prefix
+	// IsInProvider is set, from feature version 4, in a provider network.
+	IsInProvider bool
 }
 
 // Encode returns the entry.
 func (c AddressCandidate) Encode() Entry {
-	return newExtendedEntry(KindAddressCandidate, uint64(c.Index)<<48|uint64(c.MAC), c.Prefix.encode())
+	return newExtendedEntry(KindAddressCandidate, uint64(c.Index)<<48|uint64(c.MAC), encodeBool(c.IsInProvider)<<40|c.Prefix.encode())
 }
 
 // AddressCandidate decodes an entry of KindAddressCandidate.
 func (e Entry) AddressCandidate() AddressCandidate {
-	return AddressCandidate{MAC(e.Key & macMask), uint8(e.Key >> 48), decodePrefix(e.Value)}
+	return AddressCandidate{MAC(e.Key & macMask), uint8(e.Key >> 48), decodePrefix(e.Value), e.Value>>40 == 1}
 }

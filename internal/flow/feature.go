@@ -36,7 +36,7 @@ type Names struct {
 var features = []*feature{
 	&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature, &migrationFeature,
 	&foreignPortFeature, &guestMACFeature, &fragmentFeature, &pathMTUFeature, &pairClaimFeature, &ruleContextFeature,
-	&outsideSourceFeature, &floatingOwnerFeature, &arpLimitFeature, &dhcpRenewalFeature,
+	&outsideSourceFeature, &floatingOwnerFeature, &arpLimitFeature, &dhcpRenewalFeature, &outsideDestinationFeature,
 }
 
 // templates and entryDeclarations are indexed by shape and by entry.Kind.

@@ -10,11 +10,16 @@ var matchTenantLookup = matchExact(RegisterLookup, lookupTenant)
 // newTenantLookup returns a flow that precedes the rules of a port's first group. Members of a remote group
 // match RegisterTenant, so the lookup keeps an address of another tenant from passing for a member's.
 func newTenantLookup(direction, side Match, rules Table) Rule {
-	return Rule{TableDirection, priorityGuard, []Match{direction, matchIPv4, side, matchExact(RegisterGroupIndex, 1)}, []Action{
+	actions := []Action{
 		Push{RegisterNetwork}, Push{FieldEthDestination}, SetField{RegisterLookup, lookupTenant},
 		Move{getRemoteField(rules), RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
-		SetField{RegisterLookup, lookupNone}, Pop{FieldEthDestination}, Pop{RegisterNetwork}, Resubmit{TableRuleContext}, Resubmit{rules},
-	}}
+		Pop{FieldEthDestination}, Pop{RegisterNetwork},
+	}
+	if side == matchSending {
+		actions = append(actions, lookUpExit...)
+	}
+	return Rule{TableDirection, priorityGuard, []Match{direction, matchIPv4, side, matchExact(RegisterGroupIndex, 1)},
+		append(actions, SetField{RegisterLookup, lookupNone}, Resubmit{TableRuleContext}, Resubmit{rules})}
 }
 
 var matchDomainLookup = matchExact(RegisterLookup, lookupDomain)
@@ -62,8 +67,10 @@ var foreignPortFeature = feature{
 			return Rule{TableResolved, priorityGuard + 1, []Match{matchExact(RegisterSlot, slot), matchTenantLookup}, []Action{SetField{RegisterTenant, 0}}}
 		},
 		// Any other address may be a pair's or a floating IP. The port's tenant can have it only in another provider network.
-		shapeForeignOwnerless: func(slot, _, _ uint64) Rule {
-			return Rule{TableResolved, priorityGuard + 3, []Match{matchExact(RegisterSlot, slot), matchNoOwner, matchTenantLookup}, []Action{markOutside}}
+		// A port of a provider network's own tenant has this flow too, with hasGateways: a member can be behind one of the network's ports.
+		shapeForeignOwnerless: func(slot, _, hasGateways uint64) Rule {
+			action := [...]Action{markOutside, Resubmit{TableGatewayPort}}[hasGateways]
+			return Rule{TableResolved, priorityGuard + 3, []Match{matchExact(RegisterSlot, slot), matchNoOwner, matchTenantLookup}, []Action{action}}
 		},
 		shapeForeignNeighbor: func(network, ip, tenant uint64) Rule {
 			return Rule{TableResolved, priorityGuard + 2, []Match{matchExact(RegisterNeighborIP, ip), matchTenantLookup, matchExact(RegisterNetwork, network)},

@@ -17,7 +17,7 @@ const deliveringFromOutside = 4
 
 var matchOutsideMAC = matchExact(FieldEthSource, outsideMAC)
 
-// outsideSourceFeature keeps the source of a connection to a floating IP from passing for a member of a remote group that is in a private network.
+// outsideSourceFeature keeps the source of a packet to a floating IP from passing for a member of a remote group that is in a private network.
 var outsideSourceFeature = feature{
 	isGuard: true,
 	staticRules: []Rule{
@@ -26,15 +26,16 @@ var outsideSourceFeature = feature{
 		// Without a router, TableResolved drops the packet before the port's rules.
 		{TableInbound, priorityNormal + 2, []Match{matchIPv4, matchExact(RegisterRouter, 0), matchNoOwner}, []Action{Move{FieldDestinationIP, RegisterNeighborIP}, Resubmit{TableNeighbors}}},
 		{TableResolved, priorityNormal + 2, []Match{matchIPv4, matchOutsideMAC}, []Action{SetField{RegisterRouted, 1}, Resubmit{TableLocalSwitch}}},
-		newOutsideTenantLookup(),
+		newOutsideTenantLookup(matchOriginal, TableIngressRules),
+		newOutsideTenantLookup(matchReply, TableEgressRules),
 		{TableOutput, priorityGuard + 3, []Match{matchIPv4, matchOutsideMAC},
 			[]Action{SetField{FieldEthSource, 0}, SetField{RegisterDelivering, deliveringFromOutside}, Resubmit{TableResolved}}},
 		{TableLocalSwitch, priorityGuard + 1, []Match{matchExact(RegisterDelivering, deliveringFromOutside)}, []Action{SetField{RegisterDelivering, 0}, Resubmit{TableOutput}}},
 	},
 }
 
-func newOutsideTenantLookup() Rule {
-	lookup := newTenantLookup(matchOriginal, matchReceiving, TableIngressRules)
+func newOutsideTenantLookup(direction Match, rules Table) Rule {
+	lookup := newTenantLookup(direction, matchReceiving, rules)
 	actions := slices.Insert(lookup.Actions, slices.Index(lookup.Actions, Action(SetField{RegisterLookup, lookupNone})), Action(markOutside))
 	return Rule{lookup.Table, lookup.Priority + 1, append(lookup.Matches, matchOutsideMAC), actions}
 }

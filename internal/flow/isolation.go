@@ -128,6 +128,8 @@ func AppendPortZone(flows []Flow, zone entry.PortZone) []Flow {
 	if zone.IsForeign {
 		flows = append(flows, newFlow(shapeForeignReceiver, uint64(zone.Slot), 0, 0), newFlow(shapeForeignRules, uint64(zone.Slot), 0, 0),
 			newFlow(shapeForeignOwnerless, uint64(zone.Slot), 0, 0))
+	} else if zone.IsInProvider {
+		flows = append(flows, newFlow(shapeForeignOwnerless, uint64(zone.Slot), 0, 1))
 	}
 	return flows
 }

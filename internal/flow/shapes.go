@@ -83,6 +83,7 @@ const (
 	shapeOwnClaim
 	shapeForeignOwnerless
 	shapePortAnnouncement
+	shapeGatewayPort
 )
 
 const shapeShift = 56

@@ -33,6 +33,7 @@ const (
 	TableNeighbors      Table = 50
 	TableLearned        Table = 51
 	TableFloatingOwner  Table = 52
+	TableGatewayPort    Table = 53
 	TableResolved       Table = 55
 	TableLocalSwitch    Table = 60
 	TableRemoteSwitch   Table = 65
@@ -73,6 +74,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableInbound:        {"floating IP: inbound", "the source is in a CIDR of the floating IP's routing domain"},
 	TableLearned:        {"learned addresses", "the address has not been learned"},
 	TableFloatingOwner:  {"floating IP: owner", "the lookup failed"},
+	TableGatewayPort:    {"gateway ports", "the lookup failed"},
 	TableARPKind:        {"ARP announcement", "the addresses were not compared"},
 	TableCopy:           {"migration copy", "the copy is for this hypervisor"},
 	TableFragments:      {"floating IP: fragments", "conntrack could not translate the fragmented datagram"},
@@ -132,6 +134,8 @@ const (
 	lookupRouter
 	lookupTenant
 	lookupDomain
+	lookupGateway
+	lookupRoute
 )
 
 // Values of RegisterOrigin.

@@ -79,7 +79,7 @@ func (c *derivation) addExtendedEntries(port *intent.Port) {
 	network := entry.NewPartitionID(entry.PartitionNetwork, port.Network)
 	for index, prefix := range port.ListVirtualPrefixes() {
 		c.addEntry(network, entry.VirtualPrefix{Prefix: prefix}.Encode())
-		c.addEntry(network, entry.AddressCandidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix}.Encode())
+		c.addEntry(network, entry.AddressCandidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix, IsInProvider: port.IsInProvider}.Encode())
 	}
 	if port.Target.Hypervisor == 0 {
 		return

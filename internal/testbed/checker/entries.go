@@ -131,6 +131,9 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		if port.IsSecurityDisabled {
 			emit(entry.VirtualPrefix{}.Encode())
 		}
+		if port.IsInProvider && len(port.ListVirtualPrefixes()) > 0 {
+			emit(entry.AddressCandidate{MAC: port.MAC, IsInProvider: true}.Encode())
+		}
 		for _, pair := range port.Pairs {
 			if pair.Prefix.Length != 32 || !slices.Contains(port.IPs, pair.Prefix.IP) {
 				emit(entry.VirtualPrefix{Prefix: pair.Prefix}.Encode())

@@ -120,8 +120,8 @@ func (r *reachability) findGatewayMAC(network string) entry.MAC {
 // findReceiver returns the port that receives a packet that opens a connection from sender, or nil.
 func (r *reachability) findReceiver(sender *holdfastv1.Port, packet trace.Packet) *holdfastv1.Port {
 	receiver := r.forwardPacket(sender, packet)
-	if receiver == nil || !r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple) ||
-		!r.admitsPacket(receiver, "ingress", packet.SourceIP, packet.Tuple) {
+	if receiver == nil || !r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple, r.isPhysicalPeer(sender, receiver, packet.DestinationIP)) ||
+		!r.admitsPacket(receiver, "ingress", packet.SourceIP, packet.Tuple, false) {
 		return nil
 	}
 	return receiver
@@ -190,7 +190,8 @@ func (r *reachability) listRules(port *holdfastv1.Port) []*holdfastv1.SecurityRu
 	return rules
 }
 
-func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, remote entry.IP, tuple trace.Tuple) bool {
+// admitsPacket applies the rules of port. isPhysical says that the path to remote is that to a physical machine.
+func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, remote entry.IP, tuple trace.Tuple, isPhysical bool) bool {
 	return port.PortSecurityDisabled || slices.ContainsFunc(r.listRules(port), func(rule *holdfastv1.SecurityRule) bool {
 		protocol := getProtocolNumber(rule)
 		switch destinationPort := uint32(tuple.DestinationPort); {
@@ -201,7 +202,7 @@ func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, rem
 		case rule.RemoteGroup != "":
 			return !r.isOfOtherTenant(port, remote) && slices.ContainsFunc(r.portsByTenant[r.getTenant(port)], func(member *holdfastv1.Port) bool {
 				return slices.Contains(member.SecurityGroups, rule.RemoteGroup) && (hasIP(member, remote) || hasPair(member, remote, 32)) &&
-					(r.networks[member.Network].GetProvider() != nil || !r.isOutside(port, remote))
+					(r.networks[member.Network].GetProvider() != nil || !isPhysical && !r.isOutside(port, remote))
 			})
 		}
 		return rule.RemoteCidr == "" || parsePrefix(rule.RemoteCidr).Contains(remote.Addr())

@@ -51,7 +51,7 @@ func (r *reachability) findFloatingIP(sender *holdfastv1.Port, packet trace.Pack
 			continue
 		}
 		_, _, prefixLength := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
-		if prefixLength <= 0 && maySend(sender, packet) && r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple) {
+		if prefixLength <= 0 && maySend(sender, packet) && r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple, r.hasGuards()) {
 			return parseIP(floating.Ip)
 		}
 	}
@@ -106,6 +106,15 @@ func (r *reachability) isOutside(port *holdfastv1.Port, ip entry.IP) bool {
 		})
 	}
 	return r.hasGuards() && isAssociated || r.isForeign(port) && r.findOwner(port, ip) == nil
+}
+
+// isPhysicalPeer reports whether sender is in a provider network, where no port has ip, and receiver cannot be a gateway to it.
+func (r *reachability) isPhysicalPeer(sender, receiver *holdfastv1.Port, ip entry.IP) bool {
+	isGateway := receiver.PortSecurityDisabled || slices.ContainsFunc(receiver.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool {
+		prefix := parsePrefix(pair.Cidr)
+		return !prefix.IsSingleIP() || !hasIP(receiver, entry.NewIP(prefix.Addr()))
+	})
+	return r.hasGuards() && r.networks[sender.Network].GetProvider() != nil && r.findOwner(sender, ip) == nil && !isGateway
 }
 
 // findOwner returns the port that has ip in the routing domain of port, or nil.

@@ -52,6 +52,7 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flow.NewRoute(number, entry.Route{Network: network, NextHop: ip}),
 	}
 	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true, IsForeign: true, IsInProvider: true})
+	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot/2 + 2, IsInProvider: true})
 	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 3, MAC: mac, ForeignTenant: network})
 	flows = flow.AppendPortIP(flows, entry.PortIP{Slot: slot, IP: ip - 3, MAC: mac, IsForeign: true, AliasNetwork: network})
 	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 4, MAC: mac, Owner: 1, Role: entry.RoleBound})
@@ -63,6 +64,7 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip}}, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip, Tag: 1}, IsTarget: true},
 		entry.PortMigration{Slot: slot, Network: network, MAC: mac, IsArriving: true, IsProvider: true},
 		entry.FloatingIP{Network: network, IP: ip - 2, PortNetwork: network, PortIP: ip, HasGuards: true},
+		entry.AddressCandidate{MAC: mac, IsInProvider: true},
 		entry.PortAlias{Slot: slot + 1, Alias: entry.ComputeAlias("", []entry.IP{ip}), InterfaceMAC: mac},
 	} {
 		flows = flow.AppendDeclared(flows, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, network), Entry: declared.Encode()})
