@@ -26,7 +26,7 @@ A message names the port by its network, MAC and owner, so a port that is create
 
 My first version sent two packets for each connection, as a migration does in each pass. On the userspace datapath the entry then had the 30 s timeout of an opening connection, and an idle download stalled after all. TCP now gets a third.
 
-**Tests.** `TestConnectionsKeepTheirDirectionInAMoveWithoutATarget` on both datapaths, `TestLateTransferCorrectsTheDirectionOfAConnection`, and `relocation_test.go` in `internal/vswitch/responder`, which has the third hypervisor. The differential test's oracle now permits a moved port the states that it had before, at any later packet.
+**Tests.** `TestConnectionsKeepTheirDirectionInAMoveWithoutATarget` on both datapaths, `TestLateTransferCorrectsTheDirectionOfAConnection`, and `relocation_test.go` in `internal/vswitch/responder`, which has the third hypervisor.
 
 ## Cost
 
@@ -38,4 +38,4 @@ My first version sent two packets for each connection, as a migration does in ea
 
 The direction is lost if the former agent is down or of an earlier release, if no hypervisor has another port of the routing domain both before and after the move, as an independent tester, a model, showed with two ports in one transaction, and for other protocols than TCP and UDP. Nothing else knows the direction in the first case. The second would need the stored field. `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` and `TestPortsThatMoveTogetherKeepTheirConnections` are expected failures.
 
-**A regression, also open.** An independent tester, a model, showed that a former hypervisor which learns of the move late still forces its entries on the new one. They replace a live UDP connection with the same addresses and port numbers, and can cut it. No fix was tried, for lack of time; the receiver could refuse UDP entries for a port that has been there for long. The transfer stays, because this fault drops packets, while the one that it fixes admitted them. The differential test's oracle permits such a replacement, and so does not show it. `TestLateTransferReplacesNoLiveConnection` is an expected failure.
+The first version also let a [late transfer](late-transfer.md) replace a live connection.

@@ -2,6 +2,7 @@ package differential
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ const maxQueuedFragmentCount = 1000
 
 // maxReleasedFragmentCount is how many fragments one conntrack action of Open vSwitch 3.1's userspace datapath returns.
 const maxReleasedFragmentCount = 32
+
+// maxTransferDuration is the 32 s in which an agent repeats the transfer of a moved port's connections, and some slack.
+const maxTransferDuration = 40 * time.Second
 
 // verdict is the set of a packet's permitted outcomes.
 type verdict struct{ mayPass, mayDrop bool }
@@ -47,9 +51,10 @@ type connectionState struct {
 	isHalfOpen bool
 }
 
+// movedConnection is a state that the former hypervisor's agent may install until deadline, which is zero until the move has ended.
 type movedConnection struct {
 	origins
-	owners [2]string
+	deadline time.Time
 }
 
 // delivery is a frame that a VM receives.
@@ -74,8 +79,7 @@ type oracle struct {
 	// abandonedHandshakes has the connections, without owners, that were half-open when an
 	// address changed its owner. Conntrack rejects an ACK for them before it sees the new owner.
 	abandonedHandshakes map[connectionKey]bool
-	// movedConnections has, by a key without owners, the states from before a move without a
-	// migration target. The former hypervisor's agent may install each at any later time.
+	// movedConnections has the states from before a move without a migration target.
 	movedConnections map[connectionKey][]movedConnection
 	// announcements may arrive at any time after the change that has caused them.
 	announcements map[delivery]bool
@@ -94,6 +98,9 @@ func (o *oracle) beginChange(next world) {
 	oldIntent.bindings, newIntent.bindings = next.bindings, previous.bindings
 	o.worlds = []world{previous, oldIntent, newIntent, next}
 	o.permitAnnouncements()
+	for key := range o.movedConnections {
+		o.permitTransfer(key)
+	}
 	for key, state := range o.connections {
 		before, after := previous.ports[key.portID], next.ports[key.portID]
 		tenant := next.getTenant(after)
@@ -124,11 +131,50 @@ func (o *oracle) recordMove(key connectionKey, state origins) {
 	if o.movedConnections == nil {
 		o.movedConnections = map[connectionKey][]movedConnection{}
 	}
-	ownerless := connectionKey{portID: key.portID, tuple: key.tuple}
-	o.movedConnections[ownerless] = append(o.movedConnections[ownerless], movedConnection{state, key.owners})
+	o.movedConnections[key] = append(o.movedConnections[key], movedConnection{origins: state})
 }
 
-func (o *oracle) endChange() { o.worlds = o.worlds[len(o.worlds)-1:] }
+// permitTransfer adds the states that the port's new hypervisor may have installed since the last call for key.
+// It installs no UDP that its rules deny, and no entry of other owners, which has another key.
+func (o *oracle) permitTransfer(key connectionKey) {
+	state := o.connections[key]
+	for _, moved := range o.movedConnections[key] {
+		for origin, connection := range map[origins]tuple{openedForward: key.tuple, openedBackward: key.reverse()} {
+			if key.protocol == "tcp" || slices.ContainsFunc(o.worlds, func(w world) bool { return w.isAdmitted(key.portID, connection) }) {
+				state.origins |= moved.origins & origin
+			}
+		}
+	}
+	o.connections[key] = state
+	o.movedConnections[key] = slices.DeleteFunc(o.movedConnections[key], func(moved movedConnection) bool {
+		return !moved.deadline.IsZero() && time.Now().After(moved.deadline)
+	})
+}
+
+// isAdmitted reports whether a rule of the port admits connection, at an end that has one of the port's addresses.
+func (w world) isAdmitted(portID string, connection tuple) bool {
+	port := w.ports[portID]
+	mayHoldAddress := func(address netip.Addr) bool {
+		return slices.Contains(port.GetIps(), address.String()) ||
+			slices.ContainsFunc(port.GetAllowedAddressPairs(), func(pair *holdfastv1.AddressPair) bool { return netip.MustParsePrefix(pair.Cidr).Contains(address) })
+	}
+	isClient := mayHoldAddress(connection.client.Addr())
+	isServer := !isClient || mayHoldAddress(connection.server.Addr())
+	return port.GetPortSecurityDisabled() ||
+		isClient && len(w.findAdmittingRules(portID, "egress", connection)) > 0 || isServer && len(w.findAdmittingRules(portID, "ingress", connection)) > 0
+}
+
+func (o *oracle) endChange() {
+	for key, moves := range o.movedConnections {
+		for index := range moves {
+			if moves[index].deadline.IsZero() {
+				moves[index].deadline = time.Now().Add(maxTransferDuration)
+			}
+		}
+		o.permitTransfer(key)
+	}
+	o.worlds = o.worlds[len(o.worlds)-1:]
+}
 
 // isReassigned reports whether the current change gives an address of connection another owner.
 func (o *oracle) isReassigned(tenant string, connection tuple) bool {
@@ -250,16 +296,12 @@ func (o *oracle) passPort(port endpoint, isSending bool, p packet, arrival verdi
 		return arrival
 	}
 	key, openedBySource := o.worlds[0].newConnectionKey(port, p.tuple)
+	if len(o.movedConnections[key]) > 0 {
+		o.permitTransfer(key)
+	}
 	state := o.connections[key]
 	if time.Since(state.lastSeen) > maxCertainIdleTime {
 		state.origins |= untracked
-	}
-	for _, moved := range o.movedConnections[connectionKey{portID: key.portID, tuple: key.tuple}] {
-		if moved.owners == key.owners {
-			state.origins |= moved.origins
-		} else {
-			state.origins |= untracked // An entry of former owners replaces the present one.
-		}
 	}
 	if o.isUserspace && p.protocol == "sctp" {
 		// Open vSwitch 3.1 takes all SCTP packets between two addresses for one connection.

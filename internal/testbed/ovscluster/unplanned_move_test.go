@@ -93,6 +93,33 @@ func TestLateTransferCorrectsTheDirectionOfAConnection(t *testing.T) {
 	require.False(t, canSend(g.shellEnd, g.clientEnd, silenceDuration), "the deleted rule has not cut its connection")
 }
 
+// The former hypervisor has an entry whose rule is deleted, and one whose peer's port is created again.
+func TestLateTransferReplacesNoLiveConnection(t *testing.T) {
+	clustertest.RunInParallel(t)
+	g := newMovingGuest(t)
+	recreated := g.site.addMachine(t, 1, "red-1", "10.0.1.12", "red-open")
+	g.site.applyIntent(t, intenttest.Put(&holdfastv1.SecurityRule{Id: "guest-udp", SecurityGroup: "guest", Direction: "ingress", Protocol: "udp"}))
+	subscriber := g.openEndpoint(t, g.ip, 5000)
+	publishers := []*endpoint{g.peer.openEndpoint(t, g.peer.ip, 5000), recreated.openEndpoint(t, recreated.ip, 5000)}
+	publishers[0].requireExchange(t, subscriber)
+	subscriber.requireExchange(t, publishers[1])
+
+	formerAgent := g.site.Agents[0]
+	formerAgent.Pause()
+	g.site.Agents = g.site.Agents[1:] // applyIntent then waits only for hv-1.
+	g.moveWithoutTheFormerAgent(t)
+	g.site.applyIntent(t, intenttest.Delete(intent.KindSecurityRule, "guest-udp"))
+	g.site.recreatePort(t, recreated, "red-open")
+	for _, publisher := range publishers {
+		subscriber.requireExchange(t, publisher)
+	}
+	formerAgent.Resume()
+	g.waitForTransfer(t) // All connections are in one message.
+	for _, publisher := range publishers {
+		require.True(t, publisher.canReach(t, subscriber, deliveryTimeout), "an obsolete entry has cut the connection with %s", publisher.address)
+	}
+}
+
 // moveWithoutTheFormerAgent lets the server send first.
 func (g *movingGuest) moveWithoutTheFormerAgent(t *testing.T) {
 	g.switchLink(t)

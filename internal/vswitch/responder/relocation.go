@@ -75,6 +75,7 @@ type Relocation struct {
 	departures map[portIdentity]*departure
 	// filledZones has those that have got TCP connections since the last pass.
 	filledZones map[uint16]bool
+	filter      connectionFilter
 }
 
 // NewRelocation returns a Relocation for the switch whose flows derive from the view of readView.
@@ -85,6 +86,7 @@ func NewRelocation(target Switch, zones Zones, readView vswitch.ViewReader) *Rel
 // ReadPorts must follow each write of a local port's flows, and be called every TickInterval.
 func (r *Relocation) ReadPorts() {
 	r.responder.cache.reset()
+	r.filter = connectionFilter{} // Its table is large, and rarely needed.
 	local := r.responder.readLocalView()
 	if !local.host.HasServices { // The switch then passes no message, as after the hypervisor's deletion.
 		r.local, r.residents = local, nil
@@ -293,7 +295,13 @@ func (r *Relocation) handleAnswer(answer relocationMessage, now time.Time) {
 }
 
 func (r *Relocation) installConnections(slot uint16, message relocationMessage) error {
+	if len(message.connections) > 0 {
+		r.filter.updateTable(r.responder.cache.reader)
+	}
 	for _, connection := range message.connections {
+		if r.filter.isObsolete(r.local.ports[slot], connection.Connection) {
+			continue
+		}
 		if connection.Protocol == flow.ProtocolTCP {
 			r.filledZones[slot] = true
 		}

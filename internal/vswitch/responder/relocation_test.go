@@ -26,6 +26,8 @@ type relocationHost struct {
 	// installedCount is the number of packets in the original direction that it has committed.
 	installedCount, sentCount int
 	isUnprepared              bool
+	// rules has those of the port's group.
+	rules []entry.Rule
 }
 
 func (h *relocationHost) SendPacket(_ uint32, actions []flow.Action, frame []byte) error {
@@ -56,7 +58,15 @@ func (h *relocationHost) setView(location entry.IP, owner entry.Owner) {
 	h.records = nil
 	h.addRecord(entry.PartitionLocalPorts, entry.Host{TunnelIP: h.tunnelIP, HasServices: true}.Encode())
 	if h.tunnelIP == location {
-		h.addRecord(entry.PartitionLocalPorts, entry.PortMAC{Slot: 1, Network: 1, MAC: localMAC}.Encode())
+		for _, added := range []entry.Entry{
+			entry.PortMAC{Slot: 1, Network: 1, MAC: localMAC}.Encode(), entry.PortIP{Slot: 1, IP: localIP, MAC: localMAC}.Encode(),
+			entry.PortNetwork{Slot: 1, Network: 1, Tenant: 1}.Encode(), entry.PortZone{Slot: 1}.Encode(), entry.PortGroup{Slot: 1, Group: 1}.Encode(),
+		} {
+			h.addRecord(entry.PartitionLocalPorts, added)
+		}
+		for _, rule := range h.rules {
+			h.addRecord(entry.PartitionRules, rule.Encode())
+		}
 	}
 	if h.tunnelIP == location || h.tunnelIP == contactHost {
 		h.addRecord(entry.PartitionNetwork, entry.Neighbor{IP: localIP, MAC: localMAC, Owner: owner}.Encode())
@@ -72,7 +82,7 @@ const movedConnectionCount = 2000
 func newRelocationHosts() map[entry.IP]*relocationHost {
 	hosts := map[entry.IP]*relocationHost{}
 	for _, tunnelIP := range []entry.IP{formerHost, contactHost, newHost} {
-		h := &relocationHost{fixture: newFixture(), tunnelIP: tunnelIP, hosts: hosts}
+		h := &relocationHost{fixture: newFixture(), tunnelIP: tunnelIP, hosts: hosts, rules: []entry.Rule{{Egress: true}}}
 		h.Relocation, hosts[tunnelIP] = NewRelocation(h, h, h.readRecords), h
 		h.setView(formerHost, 7)
 	}
@@ -190,15 +200,44 @@ func TestPortsThatMoveTogetherKeepTheirConnections(t *testing.T) {
 	})
 }
 
-// A forced commit replaces the entry of a UDP connection that the port has opened on its new hypervisor meanwhile.
-func TestLateTransferReplacesNoLiveConnection(t *testing.T) {
-	knownbug.ExpectFailure(t, "obsolete entries were committed with force", func(t *testing.T) {
-		hosts, now := newRelocationHosts(), time.Now()
-		hosts[contactHost].setView(newHost, 7)
-		hosts[newHost].setView(newHost, 7)
-		runPasses(t, hosts, &now, time.Minute, nil)
-		hosts[formerHost].setView(newHost, 7)
-		runPasses(t, hosts, &now, time.Minute, nil)
-		require.Zero(t, hosts[newHost].installedCount, "obsolete entries were committed with force")
-	})
+// An installed entry replaces that of any connection with its addresses and port numbers.
+func TestObsoleteConnectionsAreNotInstalled(t *testing.T) {
+	local, remote := netip.AddrPortFrom(localIP.Addr(), 5000), netip.AddrPortFrom(virtualIP.Addr(), 5000)
+	const tcp, udp, formerOwner = flow.ProtocolTCP, flow.ProtocolUDP, 9
+	for name, test := range map[string]struct {
+		vswitch.Connection
+		hasIngressRule, isInstalled bool
+	}{
+		"outbound UDP":                  {vswitch.Connection{Protocol: udp, Source: local, Destination: remote, Mark: 7 << 16}, false, true},
+		"inbound UDP":                   {vswitch.Connection{Protocol: udp, Source: remote, Destination: local, Mark: 7}, true, true},
+		"inbound UDP without its rule":  {vswitch.Connection{Protocol: udp, Source: remote, Destination: local, Mark: 7}, false, false},
+		"inbound TCP without its rule":  {vswitch.Connection{Protocol: tcp, Source: remote, Destination: local, Mark: 7}, false, true},
+		"UDP to a former owner":         {vswitch.Connection{Protocol: udp, Source: local, Destination: remote, Mark: 7<<16 | formerOwner}, true, false},
+		"TCP from a former owner":       {vswitch.Connection{Protocol: tcp, Source: remote, Destination: local, Mark: formerOwner<<16 | 7}, true, false},
+		"an entry that has no mark yet": {vswitch.Connection{Protocol: udp, Source: local, Destination: remote}, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hosts, now := newRelocationHosts(), time.Now()
+			hosts[formerHost].connections = []vswitch.TrackedConnection{{Connection: test.Connection}}
+			if test.hasIngressRule {
+				hosts[newHost].rules = append(hosts[newHost].rules, entry.Rule{})
+			}
+			hosts[contactHost].setView(newHost, 7)
+			hosts[newHost].setView(newHost, 7)
+			runPasses(t, hosts, &now, time.Minute, nil)
+			hosts[formerHost].setView(newHost, 7)
+			runPasses(t, hosts, &now, 5*time.Second, nil)
+			require.Empty(t, hosts[formerHost].departures, "the message is acknowledged")
+			require.Equal(t, test.isInstalled, hosts[newHost].installedCount > 0)
+		})
+	}
+}
+
+func TestFilterFollowsTheViewBetweenTwoMessages(t *testing.T) {
+	h := newRelocationHosts()[formerHost]
+	message := relocationMessage{connections: h.connections[:1]}
+	require.NoError(t, h.installConnections(1, message))
+	h.deleteRecords(entry.KindRule)
+	require.NoError(t, h.installConnections(1, message))
+	require.Equal(t, 1, h.installedCount)
 }

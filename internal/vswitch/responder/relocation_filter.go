@@ -1,0 +1,46 @@
+package responder
+
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
+	"github.com/nalora-cloud/holdfast/internal/trace"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// connectionFilter finds the obsolete entries of a transfer. The former hypervisor may have lagged for any
+// time, and each installed entry replaces that of a newer connection with the same addresses and port numbers.
+type connectionFilter struct {
+	// table is compiled from records.
+	records []entry.Record
+	table   *trace.Switch
+}
+
+// updateTable compiles the view of readView, unless that is unchanged.
+func (f *connectionFilter) updateTable(readView vswitch.ViewReader) {
+	records := make([]entry.Record, 0, len(f.records))
+	readView(func(entry.PartitionID) bool { return true }, func(record entry.Record) { records = append(records, record) })
+	if f.table == nil || !slices.Equal(records, f.records) {
+		f.records, f.table = records, trace.NewSwitch(pipeline.New().Compile(slices.Values(records)))
+	}
+}
+
+// isObsolete reports whether an address of connection has another owner now, or whether it is UDP that the rules of port deny.
+// Denied TCP keeps its entry, which cuts it: a segment in mid-stream opens no new connection, but a datagram can.
+func (f *connectionFilter) isObsolete(port *localPort, connection vswitch.Connection) bool {
+	original := trace.Tuple{
+		SourceIP: entry.NewIP(connection.Source.Addr()), DestinationIP: entry.NewIP(connection.Destination.Addr()),
+		Protocol: connection.Protocol, SourcePort: connection.Source.Port(), DestinationPort: connection.Destination.Port(),
+	}
+	// An entry does not say which end is the port's, and an address pair may contain both.
+	status, mayBeOutbound := trace.ConnectionEnded, port.mayHoldAddress(original.SourceIP)
+	if mayBeOutbound {
+		status = f.table.CheckConnection(port.slot, original, connection.Mark, false)
+	}
+	if !mayBeOutbound || port.mayHoldAddress(original.DestinationIP) {
+		status = max(status, f.table.CheckConnection(port.slot, original, connection.Mark, true))
+	}
+	return status == trace.ConnectionEnded || status == trace.ConnectionDenied && connection.Protocol == flow.ProtocolUDP
+}
