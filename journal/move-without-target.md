@@ -36,6 +36,6 @@ My first version sent two packets for each connection, as a migration does in ea
 
 ## Left open
 
-The direction is lost if the former agent is down or of an earlier release, if no hypervisor has another port of the routing domain both before and after the move, as an independent tester, a model, showed with two ports in one transaction, and for other protocols than TCP and UDP. Nothing else knows the direction in the first case. The second would need the stored field. `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` and `TestPortsThatMoveTogetherKeepTheirConnections` are expected failures.
+The direction is lost if the former agent is down or of an earlier release, and for other protocols than TCP and UDP. `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` is an expected failure. While that agent stays down, no fix is possible for a peer outside the cluster: the new hypervisor sees the same segment from port 22 whether the guest accepted the connection or opened it from that port. The first must be cut when the ingress rule goes, and the second must not.
 
-The first version also let a [late transfer](late-transfer.md) replace a live connection.
+The first version also let a [late transfer](late-transfer.md) replace a live connection, and missed [ports that moved together](ports-that-move-together.md).

@@ -18,7 +18,8 @@ A model checked each against the code.
 | A connection that opened during a migration stalled | Fixed | [young-connections-in-a-migration.md](young-connections-in-a-migration.md). It can still wait for one transfer. |
 | A move without `migration_target` lost the direction of connections | Fixed | [move-without-target.md](move-without-target.md) |
 | A late transfer replaced a live connection | Fixed | [late-transfer.md](late-transfer.md) |
-| A move loses that direction without the former agent or another port that stays in the domain, and in any move for other protocols than TCP and UDP | Open | `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` and `TestPortsThatMoveTogetherKeepTheirConnections` show the first two. |
+| Ports that moved together lost their connections | Fixed | [ports-that-move-together.md](ports-that-move-together.md) |
+| A move loses the direction without the former agent, and for other protocols than TCP and UDP | Open | `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` shows the first. |
 | A migration duplicates packets | No broken promise | IP permits duplicates, and only that port's two interfaces get them. |
 | A migration turned off the TCP sequence check of `netdev` until a restart | Fixed | [tcp-sequence-check.md](tcp-sequence-check.md) |
 | The check is off while a transferred connection lasts | Open | `TestMigratedConnectionLeavesTheSequenceCheckOn` |

@@ -79,6 +79,22 @@ func testConnectionsKeepTheirDirectionInAMoveWithoutATarget(t *testing.T) {
 	require.True(t, canSend(g.serverEnd, g.downloadEnd, deliveryTimeout))
 }
 
+// hv-0 loses the network with both ports, and no other hypervisor had it.
+func TestWholeDomainKeepsItsConnectionsInAMove(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newSite(t)
+	s.applyIntent(t, newTenant("red")...)
+	guest, peer := s.addMobileMachine(t, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
+	guest.waitForPing(t, peer)
+	guest.openPair(t, peer, 8080)
+	guest.port.Hypervisor, peer.port.Hypervisor = "hv-1", "hv-1"
+	s.applyIntent(t, intenttest.Put(guest.port), intenttest.Put(peer.port))
+	// Neither guest sends on hv-1, so only a transfer creates these entries.
+	ovstest.WaitUntil(t, "both zones on hv-1 have the connection", func() bool {
+		return strings.Count(s.hosts[1].MustRun(t, "ovs-appctl dpctl/dump-conntrack"), "tcp,orig=(src=10.0.1.10,") == 2
+	})
+}
+
 // The new hypervisor has taken the server for the opener by the time that the former one learns of the move.
 func TestLateTransferCorrectsTheDirectionOfAConnection(t *testing.T) {
 	clustertest.RunInParallel(t)

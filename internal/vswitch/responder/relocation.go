@@ -13,7 +13,7 @@ import (
 
 // This file gives a port that has changed its hypervisor without a migration its connections, in their original directions.
 // The former hypervisor's view may no longer have the port's network. Its agent therefore asks other
-// hypervisors of the routing domain for the new location, and then sends the connections to the agent there.
+// hypervisors of the routing domain, and those of rendezvous.go, for the new location, and then sends the connections to the agent there.
 
 const (
 	// RelocationInterval is the greatest time between two passes, and that before the first repetition of a message.
@@ -69,10 +69,15 @@ type departure struct {
 type Relocation struct {
 	responder *Responder
 	zones     Zones
-	// local and residents are from the last call of ReadPorts.
-	local      *localView
-	residents  map[portIdentity]residentPort
+	// The next four are from the last call of ReadPorts.
+	local     *localView
+	peers     []entry.Prefix
+	residents map[portIdentity]residentPort
+	migrating map[portIdentity]bool
+
 	departures map[portIdentity]*departure
+	arrivals   map[portIdentity]arrival
+	reports    map[portIdentity]locationReport
 	// filledZones has those that have got TCP connections since the last pass.
 	filledZones map[uint16]bool
 	filter      connectionFilter
@@ -80,7 +85,10 @@ type Relocation struct {
 
 // NewRelocation returns a Relocation for the switch whose flows derive from the view of readView.
 func NewRelocation(target Switch, zones Zones, readView vswitch.ViewReader) *Relocation {
-	return &Relocation{responder: New(target, readView, nil), zones: zones, local: &localView{}, departures: map[portIdentity]*departure{}, filledZones: map[uint16]bool{}}
+	return &Relocation{
+		responder: New(target, readView, nil), zones: zones, local: &localView{}, departures: map[portIdentity]*departure{},
+		arrivals: map[portIdentity]arrival{}, reports: map[portIdentity]locationReport{}, filledZones: map[uint16]bool{},
+	}
 }
 
 // ReadPorts must follow each write of a local port's flows, and be called every TickInterval.
@@ -109,7 +117,13 @@ func (r *Relocation) ReadPorts() {
 		_, isResident := residents[identity]
 		return isResident || migrating[identity]
 	})
-	r.local, r.residents = local, residents
+	for identity := range residents {
+		if _, wasResident := r.residents[identity]; !wasResident && !r.migrating[identity] {
+			r.arrivals[identity] = arrival{}
+		}
+		delete(r.reports, identity)
+	}
+	r.local, r.peers, r.residents, r.migrating = local, r.readPeers(), residents, migrating
 	r.retainZones()
 }
 
@@ -178,7 +192,7 @@ func (r *Relocation) RunPass(now time.Time) (err error) {
 			clear(r.filledZones)
 		}
 	}
-	err = errors.Join(err, r.listDepartures())
+	err = errors.Join(err, r.reportArrivals(now), r.listDepartures())
 	sentCount := 0
 	for identity, departed := range r.departures {
 		switch {
@@ -204,21 +218,15 @@ func (r *Relocation) findLocation(identity portIdentity) entry.IP {
 func (r *Relocation) listDepartures() (err error) {
 	var listed []*departure
 	var zones []uint16
-	for identity, departed := range r.departures {
+	for _, departed := range r.departures {
 		if !departed.isListed && len(zones) < maxListedZoneCount {
-			departed.isListed, listed = true, append(listed, departed)
-			if len(departed.contacts) > 0 || r.findLocation(identity) != 0 {
-				zones = append(zones, departed.slot)
-			}
+			departed.isListed, listed, zones = true, append(listed, departed), append(zones, departed.slot)
 		}
 	}
 	if len(listed) == 0 {
 		return nil
 	}
 	defer r.retainZones()
-	if len(zones) == 0 {
-		return nil
-	}
 	connections, err := r.zones.ListConnections(zones)
 	for _, departed := range listed {
 		departed.batches = map[uint32][]vswitch.TrackedConnection{}
@@ -233,9 +241,11 @@ func (r *Relocation) listDepartures() (err error) {
 func (r *Relocation) sendDeparture(identity portIdentity, departed *departure, maxBatchCount int) (batchCount int, err error) {
 	if location := r.findLocation(identity); location != 0 {
 		departed.location = location
+	} else if departed.location == 0 {
+		departed.location = r.reports[identity].location
 	}
 	if departed.location == 0 || departed.attemptCount > 0 {
-		var hosts []entry.IP
+		hosts := selectRendezvous(r.peers, identity)
 		for index := range min(contactsPerAttempt, len(departed.contacts)) {
 			hosts = append(hosts, departed.contacts[(departed.attemptCount*contactsPerAttempt+index)%len(departed.contacts)])
 		}
@@ -261,6 +271,10 @@ func (r *Relocation) HandlePacket(packet Packet, now time.Time) error {
 	if !isValid || !r.local.host.HasServices {
 		return nil
 	}
+	sender := entry.IP(packet.Fields[flow.FieldTunnelSource])
+	if message.location == sender {
+		r.reports[message.portIdentity] = locationReport{sender, now.Add(reportLifetime)}
+	}
 	if message.location != 0 {
 		r.handleAnswer(message, now)
 		return nil
@@ -268,6 +282,9 @@ func (r *Relocation) HandlePacket(packet Packet, now time.Time) error {
 	answer := relocationMessage{portIdentity: message.portIdentity, index: message.index, location: r.local.host.TunnelIP}
 	if port, isResident := r.residents[message.portIdentity]; !isResident {
 		answer.index, answer.location = 0, r.findLocation(message.portIdentity)
+		if answer.location == 0 || answer.location == sender {
+			answer.location = r.reports[message.portIdentity].location
+		}
 	} else if !r.zones.IsZonePrepared(port.slot) {
 		return nil
 	} else if err := r.installConnections(port.slot, message); err != nil {
@@ -276,7 +293,7 @@ func (r *Relocation) HandlePacket(packet Packet, now time.Time) error {
 	if answer.location == 0 {
 		return nil
 	}
-	return r.sendMessage([]entry.IP{entry.IP(packet.Fields[flow.FieldTunnelSource])}, answer)
+	return r.sendMessage([]entry.IP{sender}, answer)
 }
 
 // handleAnswer makes the next attempt due after any progress. A hypervisor that lags still names the former location.

@@ -23,6 +23,7 @@ const (
 
 // relocationMessage is a request if location is 0. A request asks for the port's location,
 // and with an index that is not 0 also to install connections. The answer has that index if they were installed.
+// An answer without a request reports an arrival.
 type relocationMessage struct {
 	portIdentity
 	index       uint32

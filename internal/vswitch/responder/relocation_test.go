@@ -1,6 +1,7 @@
 package responder
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -28,6 +28,8 @@ type relocationHost struct {
 	isUnprepared              bool
 	// rules has those of the port's group.
 	rules []entry.Rule
+	// peers is empty unless a test needs a rendezvous.
+	peers []entry.Prefix
 }
 
 func (h *relocationHost) SendPacket(_ uint32, actions []flow.Action, frame []byte) error {
@@ -35,7 +37,9 @@ func (h *relocationHost) SendPacket(_ uint32, actions []flow.Action, frame []byt
 	packet.Fields[flow.RegisterRequest], packet.Fields[flow.RegisterNetwork], packet.Fields[flow.FieldTunnelSource] = uint64(flow.RequestTunnelARP), 1, uint64(h.tunnelIP)
 	for _, action := range actions {
 		if set, isSet := action.(flow.SetField); isSet && set.Field == flow.FieldTunnelDestination {
-			h.hosts[entry.IP(set.Value)].received = append(h.hosts[entry.IP(set.Value)].received, packet)
+			if receiver := h.hosts[entry.IP(set.Value)]; receiver != nil {
+				receiver.received = append(receiver.received, packet)
+			}
 			h.sentCount++
 		} else if commit, isCommit := action.(flow.CommitMark); isCommit && commit.Force {
 			h.installedCount++
@@ -57,6 +61,9 @@ const formerHost, contactHost, newHost entry.IP = 1, 2, 3
 func (h *relocationHost) setView(location entry.IP, owner entry.Owner) {
 	h.records = nil
 	h.addRecord(entry.PartitionLocalPorts, entry.Host{TunnelIP: h.tunnelIP, HasServices: true}.Encode())
+	for _, prefix := range h.peers {
+		h.addRecord(entry.PartitionTunnelPeers, entry.TunnelPeers{Prefix: prefix}.Encode())
+	}
 	if h.tunnelIP == location {
 		for _, added := range []entry.Entry{
 			entry.PortMAC{Slot: 1, Network: 1, MAC: localMAC}.Encode(), entry.PortIP{Slot: 1, IP: localIP, MAC: localMAC}.Encode(),
@@ -189,15 +196,46 @@ func TestDeletedHypervisorRetainsNoZone(t *testing.T) {
 
 // Every hypervisor that the former one knows has lost the network in the same transaction.
 func TestPortsThatMoveTogetherKeepTheirConnections(t *testing.T) {
-	knownbug.ExpectFailure(t, "the connections have not arrived", func(t *testing.T) {
-		hosts, now := newRelocationHosts(), time.Now()
-		for _, h := range hosts {
-			h.setView(newHost, 7)
+	for name, rendezvous := range map[string]entry.IP{"former": formerHost, "third": contactHost, "new": newHost} {
+		for _, lag := range []time.Duration{0, 10 * time.Second, -10 * time.Second} {
+			t.Run(fmt.Sprint("the ", name, " hypervisor is the rendezvous, and the former one lags by ", lag), func(t *testing.T) {
+				hosts, now := newRelocationHosts(), time.Now()
+				hosts[contactHost].deleteRecords(entry.KindMACLocation)
+				first, second := hosts[newHost], hosts[formerHost]
+				if lag < 0 {
+					first, second = second, first
+				}
+				for _, h := range []*relocationHost{first, second} {
+					h.peers = []entry.Prefix{{IP: rendezvous, Length: 32}, {IP: 100, Length: 31}} // The other two are down.
+					h.setView(newHost, 7)
+					runPasses(t, hosts, &now, lag.Abs(), nil)
+				}
+				runPasses(t, hosts, &now, time.Minute, nil)
+				require.Equal(t, movedConnectionCount, hosts[newHost].installedCount, "the connections have not arrived")
+
+				runPasses(t, hosts, &now, reportLifetime, nil)
+				for _, h := range hosts {
+					require.Empty(t, h.arrivals)
+					require.Empty(t, h.reports)
+				}
+			})
 		}
-		hosts[contactHost].deleteRecords(entry.KindMACLocation)
-		runPasses(t, hosts, &now, time.Minute, nil)
-		require.Equal(t, movedConnectionCount, hosts[newHost].installedCount, "the connections have not arrived")
-	})
+	}
+}
+
+func TestRendezvousHypervisorsAreRegisteredAndDistinct(t *testing.T) {
+	peers := []entry.Prefix{{IP: 8, Length: 30}, {IP: 20, Length: 32}, {IP: 64, Length: 31}}
+	loads := map[entry.IP]int{}
+	for owner := range entry.Owner(7) {
+		hosts := selectRendezvous(peers, portIdentity{Owner: owner})
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(hosts))), rendezvousCount)
+		for _, host := range hosts {
+			loads[host]++
+		}
+	}
+	require.Equal(t, map[entry.IP]int{8: 3, 9: 3, 10: 3, 11: 3, 20: 3, 64: 3, 65: 3}, loads)
+	require.ElementsMatch(t, []entry.IP{64, 65}, selectRendezvous(peers[2:], portIdentity{Owner: 5}))
+	require.Empty(t, selectRendezvous(nil, portIdentity{}))
 }
 
 // An installed entry replaces that of any connection with its addresses and port numbers.
