@@ -174,7 +174,7 @@ func (s *Switch) examineDatapath(link *link, target datapath, requirements vswit
 		return findings
 	}
 	findings.canTrace, findings.routes = true, s.traceTunnels(target.kind, requirements)
-	if isLost, err := link.upcalls.isEveryUpcallLost(target); err != nil {
+	if isLost, err := link.checkUpcalls(target); err != nil {
 		findings.addProblem(vswitch.ScopeSetup, "cannot read the datapath's counters: %v", err)
 	} else if isLost {
 		findings.addProblem(vswitch.ScopeSwitch, "the kernel datapath loses every upcall, so nothing is forwarded; restart ovs-vswitchd")

@@ -3,6 +3,8 @@ package ovs
 import (
 	"regexp"
 	"strconv"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
 // Open vSwitch 3.1.0 counts 0 CPUs in the first 10 s after a boot. On a host with up to two, it
@@ -18,23 +20,53 @@ type upcallCheck struct {
 	hasForwarded bool
 }
 
-// isEveryUpcallLost reports whether the datapath has never passed a packet on, and has lost one since the first call.
-func (c *upcallCheck) isEveryUpcallLost(target datapath) (bool, error) {
-	if target.kind != kernelDatapath || c.hasForwarded {
-		return false, nil
-	}
-	output, err := target.runCommand("show")
+// isEveryUpcallLost reports whether the datapath has never passed a packet on, has lost one since the first call, and
+// loses that of sendProbe too. Otherwise a single loss would count on an idle host until a guest sends again.
+func (c *upcallCheck) isEveryUpcallLost(showDatapath func() (string, error), sendProbe func() error) (bool, error) {
+	lostCount, err := c.readLostCount(showDatapath)
 	if err != nil {
 		return false, err
 	}
-	match := lookupPattern.FindStringSubmatch(output)
-	if match == nil {
-		c.hasForwarded = true
-		return false, nil
-	}
-	lostCount, err := strconv.ParseUint(match[2], 10, 64)
 	if c.firstLostCount == nil {
 		c.firstLostCount = &lostCount
 	}
-	return match[1] == match[2] && lostCount > *c.firstLostCount, err
+	if lostCount <= *c.firstLostCount {
+		return false, nil
+	}
+	if err := sendProbe(); err != nil {
+		return false, err
+	}
+	laterCount, err := c.readLostCount(showDatapath)
+	return laterCount > lostCount, err
+}
+
+// readLostCount returns 0 if the datapath has passed any packet on.
+func (c *upcallCheck) readLostCount(showDatapath func() (string, error)) (uint64, error) {
+	if c.hasForwarded {
+		return 0, nil
+	}
+	output, err := showDatapath()
+	if err != nil {
+		return 0, err
+	}
+	match := lookupPattern.FindStringSubmatch(output)
+	// The two counters do not change at once, so only a hit ends the checks.
+	if c.hasForwarded = match == nil; c.hasForwarded || match[1] != match[2] {
+		return 0, nil
+	}
+	return strconv.ParseUint(match[2], 10, 64)
+}
+
+// checkUpcalls is isEveryUpcallLost for target.
+func (l *link) checkUpcalls(target datapath) (isEveryUpcallLost bool, err error) {
+	if target.kind != kernelDatapath {
+		return false, nil
+	}
+	return l.upcalls.isEveryUpcallLost(func() (string, error) { return target.runCommand("show") }, func() error {
+		// The recirculation after conntrack is a lookup in the kernel. No port has zone 0, and the empty IPv4 packet ends in a table without flows.
+		const unusedTable = 253
+		frame := make([]byte, 60)
+		copy(frame[12:], []byte{0x08, 0x00, 0x45, 0, 0, 20})
+		return l.SendPacket(flow.PortAgent, []flow.Action{flow.Track{Zone: flow.RegisterSlot, Table: unusedTable}}, frame)
+	})
 }
