@@ -109,6 +109,17 @@ func TestLateTransferCorrectsTheDirectionOfAConnection(t *testing.T) {
 	require.False(t, canSend(g.shellEnd, g.clientEnd, silenceDuration), "the deleted rule has not cut its connection")
 }
 
+func TestRestartedAgentTransfersTheConnectionsOfAPortThatMovedMeanwhile(t *testing.T) {
+	clustertest.RunInParallel(t)
+	g := newMovingGuest(t)
+	g.site.Agents[0].Kill()
+	g.moveWithoutTheFormerAgent(t)
+	require.NoError(t, g.site.Agents[0].Start())
+	g.waitForTransfer(t)
+	g.site.applyIntent(t, intenttest.Delete(intent.KindSecurityRule, "guest-1"))
+	require.False(t, canSend(g.shellEnd, g.clientEnd, silenceDuration), "the deleted rule has not cut its connection")
+}
+
 // The former hypervisor has an entry whose rule is deleted, and one whose peer's port is created again.
 func TestLateTransferReplacesNoLiveConnection(t *testing.T) {
 	clustertest.RunInParallel(t)

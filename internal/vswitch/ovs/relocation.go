@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -15,6 +16,13 @@ import (
 // of its own, so that a listing of the conntrack table delays no write and no guest's request.
 
 const relocationQueueLength = 64
+
+// readInitialPorts retains the zones of the previous agent's view, before the first write can remove a port that has moved meanwhile.
+func (s *Switch) readInitialPorts(read vswitch.ViewReader) {
+	initial := responder.NewRelocation(nil, connectionTracker{owner: s}, read)
+	initial.ReadPorts()
+	s.initialPorts.Store(initial)
+}
 
 func (s *Switch) relocateContinuously(ctx context.Context) {
 	for wait.Sleep(ctx, reconnectInterval) == nil {
@@ -36,6 +44,9 @@ func (s *Switch) relocateConnections(ctx context.Context) {
 	zones := connectionTracker{s.getDatapath(), s}
 	defer zones.RetainZones(nil)
 	relocation, ticks := responder.NewRelocation(connection, zones, s.readView), time.Tick(responder.RelocationInterval)
+	if initial := s.initialPorts.Swap(nil); initial != nil {
+		relocation.InheritPorts(initial)
+	}
 	var nextRead, nextPass, lastWarning time.Time
 	for ; s.isOwned.Load(); err = nil {
 		for range len(s.relocationPackets) {

@@ -25,7 +25,10 @@ const (
 )
 
 // SetViewReader implements vswitch.Host.
-func (s *Switch) SetViewReader(read vswitch.ViewReader) { s.viewReader.Store(&read) }
+func (s *Switch) SetViewReader(read vswitch.ViewReader) {
+	s.readInitialPorts(read)
+	s.viewReader.Store(&read)
+}
 
 func (s *Switch) readView(isSelected func(entry.PartitionID) bool, visit func(entry.Record)) {
 	if read := s.viewReader.Load(); read != nil {

@@ -82,6 +82,8 @@ type Switch struct {
 	relocationPackets            chan responder.Packet
 	// retainedZones is sorted. See responder.Zones.
 	retainedZones atomic.Pointer[[]uint16]
+	// initialPorts is from readInitialPorts, until relocateConnections takes it.
+	initialPorts  atomic.Pointer[responder.Relocation]
 	sequenceCheck sequenceCheck
 
 	maintenance       maintenance

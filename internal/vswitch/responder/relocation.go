@@ -91,6 +91,11 @@ func NewRelocation(target Switch, zones Zones, readView vswitch.ViewReader) *Rel
 	}
 }
 
+// InheritPorts makes the ports of earlier, which has only read them, the origin of the first call of ReadPorts.
+func (r *Relocation) InheritPorts(earlier *Relocation) {
+	r.residents, r.migrating = earlier.residents, earlier.migrating
+}
+
 // ReadPorts must follow each write of a local port's flows, and be called every TickInterval.
 func (r *Relocation) ReadPorts() {
 	r.responder.cache.reset()

@@ -20,7 +20,7 @@ const (
 	reportLifetime = 2 * time.Minute
 )
 
-// arrival is a port that has become resident without a migration, or was when the agent started.
+// arrival is a port that has become resident without a migration.
 type arrival struct {
 	sentCount  int
 	nextReport time.Time
