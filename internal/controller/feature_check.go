@@ -80,21 +80,26 @@ func (h hostCheck) listBlockers(target uint32, allowsUnchecked bool) (blockers [
 	return blockers
 }
 
-// listAliasBlockers names the ports on hypervisors that the raise to target would give an alias. A switch without the raise drops the frames to it.
-func (c *controller) listAliasBlockers(target uint32, hypervisors []string) []string {
+// listPortBlockers names the ports on hypervisors that would lose traffic while only the other switches have the raise to target.
+func (c *controller) listPortBlockers(target uint32, hypervisors []string) (blockers []string) {
 	snapshot, release := c.machine.ShareSnapshot()
 	defer release()
-	var ports []string
-	for _, hypervisor := range hypervisors {
-		for _, port := range snapshot.ListPortsThatGetAnAlias(hypervisor, target) {
-			ports = append(ports, fmt.Sprintf("%s (on %s)", port.ID, hypervisor))
+	addBlocker := func(listPorts func(hypervisor string, featureVersion uint32) []*intent.Port, format string) {
+		var ports []string
+		for _, hypervisor := range hypervisors {
+			for _, port := range listPorts(hypervisor, target) {
+				ports = append(ports, fmt.Sprintf("%s (on %s)", port.ID, hypervisor))
+			}
+		}
+		if len(ports) > 0 {
+			blockers = append(blockers, fmt.Sprintf(format, target, joinBlockerNames(ports)))
 		}
 	}
-	if len(ports) == 0 {
-		return nil
-	}
-	return []string{fmt.Sprintf("these ports get another MAC in their provider network at %d, and would be cut off until their agent has the raise; start it or unbind them: %s",
-		target, joinBlockerNames(ports))}
+	addBlocker(snapshot.ListPortsThatGetAnAlias,
+		"these ports get another MAC in their provider network at %d, and would be cut off until their agent has the raise; start it or unbind them: %s")
+	addBlocker(snapshot.ListMigratingFloatingPorts,
+		"these migrating ports could lose the packets to their floating IP until both agents have the raise to %d; start the agent or end the migrations: %s")
+	return blockers
 }
 
 func joinBlockerNames(names []string) string {

@@ -78,11 +78,7 @@ func (s *Snapshot) hasMAC(network uint32, mac entry.MAC) bool {
 
 // ListPortsThatGetAnAlias returns the ports on hypervisor whose MAC in the network a raise to featureVersion would change.
 func (s *Snapshot) ListPortsThatGetAnAlias(hypervisor string, featureVersion uint32) []*Port {
-	registered := s.FindResource(KindHypervisor, hypervisor)
-	if registered == nil || featureVersion < FeatureVersion4 || s.GetFeatureVersion() >= FeatureVersion4 {
-		return nil
-	}
-	return slices.DeleteFunc(s.ListLocalPorts(registered.GetMetadata().Number), func(port *Port) bool {
+	return slices.DeleteFunc(s.listPortsAtRaiseTo4(hypervisor, featureVersion), func(port *Port) bool {
 		return !port.IsForeign() || s.FindNetwork(port.Network).Provider == nil
 	})
 }
