@@ -12,4 +12,4 @@
 
 **Cost.** One walk of the conntrack table for each such zone, and then one at intervals that double from 2 s to a minute.
 
-**Left open.** The check stays off while a transferred connection lasts. By `lib/conntrack-tcp.c`, no packet can make an entry accept every number: each of its two comparisons admits at most half of them. No command reads or sets an entry's numbers, and an entry follows real traffic only forward. `TestMigratedConnectionLeavesTheSequenceCheckOn` is an expected failure.
+**Left open.** The check stays off while a transferred connection lasts. By `lib/conntrack-tcp.c`, no packet can make an entry accept every number: each of its two comparisons admits at most half of them. No command reads or sets an entry's numbers, and an entry follows real traffic only forward. An entry whose guest was restarted instead of moved looks like an idle one, and lasts until its timeout of 24 hours. `TestMigratedConnectionLeavesTheSequenceCheckOn` is an expected failure.

@@ -19,6 +19,10 @@ A model checked each against the code.
 | A move without `migration_target` lost the direction of connections | Fixed | [move-without-target.md](move-without-target.md) |
 | A late transfer replaced a live connection | Fixed | [late-transfer.md](late-transfer.md) |
 | Ports that moved together lost their connections | Fixed | [ports-that-move-together.md](ports-that-move-together.md) |
+| A port moved during its former agent's restart | Fixed | [move-during-agent-restart.md](move-during-agent-restart.md) |
+| One lost upcall kept an alarm | Fixed | [stuck-upcall-alarm.md](stuck-upcall-alarm.md) |
+| A raise cut off the floating IP of a migrating port | Fixed | [floating-ip-migration-at-the-raise.md](floating-ip-migration-at-the-raise.md) |
+| A reused interface name without an agent, fragments that survive a flush, and connections in a restart of `netdev` | Open | [switch-state-without-a-remedy.md](switch-state-without-a-remedy.md) |
 | A move loses the direction without the former agent, and for other protocols than TCP and UDP | Open | `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` shows the first. |
 | A migration duplicates packets | No broken promise | IP permits duplicates, and only that port's two interfaces get them. |
 | A migration turned off the TCP sequence check of `netdev` until a restart | Fixed | [tcp-sequence-check.md](tcp-sequence-check.md) |
