@@ -1,23 +1,35 @@
 package datagram
 
 import (
+	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
+// listenOnFreePort repeats its choice of a TCP port if another process has that UDP port.
+func listenOnFreePort(t *testing.T) (Socket, uint16) {
+	for attempt := 0; ; attempt++ {
+		listener, err := net.Listen("tcp", ":0")
+		require.NoError(t, err)
+		socket, err := Listen(listener.Addr())
+		require.NoError(t, listener.Close())
+		if !errors.Is(err, syscall.EADDRINUSE) || attempt == 100 {
+			require.NoError(t, err)
+			return socket, GetAddrPort(listener.Addr()).Port()
+		}
+	}
+}
+
 // A host with several addresses would otherwise answer from the one of its route.
 func TestSocketSendsFromTheDialedAddress(t *testing.T) {
-	listener, err := net.Listen("tcp", ":0")
-	require.NoError(t, err)
-	defer listener.Close()
-	socket, err := Listen(listener.Addr())
-	require.NoError(t, err)
+	socket, port := listenOnFreePort(t)
 	defer socket.Close()
-	dialed := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), GetAddrPort(listener.Addr()).Port())
+	dialed := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), port)
 	client, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(dialed))
 	require.NoError(t, err)
 	defer client.Close()
