@@ -19,6 +19,6 @@ All but the last were rejected by reasoning.
 
 **Fix.** The receiving agent compiles its view and follows each entry through it with package `trace`, so the owners and the rules are not implemented twice. It skips an entry of former owners, and UDP that the rules deny. Any other UDP entry admits the packets of a connection that it replaces. Denied TCP is installed, because that cuts it.
 
-**Tests.** `TestLateTransferReplacesNoLiveConnection` with real packets, and `TestObsoleteConnectionsAreNotInstalled`. The differential test's oracle had permitted any moved state at any later time. It now permits none of former owners, no denied UDP, and nothing from 40 s after the move.
+**Tests.** `TestLateTransferReplacesNoLiveConnection` with real packets, and `TestObsoleteConnectionsAreNotInstalled`. The differential test's oracle had permitted any moved state at any later time. It now permits none of former owners, no denied UDP, and nothing from a minute after the move.
 
 **Cost.** While transfers arrive, the agent compiles its view once a second and after each change, outside the write, and holds the result in memory. This was not timed.

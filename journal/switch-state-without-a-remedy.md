@@ -4,7 +4,7 @@
 
 ## A reused interface name gets the packets of its former port
 
-While the agent is down, one transaction deletes an interface and adds one of that name with another `iface-id`, as libvirt does with a leftover `vnet0`. Open vSwitch keeps the OpenFlow port number, so the former port's flows apply to the new VM. An `ofport_request` for a used number has the same effect. Otherwise `alloc_ofp_port` counts upward, and avoids a freed number for an hour.
+While the agent is down, one transaction deletes an interface and adds one of that name with another `iface-id`, as libvirt does with a leftover `vnet0`. An independent tester, a model, found this too. Open vSwitch keeps the OpenFlow port number, so the former port's flows apply to the new VM. An `ofport_request` for a used number has the same effect. Otherwise `alloc_ofp_port` counts upward, and avoids a freed number for an hour.
 
 No flow can match an `iface-id`, and only the agent changes flows. Flows that expire without it would break P4. A number that the agent requests does not help, because the new row inherits it by its name.
 

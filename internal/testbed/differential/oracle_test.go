@@ -18,8 +18,8 @@ const maxQueuedFragmentCount = 1000
 // maxReleasedFragmentCount is how many fragments one conntrack action of Open vSwitch 3.1's userspace datapath returns.
 const maxReleasedFragmentCount = 32
 
-// maxTransferDuration is the 32 s in which an agent repeats the transfer of a moved port's connections, and some slack.
-const maxTransferDuration = 40 * time.Second
+// maxTransferDuration is the 48 s for which an agent keeps the connections of a port that has left, and some slack.
+const maxTransferDuration = time.Minute
 
 // verdict is the set of a packet's permitted outcomes.
 type verdict struct{ mayPass, mayDrop bool }

@@ -113,15 +113,12 @@ func (r *Relocation) ReadPorts() {
 		return
 	}
 	for identity, port := range r.residents {
-		// A slot that has another port was flushed for it.
-		if _, isResident := residents[identity]; !isResident && !migrating[identity] && local.ports[port.slot] == nil {
+		// A slot that has another port was flushed for it. A port that has already returned has another slot.
+		if !migrating[identity] && local.ports[port.slot] == nil {
 			r.departures[identity] = &departure{residentPort: port}
 		}
 	}
-	maps.DeleteFunc(r.departures, func(identity portIdentity, _ *departure) bool {
-		_, isResident := residents[identity]
-		return isResident || migrating[identity]
-	})
+	maps.DeleteFunc(r.departures, func(identity portIdentity, _ *departure) bool { return migrating[identity] })
 	for identity := range residents {
 		if _, wasResident := r.residents[identity]; !wasResident && !r.migrating[identity] {
 			r.arrivals[identity] = arrival{}
@@ -200,7 +197,13 @@ func (r *Relocation) RunPass(now time.Time) (err error) {
 	err = errors.Join(err, r.reportArrivals(now), r.listDepartures())
 	sentCount := 0
 	for identity, departed := range r.departures {
-		switch {
+		switch returned, hasReturned := r.residents[identity]; {
+		case hasReturned && departed.isListed:
+			if r.zones.IsZonePrepared(returned.slot) {
+				connections := slices.Concat(slices.Collect(maps.Values(departed.batches))...)
+				err = errors.Join(err, r.installConnections(returned.slot, relocationMessage{portIdentity: identity, connections: connections}))
+				delete(r.departures, identity)
+			}
 		case !departed.isListed || now.Before(departed.nextAttempt) || sentCount >= maxSentBatchCount:
 		case len(departed.batches) == 0 || RelocationInterval<<departed.attemptCount > 2*maxRelocationInterval:
 			delete(r.departures, identity)

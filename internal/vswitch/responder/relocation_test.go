@@ -19,6 +19,7 @@ type relocationHost struct {
 	*fixture
 	*Relocation
 	tunnelIP    entry.IP
+	slot        uint16
 	hosts       map[entry.IP]*relocationHost
 	received    []Packet
 	connections []vswitch.TrackedConnection
@@ -66,8 +67,8 @@ func (h *relocationHost) setView(location entry.IP, owner entry.Owner) {
 	}
 	if h.tunnelIP == location {
 		for _, added := range []entry.Entry{
-			entry.PortMAC{Slot: 1, Network: 1, MAC: localMAC}.Encode(), entry.PortIP{Slot: 1, IP: localIP, MAC: localMAC}.Encode(),
-			entry.PortNetwork{Slot: 1, Network: 1, Tenant: 1}.Encode(), entry.PortZone{Slot: 1}.Encode(), entry.PortGroup{Slot: 1, Group: 1}.Encode(),
+			entry.PortMAC{Slot: h.slot, Network: 1, MAC: localMAC}.Encode(), entry.PortIP{Slot: h.slot, IP: localIP, MAC: localMAC}.Encode(),
+			entry.PortNetwork{Slot: h.slot, Network: 1, Tenant: 1}.Encode(), entry.PortZone{Slot: h.slot}.Encode(), entry.PortGroup{Slot: h.slot, Group: 1}.Encode(),
 		} {
 			h.addRecord(entry.PartitionLocalPorts, added)
 		}
@@ -89,7 +90,7 @@ const movedConnectionCount = 2000
 func newRelocationHosts() map[entry.IP]*relocationHost {
 	hosts := map[entry.IP]*relocationHost{}
 	for _, tunnelIP := range []entry.IP{formerHost, contactHost, newHost} {
-		h := &relocationHost{fixture: newFixture(), tunnelIP: tunnelIP, hosts: hosts, rules: []entry.Rule{{Egress: true}}}
+		h := &relocationHost{fixture: newFixture(), tunnelIP: tunnelIP, slot: 1, hosts: hosts, rules: []entry.Rule{{Egress: true}}}
 		h.Relocation, hosts[tunnelIP] = NewRelocation(h, h, h.readRecords), h
 		h.setView(formerHost, 7)
 	}
@@ -149,6 +150,26 @@ func TestLostRelocationMessagesAreRepeated(t *testing.T) {
 	})
 	require.GreaterOrEqual(t, hosts[newHost].installedCount, movedConnectionCount)
 	require.Empty(t, hosts[formerHost].departures)
+}
+
+func TestPortThatReturnsGetsItsConnectionsBack(t *testing.T) {
+	for _, absence := range []time.Duration{0, 2 * time.Second} {
+		hosts, now := newRelocationHosts(), time.Now()
+		h := hosts[formerHost]
+		if absence > 0 {
+			h.setView(newHost, 7)
+			runPasses(t, hosts, &now, absence, nil)
+		}
+		h.slot, h.isUnprepared = 2, true
+		h.setView(formerHost, 7)
+		runPasses(t, hosts, &now, time.Second, nil)
+		require.Zero(t, h.installedCount, "the zone's flush is still to come")
+		h.isUnprepared = false
+		runPasses(t, hosts, &now, time.Second, nil)
+		require.Equal(t, movedConnectionCount, h.installedCount, "after %s", absence)
+		require.Empty(t, h.departures)
+		require.Equal(t, []uint16{2}, h.retained)
+	}
 }
 
 func TestPortThatIsCreatedAgainGetsNoConnection(t *testing.T) {
