@@ -18,7 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
 
-// auditFallbackName is a file in the data directory, with the lines that the audit log's sink did not take in time.
+// auditFallbackName is a file in the data directory, with the lines that the audit log's sink did not take or sync in time.
 // Its limit is low, because a full data disk stops the controller.
 const (
 	auditFallbackName  = "audit-fallback.log"
@@ -65,8 +65,12 @@ calls in progress and exits.`,
 				config.AuditLogger = slog.New(slog.NewJSONHandler(auditWriter, nil))
 				config.GetDroppedLogCount = func() uint64 { return logWriter.GetDroppedCount() + auditWriter.GetDroppedCount() }
 			}
-			auditWriter.SetFallback(logbuffer.NewWriter(logbuffer.NewLazyFile(filepath.Join(config.DataDirectory, auditFallbackName), auditFallbackBytes)))
-			config.FlushAuditLog = auditWriter.Flush
+			fallbackFile := logbuffer.NewLazyFile(filepath.Join(config.DataDirectory, auditFallbackName), auditFallbackBytes)
+			auditWriter.SetFallback(logbuffer.NewWriter(fallbackFile))
+			config.FlushAuditLog = func(isSuspected bool) {
+				fallbackFile.SetAwaitsSlowSyncs(!isSuspected)
+				auditWriter.Flush()
+			}
 			if err := fastexit.Enable(); err != nil {
 				slog.Info("after a crash, connections will close only once memory is freed", "error", err)
 			}

@@ -113,7 +113,7 @@ func (s intentService) admitCall(ctx context.Context, caller *apiserver.Caller, 
 
 func (s intentService) sendResults(stream *applyStream, queue *resultQueue) {
 	for results := queue.takeResults(); results != nil; results = queue.takeResults() {
-		s.config.FlushAuditLog()
+		s.flushAuditLog()
 		for chunk := range slices.Chunk(results, maxCallsPerMessage) {
 			// If the client is gone, Receive fails too, and the remaining results are discarded.
 			_ = stream.Send(&holdfastv1.ApplyStreamResponse{Results: chunk, LeaderAddress: s.getLeaderHint()})

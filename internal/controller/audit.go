@@ -7,6 +7,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -21,10 +22,17 @@ func (c *controller) auditCall(ctx context.Context, method string, err error, de
 		return // The attempt is repeated.
 	}
 	c.queueAuditRecord(ctx, method, err, details...)
-	c.config.FlushAuditLog()
+	c.flushAuditLog()
 }
 
-// queueAuditRecord does not block, so Config.FlushAuditLog must precede the call's answer. ctx may
+// flushAuditLog waits for a disk that is as slow as the others', because each commit does so too. That of a suspect must delay no client.
+func (c *controller) flushAuditLog() {
+	suspects, _ := c.node.GetSuspects()
+	_, isSuspected := health.FindSuspect(suspects, c.config.Name)
+	c.config.FlushAuditLog(isSuspected)
+}
+
+// queueAuditRecord does not block, so flushAuditLog must precede the call's answer. ctx may
 // have ended. It calls the handler directly, because slog.Logger would also capture the call site.
 func (c *controller) queueAuditRecord(ctx context.Context, method string, err error, details ...slog.Attr) {
 	caller := apiserver.GetCaller(ctx)

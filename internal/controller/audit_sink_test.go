@@ -13,6 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func TestAcknowledgedWritesAreAuditedDespiteAFailedSink(t *testing.T) {
@@ -92,4 +93,58 @@ func TestAcknowledgedWriteIsAuditedAfterAPowerCut(t *testing.T) {
 			require.Contains(t, string(content), request.RequestId)
 		}
 	}
+}
+
+// restartWithAuditLog moves the audit log of controller into its data directory, which alone a power cut affects.
+func (f *fixture) restartWithAuditLog(controller *cluster.Controller) {
+	controller.Kill()
+	controller.Command = append(controller.Command, "--audit-log", filepath.Join(controller.DataDirectory, "audit.log"))
+	f.startControllers(controller)
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+}
+
+// requireAuditRecord needs restartWithAuditLog.
+func (f *fixture) requireAuditRecord(controller *cluster.Controller, requestID string) {
+	content, err := os.ReadFile(filepath.Join(controller.DataDirectory, "audit.log"))
+	f.requireNoError(err)
+	diverted, _ := os.ReadFile(filepath.Join(controller.DataDirectory, "audit-fallback.log")) // It may not exist.
+	require.Contains(f.t, string(content)+string(diverted), requestID, "the acknowledged write has no audit record")
+}
+
+func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteSlowSyncs(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	controller := f.Controllers[0]
+	for range 3 {
+		f.restartWithAuditLog(controller)
+		service, undo := f.dial(controller), controller.DelaySyncs(25*time.Millisecond)
+		var requestID string
+		// The first calls show both files that their syncs are slow. A call waits only 250 ms for a sync, which a loaded machine can exceed.
+		for quickCallCount := 0; quickCallCount < 3; {
+			request, startedAt := client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24")), time.Now()
+			_, err := tryCall(f, service.Apply, request)
+			f.requireNoError(f.ctx.Err())
+			if quickCallCount++; err != nil || time.Since(startedAt) >= 250*time.Millisecond {
+				quickCallCount = 0
+			}
+			requestID = request.RequestId
+		}
+		f.requireNoError(controller.PowerOff())
+		f.requireNoError(undo())
+		f.requireAuditRecord(controller, requestID)
+	}
+}
+
+func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteAStalledDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "the acknowledged write has no audit record", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+		stalled := f.Controllers[1]
+		f.restartWithAuditLog(stalled)
+		stalled.DelaySyncs(testTimeout)
+		service, request := f.dial(stalled), client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24"))
+		f.waitUntil(func() error { return getCallError(f, service.Apply, request) })
+		f.requireNoError(stalled.PowerOff())
+		f.requireAuditRecord(stalled, request.RequestId)
+	})
 }

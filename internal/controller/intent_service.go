@@ -54,7 +54,7 @@ func (s intentService) commitTransaction(ctx context.Context, request *holdfastv
 		return 0, err
 	}
 	apiserver.FinishDecoding(ctx)
-	defer s.config.FlushAuditLog()
+	defer s.flushAuditLog()
 	return s.writes.CommitTransaction(transaction)
 }
 

@@ -20,18 +20,23 @@ type File struct {
 	maxBytes   int64
 	file       *os.File
 	failureLog rate.Sometimes
-	// syncRequests is nil unless writes are synced. As a Writer, it stops waiting for a stalled sync, and later writes still reach the file.
-	syncRequests *Writer
-	syncer       fileSyncer
+	// As a Writer, syncRequests stops waiting for a stalled sync, and later writes still reach the file.
+	syncRequests    *Writer
+	syncer          fileSyncer
+	awaitsSlowSyncs atomic.Bool
 }
 
 // slowSyncDuration is that of a sync after which writes do not wait for the next, so that a slow disk delays no client.
 const slowSyncDuration = 20 * time.Millisecond
 
+// errNotSynced says that the file has all of the data, but may lose it at a power cut.
+var errNotSynced = errors.New("the data is written, but not synced")
+
 // fileSyncer syncs file at each Write, whatever its data.
 type fileSyncer struct {
-	file   atomic.Pointer[os.File]
-	isSlow atomic.Bool
+	file atomic.Pointer[os.File]
+	// isSlow and hasFailed describe the last sync.
+	isSlow, hasFailed atomic.Bool
 	// namedFile is the last file whose directory entry was synced.
 	namedFile  *os.File
 	failureLog rate.Sometimes
@@ -44,6 +49,7 @@ func (s *fileSyncer) Write(data []byte) (int, error) {
 	if s.namedFile != file {
 		s.namedFile, err = file, errors.Join(err, durable.SyncDirectory(vfs.Default, filepath.Dir(file.Name())))
 	}
+	s.hasFailed.Store(err != nil)
 	if err != nil {
 		s.failureLog.Do(func() {
 			slog.Warn("cannot sync the file, so a power cut can lose its end", "path", file.Name(), "error", err)
@@ -55,22 +61,27 @@ func (s *fileSyncer) Write(data []byte) (int, error) {
 // OpenFile returns a File whose writes are synced, and that is renamed to path+".old", replacing an earlier one, before it exceeds maxBytes. 0 means no limit.
 func OpenFile(path string, maxBytes int64) (*File, error) {
 	f := NewLazyFile(path, maxBytes)
-	f.syncRequests, f.syncer.failureLog.Interval = NewWriter(&f.syncer), time.Minute
 	var err error
 	f.file, err = openForAppending(path)
 	return f, err
 }
 
-// NewLazyFile is OpenFile for a file that its first Write creates, and that is not synced.
+// NewLazyFile is OpenFile for a file that its first Write creates.
 func NewLazyFile(path string, maxBytes int64) *File {
-	return &File{path: path, maxBytes: maxBytes, failureLog: rate.Sometimes{Interval: time.Minute}}
+	f := &File{path: path, maxBytes: maxBytes, failureLog: rate.Sometimes{Interval: time.Minute}}
+	f.syncRequests, f.syncer.failureLog.Interval = NewWriter(&f.syncer), time.Minute
+	return f
 }
+
+// SetAwaitsSlowSyncs makes Write wait for a sync even if the last one took over slowSyncDuration. It is safe for concurrent use.
+func (f *File) SetAwaitsSlowSyncs(isEnabled bool) { f.awaitsSlowSyncs.Store(isEnabled) }
 
 func openForAppending(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 }
 
 // Write never divides data between two files. If the file cannot be replaced, it grows beyond its limit.
+// It returns errNotSynced if the sync is slow, has stalled or has failed, so that a Writer passes data to its fallback too.
 func (f *File) Write(data []byte) (count int, err error) {
 	if f.file == nil {
 		if f.file, err = openForAppending(f.path); err != nil {
@@ -87,14 +98,18 @@ func (f *File) Write(data []byte) (count int, err error) {
 		}
 	}
 	count, err = f.file.Write(data)
-	if isRegular && f.syncRequests != nil {
-		f.syncer.file.Store(f.file)
-		_, _ = f.syncRequests.Write([]byte{0}) // It always succeeds.
-		if !f.syncer.isSlow.Load() {
-			f.syncRequests.Flush()
-		}
+	if isRegular && !f.syncFile() && err == nil {
+		err = errNotSynced
 	}
 	return count, err
+}
+
+// syncFile starts a sync, and reports whether that has succeeded by the time it returns.
+func (f *File) syncFile() bool {
+	isAwaited := !f.syncer.isSlow.Load() || f.awaitsSlowSyncs.Load()
+	f.syncer.file.Store(f.file)
+	_, _ = f.syncRequests.Write([]byte{0}) // It always succeeds.
+	return isAwaited && f.syncRequests.waitForSink() && !f.syncer.hasFailed.Load()
 }
 
 func (f *File) rotate() error {

@@ -36,3 +36,21 @@ func TestFileKeepsAppendingIfItCannotBeRenamed(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "line\nline\n", string(content))
 }
+
+func TestLinesThatAreNotSyncedAlsoGoToTheFallback(t *testing.T) {
+	directory := t.TempDir()
+	file, err := OpenFile(filepath.Join(directory, "audit.log"), 0)
+	require.NoError(t, err)
+	file.syncer.isSlow.Store(true)
+	writer := NewWriter(file)
+	writer.SetFallback(NewWriter(NewLazyFile(filepath.Join(directory, "fallback.log"), 0)))
+	_, _ = writer.Write([]byte("line\n"))
+	writer.Close()
+	writer.getFallback().Close()
+	for _, name := range []string{"audit.log", "fallback.log"} {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.Equal(t, "line\n", string(content), name)
+	}
+	require.Zero(t, writer.GetDroppedCount())
+}

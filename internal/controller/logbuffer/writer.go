@@ -6,6 +6,7 @@ package logbuffer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -52,7 +53,7 @@ func NewWriter(sink io.Writer) *Writer {
 	return &Writer{sink: sink, flushSignal: make(chan struct{}, 1)}
 }
 
-// SetFallback makes fallback receive the lines that the sink fails to take, or that Flush stops waiting for.
+// SetFallback makes fallback receive the lines that the sink fails to take or to sync, or that Flush stops waiting for.
 // The sink may still get the latter. Flush and Close then cover fallback too.
 func (w *Writer) SetFallback(fallback *Writer) {
 	w.mutex.Lock()
@@ -170,7 +171,9 @@ func (w *Writer) flushUntilEmpty() {
 func (w *Writer) writeLines(lines []byte) {
 	var failedLines []byte
 	if len(lines) > 0 {
-		if count, err := w.sink.Write(lines); err != nil {
+		if count, err := w.sink.Write(lines); errors.Is(err, errNotSynced) {
+			failedLines = lines
+		} else if err != nil {
 			failedLines = lines[bytes.LastIndexByte(lines[:count], '\n')+1:]
 			w.droppedCount.Add(uint64(bytes.Count(failedLines, []byte{'\n'})))
 		}
