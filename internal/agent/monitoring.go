@@ -27,7 +27,7 @@ func (r *certificateReporter) getReportedExpiry(credentials *pki.Credentials) in
 		go func() {
 			var reported int64
 			if expiry := credentials.GetExpiry(); expiry.IsNear() {
-				reported = expiry.NotAfter.Unix()
+				reported = expiry.GetAnnouncedEnd().Unix()
 			}
 			r.expiry.Store(reported)
 		}()

@@ -37,7 +37,7 @@ func (c *controller) getAgentExpiry(info *session.Info) time.Time {
 		return time.Time{}
 	}
 	if expiry, isKnown := c.config.Credentials.GetAgentExpiry(info.Hypervisor); isKnown && expiry.IsNear() {
-		return expiry.NotAfter
+		return expiry.GetAnnouncedEnd()
 	}
 	return time.Time{}
 }
@@ -51,7 +51,7 @@ func (c *controller) listExpiringCertificates(sessions []session.Info) (certific
 		}
 	}
 	if own := credentials.GetExpiry(); own.IsNear() {
-		add(credentials.GetIdentity(), own.NotAfter)
+		add(credentials.GetIdentity(), own.GetAnnouncedEnd())
 	}
 	for index := range sessions {
 		if hypervisor := sessions[index].Hypervisor; !settings.IsInMaintenance(hypervisor) {
@@ -60,7 +60,7 @@ func (c *controller) listExpiringCertificates(sessions []session.Info) (certific
 	}
 	for identity, expiry := range credentials.ScanCallerExpiries {
 		if expiry.IsNear() && time.Since(expiry.NotAfter) < expiredCallerRetention {
-			add(identity, expiry.NotAfter)
+			add(identity, expiry.GetAnnouncedEnd())
 		}
 	}
 	return certificates

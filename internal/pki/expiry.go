@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/x509"
 	"fmt"
 	"sync"
@@ -21,16 +22,33 @@ func (e *ExpiredError) Error() string {
 }
 
 // Expiry is the end of a chain of certificates.
-type Expiry struct{ NotAfter, warnAfter time.Time }
+type Expiry struct {
+	NotAfter time.Time
+	// warnAfter belongs to NotAfter. A CA that ends later, at firstWarnedEnd, can be announced earlier, from firstWarnAfter.
+	warnAfter, firstWarnAfter, firstWarnedEnd time.Time
+}
 
 // IsNear reports whether the chain should be renewed now. That includes an expired one.
-func (e Expiry) IsNear() bool { return time.Now().After(e.warnAfter) }
+func (e Expiry) IsNear() bool { return time.Now().After(e.firstWarnAfter) }
+
+// GetAnnouncedEnd returns the end of the certificate because of which IsNear is true.
+func (e Expiry) GetAnnouncedEnd() time.Time {
+	if time.Now().After(e.warnAfter) {
+		return e.NotAfter
+	}
+	return e.firstWarnedEnd
+}
 
 // GetChainExpiry returns the earliest expiry in chain, which is not empty.
 func GetChainExpiry(chain ...*x509.Certificate) (earliest Expiry) {
 	for index, certificate := range chain {
-		if end := certificate.NotAfter; index == 0 || end.Before(earliest.NotAfter) {
-			earliest = Expiry{end, end.Add(-min(warningPeriod, end.Sub(certificate.NotBefore)/3))}
+		end := certificate.NotAfter
+		warnAfter := end.Add(-min(warningPeriod, end.Sub(certificate.NotBefore)/3))
+		if index == 0 || end.Before(earliest.NotAfter) {
+			earliest.NotAfter, earliest.warnAfter = end, warnAfter
+		}
+		if index == 0 || warnAfter.Before(earliest.firstWarnAfter) {
+			earliest.firstWarnAfter, earliest.firstWarnedEnd = warnAfter, end
 		}
 	}
 	return earliest
@@ -39,7 +57,7 @@ func GetChainExpiry(chain ...*x509.Certificate) (earliest Expiry) {
 // getLatestExpiry returns the expiry of the longest-lived of chains, which is not empty.
 func getLatestExpiry(chains [][]*x509.Certificate) (latest Expiry) {
 	for _, chain := range chains {
-		if expiry := GetChainExpiry(chain...); expiry.NotAfter.After(latest.NotAfter) {
+		if expiry := GetChainExpiry(chain...); cmp.Or(expiry.NotAfter.Compare(latest.NotAfter), expiry.firstWarnAfter.Compare(latest.firstWarnAfter)) > 0 {
 			latest = expiry
 		}
 	}

@@ -33,6 +33,21 @@ type watchedPeer struct {
 	onDistrust  func()
 }
 
+// isTrustedBy accepts a CA that was valid at the handshake, or that is valid now: a renewal with the same key can start later.
+func (p *watchedPeer) isTrustedBy(roots *x509.CertPool) bool {
+	if _, err := verifyChain(p.state, roots, x509.ExtKeyUsageAny, p.connectedAt); err == nil {
+		return true
+	}
+	now, unexpired := time.Now(), tls.ConnectionState{}
+	for _, presented := range p.state.PeerCertificates {
+		extended := *presented // Signatures are checked on the encoded form.
+		extended.NotAfter = now
+		unexpired.PeerCertificates = append(unexpired.PeerCertificates, &extended)
+	}
+	_, err := verifyChain(unexpired, roots, x509.ExtKeyUsageAny, now)
+	return err == nil
+}
+
 // WatchPeer calls onDistrust, which must not block, once the CA of the peer in state has been removed from the
 // CA file. The expiry of its certificate does not count. Call stop when the connection ends.
 func (c *Credentials) WatchPeer(state tls.ConnectionState, onDistrust func()) (stop func()) {
@@ -67,7 +82,7 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, onDistrust func()) (s
 func (c *Credentials) checkPeers() {
 	current := c.getMaterial()
 	for _, peer := range c.peers.takeUnverified(current.caPEM) {
-		if _, err := verifyChain(peer.state, current.roots, x509.ExtKeyUsageAny, peer.connectedAt); err != nil {
+		if !peer.isTrustedBy(current.roots) {
 			peer.onDistrust()
 			time.Sleep(distrustInterval)
 		}
