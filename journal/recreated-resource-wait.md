@@ -20,4 +20,13 @@ An independent tester, a model, showed that a quiet cluster lost the reported ve
 
 **Cost.** Up to 8 MB of memory, and at most that in a checkpoint. A hypervisor that is down and not in maintenance now also fails the wait for a first creation if it has missed over 500,000 deletions, a restore or a forced quorum, or if its last reported version was lost: it went down before the upgrade, or its last master is gone, or has crashed before its first checkpoint since then. No bounded record can answer the first case.
 
+**An unrelated host that missed the upgrade or a restore** stays open (`TestWaitIgnoresAnUnrelatedHostThatMissedTheUpgrade`). Take two clusters whose host is down. In one its port was then deleted, and in the other that ID never existed. `7c16761` stores neither deletions nor the switches' versions, and a backup has nothing of the later log, so the new controller finds the same resources and masterships in both. The wait for a creation of that ID must fail in the first.
+
+| Evidence that was considered | Why it proves nothing |
+|---|---|
+| The host's epoch is later than the checkpoint | An epoch is granted before the switch has any of that view. |
+| The host has no port now | Its ports may have been moved or deleted while it was down, which is the usual evacuation. |
+| The transaction has created the resource | Only the deletions that are on record tell a first creation from a repeated one. |
+| The resource's network is new | The earlier port with that ID was in another network. |
+
 **Tests.** `TestWaitAwaitsTheHolderOfAResourceThatWasDeletedBeforeTheControllersStart`, `TestWaitAfterAForcedQuorumAwaitsTheSwitchesOfTheDiscardedLog`, `TestWaitIgnoresAHostThatHadADeletionBeforeItWentDown` and `TestDeletionsOutlastTheWithdrawals`. `TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart` used a restore in place of a restart, and so required the wrong answer for a resource that was created after the backup. It now restarts from a checkpoint.

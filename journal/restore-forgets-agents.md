@@ -10,6 +10,6 @@
 
 **Cost.** A hypervisor of the backup that never had an agent needs `--allow-unchecked` too.
 
-**A restore by an earlier release** has no such records, so replicas that were restored by both releases gave different answers; a later tester, also a model, found that. A controller now adds them when it loads such a founding checkpoint (`TestRestoreByThePreviousReleaseKeepsAwaitingHypervisors`). Once the earlier release has replaced that checkpoint, nothing tells the backup's hypervisors from those that were registered since and await their first agent (`TestRestoredClusterThatThePreviousReleaseRanKeepsAwaitingHypervisors`).
+**A restore by an earlier release** has no such records, so replicas that were restored by both releases gave different answers; a later tester, also a model, found that. A controller now adds them when it loads such a founding checkpoint (`TestRestoreByThePreviousReleaseKeepsAwaitingHypervisors`). Once the earlier release had replaced that checkpoint, the backup's hypervisors looked like those that were registered since and await their first agent. Their numbers tell them apart, because a new incarnation moves the allocation by at least a quarter of the range. A controller now adds the records whenever it loads a checkpoint of an earlier release, for the hypervisors whose numbers are not among the last 65,536 (`TestRestoredClusterThatThePreviousReleaseRanKeepsAwaitingHypervisors`). That includes those from before a forced quorum, whose first agent may be in the discarded log. After two or more incarnations, an old number can lie in that window by chance, about once in 128 to 256, and that hypervisor is then still omitted.
 
 **Test.** `TestRestoreKeepsAwaitingHypervisorsWhoseAgentsAreDown`.

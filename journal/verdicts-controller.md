@@ -16,7 +16,8 @@
 | A delayed copy of a rejected request can be applied | fixed | [rejected-request-applied-later.md](rejected-request-applied-later.md) and [rejection-across-an-upgrade.md](rejection-across-an-upgrade.md). |
 | Below feature version 4, a change of the leader's clock rejects a write in progress | open | `TestRequestInFlightDependsOnNoClockBelowFeatureVersion4`; [follower-clock.md](follower-clock.md). |
 | A wait omits a hypervisor that lost a resource before the controller's records | fixed | [repeated-wait.md](repeated-wait.md) and [recreated-resource-wait.md](recreated-resource-wait.md). |
-| The same, after a restore that an earlier release has run | open | `TestRestoredClusterThatThePreviousReleaseRanKeepsAwaitingHypervisors`. |
+| The same, after a restore that an earlier release has run | fixed | [restore-forgets-agents.md](restore-forgets-agents.md). |
+| A wait fails for an unrelated hypervisor that has missed the upgrade or a restore | open | No record tells it from one that is concerned: [recreated-resource-wait.md](recreated-resource-wait.md). |
 | A port's status can be 5 to 10 s old, and skips short states | inherent | Silence can be told from a failover only by a timeout, and a failover must change no status. `active` is tied to the port's version. |
 | A port's status ignores its `migration_target` | no broken promise | It describes the port's own switch. `apply --wait` covers the target. |
 | Audit records are lost at a power cut, or behind a blocked sink, although every acknowledged write is to have one | fixed | [lost-audit-records.md](lost-audit-records.md). |

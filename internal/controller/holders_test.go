@@ -236,15 +236,34 @@ func TestRestoreByThePreviousReleaseKeepsAwaitingHypervisors(t *testing.T) {
 }
 
 func TestRestoredClusterThatThePreviousReleaseRanKeepsAwaitingHypervisors(t *testing.T) {
-	knownbug.ExpectFailure(t, "the raise omits the hypervisors", func(t *testing.T) {
-		f := restoreWithThePreviousRelease(t)
-		controller := f.Controllers[0]
-		controller.Command[0] = release.GetBinary(t)
-		f.startControllers(controller)
+	f := restoreWithThePreviousRelease(t)
+	controller := f.Controllers[0]
+	controller.Command[0] = release.GetBinary(t)
+	f.startControllers(controller)
+	f.apply(putHypervisor(2))
+	f.restartFromCheckpoint()
+	controller.Kill()
+	controller.Command[0] = f.Binary
+	f.requireRaiseNeedsTheAgents()
+	created := putNetwork("new", "10.1.0.0/24")
+	require.Equal(t, []string{"hv-0", "hv-1"}, f.listAwaited(f.apply(created), true, created), "hv-2 has never had an agent")
+}
+
+func TestWaitIgnoresAnUnrelatedHostThatMissedTheUpgrade(t *testing.T) {
+	knownbug.ExpectFailure(t, "the wait awaits an unrelated host", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		f := startFixture(t, cluster.Options{
+			Binary: release.GetBinary(t), VoterCount: 1, ControllerArguments: []string{"--checkpoint-log-bytes=1"},
+		})
+		f.startFleet(2)
+		f.fleet.Kill()
 		f.restartFromCheckpoint()
+		controller := f.Controllers[0]
 		controller.Kill()
-		controller.Command[0] = f.Binary
-		f.requireRaiseNeedsTheAgents()
+		controller.Command[0] = clustertest.GetBinary(t)
+		f.startControllers(controller)
+		created := putNetwork("new", "10.1.0.0/24")
+		require.Empty(t, f.listAwaited(f.apply(created), false, created), "the wait awaits an unrelated host")
 	})
 }
 

@@ -69,3 +69,13 @@ func (s *State) separateIncarnation(logTime time.Time) {
 		s.current.tables[table].Put(newPairKey(0, 0), newScopeKey((d.readFixed()+offset)%MaxNumber))
 	}
 }
+
+// precedesIncarnation reports whether an earlier incarnation has created resource, whose kind has numbers. Only those of this one
+// are just below the cursor, which separateIncarnation has moved. It is also true after maxDistance later creations of that kind.
+func (s *Snapshot) precedesIncarnation(resource Resource) bool {
+	const maxDistance = 1 << 16
+	stored, _ := s.tables[getNumberTable(resource.GetKind())].Get(newPairKey(0, 0))
+	d := decoder{remaining: stored}
+	distance := (d.readFixed() + MaxNumber - resource.GetMetadata().Number) % MaxNumber
+	return s.settings.IncarnationPending || s.settings.IncarnationTag != 0 && distance >= maxDistance
+}

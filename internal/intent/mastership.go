@@ -38,23 +38,18 @@ func (s *Snapshot) MayHaveHadAgent(hypervisor string) bool {
 	return found
 }
 
-// AssumeEarlierAgents gives each registered hypervisor a zero Mastership, unless it has one. Call it on the state
-// of a backup, which has no masterships although its switches keep running.
+// AssumeEarlierAgents gives each hypervisor that an earlier incarnation has registered a zero Mastership, unless it has one. Call it on the state
+// of a backup, which has no masterships although its switches keep running, and on that of an earlier release, which did not call it.
 func (s *State) AssumeEarlierAgents() {
 	var zero encoder
 	zero.writeVarint(0)
 	zero.writeVarint(0)
 	zero.writeString("")
 	for resource := range s.current.ScanResources(KindHypervisor) {
-		if hypervisor := resource.GetMetadata().ID; !s.current.MayHaveHadAgent(hypervisor) {
+		if hypervisor := resource.GetMetadata().ID; !s.current.MayHaveHadAgent(hypervisor) && s.current.precedesIncarnation(resource) {
 			s.current.tables[tableMasterships].Put([]byte(hypervisor), zero.buffer)
 		}
 	}
-}
-
-// IsRestoredWithoutAgents reports whether s is a restored backup for which AssumeEarlierAgents was not called, as by an earlier release.
-func (s *Snapshot) IsRestoredWithoutAgents() bool {
-	return s.settings.IncarnationPending && s.tables[tableMasterships].Len() == 0
 }
 
 // ScanMasteredHypervisors iterates over the hypervisors that MayHaveHadAgent reports, registered or not.

@@ -37,13 +37,15 @@ func (p *checkpointPayload) WriteTo(destination io.Writer) (int64, error) {
 	return intentBytes + trailerBytes, err
 }
 
-// readTrailer reads what follows snapshot. A founding checkpoint, a restored backup and a checkpoint
+// readTrailer reads what follows state. A founding checkpoint, a restored backup and a checkpoint
 // of an earlier release have no trailer, so their switches may hold any deleted resource.
-func readTrailer(source io.Reader, snapshot *intent.Snapshot) (trailer checkpointTrailer, err error) {
+// For those it also calls state.AssumeEarlierAgents.
+func readTrailer(source io.Reader, state *intent.State) (trailer checkpointTrailer, err error) {
 	switch err := gob.NewDecoder(source).Decode(&trailer); {
 	case errors.Is(err, io.EOF):
-		for range snapshot.ScanMasteredHypervisors() {
-			trailer.Deletions.Horizon = snapshot.GetVersion()
+		state.AssumeEarlierAgents()
+		for range state.Peek().ScanMasteredHypervisors() {
+			trailer.Deletions.Horizon = state.GetVersion()
 		}
 	case err != nil:
 		return trailer, fmt.Errorf("read the trailer of the checkpoint: %w", err)

@@ -136,10 +136,7 @@ func (m *Machine) Restore(index uint64, reader io.Reader) error {
 	}
 	state.SetCommandDecoder(decodeCommand)
 	state.Apply(index, time.Time{}, nil) // A new incarnation may start above the version of its checkpoint.
-	if state.Peek().IsRestoredWithoutAgents() {
-		state.AssumeEarlierAgents()
-	}
-	trailer, err := readTrailer(reader, state.Peek())
+	trailer, err := readTrailer(reader, state)
 	if err != nil {
 		return err
 	}
