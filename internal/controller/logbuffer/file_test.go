@@ -1,6 +1,7 @@
 package logbuffer
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,13 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// writeLine accepts errNotSynced, which depends on the speed of the disk.
+func writeLine(t *testing.T, file *File, line string) {
+	count, err := file.Write([]byte(line))
+	require.Equal(t, len(line), count)
+	if !errors.Is(err, errNotSynced) {
+		require.NoError(t, err)
+	}
+}
+
 func TestFileKeepsAtMostTwiceItsLimit(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "audit.log")
 	file, err := OpenFile(path, 8)
 	require.NoError(t, err)
 	for _, line := range []string{"1st\n", "2nd\n", "3rd\n", "4th\n", "5th\n"} {
-		_, err := file.Write([]byte(line))
-		require.NoError(t, err)
+		writeLine(t, file, line)
 	}
 	for name, expected := range map[string]string{path: "5th\n", path + ".old": "3rd\n4th\n"} {
 		content, err := os.ReadFile(name)
@@ -29,8 +38,7 @@ func TestFileKeepsAppendingIfItCannotBeRenamed(t *testing.T) {
 	file, err := OpenFile(path, 4)
 	require.NoError(t, err)
 	for range 2 {
-		_, err := file.Write([]byte("line\n"))
-		require.NoError(t, err)
+		writeLine(t, file, "line\n")
 	}
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
