@@ -98,6 +98,10 @@ func TestAcknowledgedWriteIsAuditedAfterAPowerCut(t *testing.T) {
 // restartWithAuditLog moves the audit log of controller into its data directory, which alone a power cut affects.
 func (f *fixture) restartWithAuditLog(controller *cluster.Controller) {
 	controller.Kill()
+	// The simulated disk would give a later file the synced length of a deleted one with the same inode.
+	for _, name := range []string{"audit.log", "audit-fallback.log"} {
+		f.requireNoError(os.WriteFile(filepath.Join(controller.DataDirectory, name), nil, 0o600))
+	}
 	controller.Command = append(controller.Command, "--audit-log", filepath.Join(controller.DataDirectory, "audit.log"))
 	f.startControllers(controller)
 	f.requireNoError(f.WaitUntilReady(f.ctx))
@@ -107,7 +111,8 @@ func (f *fixture) restartWithAuditLog(controller *cluster.Controller) {
 func (f *fixture) requireAuditRecord(controller *cluster.Controller, requestID string) {
 	content, err := os.ReadFile(filepath.Join(controller.DataDirectory, "audit.log"))
 	f.requireNoError(err)
-	diverted, _ := os.ReadFile(filepath.Join(controller.DataDirectory, "audit-fallback.log")) // It may not exist.
+	diverted, err := os.ReadFile(filepath.Join(controller.DataDirectory, "audit-fallback.log"))
+	f.requireNoError(err)
 	require.Contains(f.t, string(content)+string(diverted), requestID, "the acknowledged write has no audit record")
 }
 
@@ -141,7 +146,7 @@ func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteAStalledDisk(t *testing.
 		f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
 		stalled := f.Controllers[1]
 		f.restartWithAuditLog(stalled)
-		stalled.DelaySyncs(testTimeout)
+		stalled.DelaySyncs(5 * time.Second) // Just after its start, it can need a sync before it applies the write.
 		service, request := f.dial(stalled), client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24"))
 		f.waitUntil(func() error { return getCallError(f, service.Apply, request) })
 		f.requireNoError(stalled.PowerOff())
