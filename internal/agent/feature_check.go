@@ -13,6 +13,7 @@ func (t *table) checkFeatureVersion(query *protocol.Query) *protocol.Reply {
 	reply := &protocol.Reply{Id: query.Id}
 	t.mutex.Lock()
 	reply.HoldReason, _ = t.getAlarms()
+	reply.HasFeatureVersion_4 = encodeFeatureMarker(t.input) != nil
 	requirements := collectRequirements(t.getFollower().All())
 	t.mutex.Unlock()
 	if query.FeatureVersion == 0 {

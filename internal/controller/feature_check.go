@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,16 +30,17 @@ const (
 type hostCheck struct {
 	// failed and unchecked have one "HYPERVISOR (reason)" for each host that would break, and for each that may.
 	failed, unchecked []string
-	// uncheckedIDs has the hypervisors of unchecked.
-	uncheckedIDs []string
+	// portBlockers is about the hosts whose switches would not get the raise with the others.
+	portBlockers []string
 }
 
 // checkHosts asks the agents about target, which all connected ones support.
 func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*holdfastv1.AgentStatus) (check hostCheck) {
 	snapshot := c.machine.GetHypervisorSnapshot()
 	describe := func(hypervisor, reason string) string { return fmt.Sprintf("%s (%s)", hypervisor, reason) }
+	var laggingIDs []string
 	addUnchecked := func(hypervisor, reason string) {
-		check.unchecked, check.uncheckedIDs = append(check.unchecked, describe(hypervisor, reason)), append(check.uncheckedIDs, hypervisor)
+		check.unchecked, laggingIDs = append(check.unchecked, describe(hypervisor, reason)), append(laggingIDs, hypervisor)
 	}
 	query := &peerapi.QuerySwitchesRequest{Kind: protocol.Query_KIND_CHECK_FEATURE_VERSION, FeatureVersion: target}
 	for _, agent := range agents {
@@ -51,6 +53,9 @@ func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*ho
 			addUnchecked(agent.Hypervisor, "its agent is of a release without this check")
 		default:
 			query.Hypervisors = append(query.Hypervisors, agent.Hypervisor)
+			if agent.State == agentStale {
+				laggingIDs = append(laggingIDs, agent.Hypervisor)
+			}
 		}
 	}
 	needsTunnel := snapshot.CountResources(intent.KindHypervisor) > 1
@@ -66,7 +71,12 @@ func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*ho
 		} else if len(messages) > 0 {
 			check.failed = append(check.failed, describe(reply.Hypervisor, messages[0]))
 		}
+		if reply.HoldReason != "" && !reply.HasFeatureVersion_4 {
+			laggingIDs = append(laggingIDs, reply.Hypervisor)
+		}
 	}
+	slices.Sort(laggingIDs)
+	check.portBlockers = c.listPortBlockers(target, slices.Compact(laggingIDs))
 	return check
 }
 
@@ -77,7 +87,7 @@ func (h hostCheck) listBlockers(target uint32, allowsUnchecked bool) (blockers [
 	if len(h.unchecked) > 0 && !allowsUnchecked {
 		blockers = append(blockers, fmt.Sprintf("these hypervisors cannot be checked for %d, which --allow-unchecked accepts: %s", target, joinBlockerNames(h.unchecked)))
 	}
-	return blockers
+	return append(blockers, h.portBlockers...)
 }
 
 // listPortBlockers names the ports on hypervisors that would lose traffic while only the other switches have the raise to target.
@@ -96,7 +106,7 @@ func (c *controller) listPortBlockers(target uint32, hypervisors []string) (bloc
 		}
 	}
 	addBlocker(snapshot.ListPortsThatGetAnAlias,
-		"these ports get another MAC in their provider network at %d, and would be cut off until their agent has the raise; start it or unbind them: %s")
+		"these ports get another MAC in their provider network at %d, and would be cut off until their switch has the raise; start its agent, repair or adopt it, or unbind them: %s")
 	addBlocker(snapshot.ListMigratingFloatingPorts,
 		"these migrating ports could lose the packets to their floating IP until both agents have the raise to %d; start the agent or end the migrations: %s")
 	return blockers

@@ -59,7 +59,7 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 		return nil, err
 	}
 	check := c.checkHosts(ctx, target, agents)
-	if blockers := append(check.listBlockers(target, request.AllowUnchecked), c.listPortBlockers(target, check.uncheckedIDs)...); len(blockers) > 0 {
+	if blockers := check.listBlockers(target, request.AllowUnchecked); len(blockers) > 0 {
 		return nil, newRaiseRefusal(target, blockers)
 	}
 	summary := summarizeAgents(agents, maxListedAgents)

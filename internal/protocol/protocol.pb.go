@@ -1754,8 +1754,10 @@ type Reply struct {
 	SetupChanges []string `protobuf:"bytes,12,rep,name=setup_changes,json=setupChanges,proto3" json:"setup_changes,omitempty"`
 	// The attached interfaces that belong to no port of the view.
 	UnknownInterfaces []string `protobuf:"bytes,13,rep,name=unknown_interfaces,json=unknownInterfaces,proto3" json:"unknown_interfaces,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Answers KIND_CHECK_FEATURE_VERSION. The table is of feature version 4 or later, as one that is held since a restore can be.
+	HasFeatureVersion_4 bool `protobuf:"varint,14,opt,name=has_feature_version_4,json=hasFeatureVersion4,proto3" json:"has_feature_version_4,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1877,6 +1879,13 @@ func (x *Reply) GetUnknownInterfaces() []string {
 		return x.UnknownInterfaces
 	}
 	return nil
+}
+
+func (x *Reply) GetHasFeatureVersion_4() bool {
+	if x != nil {
+		return x.HasFeatureVersion_4
+	}
+	return false
 }
 
 // Health is what the agent knows about its switch besides the flow table.
@@ -2193,7 +2202,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\vKIND_VERIFY\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_ADOPT\x10\x03\x12\x1e\n" +
-	"\x1aKIND_CHECK_FEATURE_VERSION\x10\x04\"\xd2\x03\n" +
+	"\x1aKIND_CHECK_FEATURE_VERSION\x10\x04\"\x85\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
@@ -2211,7 +2220,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	" \x01(\bR\x11duplicateIdentity\x124\n" +
 	"\x06health\x18\v \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\x12#\n" +
 	"\rsetup_changes\x18\f \x03(\tR\fsetupChanges\x12-\n" +
-	"\x12unknown_interfaces\x18\r \x03(\tR\x11unknownInterfaces\"\x9f\x02\n" +
+	"\x12unknown_interfaces\x18\r \x03(\tR\x11unknownInterfaces\x121\n" +
+	"\x15has_feature_version_4\x18\x0e \x01(\bR\x12hasFeatureVersion4\"\x9f\x02\n" +
 	"\x06Health\x129\n" +
 	"\bproblems\x18\x01 \x03(\v2\x1d.holdfast.protocol.v1.ProblemR\bproblems\x12%\n" +
 	"\x0eunusable_slots\x18\x02 \x01(\fR\runusableSlots\x12#\n" +

@@ -466,6 +466,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.IsOverloaded = m.IsOverloaded
 	r.DuplicateIdentity = m.DuplicateIdentity
 	r.Health = m.Health.CloneVT()
+	r.HasFeatureVersion_4 = m.HasFeatureVersion_4
 	if rhs := m.Flows; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1281,6 +1282,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasFeatureVersion_4 != that.HasFeatureVersion_4 {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2731,6 +2735,16 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFeatureVersion_4 {
+		i--
+		if m.HasFeatureVersion_4 {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.UnknownInterfaces) > 0 {
 		for iNdEx := len(m.UnknownInterfaces) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnknownInterfaces[iNdEx])
@@ -3551,6 +3565,9 @@ func (m *Reply) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasFeatureVersion_4 {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7216,6 +7233,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnknownInterfaces = append(m.UnknownInterfaces, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFeatureVersion_4", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFeatureVersion_4 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
