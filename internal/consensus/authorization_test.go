@@ -19,7 +19,7 @@ func (m *testMember) removeOrigin() {
 }
 
 func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
-	const earlierFoundingName = "member_of_an_earlier_founding_initialized_again"
+	const earlierFoundingName, foreignCommand = "member_of_an_earlier_founding_initialized_again", "foreign"
 	for name, isMember := range map[string]bool{"spare": false, "member_initialized_again": true, earlierFoundingName: true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,6 +39,10 @@ func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
 			for range 6 {
 				foreign.start()
 				c.propose(foreign, 20)
+				waitUntil(t, "the foreign command is applied", func() bool {
+					_, err := foreign.Propose(t.Context(), []byte(foreignCommand))
+					return err == nil
+				})
 				foreign.stop()
 			}
 			c.acknowledged = nil
@@ -53,10 +57,19 @@ func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
 			foreign.start()
 			for startedAt := time.Now(); time.Since(startedAt) < time.Second; {
 				c.propose(voters[0], 1)
-				require.NotEqual(t, foreign.config.Name, voters[0].GetStatus().Leader)
+				// Without an origin, only the first append shows the other founding, and a heartbeat precedes it.
+				if name != earlierFoundingName {
+					require.NotEqual(t, foreign.config.Name, voters[0].GetStatus().Leader)
+				}
+			}
+			for _, voter := range voters {
+				waitUntil(t, voter.config.Name+" follows a leader of its own founding", func() bool {
+					leader := voter.GetStatus().Leader
+					return leader != "" && leader != foreign.config.Name
+				})
 			}
 			foreign.stop()
-			c.checkConvergence()
+			require.NotContains(t, c.checkConvergence(), foreignCommand)
 		})
 	}
 }
