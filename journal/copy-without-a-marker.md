@@ -15,8 +15,10 @@ Only the newest WAL counts for the first, because each start writes one, so a di
 
 Counting every directory without a marker as a copy was rejected: a single voter that is upgraded with a reboot would need `resume`.
 
-**Cost.** If the data directories of all voters are copied to other disks as part of the upgrade, the cluster waits for `resume`, as it does for this release's. So does `TestDataDirectoryOfEachReleaseOpens`, which copies its files and is indistinguishable from the fork. A clock that was set back can have the same effect, once. A second tester, a model, showed that the second rule also held for directories that were moved with `cp -a` and had run since without any command. It now applies only if no file has a kept modification time. After a plain `cp -r` and no command, a start leaves nothing that a slow copy would not, so such a cluster waits too.
+**Cost.** If the data directories of all voters are copied to other disks as part of the upgrade, the cluster waits for `resume`, as it does for this release's. So does `TestDataDirectoryOfEachReleaseOpens`, which copies its files and is indistinguishable from the fork. A clock that was set back can have the same effect, once. A second tester, a model, showed that the second rule also held for directories that were moved with `cp -a` and had run since without any command. It now applies only if no file has a kept modification time.
 
-**Limits.** A file system without creation times shows no such copy. Nor does a copy without its modification times, if it is put beside older files or its log has no command. Those remain in the README's row for snapshots.
+**A move with `cp -r`.** I first held that a start without a command leaves nothing that a slow copy would not. That was wrong: Pebble truncates its empty `LOCK` at each start, and a copy never writes to an empty file. The second rule no longer applies if `LOCK` was modified over a second after its creation, and the newest WAL was created after that. A second `cp -r` over the first truncates `LOCK` too, so Pebble's empty format marker must be unmodified. With real processes, one and three voters that `7c16761` had run since such a move resumed unaided after a reboot into this release; the single voter had waited before. A directory that no controller has run since its move still waits, and that is inherent: it equals a restored copy, byte for byte and in its file times.
 
-**Tests.** `TestCopyOfALogWithoutAMarkerIsRecognized`, `TestDataDirectoryOfEachReleaseOpens`, and `TestSingleVoterThatIsUpgradedWithARebootResumesUnaided` against too strict a rule.
+**Limits.** A file system without creation times shows no such copy. Nor does a copy without its modification times, if it is put beside older files or its log has no command. Nor does a copy that an earlier release has run. Those remain in the README's row for snapshots.
+
+**Tests.** `TestCopyOfALogWithoutAMarkerIsRecognized`, which fails without any one of the three conditions on a start, `TestDataDirectoryOfEachReleaseOpens`, and `TestSingleVoterThatIsUpgradedWithARebootResumesUnaided` against too strict a rule.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestEachCorruptionRestartsTheControllerUnlessItRecursAtOnce` covers the loop, and `TestControllerRejoinsAfterCorruptionAtRunTime` one restart of a real controller.
+**Tests.** `TestEachCorruptionRestartsTheControllerUnlessItRecursAtOnce` covers the loop. With the former code in its place, it fails at the second fault. `TestControllerRejoinsAfterCorruptionAtRunTime` covers one restart of a real controller.

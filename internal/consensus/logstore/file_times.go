@@ -2,10 +2,14 @@ package logstore
 
 import (
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// minRewriteDelay exceeds the time from the creation of an empty file to its last modification by the program that copies it.
+const minRewriteDelay = time.Second
 
 // fileTimes shows whether a log without a sync marker is a copy. Earlier releases write no marker.
 // It is the zero value if the file system stores no creation times.
@@ -16,6 +20,8 @@ type fileTimes struct {
 	hasKeptTimes bool
 	// lastWAL is that of the WAL with the highest number. Each start of a controller writes a new one.
 	lastWAL fileMetadata
+	// These are Pebble's empty files. It truncates LOCK at each start, and never writes to its format marker.
+	lock, formatMarker fileMetadata
 }
 
 func readFileTimes(fileSystem vfs.FS, directory string) (times fileTimes, err error) {
@@ -37,6 +43,11 @@ func readFileTimes(fileSystem vfs.FS, directory string) (times fileTimes, err er
 		if filepath.Ext(name) == ".log" && isLater {
 			lastWALName, times.lastWAL = name, metadata
 		}
+		if name == "LOCK" {
+			times.lock = metadata
+		} else if strings.HasPrefix(name, "marker.format-version.") {
+			times.formatMarker = metadata
+		}
 	}
 	return times, nil
 }
@@ -47,5 +58,12 @@ func (t fileTimes) isCopy(lastCommandAt time.Time) bool {
 	if t.hasKeptTimes {
 		return t.lastWAL.modifiedAt.Before(t.lastWAL.createdAt) // Otherwise a controller has run since the copy.
 	}
-	return !lastCommandAt.IsZero() && t.firstCreatedAt.After(lastCommandAt)
+	return !lastCommandAt.IsZero() && t.firstCreatedAt.After(lastCommandAt) && !t.hasStartedSinceCopy()
+}
+
+// hasStartedSinceCopy reports whether a controller has locked these files and then created a WAL.
+// A second copy over the first one also truncates LOCK, but the format marker too.
+func (t fileTimes) hasStartedSinceCopy() bool {
+	isRewritten := func(file fileMetadata) bool { return file.modifiedAt.Sub(file.createdAt) > minRewriteDelay }
+	return isRewritten(t.lock) && !isRewritten(t.formatMarker) && !t.lastWAL.createdAt.Before(t.lock.modifiedAt)
 }

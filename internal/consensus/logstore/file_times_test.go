@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,6 +37,22 @@ func writeWithoutMarker(t *testing.T, directory string, index uint64) {
 	waitForFileClock(t)
 }
 
+// startWithoutMarker opens the log as an earlier release does, and appends nothing.
+func startWithoutMarker(t *testing.T, directory string) {
+	store, _, err := openStore(t, vfs.Default, directory)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	require.NoError(t, os.Remove(filepath.Join(directory, MarkerFileName)))
+}
+
+// copyAndWait returns a copy without modification times, once a write to it would count as a rewrite.
+func copyAndWait(t *testing.T, source string) string {
+	directory := copyDirectory(t, source)
+	time.Sleep(minRewriteDelay)
+	waitForFileClock(t)
+	return directory
+}
+
 // replaceFiles makes each file that matches pattern a copy of itself, with its modification time, as rsync does.
 func replaceFiles(t *testing.T, pattern string) {
 	paths, err := filepath.Glob(pattern)
@@ -64,12 +81,40 @@ func TestCopyOfALogWithoutAMarkerIsRecognized(t *testing.T) {
 		}, true},
 		"moved_and_started_since": {func(t *testing.T, directory string) string {
 			replaceFiles(t, filepath.Join(directory, "*"))
-			store, _, err := openStore(t, vfs.Default, directory)
-			require.NoError(t, err)
-			require.NoError(t, store.Close())
-			require.NoError(t, os.Remove(filepath.Join(directory, MarkerFileName)))
+			startWithoutMarker(t, directory)
 			return directory
 		}, false},
+		"copied_and_started_since": {func(t *testing.T, directory string) string {
+			directory = copyAndWait(t, directory)
+			startWithoutMarker(t, directory)
+			return directory
+		}, false},
+		"copied_after_such_a_start": {func(t *testing.T, directory string) string {
+			directory = copyAndWait(t, directory)
+			startWithoutMarker(t, directory)
+			return copyDirectory(t, directory)
+		}, true},
+		"copied_and_only_read_since": {func(t *testing.T, directory string) string {
+			directory = copyAndWait(t, directory)
+			_, err := inspect(directory, Options{FileSystem: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
+			require.NoError(t, err)
+			return directory
+		}, true},
+		// The second pass of cp -r overwrites the files of the first, and adds a later WAL.
+		"copied_twice": {func(t *testing.T, directory string) string {
+			destination := copyAndWait(t, directory)
+			startWithoutMarker(t, directory)
+			for _, pattern := range []string{"[^0-9]*", "[0-9]*"} {
+				paths, err := filepath.Glob(filepath.Join(directory, pattern))
+				require.NoError(t, err)
+				for _, path := range paths {
+					data, err := os.ReadFile(path)
+					require.NoError(t, err)
+					require.NoError(t, os.WriteFile(filepath.Join(destination, filepath.Base(path)), data, 0o600))
+				}
+			}
+			return destination
+		}, true},
 		"moved_and_used_since": {func(t *testing.T, directory string) string {
 			replaceFiles(t, filepath.Join(directory, "*"))
 			writeWithoutMarker(t, directory, 2)
@@ -77,6 +122,7 @@ func TestCopyOfALogWithoutAMarkerIsRecognized(t *testing.T) {
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			directory := t.TempDir()
 			writeWithoutMarker(t, directory, 1)
 			if metadata, err := readMetadata(vfs.Default, directory); err == nil && metadata.createdAt.IsZero() {
