@@ -13,7 +13,9 @@ A model checked each against the code and the docs.
 | A voter is restored with its memory | inherent | Nothing on it differs. `TestVoterThatIsRestoredWithItsMemoryLosesNoWrite` is expected to fail. By reading, a restored leader that keeps its term also keeps its history ID, so switches can follow it; the docs said that they cannot. |
 | Every copy of a write is rolled back, or `resume` is asserted falsely | inherent | No running controller has evidence of the write. An agent's receipt or a commit index still blocks the recovery. |
 | Two histories reuse a term | fixed | [Digests](reused-terms.md) |
-| The same, if the leader runs an earlier release or does not know the digest | open | `TestHistoriesThatReuseATermAreToldApartWithoutDigests` is expected to fail. |
+| The same, if the leader runs an earlier release or has compacted the entry | fixed | `TestHistoriesThatReuseATermAreToldApartWithoutDigests`, `TestReusedTermIsNoticedAtTheCompactedIndex` |
+| The same, if a leader of an earlier release repeats no command of that member | open | `TestLogWithoutACommandIsToldApartWithoutDigests` is expected to fail. |
+| Data directories that were all moved, and not run since, need `resume` after a reboot | inherent | [They equal restored copies](copy-without-a-marker.md). `TestDataDirectoryOfEachReleaseOpens` |
 | Writes that only a diverged controller acknowledged are not in the cluster | inherent | A log diverges only after one of the losses above, and two histories cannot be merged. Its directory is set aside, not deleted: `TestForkWithdrawsAndRejoinsAfterARestart` |
 | `restore`, `force-quorum` and `adopt` override the promises | no broken promise | Each is an operator's explicit choice of a state, and switches hold their tables until `adopt`. `TestRestoredBackupIsANewIncarnationThatAgentsMustAdopt`, `TestForceQuorumRefusesAWorseLog` |
 | The promises assume a durable `fsync` and honest certificate holders | inherent | Raft tolerates crashes, not lies. Damage after a sync is detected: `TestDamageToTheLastWriteBeforeAPowerCutIsDetected` |

@@ -58,7 +58,7 @@ func (s *Store) load() (replica.Disk, error) {
 			return disk, classifyError(err)
 		}
 	}
-	disk.Log = replica.NewLog(disk.State.CompactedIndex, disk.State.CompactedTerm)
+	disk.Log = replica.NewLog(disk.State)
 	for index := disk.State.CompactedIndex + 1; index <= disk.State.LastIndex; {
 		entries, err := s.ReadEntries(index, disk.State.LastIndex+1, loadBytes)
 		if err != nil {

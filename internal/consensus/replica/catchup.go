@@ -75,6 +75,7 @@ func (r *Replica) sendCheckpoint(to *peer, message *raftpb.Message) {
 	to.neededIndex, to.neededUntil = message.Snapshot.Metadata.GetIndex()+1, never
 	to.checkpointMemberID = message.GetTo()
 	r.checkpointSendCount++
+	r.log.attachDigest(message)
 	r.Host.SendCheckpoint(to.name, message)
 }
 

@@ -147,9 +147,9 @@ func TestSeedThatAnEarlierReleaseInitializedIsNoEvidence(t *testing.T) {
 	requireResumed(t, s, voters[0])
 }
 
-// checkReusedTermIsNoticed loses lostWriteCount writes, repeats their term with 3 others, and starts their holder.
+// reuseTerm loses lostWriteCount writes, repeats their term with newWriteCount others, and returns their stopped holder.
 // After an election, the leader's append starts at the end of the holder's log and repeats none of its entries.
-func checkReusedTermIsNoticed(t *testing.T, s *simulation, lostWriteCount int, hasElection bool) {
+func reuseTerm(t *testing.T, s *simulation, lostWriteCount, newWriteCount int, hasElection bool) (holder *simulatedNode) {
 	restored, holder, lagging := s.nodes[0], s.nodes[1], s.nodes[2]
 	restored.isForked, holder.isForked = true, true
 	oldDisk, oldRecord := restored.disk, restored.record
@@ -162,7 +162,7 @@ func checkReusedTermIsNoticed(t *testing.T, s *simulation, lostWriteCount int, h
 	s.runFor(time.Second) // A heartbeat in flight would tell the lagging voter the term.
 	restored.disk, restored.record, restored.isForked = oldDisk, oldRecord, false
 	startNodes(restored, lagging)
-	for range 3 {
+	for range newWriteCount {
 		requireResumed(t, s, restored)
 	}
 	require.Equal(t, holder.disk.state.Term, restored.disk.state.Term)
@@ -171,32 +171,95 @@ func checkReusedTermIsNoticed(t *testing.T, s *simulation, lostWriteCount int, h
 		restored.start()
 		requireResumed(t, s, restored)
 	}
+	return holder
+}
 
+func checkReusedTermIsNoticed(t *testing.T, s *simulation, holder *simulatedNode) {
 	holder.start()
 	s.runFor(recoveryTimeout)
 	require.True(t, holder.disk.state.IsDiverged, "the other history was not noticed")
 	requireWaiting(t, s, holder, "diverged")
 	require.False(t, holder.replica.GetReplicaLag().IsValid, "it has answered from the lost history")
-	require.NoError(t, s.proposeAndWait(lagging))
+	require.NoError(t, s.proposeAndWait(s.nodes[2]))
 }
 
-// With 100 writes, the lost history has been compacted beyond the new one.
-func TestHistoriesThatReuseATermAreToldApart(t *testing.T) {
+// checkEachReusedTerm varies the lost history. With 100 writes, it has been compacted beyond the new one.
+func checkEachReusedTerm(t *testing.T, prepare func(*simulation)) {
 	for _, lostWriteCount := range []int{1, 2, 3, 4, 20, 100} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprintf("lost_writes_%d_seed_%d", lostWriteCount, seed), func(t *testing.T) {
 				for _, hasElection := range []bool{false, true} {
-					checkReusedTermIsNoticed(t, newSimulation(seed, 3, 0), lostWriteCount, hasElection)
+					s := newSimulation(seed, 3, 0)
+					prepare(s)
+					checkReusedTermIsNoticed(t, s, reuseTerm(t, s, lostWriteCount, 3, hasElection))
 				}
 			})
 		}
 	}
 }
 
+func TestHistoriesThatReuseATermAreToldApart(t *testing.T) {
+	checkEachReusedTerm(t, func(*simulation) {})
+}
+
+func TestHistoriesThatReuseATermAreToldApartWithoutDigests(t *testing.T) {
+	checkEachReusedTerm(t, (*simulation).removeDigests)
+}
+
+func TestRandomSchedulesWithoutDigests(t *testing.T) {
+	runSchedules(t, 200, func(seed uint64) (*simulation, func() error) {
+		s := newScheduleWithLearners(seed, correctRules, 1)
+		s.removeDigests()
+		return s.simulation, s.run
+	})
+}
+
+// The lost history ends at index 8, up to which both other voters have compacted the new one before their start.
+func TestReusedTermIsNoticedAtTheCompactedIndex(t *testing.T) {
+	s := newSimulation(1, 3, 0)
+	holder := reuseTerm(t, s, 6, 6, false)
+	others := []*simulatedNode{s.nodes[0], s.nodes[2]}
+	s.runFor(time.Second)
+	for range 2 { // The log is compacted to the checkpoint before the last.
+		for _, n := range others {
+			n.runStep(func() { n.replica.RecordCheckpoint(n.appliedIndex, n.replica.term) })
+		}
+		requireResumed(t, s, others[0])
+		s.runFor(time.Second)
+	}
+	for _, n := range others {
+		require.Equal(t, holder.disk.state.LastIndex, n.disk.state.CompactedIndex)
+		n.crash(true)
+	}
+	startNodes(others...)
+	requireResumed(t, s, others[0])
+	checkReusedTermIsNoticed(t, s, holder)
+}
+
+func TestInstalledCheckpointKeepsItsDigest(t *testing.T) {
+	s := newSimulation(1, 3, 0)
+	absent := s.nodes[2]
+	startNodes(s.nodes[:2]...)
+	requireResumed(t, s, s.nodes[0])
+	for s.findLeader().disk.state.CompactedIndex == 1 {
+		require.NoError(t, s.proposeAndWait(s.nodes[0]))
+	}
+	absent.start()
+	requireResumed(t, s, absent)
+	state := absent.disk.state.CloneVT()
+	require.Equal(t, state.CheckpointIndex, state.CompactedIndex)
+	expectedDigest := s.findLeader().replica.log.getDigest(state.CompactedIndex)
+	require.NotZero(t, expectedDigest)
+	require.Equal(t, expectedDigest, NewLog(state).getDigest(state.CompactedIndex))
+
+	state.CompactedIndex++ // An earlier release compacts the log, and keeps the field.
+	require.Zero(t, NewLog(state).getDigest(state.CompactedIndex))
+}
+
 func TestAppendShowsAReusedTerm(t *testing.T) {
 	// Each letter is a command, and a dot is the empty entry that begins the next term.
 	build := func(commands string) (*Log, []*raftpb.Entry) {
-		log, term := NewLog(0, 1), uint64(1)
+		log, term := NewLog(&schema.DiskState{CompactedTerm: 1}), uint64(1)
 		var entries []*raftpb.Entry
 		for i, command := range commands {
 			entry := schema.NewCommandEntry(schema.EntryHeader{Nonce: uint64(command)}, []byte("command"))

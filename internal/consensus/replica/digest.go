@@ -10,7 +10,7 @@ import (
 
 // Raft takes two logs with the same term at an index for equal up to there. That fails once restored
 // disks have reused a term, so replicas also compare the digests of schema.ComputeEntryDigest.
-// An append has that of its preceding entry in the field Vote, which Raft and earlier releases ignore.
+// An append or a checkpoint has that of its preceding entry in the field Vote, which Raft and earlier releases ignore.
 
 // getDigest returns the digest of the entry at index, or 0 if it is not known.
 func (l *Log) getDigest(index uint64) uint32 {
@@ -40,11 +40,15 @@ func areDigestsDifferent(first, second uint32) bool {
 	return first != 0 && second != 0 && first != second
 }
 
+// getPrecedingPosition returns the entry before those of an append, or the last one that a checkpoint includes.
 func getPrecedingPosition(message *raftpb.Message) schema.Position {
+	if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
+		return schema.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
+	}
 	return schema.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
 }
 
-// attachDigest completes an append that is about to be sent.
+// attachDigest completes an append or a checkpoint that is about to be sent.
 func (l *Log) attachDigest(message *raftpb.Message) {
 	message.Vote = new(uint64(l.getDigestAt(getPrecedingPosition(message))))
 }

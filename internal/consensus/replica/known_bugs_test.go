@@ -30,10 +30,16 @@ func TestVoterThatIsRestoredWithItsMemoryLosesNoWrite(t *testing.T) {
 	})
 }
 
-func TestHistoriesThatReuseATermAreToldApartWithoutDigests(t *testing.T) {
+// The holder's log is as after it has installed a checkpoint, so it has no command that a leader could repeat.
+func TestLogWithoutACommandIsToldApartWithoutDigests(t *testing.T) {
 	knownbug.ExpectFailure(t, "the other history was not noticed", func(t *testing.T) {
 		s := newSimulation(1, 3, 0)
 		s.removeDigests()
-		checkReusedTermIsNoticed(t, s, 2, true)
+		holder := reuseTerm(t, s, 2, 3, true)
+		state := holder.disk.state.CloneVT()
+		state.CommitIndex, state.CheckpointIndex, state.CompactedIndex = state.LastIndex, state.LastIndex, state.LastIndex
+		state.CheckpointTerm, state.CompactedTerm = state.Term, state.Term
+		holder.disk = holder.disk.withWrite(&Write{State: state})
+		checkReusedTermIsNoticed(t, s, holder)
 	})
 }

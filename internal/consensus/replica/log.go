@@ -29,13 +29,17 @@ type Log struct {
 	cacheBytes  int
 }
 
-// NewLog returns an empty log that follows the given entry.
-func NewLog(compactedIndex, compactedTerm uint64) *Log {
+// NewLog returns an empty log that follows the compacted entry of state, which is nil for an empty disk.
+func NewLog(state *schema.DiskState) *Log {
+	compactedIndex, compactedTerm, digest := state.GetCompactedIndex(), state.GetCompactedTerm(), uint32(0)
+	if stored := state.GetCompactedDigest(); stored.GetIndex() == compactedIndex && stored.GetTerm() == compactedTerm {
+		digest = stored.GetDigest()
+	}
 	return &Log{
 		compactedIndex: compactedIndex,
 		lastIndex:      compactedIndex,
 		termStarts:     []schema.Position{{Term: compactedTerm, Index: compactedIndex}},
-		digests:        []uint32{0},
+		digests:        []uint32{digest},
 	}
 }
 

@@ -84,6 +84,7 @@ type peer struct {
 	contradiction *contradiction
 	// Appends without a digest are accepted in verifiedTerm. In unverifiedTerm, one has been dropped.
 	verifiedTerm, unverifiedTerm uint64
+	overlap                      overlapRequest
 }
 
 type peerTable struct {

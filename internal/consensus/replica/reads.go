@@ -127,6 +127,9 @@ func (r *Replica) receiveReadResponse(from *peer, response *schema.ReadResponse)
 			return
 		}
 	}
+	if response.Digest == 0 && r.isAwaitingOverlap(from) {
+		return // The next tick repeats the request.
+	}
 	r.downstream.ConfirmIndex(response.Index)
 	if !response.AssignsUpstreams {
 		r.assignUpstreamByRank()

@@ -399,13 +399,13 @@ func (r *Replica) admitLeaderMessage(from *peer, message *raftpb.Message) bool {
 		return false
 	}
 	if message.GetType() != raftpb.MsgApp {
-		return true
+		return r.admitAfterOverlap(from, message)
 	}
 	if evidence := r.recovery.findAppendContradiction(message); evidence != "" {
 		r.recovery.recordContradiction(from, message.GetTerm(), evidence)
 		return false
 	}
-	return message.Vote != nil || r.recovery.admitAppendWithoutDigest(from, message.GetTerm())
+	return (message.Vote != nil || r.recovery.admitAppendWithoutDigest(from, message.GetTerm())) && r.admitAfterOverlap(from, message)
 }
 
 // isSurplusResponse downsamples the burst of heartbeat responses from a member that was paused.

@@ -96,7 +96,7 @@ func (n *simulatedNode) start() {
 		return
 	}
 	n.rule.alterStart(n)
-	disk := Disk{State: n.disk.state.CloneVT(), Membership: n.disk.membership, Log: NewLog(n.disk.state.CompactedIndex, n.disk.state.CompactedTerm)}
+	disk := Disk{State: n.disk.state.CloneVT(), Membership: n.disk.membership, Log: NewLog(n.disk.state)}
 	for _, entry := range n.disk.entries {
 		disk.Log.Append(entry)
 	}

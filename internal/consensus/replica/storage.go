@@ -25,7 +25,7 @@ type Disk struct {
 }
 
 // NewEmptyDisk returns the content of an empty data directory.
-func NewEmptyDisk() Disk { return Disk{State: &schema.DiskState{}, Log: NewLog(0, 0)} }
+func NewEmptyDisk() Disk { return Disk{State: &schema.DiskState{}, Log: NewLog(nil)} }
 
 // Write is one atomic update of the disk. The host stores Entries, discards the
 // entries outside (State.CompactedIndex, State.LastIndex], syncs, and then
@@ -56,6 +56,8 @@ type storageState struct {
 	syncLatency time.Duration
 	// earlyCheckpoint includes entries that Raft has not handed over yet.
 	earlyCheckpoint schema.Position
+	// receivedDigest came with the last checkpoint that was passed to Raft.
+	receivedDigest *schema.EntryDigest
 }
 
 // issueWrite persists the current state together with the content of write.
@@ -129,7 +131,7 @@ func (r *Replica) CompleteWrite() {
 	hasNewCheckpoint := write.State.CheckpointIndex > r.durableState.CheckpointIndex
 	r.durableState = write.State
 	if write.installsCheckpoint {
-		r.log = NewLog(write.State.CompactedIndex, write.State.CompactedTerm)
+		r.log = NewLog(write.State)
 		r.restoreCheckpoint(write.State.CheckpointIndex)
 	}
 	if hasNewCheckpoint {
@@ -160,6 +162,7 @@ func (r *Replica) stepSnapshot(message *raftpb.Message) {
 		Term:      new(message.Snapshot.GetMetadata().GetTerm()),
 		ConfState: membership.BuildConfState(),
 	}}
+	r.receivedDigest = &schema.EntryDigest{Term: snapshot.Metadata.GetTerm(), Index: snapshot.Metadata.GetIndex(), Digest: uint32(message.GetVote())}
 	r.stepRaft(&raftpb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term, Snapshot: snapshot})
 	r.processReady()
 }
@@ -176,7 +179,7 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 	index, term := snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm()
 	r.Logger.Info("installing a checkpoint from a peer", "index", index, "last_index", r.state.LastIndex)
 	r.state.CheckpointIndex, r.state.CheckpointTerm = index, term
-	r.state.CompactedIndex, r.state.CompactedTerm = index, term
+	r.state.CompactedIndex, r.state.CompactedTerm, r.state.CompactedDigest = index, term, r.receivedDigest
 	r.state.LastIndex = index
 	r.setMembership(mustDecodeMembership(snapshot))
 	r.isMembershipDirty = true
@@ -202,6 +205,7 @@ func (r *Replica) RecordCheckpoint(index, term uint64) {
 	} else {
 		r.state.CompactedIndex, r.state.CompactedTerm = r.durableState.CheckpointIndex, r.durableState.CheckpointTerm
 		r.log.compact(r.state.CompactedIndex)
+		r.state.CompactedDigest = &schema.EntryDigest{Term: r.state.CompactedTerm, Index: r.state.CompactedIndex, Digest: r.log.getDigest(r.state.CompactedIndex)}
 		r.deferredCompactionCount = 0
 	}
 	r.state.CheckpointIndex, r.state.CheckpointTerm = index, term

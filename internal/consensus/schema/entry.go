@@ -102,10 +102,15 @@ func MustDecodeEntry(entry *raftpb.Entry) DecodedEntry {
 	return decoded
 }
 
+// IsCommandEntry reports whether entry is neither empty nor a membership.
+func IsCommandEntry(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && len(entry.Data) >= entryHeaderSize
+}
+
 // ComputeEntryDigest identifies the log up to entry, whose predecessor has the digest previous. 0 means unknown.
 // The header of a command is unique to one log, so it needs no predecessor. Any other entry can be the same in a fork.
 func ComputeEntryDigest(previous uint32, entry *raftpb.Entry) uint32 {
-	if entry.GetType() == raftpb.EntryNormal && len(entry.Data) >= entryHeaderSize {
+	if IsCommandEntry(entry) {
 		return max(1, crc32.ChecksumIEEE(entry.Data[:entryHeaderSize]))
 	}
 	if previous == 0 {

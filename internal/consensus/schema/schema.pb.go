@@ -408,9 +408,11 @@ type DiskState struct {
 	// The log has committed entries that the cluster's history lacks. The condition is then LOST.
 	IsDiverged bool `protobuf:"varint,16,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// Logs that peers reported while no leader existed and that end after this one.
-	BetterLogs    []*LogEnd `protobuf:"bytes,17,rep,name=better_logs,json=betterLogs,proto3" json:"better_logs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BetterLogs []*LogEnd `protobuf:"bytes,17,rep,name=better_logs,json=betterLogs,proto3" json:"better_logs,omitempty"`
+	// Valid only if it names compacted_index and compacted_term. Release 7c16761 keeps it unchanged when it compacts.
+	CompactedDigest *EntryDigest `protobuf:"bytes,18,opt,name=compacted_digest,json=compactedDigest,proto3" json:"compacted_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DiskState) Reset() {
@@ -562,6 +564,74 @@ func (x *DiskState) GetBetterLogs() []*LogEnd {
 	return nil
 }
 
+func (x *DiskState) GetCompactedDigest() *EntryDigest {
+	if x != nil {
+		return x.CompactedDigest
+	}
+	return nil
+}
+
+// EntryDigest is the result of ComputeEntryDigest for the entry at index.
+type EntryDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Digest        uint32                 `protobuf:"fixed32,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryDigest) Reset() {
+	*x = EntryDigest{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryDigest) ProtoMessage() {}
+
+func (x *EntryDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryDigest.ProtoReflect.Descriptor instead.
+func (*EntryDigest) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EntryDigest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EntryDigest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EntryDigest) GetDigest() uint32 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // LogEnd is the last entry of a member's log.
 type LogEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -574,7 +644,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[3]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +656,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[3]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +669,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{3}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogEnd) GetName() string {
@@ -650,7 +720,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[4]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +732,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[4]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +745,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{4}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Control) GetBody() isControl_Body {
@@ -937,7 +1007,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[5]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1019,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[5]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1032,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{5}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hello) GetVersion() uint32 {
@@ -1036,7 +1106,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1118,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1131,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{6}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetAction() isChange_Action {
@@ -1136,7 +1206,7 @@ type RelayedProposal struct {
 
 func (x *RelayedProposal) Reset() {
 	*x = RelayedProposal{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1218,7 @@ func (x *RelayedProposal) String() string {
 func (*RelayedProposal) ProtoMessage() {}
 
 func (x *RelayedProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1231,7 @@ func (x *RelayedProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedProposal.ProtoReflect.Descriptor instead.
 func (*RelayedProposal) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{7}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayedProposal) GetSequence() uint64 {
@@ -1219,7 +1289,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1301,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1314,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{8}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relay) GetTerm() uint64 {
@@ -1281,7 +1351,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1363,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1376,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{9}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetNonce() uint64 {
@@ -1358,7 +1428,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1440,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1453,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetNonce() uint64 {
@@ -1456,7 +1526,7 @@ type DownstreamStatus struct {
 
 func (x *DownstreamStatus) Reset() {
 	*x = DownstreamStatus{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1538,7 @@ func (x *DownstreamStatus) String() string {
 func (*DownstreamStatus) ProtoMessage() {}
 
 func (x *DownstreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1551,7 @@ func (x *DownstreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownstreamStatus.ProtoReflect.Descriptor instead.
 func (*DownstreamStatus) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DownstreamStatus) GetUpstream() string {
@@ -1516,7 +1586,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1598,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1611,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Assignment) GetUpstream() string {
@@ -1568,7 +1638,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1650,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1663,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Subscription) GetTerm() uint64 {
@@ -1644,7 +1714,7 @@ type SubscriptionStatus struct {
 
 func (x *SubscriptionStatus) Reset() {
 	*x = SubscriptionStatus{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1726,7 @@ func (x *SubscriptionStatus) String() string {
 func (*SubscriptionStatus) ProtoMessage() {}
 
 func (x *SubscriptionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1739,7 @@ func (x *SubscriptionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionStatus.ProtoReflect.Descriptor instead.
 func (*SubscriptionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubscriptionStatus) GetIsRefused() bool {
@@ -1701,7 +1771,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1783,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1796,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadResponse) GetNonce() uint64 {
@@ -1774,7 +1844,7 @@ type Resignation struct {
 
 func (x *Resignation) Reset() {
 	*x = Resignation{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1856,7 @@ func (x *Resignation) String() string {
 func (*Resignation) ProtoMessage() {}
 
 func (x *Resignation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1869,7 @@ func (x *Resignation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resignation.ProtoReflect.Descriptor instead.
 func (*Resignation) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resignation) GetTerm() uint64 {
@@ -1818,7 +1888,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1900,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1913,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransferRequest) GetName() string {
@@ -1867,7 +1937,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1949,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1962,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -1953,7 +2023,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2035,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2048,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -2120,7 +2190,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2202,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2215,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JoinRequest) GetId() uint64 {
@@ -2204,7 +2274,7 @@ type HealthProbe struct {
 
 func (x *HealthProbe) Reset() {
 	*x = HealthProbe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2286,7 @@ func (x *HealthProbe) String() string {
 func (*HealthProbe) ProtoMessage() {}
 
 func (x *HealthProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2299,7 @@ func (x *HealthProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthProbe.ProtoReflect.Descriptor instead.
 func (*HealthProbe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HealthProbe) GetTimestamp() uint64 {
@@ -2350,7 +2420,7 @@ type SuspicionVote struct {
 
 func (x *SuspicionVote) Reset() {
 	*x = SuspicionVote{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2432,7 @@ func (x *SuspicionVote) String() string {
 func (*SuspicionVote) ProtoMessage() {}
 
 func (x *SuspicionVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2445,7 @@ func (x *SuspicionVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspicionVote.ProtoReflect.Descriptor instead.
 func (*SuspicionVote) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SuspicionVote) GetName() string {
@@ -2411,7 +2481,7 @@ type PaddedProbe struct {
 
 func (x *PaddedProbe) Reset() {
 	*x = PaddedProbe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2493,7 @@ func (x *PaddedProbe) String() string {
 func (*PaddedProbe) ProtoMessage() {}
 
 func (x *PaddedProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2506,7 @@ func (x *PaddedProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaddedProbe.ProtoReflect.Descriptor instead.
 func (*PaddedProbe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PaddedProbe) GetTimestamp() uint64 {
@@ -2477,7 +2547,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\boutgoing\x18\x03 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\boutgoing\x12)\n" +
 	"\x10ancestor_digests\x18\x04 \x03(\x06R\x0fancestorDigests\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x06R\x06origin\x127\n" +
-	"\aremoved\x18\x06 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\aremoved\"\xe3\x04\n" +
+	"\aremoved\x18\x06 \x03(\v2\x1d.holdfast.consensus.v1.MemberR\aremoved\"\xb2\x05\n" +
 	"\tDiskState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -2500,7 +2570,12 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\vis_diverged\x18\x10 \x01(\bR\n" +
 	"isDiverged\x12>\n" +
 	"\vbetter_logs\x18\x11 \x03(\v2\x1d.holdfast.consensus.v1.LogEndR\n" +
-	"betterLogs\"F\n" +
+	"betterLogs\x12M\n" +
+	"\x10compacted_digest\x18\x12 \x01(\v2\".holdfast.consensus.v1.EntryDigestR\x0fcompactedDigest\"O\n" +
+	"\vEntryDigest\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\aR\x06digest\"F\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2692,7 +2767,7 @@ func file_internal_consensus_schema_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_schema_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(Condition)(0),             // 0: holdfast.consensus.v1.Condition
 	(Purpose)(0),               // 1: holdfast.consensus.v1.Purpose
@@ -2700,63 +2775,65 @@ var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(*Member)(nil),             // 3: holdfast.consensus.v1.Member
 	(*Membership)(nil),         // 4: holdfast.consensus.v1.Membership
 	(*DiskState)(nil),          // 5: holdfast.consensus.v1.DiskState
-	(*LogEnd)(nil),             // 6: holdfast.consensus.v1.LogEnd
-	(*Control)(nil),            // 7: holdfast.consensus.v1.Control
-	(*Hello)(nil),              // 8: holdfast.consensus.v1.Hello
-	(*Change)(nil),             // 9: holdfast.consensus.v1.Change
-	(*RelayedProposal)(nil),    // 10: holdfast.consensus.v1.RelayedProposal
-	(*Relay)(nil),              // 11: holdfast.consensus.v1.Relay
-	(*Refusal)(nil),            // 12: holdfast.consensus.v1.Refusal
-	(*ReadRequest)(nil),        // 13: holdfast.consensus.v1.ReadRequest
-	(*DownstreamStatus)(nil),   // 14: holdfast.consensus.v1.DownstreamStatus
-	(*Assignment)(nil),         // 15: holdfast.consensus.v1.Assignment
-	(*Subscription)(nil),       // 16: holdfast.consensus.v1.Subscription
-	(*SubscriptionStatus)(nil), // 17: holdfast.consensus.v1.SubscriptionStatus
-	(*ReadResponse)(nil),       // 18: holdfast.consensus.v1.ReadResponse
-	(*Resignation)(nil),        // 19: holdfast.consensus.v1.Resignation
-	(*TransferRequest)(nil),    // 20: holdfast.consensus.v1.TransferRequest
-	(*Probe)(nil),              // 21: holdfast.consensus.v1.Probe
-	(*Report)(nil),             // 22: holdfast.consensus.v1.Report
-	(*JoinRequest)(nil),        // 23: holdfast.consensus.v1.JoinRequest
-	(*HealthProbe)(nil),        // 24: holdfast.consensus.v1.HealthProbe
-	(*SuspicionVote)(nil),      // 25: holdfast.consensus.v1.SuspicionVote
-	(*PaddedProbe)(nil),        // 26: holdfast.consensus.v1.PaddedProbe
+	(*EntryDigest)(nil),        // 6: holdfast.consensus.v1.EntryDigest
+	(*LogEnd)(nil),             // 7: holdfast.consensus.v1.LogEnd
+	(*Control)(nil),            // 8: holdfast.consensus.v1.Control
+	(*Hello)(nil),              // 9: holdfast.consensus.v1.Hello
+	(*Change)(nil),             // 10: holdfast.consensus.v1.Change
+	(*RelayedProposal)(nil),    // 11: holdfast.consensus.v1.RelayedProposal
+	(*Relay)(nil),              // 12: holdfast.consensus.v1.Relay
+	(*Refusal)(nil),            // 13: holdfast.consensus.v1.Refusal
+	(*ReadRequest)(nil),        // 14: holdfast.consensus.v1.ReadRequest
+	(*DownstreamStatus)(nil),   // 15: holdfast.consensus.v1.DownstreamStatus
+	(*Assignment)(nil),         // 16: holdfast.consensus.v1.Assignment
+	(*Subscription)(nil),       // 17: holdfast.consensus.v1.Subscription
+	(*SubscriptionStatus)(nil), // 18: holdfast.consensus.v1.SubscriptionStatus
+	(*ReadResponse)(nil),       // 19: holdfast.consensus.v1.ReadResponse
+	(*Resignation)(nil),        // 20: holdfast.consensus.v1.Resignation
+	(*TransferRequest)(nil),    // 21: holdfast.consensus.v1.TransferRequest
+	(*Probe)(nil),              // 22: holdfast.consensus.v1.Probe
+	(*Report)(nil),             // 23: holdfast.consensus.v1.Report
+	(*JoinRequest)(nil),        // 24: holdfast.consensus.v1.JoinRequest
+	(*HealthProbe)(nil),        // 25: holdfast.consensus.v1.HealthProbe
+	(*SuspicionVote)(nil),      // 26: holdfast.consensus.v1.SuspicionVote
+	(*PaddedProbe)(nil),        // 27: holdfast.consensus.v1.PaddedProbe
 }
 var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	3,  // 0: holdfast.consensus.v1.Membership.members:type_name -> holdfast.consensus.v1.Member
 	3,  // 1: holdfast.consensus.v1.Membership.outgoing:type_name -> holdfast.consensus.v1.Member
 	3,  // 2: holdfast.consensus.v1.Membership.removed:type_name -> holdfast.consensus.v1.Member
 	0,  // 3: holdfast.consensus.v1.DiskState.condition:type_name -> holdfast.consensus.v1.Condition
-	6,  // 4: holdfast.consensus.v1.DiskState.better_logs:type_name -> holdfast.consensus.v1.LogEnd
-	8,  // 5: holdfast.consensus.v1.Control.hello:type_name -> holdfast.consensus.v1.Hello
-	11, // 6: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
-	12, // 7: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
-	13, // 8: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
-	18, // 9: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
-	19, // 10: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
-	20, // 11: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
-	21, // 12: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
-	22, // 13: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
-	23, // 14: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
-	24, // 15: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
-	26, // 16: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
-	16, // 17: holdfast.consensus.v1.Control.subscription:type_name -> holdfast.consensus.v1.Subscription
-	17, // 18: holdfast.consensus.v1.Control.subscription_status:type_name -> holdfast.consensus.v1.SubscriptionStatus
-	15, // 19: holdfast.consensus.v1.Control.assignment:type_name -> holdfast.consensus.v1.Assignment
-	1,  // 20: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
-	3,  // 21: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
-	9,  // 22: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
-	10, // 23: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
-	2,  // 24: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
-	14, // 25: holdfast.consensus.v1.ReadRequest.downstream:type_name -> holdfast.consensus.v1.DownstreamStatus
-	4,  // 26: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
-	4,  // 27: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
-	25, // 28: holdfast.consensus.v1.HealthProbe.votes:type_name -> holdfast.consensus.v1.SuspicionVote
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	7,  // 4: holdfast.consensus.v1.DiskState.better_logs:type_name -> holdfast.consensus.v1.LogEnd
+	6,  // 5: holdfast.consensus.v1.DiskState.compacted_digest:type_name -> holdfast.consensus.v1.EntryDigest
+	9,  // 6: holdfast.consensus.v1.Control.hello:type_name -> holdfast.consensus.v1.Hello
+	12, // 7: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
+	13, // 8: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
+	14, // 9: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
+	19, // 10: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
+	20, // 11: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
+	21, // 12: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
+	22, // 13: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
+	23, // 14: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
+	24, // 15: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
+	25, // 16: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
+	27, // 17: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
+	17, // 18: holdfast.consensus.v1.Control.subscription:type_name -> holdfast.consensus.v1.Subscription
+	18, // 19: holdfast.consensus.v1.Control.subscription_status:type_name -> holdfast.consensus.v1.SubscriptionStatus
+	16, // 20: holdfast.consensus.v1.Control.assignment:type_name -> holdfast.consensus.v1.Assignment
+	1,  // 21: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
+	3,  // 22: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
+	10, // 23: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
+	11, // 24: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
+	2,  // 25: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
+	15, // 26: holdfast.consensus.v1.ReadRequest.downstream:type_name -> holdfast.consensus.v1.DownstreamStatus
+	4,  // 27: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
+	4,  // 28: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
+	26, // 29: holdfast.consensus.v1.HealthProbe.votes:type_name -> holdfast.consensus.v1.SuspicionVote
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_schema_schema_proto_init() }
@@ -2764,7 +2841,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 	if File_internal_consensus_schema_schema_proto != nil {
 		return
 	}
-	file_internal_consensus_schema_schema_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_consensus_schema_schema_proto_msgTypes[5].OneofWrappers = []any{
 		(*Control_Hello)(nil),
 		(*Control_Relay)(nil),
 		(*Control_Refusal)(nil),
@@ -2781,7 +2858,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 		(*Control_SubscriptionStatus)(nil),
 		(*Control_Assignment)(nil),
 	}
-	file_internal_consensus_schema_schema_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_consensus_schema_schema_proto_msgTypes[7].OneofWrappers = []any{
 		(*Change_Add)(nil),
 		(*Change_Promote)(nil),
 		(*Change_Remove)(nil),
@@ -2792,7 +2869,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_schema_schema_proto_rawDesc), len(file_internal_consensus_schema_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

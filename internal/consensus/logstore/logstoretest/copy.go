@@ -12,9 +12,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
+func openLog(directory string) (*logstore.Store, replica.Disk, error) {
+	return logstore.Open(directory, logstore.Options{FileSystem: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
+}
+
 // HideCopy makes the log in directory, which was restored from files, pass for a snapshot of its block device.
 func HideCopy(directory string) error {
-	store, disk, err := logstore.Open(directory, logstore.Options{FileSystem: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
+	store, disk, err := openLog(directory)
 	if err != nil {
 		return err
 	}
@@ -22,4 +26,17 @@ func HideCopy(directory string) error {
 	proven := disk.State.CloneVT()
 	proven.Condition, proven.PreviousIds = schema.Condition_CONDITION_PROVEN, nil
 	return errors.Join(store.Write(&replica.Write{State: proven}), store.Write(&replica.Write{State: disk.State}), store.Close())
+}
+
+// RestoreRecord gives runtimeDirectory the record that proves the log in directory, as a snapshot that includes the memory would.
+func RestoreRecord(directory, runtimeDirectory string) error {
+	store, disk, err := openLog(directory)
+	if err != nil {
+		return err
+	}
+	record, _, err := logstore.OpenRecordFile(runtimeDirectory)
+	if err != nil {
+		return errors.Join(err, store.Close())
+	}
+	return errors.Join(record.Update(disk.State), record.Close(), store.Close())
 }
