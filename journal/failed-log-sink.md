@@ -26,4 +26,4 @@ The Go runtime writes a crash report directly to descriptor 2, so a daemon that 
 
 **Cost.** The report of such a crash is lost.
 
-**Remaining.** If no log line has blocked yet, the report itself can fill the buffer of a stopped reader: `TestCrashedDaemonExitsIfItsReportFillsTheLogSink` is expected to fail. A nonblocking descriptor would end that, but would cut long reports whenever a healthy reader is slower than the runtime, and for a socket the mode is shared with other processes. A timer that kills a silent process would also kill one that is only paused.
+[A later fix](crash-report-fills-sink.md) covers a report that itself fills the sink.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"sync"
 	"time"
@@ -33,7 +34,7 @@ func (s *logSink) open() error {
 	if readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0); err == nil && readyCount == 0 {
 		s.divertCrashReport(0)
 	}
-	return err
+	return errors.Join(err, startCrashWatchdog(descriptor))
 }
 
 // Write is not safe for concurrent use.

@@ -22,7 +22,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // openFailedSink returns a pipe whose reader has closed it or, if isBlocked is set, has let it fill up.
@@ -134,8 +133,12 @@ func TestFailedDaemonExitsDespiteABlockedLogSink(t *testing.T) {
 // crashController runs a controller on sink, calls prepare, and requires that it exits after SIGABRT.
 // That makes the Go runtime write its stack traces and exit, as a panic does.
 func crashController(t *testing.T, sink *os.File, prepare func(ctx context.Context, running *cluster.Cluster, processID int)) {
+	crashControllerWithin(t, 5*time.Second, sink, prepare)
+}
+
+func crashControllerWithin(t *testing.T, exitTimeout time.Duration, sink *os.File, prepare func(ctx context.Context, running *cluster.Cluster, processID int)) {
 	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
-	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout+exitTimeout)
 	defer cancel()
 	controller := running.Controllers[0]
 	require.NoError(t, controller.Stop(ctx))
@@ -147,7 +150,7 @@ func crashController(t *testing.T, sink *os.File, prepare func(ctx context.Conte
 		prepare(ctx, running, daemon.Process.Pid)
 	}
 	require.NoError(t, daemon.Process.Signal(syscall.SIGABRT))
-	defer time.AfterFunc(5*time.Second, cancel).Stop()
+	defer time.AfterFunc(exitTimeout, cancel).Stop()
 	require.EqualError(t, daemon.Wait(), "exit status 2", "the crashed daemon has not exited")
 }
 
@@ -197,8 +200,50 @@ func TestLogSinkGetsACrashReportAfterItHasBlocked(t *testing.T) {
 }
 
 func TestCrashedDaemonExitsIfItsReportFillsTheLogSink(t *testing.T) {
-	knownbug.ExpectFailure(t, "the crashed daemon has not exited", func(t *testing.T) {
+	t.Run("pipe", func(t *testing.T) {
+		t.Parallel()
 		_, writer := openPipe(t)
 		crashController(t, writer, nil)
 	})
+	t.Run("socket", func(t *testing.T) { // The journal of systemd is one.
+		t.Parallel()
+		descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		writer := os.NewFile(uintptr(descriptors[0]), "socket")
+		t.Cleanup(func() { writer.Close(); unix.Close(descriptors[1]) })
+		crashController(t, writer, nil)
+	})
+}
+
+func TestCrashedDaemonExitsIfAnotherProcessHasFilledTheLogSink(t *testing.T) {
+	t.Parallel()
+	_, writer := openPipe(t)
+	crashControllerWithin(t, time.Minute, writer, func(context.Context, *cluster.Cluster, int) {
+		// This opens the pipe again, so the daemon's descriptor stays blocking.
+		descriptor, err := unix.Open(fmt.Sprint("/proc/self/fd/", writer.Fd()), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		require.NoError(t, err)
+		defer unix.Close(descriptor)
+		for err == nil {
+			_, err = unix.Write(descriptor, []byte{'\n'})
+		}
+		require.ErrorIs(t, err, unix.EAGAIN)
+	})
+}
+
+func TestDaemonWithABlockedLogSinkSurvivesAPause(t *testing.T) {
+	t.Parallel()
+	const duration = 22 * time.Second // It exceeds both timeouts of the crash watchdog.
+	for name, signal := range map[string]syscall.Signal{"paused": syscall.SIGSTOP, "running": syscall.SIGCONT} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			crashController(t, openFailedSink(t, true), func(ctx context.Context, running *cluster.Cluster, processID int) {
+				require.NoError(t, syscall.Kill(processID, signal))
+				time.Sleep(duration)
+				require.NoError(t, syscall.Kill(processID, syscall.SIGCONT))
+				require.NoError(t, cluster.WaitUntil(ctx, func() error {
+					return exec.CommandContext(ctx, running.Binary, "get", "all", "--config", running.ClientConfigFile).Run()
+				}))
+			})
+		})
+	}
 }
