@@ -18,4 +18,4 @@ Only `apply` and `delete` take a request ID. Their other returns come before any
 
 **Tests.** `TestCommandWithNothingToApplyKeepsThatOutcome`, `TestStaleApplyStaysFailedWhenItIsRepeated`, `TestCommandsKeepTheirOutcomesOnEarlierControllers`, `TestStaleFilesApplyOnBusyControllersWithoutAWatch`, `TestRepeatedDeleteGetsItsOutcomeFromAnUpgradedFollower`, `TestOneOfConcurrentDeletesSucceedsDuringAnUpgrade`.
 
-**Cost.** One more rejection in the audit log for such a command, and one `GetLocalStatus` for `delete KIND ID`. Until the first controller is upgraded, concurrent `delete KIND ID` commands can all exit with 0, as with that release's command line (`TestOneOfConcurrentDeletesSucceedsBeforeAnUpgrade`, which is expected to fail). Recording each target's version in a rejected probe would close that, at one log entry for each target and attempt. A member that is down counts as upgraded, because no answer is better than a wrong one: the repetition of a command that ran meanwhile exits with 5 unless an upgraded controller answers. Without any upgraded controller, a repeated `delete -f` that had skipped missing resources exits with 5 if one of its resources exists again; that release's command line exits with 2.
+**Cost.** One more rejection in the audit log for such a command, and one `GetLocalStatus` for `delete KIND ID`. Until the first controller was upgraded, concurrent deletes could still all succeed, and some repetitions exited with 5. [A later fix](deletes-on-earlier-controllers.md) ends both, and always sends the versions.

@@ -54,6 +54,13 @@ func (o *operator) applyAttempt(request *holdfastv1.ApplyRequest, items, selecte
 				}
 			}
 			if matchReusedRequestID(err) != nil {
+				var recorded []intentfile.Item
+				if recorded, err = o.findRecordedDeletes(request, items, attemptIndex); err != nil {
+					return writeResult{}, err
+				}
+				response, err = o.applyItems(attempt, recorded)
+			}
+			if matchReusedRequestID(err) != nil {
 				return writeResult{}, newExitError(exitOutcomeUnknown, "an earlier attempt with --request-id %s %w", request.RequestId, errOutcomeNotReported)
 			}
 		}
@@ -129,16 +136,20 @@ func (o *operator) recordOutcome(request *holdfastv1.ApplyRequest, items []inten
 	return earlier, err
 }
 
-// canReportOutcomes reports whether a controller names the outcome of a reused request ID. It assumes so unless every member is known not to.
-func (o *operator) canReportOutcomes() bool {
-	local, err := callAPI(o, o.client.Cluster().GetLocalStatus, &holdfastv1.GetLocalStatusRequest{})
-	if err != nil || local.SupportedFeatureVersion >= intent.FeatureVersion4 {
-		return true
+// readVersions returns the version of each item's target, or 0.
+func (o *operator) readVersions(items []intentfile.Item, mustBeRecent bool) ([]uint64, error) {
+	var current []*holdfastv1.Resource
+	var err error
+	if mustBeRecent {
+		current, _, err = o.readTargetsAtOneVersion(items)
+	} else {
+		current, err = o.readTargets(items)
 	}
-	status, err := o.getClusterStatus()
-	return err != nil || slices.ContainsFunc(status.Controllers, func(controller *holdfastv1.ControllerStatus) bool {
-		return controller.Status == nil || controller.Status.SupportedFeatureVersion >= intent.FeatureVersion4
-	})
+	versions := make([]uint64, len(current))
+	for index, resource := range current {
+		versions[index] = resource.GetVersion()
+	}
+	return versions, err
 }
 
 // deleteAllOrFail deletes the targets of items only in a state in which all of them exist.
@@ -153,38 +164,44 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 			return writeResult{}, err
 		}
 	}
-	isGuarded := o.canReportOutcomes()
+	isRecorded := o.needsRecordedVersions(request)
+	var versions []uint64
+	var conflict error
 	for attemptIndex, deadline := 0, time.Now().Add(o.timeout); ; attemptIndex++ {
-		var current []*holdfastv1.Resource
 		var err error
-		if attemptIndex == 0 {
-			current, err = o.readTargets(items)
-		} else { // The targets are being written, so the reads must be recent.
-			current, _, err = o.readTargetsAtOneVersion(items)
+		switch {
+		case !isRecorded: // After a conflict the targets are being written, so the reads must be recent.
+			versions, err = o.readVersions(items, conflict != nil)
+		case conflict == nil:
+			versions, err = o.readRecordedVersions(request, items, attemptIndex)
+		default:
+			err = updateVersion(versions, conflict)
 		}
 		if err != nil {
 			return writeResult{}, err
 		}
-		selected := items // From the previous release, a repetition gets the outcome only with the same operations.
-		if isGuarded {
-			selected = withExpectedVersions(items, func(index int) uint64 { return current[index].GetVersion() })
-		}
+		selected := withExpectedVersions(items, func(index int) uint64 { return versions[index] })
 		var notFound error
-		if index := slices.Index(current, nil); index >= 0 {
+		if index := slices.Index(versions, 0); index >= 0 {
 			selected, notFound = probe, connect.NewError(connect.CodeNotFound, fmt.Errorf("%s does not exist", intentfile.GetTargetName(items[index].Operation)))
 			if !mayBeRepeated {
 				return writeResult{}, notFound
 			}
 		}
-		switch result, err := o.applyAttempt(request, items, selected, attemptIndex); {
-		case notFound != nil && hasLostItsCause(err):
+		var result writeResult
+		switch result, conflict = o.applyAttempt(request, items, selected, attemptIndex); {
+		case notFound != nil && hasLostItsCause(conflict):
 			return result, notFound
-		case !isVersionConflict(err):
-			return result, err
+		case !isVersionConflict(conflict):
+			return result, conflict
 		case notFound != nil:
 			return result, notFound
 		case time.Now().After(deadline):
-			return result, fmt.Errorf("%w\nthe resources kept changing for %s; --ignore-not-found deletes them regardless", err, o.timeout)
+			failure := fmt.Errorf("%w\nthe resources kept changing for %s; --ignore-not-found deletes them regardless", conflict, o.timeout)
+			if isRecorded && mayBeRepeated { // A repetition would rebuild every attempt, and continue.
+				return o.recordOutcome(request, items, attemptIndex+1, result, failure)
+			}
+			return result, failure
 		}
 	}
 }

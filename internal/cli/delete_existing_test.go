@@ -41,7 +41,8 @@ func (repeatedDeleteService) List(context.Context, *connect.Request[holdfastv1.L
 	return connect.NewResponse(&holdfastv1.ListResponse{Version: 9}), nil
 }
 
-func TestRepeatedDeleteFindsItsOutcomeBehindARejectionWithoutACause(t *testing.T) {
+// newTestOperator returns an operator whose only controller consists of the two services.
+func newTestOperator(t *testing.T, intentService api.IntentServiceHandler, clusterService api.ClusterServiceHandler) *operator {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: "c0"})
@@ -49,16 +50,21 @@ func TestRepeatedDeleteFindsItsOutcomeBehindARejectionWithoutACause(t *testing.T
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	mux := http.NewServeMux()
-	mux.Handle(api.NewIntentServiceHandler(repeatedDeleteService{}))
-	mux.Handle(api.NewClusterServiceHandler(api.UnimplementedClusterServiceHandler{}))
+	mux.Handle(api.NewIntentServiceHandler(intentService))
+	mux.Handle(api.NewClusterServiceHandler(clusterService))
 	server := &http.Server{Handler: mux, TLSConfig: credentials.NewServerConfig()}
 	go func() { _ = server.ServeTLS(listener, "", "") }()
-	defer server.Close()
+	t.Cleanup(func() { server.Close() })
 	apiClient, err := client.New(client.Config{Endpoints: []string{listener.Addr().String()}, TLS: credentials.NewClientConfig("")})
 	require.NoError(t, err)
-	defer apiClient.Close()
+	t.Cleanup(apiClient.Close)
 	o := &operator{command: new(cobra.Command), client: apiClient, timeout: time.Minute}
 	o.command.SetContext(t.Context())
+	return o
+}
+
+func TestRepeatedDeleteFindsItsOutcomeBehindARejectionWithoutACause(t *testing.T) {
+	o := newTestOperator(t, repeatedDeleteService{}, api.UnimplementedClusterServiceHandler{})
 	items := []intentfile.Item{{Operation: newDeleteOperation(intentfile.Name{Kind: "port", ID: "p"})}}
 	for _, commitItems := range []func(*holdfastv1.ApplyRequest, []intentfile.Item, bool) (writeResult, error){o.deleteAllOrFail, o.applyWithFileVersions} {
 		result, err := commitItems(&holdfastv1.ApplyRequest{RequestId: "first"}, items, true)

@@ -41,8 +41,13 @@ func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items
 		case hasPut || len(pending) >= rejectedCount:
 			conflict = fmt.Errorf("%w\nthe resource has changed since the file was written: get it again, or pass --force to discard that change", conflict)
 		default:
-			result, conflict = o.applyAttempt(request, items, pending, attemptIndex)
 			isFinal, rejectedCount = false, len(pending)
+			if o.needsRecordedVersions(request) {
+				if pending, err = o.findRecordedDeletes(request, items, attemptIndex); err != nil {
+					return writeResult{}, err
+				}
+			}
+			result, conflict = o.applyAttempt(request, items, pending, attemptIndex)
 		}
 		if isFinal && mayBeRepeated {
 			result, conflict = o.recordOutcome(request, items, attemptIndex, result, conflict)
@@ -64,8 +69,7 @@ func (o *operator) findPendingItems(items []intentfile.Item) (pending []intentfi
 		return nil, 0, err
 	}
 	for index, item := range items {
-		isExplicit := item.Operation.ExpectedVersion != nil && !item.HasFileVersion
-		if isExplicit || !isSameResource(item.Operation.GetPut(), current[index]) {
+		if hasExplicitVersion(item) || !isSameResource(item.Operation.GetPut(), current[index]) {
 			pending = append(pending, item)
 		}
 	}
@@ -80,6 +84,10 @@ func (o *operator) findPendingItems(items []intentfile.Item) (pending []intentfi
 		err = newExitError(exitUnavailable, "the resources could not be read at one version: %w", err)
 	}
 	return nil, response.GetVersion(), err
+}
+
+func hasExplicitVersion(item intentfile.Item) bool {
+	return item.Operation.ExpectedVersion != nil && !item.HasFileVersion
 }
 
 func isFileVersionConflict(err error) bool {

@@ -14,7 +14,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
@@ -50,17 +49,40 @@ func TestCommandsKeepTheirOutcomesOnEarlierControllers(t *testing.T) {
 			d.requireExitCode(3, "delete", "security_group", "a", "--request-id=missing")
 			d.requireExitCode(2, "apply", "-f", export)
 			d.requireExitCode(2, "delete", "-f", export, "--request-id=changed")
-			require.Contains(t, d.runCommand(d.current, "delete", "-f", export, "--request-id=rest"), "applied")
-			require.Contains(t, d.runCommand(d.current, "delete", "-f", export, "--request-id=rest"), "nothing to apply")
+			byFile := []string{"delete", "-f", export, "--request-id=rest"}
+			fileOutcome := d.runCommand(d.current, byFile...)
+			require.Contains(t, fileOutcome, "applied")
+			require.Equal(t, fileOutcome, d.runCommand(d.current, byFile...))
 			d.runCommand(d.current, "delete", "-f", export, "--request-id=unchanged")
 
 			d.putGroups("a")
 			require.Equal(t, outcome, d.runCommand(d.current, byName...))
-			d.requireExitCode(2, "delete", "security_group", "a", "--request-id=missing")
+			d.requireExitCode(3, "delete", "security_group", "a", "--request-id=missing")
 			require.Contains(t, d.runCommand(d.current, "delete", "-f", export, "--request-id=unchanged"), "nothing to apply")
 			d.runCommand(d.current, "get", "security_group", "a")
+
+			// The file's command has skipped a, and deleted b and c.
+			for _, id := range []string{"a", "b", "c"} {
+				d.putGroups(id)
+				require.Equal(t, fileOutcome, d.runCommand(d.current, byFile...))
+			}
+			d.runCommand(d.current, "get", "security_group", "a", "b", "c")
 		})
 	}
+}
+
+func TestRepeatedDeleteGetsItsOutcomeWhileAnEarlierControllerIsDown(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, cluster.Options{VoterCount: 3})
+	d.putGroups("a", "b")
+	require.NoError(t, d.Controllers[2].Stop(d.ctx))
+	// Repeating the command also covers an election.
+	arguments := []string{"delete", "security_group", "a", "b", "--request-id=first"}
+	d.waitForOutput("applied", arguments...)
+	outcome := d.runCommand(d.current, arguments...)
+	d.putGroups("b")
+	require.Equal(t, outcome, d.runCommand(d.current, arguments...))
+	d.runCommand(d.current, "get", "security_group", "b")
 }
 
 // The command line needs a watch only if the version changes during its reads.
@@ -131,8 +153,6 @@ func TestOneOfConcurrentDeletesSucceedsDuringAnUpgrade(t *testing.T) {
 }
 
 func TestOneOfConcurrentDeletesSucceedsBeforeAnUpgrade(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "several deletes succeeded", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		startDeployment(t, cluster.Options{VoterCount: 3}).requireOneSuccessOfConcurrentDeletes()
-	})
+	clustertest.RunInParallel(t)
+	startDeployment(t, cluster.Options{VoterCount: 3}).requireOneSuccessOfConcurrentDeletes()
 }
