@@ -28,4 +28,6 @@ A request that sets any field of version 3 shows that its client knows them, and
 
 **Cost.** A client of `7c16761` cannot clear a resource's last field of version 3, for example to cancel a migration, unless the request has another such field. It needs an upgrade. Each guarded put exports its old form, and at feature version 3 waits for one read barrier. At 2,000 puts per second on three local voters, the median was 2.6 to 3.7 ms against 1.8 to 2.6 ms with the header, and the p99 8 to 22 ms against 4 to 8 ms (three runs each). `get routers` of `abd0186` fails like its `get all`. So does a program that pages the routers by 10,000 with a binary Connect stub, unless it sets `version` or the header.
 
-**Remaining.** At feature version 3, an earlier client's put without `expected_version` can replace a field that is set between its check and its commit: `TestConcurrentPutOfAnEarlierClientErasesNoFieldBeforeTheRaise` is expected to fail. The controller cannot add the precondition itself. It is part of the payload that a `request_id` identifies, so a retry would be rejected as another request. `get` of one other kind with `abd0186` still prints only the fields that it knows: its request equals that for a table.
+**Remaining.** At feature version 3, an earlier client's put without `expected_version` can replace a field that is set between its check and its commit: `TestConcurrentPutOfAnEarlierClientErasesNoFieldBeforeTheRaise` is expected to fail. The controller cannot add the precondition itself. It is part of the payload that a `request_id` identifies, so a retry would be rejected as another request.
+
+`get KIND` of `abd0186` still prints only the fields that it knows: `TestGetOfAnEarlierCommandLineOmitsNoField` is expected to fail. Applying that output erases nothing, for any kind (`TestGetAndApplyOfAnEarlierCommandLineEraseNoFieldOfAnyKind`). But a resource that is created from it, after a deletion or in another cluster, lacks those fields. The released program drops them after it has received them, so a controller could only fail the call. For `get KIND ID` its request equals that of `7c16761`, which is supported and prints them all. A listing could be failed like that of the routers, but its request equals that for a table. Every listing of that release would then fail once it selected a label, and so would a generated stub's with that page size.

@@ -12,6 +12,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
@@ -98,6 +99,63 @@ func TestExportOfAnEarlierCommandLineIsCompleteOrFails(t *testing.T) {
 			requireFailure(`security_group "last": field "labels"`, "--tenant=acme")
 		})
 	}
+}
+
+// laterFields has, for each kind that the second release knows, resources with one later field each.
+var laterFields = map[string][]string{
+	"hypervisor": {"tunnel_ip: 192.0.2.3, labels: {a: b}"},
+	"network": {
+		"tenant: acme, cidrs: [10.1.0.0/24], dhcp: {}", "tenant: acme, cidrs: [10.2.0.0/24], provider: {physical_network: internet}",
+		"tenant: acme, cidrs: [10.3.0.0/24], shared: true", "tenant: acme, cidrs: [10.4.0.0/24], labels: {a: b}",
+	},
+	"port": {
+		`network: web, mac: "02:00:00:00:00:01", ips: [10.0.0.1], allowed_address_pairs: [{cidr: 10.0.0.100/32}]`,
+		`network: web, mac: "02:00:00:00:00:02", ips: [10.0.0.2], port_security_disabled: true`,
+		`network: public, mac: "02:00:00:00:00:03", ips: [10.9.0.3], tenant: other`,
+		`network: web, mac: "02:00:00:00:00:04", ips: [10.0.0.4], hypervisor: source, migration_target: target`,
+		`network: web, mac: "02:00:00:00:00:05", ips: [10.0.0.5], labels: {a: b}`,
+	},
+	"security_group": {"tenant: acme, labels: {a: b}"},
+	"security_rule": {
+		"security_group: web, direction: ingress, protocol: icmp, icmp_type: 0", "security_group: web, direction: ingress, labels: {a: b}",
+	},
+	"router": {"tenant: acme, labels: {a: b}"},
+}
+
+func TestGetAndApplyOfAnEarlierCommandLineEraseNoFieldOfAnyKind(t *testing.T) {
+	for _, featureVersion := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4} {
+		t.Run(fmt.Sprint(featureVersion), func(t *testing.T) {
+			t.Parallel()
+			second := release.GetBinaryAt(t, release.SecondCommit)
+			d := startDeploymentOf(t, clustertest.GetBinary(t), cluster.Options{VoterCount: 1, FeatureVersion: featureVersion})
+			d.runCommand(d.current, "apply", "-f", d.writeIntentFile(`[
+				{hypervisor: {id: source, tunnel_ip: 192.0.2.1}}, {hypervisor: {id: target, tunnel_ip: 192.0.2.2}}, {security_group: {id: web, tenant: acme}},
+				{network: {id: web, tenant: acme, cidrs: [10.0.0.0/24]}}, {network: {id: public, tenant: acme, cidrs: [10.9.0.0/24], shared: true}}]`))
+			for kind, resources := range laterFields {
+				for index, fields := range resources {
+					id := fmt.Sprint("later-", index)
+					d.runCommand(d.current, "apply", "-f", d.writeIntentFile(fmt.Sprintf("%s: {id: %s, %s}", kind, id, fields)))
+					export := d.writeIntentFile(d.runCommand(second, "get", kind, id, "-o", []string{"yaml", "json"}[index%2]))
+					for _, command := range []string{"apply", "import"} {
+						output, err := d.tryCommand(second, command, "-f", export)
+						require.EqualError(t, err, "exit status 2", "%s {%s}: %s", kind, fields, output)
+						require.Contains(t, output, "would be erased")
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestGetOfAnEarlierCommandLineOmitsNoField(t *testing.T) {
+	knownbug.ExpectFailure(t, "the output omits a field", func(t *testing.T) {
+		second := release.GetBinaryAt(t, release.SecondCommit)
+		d := startDeploymentOf(t, clustertest.GetBinary(t), cluster.Options{VoterCount: 1})
+		d.runCommand(d.current, "apply", "-f", d.writeIntentFile("security_group: {id: web, tenant: acme, labels: {owner: billing}}"))
+		if output, err := d.tryCommand(second, "get", "security_group", "web", "-o", "yaml"); err == nil { // A failure is correct.
+			require.Contains(t, output, "billing", "the output omits a field")
+		}
+	})
 }
 
 func getDocuments(export string) []string {
