@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -50,11 +51,8 @@ type material struct {
 	getExpiry   func() Expiry
 }
 
-// fileStamp detects that a file was rewritten or replaced.
-type fileStamp struct {
-	modificationTime int64
-	size             int64
-}
+// fileStamp is the hash of a file's content. Its size and modification time can survive a renewal.
+type fileStamp [sha256.Size]byte
 
 // LoadCredentials reads files. Each later handshake reads them again if they
 // changed; established connections are unaffected, apart from WatchPeer. Files that do not load, or
@@ -76,8 +74,8 @@ func LoadCredentials(files Files) (*Credentials, error) {
 
 func readStamps(files Files) (stamps [3]fileStamp) {
 	for index, path := range []string{files.CAFile, files.CertificateFile, files.KeyFile} {
-		if info, err := os.Stat(path); err == nil {
-			stamps[index] = fileStamp{info.ModTime().UnixNano(), info.Size()}
+		if content, err := os.ReadFile(path); err == nil {
+			stamps[index] = sha256.Sum256(content)
 		}
 	}
 	return stamps

@@ -1,11 +1,35 @@
 package pki_test
 
 import (
+	"bytes"
+	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
+
+// A configuration tool may give all files one modification time, and a renewed certificate usually has the same size.
+func TestRenewedCertificateLoadsDespiteItsSizeAndModificationTime(t *testing.T) {
+	authority, directory := newAuthority(t), t.TempDir()
+	controller, files := saveAndLoad(t, issueCredentials(t, authority, "controller/c0"), directory)
+	serverConfig, clientConfig := controller.NewServerConfig(), issueCredentials(t, authority, "agent/a").NewClientConfig("c0")
+	serialNumbers := map[string]bool{}
+	for range 2 {
+		saveAndLoad(t, issueCredentials(t, authority, "controller/c0"), directory)
+		for _, path := range []string{files.CAFile, files.CertificateFile, files.KeyFile} {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, append(content, bytes.Repeat([]byte{'\n'}, 4096-len(content))...), 0o600))
+			require.NoError(t, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
+		}
+		_, state, err := performHandshake(t, serverConfig, clientConfig)
+		require.NoError(t, err)
+		serialNumbers[state.PeerCertificates[0].SerialNumber.String()] = true
+	}
+	require.Len(t, serialNumbers, 2)
+}
 
 func TestRenewedCertificateLoadsAfterAReadError(t *testing.T) {
 	authority, directory := newAuthority(t), t.TempDir()
