@@ -14,6 +14,5 @@ The comparison that recognizes an announcement also keeps the switch from answer
 
 **What remains.**
 
-- On the kernel datapath the requests of a port with an alias reach the physical network as fast as the slow path passes them. That depends on the order of those ports: 457 and 2,669 of 5,000 in two runs. `TestKernelDatapathMetersTheARPOfAForeignPort` is expected to fail. By reading, those for a virtual IP without a known holder still count toward the shared meter.
 - Ten ports with pairs can exhaust the meter for announcements between agents. A meter for each network would need tens of thousands of them on a switch that knows many, and one for each tenant a number that no entry has. `TestAnnouncementsOfTwoTenantsHaveSeparateMeters` is expected to fail. It shows only that the meter is shared: with real packets on a busy machine, one agent passed on 2,138 of the 4,800 announcements of 16 ports, too slowly for the meter to drop any.
-- On the kernel datapath every ARP request that the switch answers is an upcall, because the datapath cannot rewrite ARP. A meter would need a recirculation after it, which only MPLS actions or a group could force for ARP. That would not end the harm: a guest also causes an upcall with each new destination IP, and its IP packets cannot be metered. No code was tried. `TestKernelDatapathMetersARPBeforeItsUpcall` is expected to fail.
+- The meters of the kernel datapath were fixed later: [arp-meters-before-the-slow-path.md](arp-meters-before-the-slow-path.md).

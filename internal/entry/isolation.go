@@ -59,16 +59,18 @@ type PortZone struct {
 	IsForeign bool
 	// IsInProvider is set, from feature version 4, for a port in a provider network.
 	IsInProvider bool
+	// HasGuards is set from feature version 4: a further meter limits the port's ARP.
+	HasGuards bool
 }
 
 // Encode returns the entry.
 func (p PortZone) Encode() Entry {
-	return newExtendedEntry(KindPortZone, uint64(p.Slot), encodeBool(p.IsInProvider)<<2|encodeBool(p.IsForeign)<<1|encodeBool(p.HasMeter))
+	return newExtendedEntry(KindPortZone, uint64(p.Slot), encodeBool(p.HasGuards)<<3|encodeBool(p.IsInProvider)<<2|encodeBool(p.IsForeign)<<1|encodeBool(p.HasMeter))
 }
 
 // PortZone decodes an entry of KindPortZone.
 func (e Entry) PortZone() PortZone {
-	return PortZone{uint16(e.Key), e.Value&1 == 1, e.Value>>1&1 == 1, e.Value>>2 == 1}
+	return PortZone{uint16(e.Key), e.Value&1 == 1, e.Value>>1&1 == 1, e.Value>>2&1 == 1, e.Value>>3 == 1}
 }
 
 // DomainNetwork says that Network is in the routing domain of the partition's router.

@@ -20,8 +20,9 @@ const (
 	RequestInboundError
 	// RequestUnverifiedARP has ARP that port security does not admit, or a request for FallbackServerIP.
 	RequestUnverifiedARP
-	// requestBroadcast only applies the port's meter.
+	// These two only apply a meter of the port.
 	requestBroadcast
+	requestARPInput
 )
 
 // These meters are for the packets that come from no local port. Each source has
@@ -41,7 +42,7 @@ func (r Request) String() string {
 	return [...]string{
 		"", "answers the DHCP request", "reports the expired TTL to the sender", "resolves the next hop with ARP",
 		"learns from the ARP packet", "learns from the ARP packet", "learns from the ARP packet", "translates the ICMP error", "translates the ICMP error",
-		"answers the ARP request only if it is for the DHCP server", "",
+		"answers the ARP request only if it is for the DHCP server", "", "",
 	}[r]
 }
 

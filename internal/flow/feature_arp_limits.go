@@ -23,12 +23,30 @@ var (
 	loadARPKind         = []Action{Move{FieldARPTargetIP, RegisterNeighborIP}, Move{FieldARPSenderIP, RegisterMark}, Resubmit{TableARPKind}}
 )
 
-// arpLimitFeature limits the ARP requests that a port sends to a physical network, where every hypervisor gets them, and
-// gives announcements a meter of their own there. Only a port with pairs, so none of another tenant, can send one.
+// phaseARPMetered is the RegisterPhase of a port's ARP packet after its first meter.
+const phaseARPMetered = 1
+
+// newARPMeter returns a flow that only applies a meter of the port in slot.
+//
+// The kernel datapath cannot change ARP, so it passes all packets of such a datapath flow to ovs-vswitchd, where a meter covers only the
+// next output. A recirculation puts the meter into a datapath flow of its own. The label, which no packet ever gets, forces one for ARP.
+func newARPMeter(slot uint64, request Request, meterBase uint32) Rule {
+	return Rule{TableAgent, priorityOverride, []Match{matchARP, matchExact(RegisterSlot, slot), matchExact(RegisterRequest, uint64(request))},
+		[]Action{Meter{meterBase + uint32(slot)}, PushMPLS{}, PopMPLS{}}}
+}
+
+// arpLimitFeature limits the ARP of a port before the switch answers it. It has a lower limit for the requests to a
+// physical network, where every hypervisor gets them, and gives announcements a meter of their own there.
+// Only a port with pairs, so none of another tenant, can send one.
 var arpLimitFeature = feature{
 	isGuard: true,
 	staticRules: slices.Concat([]Rule{
-		// A pair's ARP has passed the meter on its way to the agent.
+		{TablePortSecurity, priorityGuard, []Match{matchARP, matchExact(RegisterPhase, 0)}, slices.Concat(
+			[]Action{SetField{RegisterPhase, phaseARPMetered}}, newRequest(requestARPInput), []Action{SetField{RegisterRequest, 0}, Resubmit{TablePortSecurity}})},
+		{TableAgent, priorityOverride - 1, []Match{matchExact(RegisterRequest, uint64(requestARPInput))}, nil},
+
+		{TableRemoteSwitch, priorityGuard - 1, []Match{matchARP, matchPortARP},
+			append(newRequest(requestBroadcast), Resubmit{TableRemoteSwitch}, SetField{RegisterRequest, uint64(RequestPortARP)})},
 		{TableRemoteSwitch, priorityGuard - 1, []Match{matchARP, matchExact(RegisterRequest, 0)}, append(newRequest(requestBroadcast), Resubmit{TableRemoteSwitch})},
 		{TableAgent, priorityOverride - 1, []Match{matchExact(RegisterRequest, uint64(requestBroadcast))}, nil},
 
@@ -36,8 +54,7 @@ var arpLimitFeature = feature{
 		{TableProviderInput, priorityGuard, []Match{matchARP, matchAnnouncement, matchARPRequest},
 			slices.Concat([]Action{Resubmit{TableNeighbors}}, newSharedRequest(RequestProviderARP, meterProviderAnnouncement))},
 		newAgentRule(meterProviderAnnouncement),
-		// On the kernel datapath, the requests of a port with an alias take the slow path, where its meter covers only the
-		// first port of the mapped bridge. The agent needs none of them, because that port's agent announces its addresses.
+		// The agent needs no request of a port with an alias, because that port's agent announces its addresses.
 		{TableProviderInput, priorityGuard, []Match{matchARP, matchExact(registerARPKind, arpKindOther), matchAddressAlias, matchARPRequest}, []Action{Resubmit{TableNeighbors}}},
 
 		// The switch must not answer a wide pair's announcement with the former holder's MAC.
@@ -57,10 +74,8 @@ var arpLimitFeature = feature{
 				[]Match{matchARP, matchExact(RegisterSlot, slot), matchSending, matchAnnouncement, matchPortARP, matchExact(FieldEthDestination, broadcastMAC)},
 				[]Action{Resubmit{TableRemoteSwitch}}}
 		},
-		// This flow has no output, because in its slow path Open vSwitch applies a meter only to the next one.
-		shapePortBroadcast: func(slot, _, _ uint64) Rule {
-			return Rule{TableAgent, priorityOverride, []Match{matchExact(RegisterSlot, slot), matchExact(RegisterRequest, uint64(requestBroadcast))}, []Action{Meter{uint32(slot)}}}
-		},
+		shapePortARPInput:  func(slot, _, _ uint64) Rule { return newARPMeter(slot, requestARPInput, meterBaseARP) },
+		shapePortBroadcast: func(slot, _, _ uint64) Rule { return newARPMeter(slot, requestBroadcast, meterBaseBroadcast) },
 	},
 }
 

@@ -122,6 +122,9 @@ func AppendPortZone(flows []Flow, zone entry.PortZone) []Flow {
 	if zone.HasMeter {
 		flows = append(flows, newFlow(shapePortAgent, uint64(zone.Slot), 0, 0))
 	}
+	if zone.HasGuards {
+		flows = append(flows, newFlow(shapePortARPInput, uint64(zone.Slot), 0, 0))
+	}
 	if zone.IsInProvider {
 		flows = append(flows, newFlow(shapePortBroadcast, uint64(zone.Slot), 0, 0), newFlow(shapePortAnnouncement, uint64(zone.Slot), 0, 0))
 	}

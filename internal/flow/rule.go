@@ -76,6 +76,7 @@ const (
 	EthTypeIPv4 = 0x0800
 	EthTypeARP  = 0x0806
 	EthTypeRARP = 0x8035
+	EthTypeMPLS = 0x8847
 
 	VLANPresent = 0x1000
 
@@ -127,7 +128,7 @@ type Match struct {
 func (m Match) IsExact() bool { return m.Mask == m.Field.FullMask() }
 
 // Action is one of SetField, Move, MoveBits, Push, Pop, DecrementTTL, Resubmit,
-// Output, Track, Commit, CommitMark, Translate, Conjunction, Meter, Untrack, PushVLAN and PopVLAN.
+// Output, Track, Commit, CommitMark, Translate, Conjunction, Meter, Untrack, PushMPLS, PopMPLS, PushVLAN and PopVLAN.
 type Action interface {
 	appendText(text []byte) []byte
 }
@@ -173,19 +174,46 @@ const (
 	PortAgent = 0xfffffffd
 )
 
-// Meter drops the packets that exceed the rate of a meter. It is always the first action. The ID of a port's meter is its slot.
+// Meter drops the packets that exceed the rate of a meter. It is always the first action.
 type Meter struct{ ID uint32 }
+
+// The ID of a port's meter is its slot plus one of these.
+const (
+	meterBaseAgent     = 0
+	meterBaseARP       = 100000
+	meterBaseBroadcast = 200000
+)
+
+// ListPortMeters returns the meters that the flows of the port in slot can use.
+func ListPortMeters(slot uint16) []Meter {
+	return []Meter{{meterBaseAgent + uint32(slot)}, {meterBaseARP + uint32(slot)}, {meterBaseBroadcast + uint32(slot)}}
+}
+
+// IsReserved reports whether a flow of this package can use the meter.
+func (m Meter) IsReserved() bool {
+	slot := m.ID % meterBaseARP
+	return m.ID <= entry.MaxSlot+SharedMeterCount || m.ID <= meterBaseBroadcast+entry.MaxSlot && slot >= 1 && slot <= entry.MaxSlot
+}
 
 // GetLimit returns the packets per second and the burst size of the meter.
 func (m Meter) GetLimit() (rate, burst uint32) {
-	if m.ID > entry.MaxSlot {
-		return 500, 500
+	switch {
+	case m.ID <= entry.MaxSlot || m.ID > meterBaseBroadcast:
+		return 50, 100
+	case m.ID > meterBaseARP:
+		return 1000, 1000
 	}
-	return 50, 100
+	return 500, 500
 }
 
 // Untrack makes the packet lose its connection and its conntrack fields (NXAST_CT_CLEAR).
 type Untrack struct{}
+
+// PushMPLS adds an MPLS label. PopMPLS always follows it.
+type PushMPLS struct{}
+
+// PopMPLS removes the label from an ARP packet. Open vSwitch recirculates the packet before its next lookup.
+type PopMPLS struct{}
 
 // PushVLAN adds an 802.1Q tag.
 type PushVLAN struct{}

@@ -84,6 +84,7 @@ const (
 	shapeForeignOwnerless
 	shapePortAnnouncement
 	shapeGatewayPort
+	shapePortARPInput
 )
 
 const shapeShift = 56

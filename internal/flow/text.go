@@ -248,6 +248,10 @@ func (a Conjunction) appendText(text []byte) []byte {
 
 func (a Meter) appendText(text []byte) []byte { return fmt.Appendf(text, "meter:%d", a.ID) }
 
+func (PushMPLS) appendText(text []byte) []byte { return append(text, "push_mpls:0x8847"...) }
+
+func (PopMPLS) appendText(text []byte) []byte { return append(text, "pop_mpls:0x0806"...) }
+
 func (PushVLAN) appendText(text []byte) []byte { return append(text, "push_vlan:0x8100"...) }
 
 func (PopVLAN) appendText(text []byte) []byte { return append(text, "pop_vlan"...) }

@@ -58,7 +58,7 @@ func (p *Pipeline) AppendTable(flows []flow.Flow, records iter.Seq[entry.Record]
 func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }
 
 // maxFlowsPerRecord bounds the number of flows that AppendFlows appends, except for an entry.Host, entry.Provider or entry.FloatingIP.
-const maxFlowsPerRecord = 7
+const maxFlowsPerRecord = 8
 
 // AppendFlows appends the flows of one record. It is the only mapping from
 // entries to flows. An entry of an unknown kind has none.

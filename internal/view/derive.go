@@ -290,6 +290,6 @@ func (c *derivation) addLocalPortEntries(local entry.PartitionID, port *intent.P
 	c.addEntry(local, entry.PortNetwork{Slot: slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: slot, Name: entry.HashPortName(port.ID)}.Encode())
 	if c.hasIsolation() {
-		c.addEntry(local, entry.PortZone{Slot: slot, HasMeter: c.hasServices(), IsForeign: isForeign, IsInProvider: port.IsInProvider}.Encode())
+		c.addEntry(local, entry.PortZone{Slot: slot, HasMeter: c.hasServices(), IsForeign: isForeign, IsInProvider: port.IsInProvider, HasGuards: c.hasGuards()}.Encode())
 	}
 }

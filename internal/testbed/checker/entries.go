@@ -151,7 +151,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		}
 		emitLocalServiceEntries(port, hasGuards, emit)
 		if featureVersion >= intent.FeatureVersion2 {
-			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3, IsForeign: foreignTenant != 0, IsInProvider: port.IsInProvider}.Encode())
+			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3, IsForeign: foreignTenant != 0, IsInProvider: port.IsInProvider, HasGuards: hasGuards}.Encode())
 		}
 		emit(entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
 		emit(entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())

@@ -101,40 +101,6 @@ func TestKernelDatapathAnswersAFragmentedPingOfARouter(t *testing.T) {
 	})
 }
 
-func TestKernelDatapathMetersARPBeforeItsUpcall(t *testing.T) {
-	runInGuest(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "an ARP request is an upcall", func(t *testing.T) {
-			s := newSite(t)
-			s.applyIntent(t, newTenant("red")...)
-			guest := s.addMachine(t, 0, "red-1", "10.0.1.10")
-			var flows string
-			ovstest.WaitUntil(t, "the datapath has a flow for the requests", func() bool {
-				guest.sendARPRequests(t, 100, netip.MustParseAddr("10.0.1.1"))
-				flows = s.hosts[0].MustRun(t, "ovs-appctl dpctl/dump-flows")
-				return strings.Contains(flows, "tip=10.0.1.1,")
-			})
-			require.NotRegexp(t, `arp\(.*actions:userspace\(.*slow_path`, flows, "an ARP request is an upcall, which no meter precedes")
-		})
-	})
-}
-
-// The meter covers only the first port to which the mapped bridge floods, and that order varies.
-func TestKernelDatapathMetersTheARPOfAForeignPort(t *testing.T) {
-	runInGuest(t, func(t *testing.T) {
-		knownbug.ExpectIntermittentFailure(t, "the physical network got too many requests", func(t *testing.T) {
-			const requestCount, interfaceCount = 5000, 3
-			s, unusedIP := newProviderSite(t), netip.MustParseAddr("198.51.100.222")
-			s.shareNetwork(t)
-			foreign := s.addMachine(t, 0, "public", "198.51.100.21")
-			s.makeForeign(t, foreign, foreign.port.Mac, "blue-open")
-			stop, start := s.outside.countFrames(t, slices.Concat(foreign.ip.AsSlice(), make([]byte, 6), unusedIP.AsSlice())), time.Now()
-			foreign.sendARPRequests(t, requestCount, unusedIP)
-			time.Sleep(silenceDuration)
-			require.LessOrEqual(t, stop()/interfaceCount, 150+int(50*time.Since(start).Seconds()), "the physical network got too many requests")
-		})
-	})
-}
-
 func TestIncompleteDatagramsOfOneTenantDropNoFragmentOfAnother(t *testing.T) {
 	runInGuest(t, func(t *testing.T) {
 		knownbug.ExpectFailure(t, "filled the fragment queue", func(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 )
@@ -21,7 +20,7 @@ func (l *link) listForeignMeters() ([]uint32, error) {
 // selectForeignMeters takes the result of openflow.Connection.ListMeters, and modifies it.
 func selectForeignMeters(meters map[flow.Meter]bool) []uint32 {
 	maps.DeleteFunc(meters, func(meter flow.Meter, isCorrect bool) bool {
-		return isCorrect || meter.ID > entry.MaxSlot+flow.SharedMeterCount
+		return isCorrect || !meter.IsReserved()
 	})
 	var numbers []uint32
 	for meter := range meters {

@@ -173,7 +173,7 @@ func (s *Switch) releaseZones(next zoneOwners) error {
 	var meters []flow.Meter
 	for _, zone := range released {
 		if s.zones.owners[zone] != foreignOwner {
-			meters = append(meters, flow.Meter{ID: uint32(zone)})
+			meters = append(meters, flow.ListPortMeters(zone)...)
 		}
 	}
 	if err := s.link.DeleteMeters(meters); err != nil {

@@ -51,7 +51,7 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flow.NewRoute(number, entry.Route{Destination: host, Network: network, NextHop: ip}),
 		flow.NewRoute(number, entry.Route{Network: network, NextHop: ip}),
 	}
-	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true, IsForeign: true, IsInProvider: true})
+	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true, IsForeign: true, IsInProvider: true, HasGuards: true})
 	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot/2 + 2, IsInProvider: true})
 	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 3, MAC: mac, ForeignTenant: network})
 	flows = flow.AppendPortIP(flows, entry.PortIP{Slot: slot, IP: ip - 3, MAC: mac, IsForeign: true, AliasNetwork: network})

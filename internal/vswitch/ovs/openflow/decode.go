@@ -76,6 +76,10 @@ func decodeAction(encoded []byte) flow.Action {
 		return flow.DecrementTTL{}
 	case actionPushVLAN:
 		return flow.PushVLAN{}
+	case actionPushMPLS:
+		return flow.PushMPLS{}
+	case actionPopMPLS:
+		return flow.PopMPLS{}
 	case actionPopVLAN:
 		return flow.PopVLAN{}
 	case actionSetField:

@@ -81,6 +81,8 @@ const (
 	actionOutput       = 0
 	actionPushVLAN     = 17
 	actionPopVLAN      = 18
+	actionPushMPLS     = 19
+	actionPopMPLS      = 20
 	actionDecrementTTL = 24
 	actionSetField     = 25
 	actionExperimenter = 0xffff
@@ -209,6 +211,10 @@ func appendAction(buffer []byte, action flow.Action) []byte {
 	case flow.PushVLAN:
 		const ethTypeVLAN = 0x8100
 		return wire.AppendUint16(wire.AppendUint32(buffer, actionPushVLAN<<16), ethTypeVLAN)
+	case flow.PushMPLS:
+		return wire.AppendUint16(wire.AppendUint32(buffer, actionPushMPLS<<16), flow.EthTypeMPLS)
+	case flow.PopMPLS:
+		return wire.AppendUint16(wire.AppendUint32(buffer, actionPopMPLS<<16), flow.EthTypeARP)
 	case flow.PopVLAN:
 		return wire.AppendUint32(buffer, actionPopVLAN<<16)
 	case flow.SetField:
