@@ -13,6 +13,7 @@
 | One VM can make its hypervisor drop all fragments, on both datapaths | open | `TestIncompleteDatagramsOfOneTenantDropNoFragmentOfAnother`; [kernel-fragments.md](kernel-fragments.md) |
 | One port's ARP requests can hide a move in a provider network | fixed | `TestARPOfOnePortCannotExhaustTheSharedMeters` |
 | On the kernel datapath, a port's ARP is an upcall without a meter, and a foreign port's reaches the physical network above its limit | fixed | `TestKernelDatapathMetersARPBeforeItsUpcall`, `TestKernelDatapathMetersTheARPOfAForeignPort` |
+| A former holder of a virtual IP in a provider network keeps it from a floating IP or a physical machine, or after its pair is removed | fixed | [former-holder-in-a-provider-network.md](former-holder-in-a-provider-network.md) |
 | Ten ports with pairs can hide another tenant's move of a virtual IP | open | `TestAnnouncementsOfTwoTenantsHaveSeparateMeters`; [arp-flood-of-one-port.md](arp-flood-of-one-port.md) |
 | Other tenants can exhaust the quota of a shared network's tenant | inherent | That quota bounds the network's size on a switch, whoever owns the ports. They share its addresses in the same way, each within its own quota, and the refusal names the quota. |
 | The number of tenants is unlimited | no broken promise | Only a writer creates tenants, and a writer may change every tenant's intent. Quotas separate the tenants of one orchestrator, not its callers. |

@@ -51,8 +51,8 @@ var arpLimitFeature = feature{
 		{TableAgent, priorityOverride - 1, []Match{matchExact(RegisterRequest, uint64(requestBroadcast))}, nil},
 
 		{TableProviderInput, priorityGuard, []Match{matchARP, matchUnknownARPKind, matchARPRequest}, slices.Concat(loadARPKind, []Action{Resubmit{TableProviderInput}})},
-		{TableProviderInput, priorityGuard, []Match{matchARP, matchAnnouncement, matchARPRequest},
-			slices.Concat([]Action{Resubmit{TableNeighbors}}, newSharedRequest(RequestProviderARP, meterProviderAnnouncement))},
+		// An answer would name the former holder of a virtual IP, and would replace the announcement in the agent's copy.
+		{TableProviderInput, priorityGuard, []Match{matchARP, matchAnnouncement, matchARPRequest}, newSharedRequest(RequestProviderARP, meterProviderAnnouncement)},
 		newAgentRule(meterProviderAnnouncement),
 		// The agent needs no request of a port with an alias, because that port's agent announces its addresses.
 		{TableProviderInput, priorityGuard, []Match{matchARP, matchExact(registerARPKind, arpKindOther), matchAddressAlias, matchARPRequest}, []Action{Resubmit{TableNeighbors}}},

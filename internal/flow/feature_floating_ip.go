@@ -69,9 +69,13 @@ var floatingIPFeature = feature{
 			func(record entry.Record) flowList {
 				floating := record.FloatingIP()
 				outer, inner := packWords(floating.Network, uint32(floating.IP)), packWords(floating.PortNetwork, uint32(floating.PortIP))
+				neighbor := entry.Neighbor{IP: floating.IP, MAC: entry.GetFloatingMAC(floating.IP)}
+				if floating.HasGuards {
+					neighbor.Role = entry.RoleBound // It outranks a pair for that single address.
+				}
 				flows := flowList{
 					newFlow(shapeFloatingOutbound, inner, 0, outer), newFlow(shapeFloatingInbound, outer, 0, inner), newFlow(shapeFloatingARP, outer, 0, 0),
-					NewNeighbor(floating.Network, entry.Neighbor{IP: floating.IP, MAC: entry.GetFloatingMAC(floating.IP)}),
+					NewNeighbor(floating.Network, neighbor),
 				}
 				if floating.HasGuards {
 					appendFragmentTranslation(flows[:4], floating)

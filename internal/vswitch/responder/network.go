@@ -71,8 +71,11 @@ func (n *networkView) addEntry(added entry.Entry) {
 	}
 }
 
-// getFixedHolder returns the MAC of the router or the bound port that has ip, or 0. No announcement takes ip from those.
+// getFixedHolder returns the MAC of the router, the floating IP or the bound port that has ip, or 0. No announcement takes ip from those.
 func (n *networkView) getFixedHolder(ip entry.IP) entry.MAC {
+	if n.floatingIPs[ip] {
+		return entry.GetFloatingMAC(ip)
+	}
 	if neighbor := n.assigned[ip]; neighbor.Owner == 0 || n.locations[neighbor.MAC] != 0 {
 		return neighbor.MAC
 	}
@@ -81,7 +84,7 @@ func (n *networkView) getFixedHolder(ip entry.IP) entry.MAC {
 
 // getMinPrefixLength returns the length from which a pair that contains ip may take it. It is above 32 if none may.
 func (n *networkView) getMinPrefixLength(ip entry.IP) uint8 {
-	if n.getFixedHolder(ip) != 0 || n.floatingIPs[ip] || !isUnicast(ip) {
+	if n.getFixedHolder(ip) != 0 || !isUnicast(ip) {
 		return 33
 	}
 	if _, isReserved := n.assigned[ip]; isReserved {

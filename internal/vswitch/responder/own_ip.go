@@ -1,6 +1,7 @@
 package responder
 
 import (
+	"errors"
 	"maps"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -23,6 +24,17 @@ func (r *Responder) learnOwnIP(local *localView, port *localPort, sender Neighbo
 		return nil
 	}
 	return r.sendToPort(port.slot, encodeProbe(sender.IP))
+}
+
+// askForOwnIPs finds the MACs at which a guest that has arrived without a migration has its port's IPs.
+// It sends no probe, which a guest that is booting would take for an address conflict (RFC 5227, section 2.1.1).
+func (r *Responder) askForOwnIPs(local *localView, port *localPort) (err error) {
+	for _, ip := range port.ips {
+		if local.mayRedirectOwnIP(port, ip) && r.learned[port.network][flow.LearnedKey{Network: port.network, IP: ip, Slot: port.slot}] == nil {
+			err = errors.Join(err, r.sendToPort(port.slot, encodeARPRequest(Neighbor{IP: flow.FallbackServerIP, MAC: agentMAC}, ip)))
+		}
+	}
+	return err
 }
 
 func (r *Responder) expireOwnAnswers() {

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/gopacket/gopacket/layers"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
 // learnFromProvider updates only the addresses that a floating IP has needed. It passes announcements on to the network's local ports.
@@ -14,20 +16,29 @@ func (r *Responder) learnFromProvider(packet *Packet) (err error) {
 	if !isUnicast(sender.IP) || !isNeeded && target != sender.IP {
 		return nil
 	}
-	network := r.readNetworkView(sender.Network)
+	local, network := r.readLocalView(), r.readNetworkView(sender.Network)
 	// A reply for a virtual IP is not the guest's, but from a learned flow of another switch, which may be outdated.
 	// It counts only while no holder is known, because the holder's agent may be down.
 	isSwitchReply := r.learned[key.Network][key] != nil && decodeLayer[*layers.ARP](packet.Frame).Operation == layers.ARPReply && network.isCandidate(sender.IP, sender.MAC)
-	if network.getFixedHolder(sender.IP) != 0 || isSwitchReply {
+	// No write of this switch announces another hypervisor's floating IP to the guests.
+	isFloating := network.floatingIPs[sender.IP] && sender.MAC == entry.GetFloatingMAC(sender.IP)
+	if network.getFixedHolder(sender.IP) != 0 && !isFloating || isSwitchReply || !local.mayBeHolder(network, sender) {
 		return nil
 	}
 	if isNeeded {
 		_, err = r.learnHolder(sender)
 	}
 	if target == sender.IP {
-		err = errors.Join(err, r.announceToGuests(r.readLocalView(), []Neighbor{sender}))
+		err = errors.Join(err, r.announceToGuests(local, []Neighbor{sender}))
 	}
 	return err
+}
+
+// mayBeHolder reports whether holder, in a provider network, is a candidate or a physical machine.
+// Before feature version 4, another tenant's port on another hypervisor may have a physical machine's MAC.
+func (l *localView) mayBeHolder(network *networkView, holder Neighbor) bool {
+	location := network.locations[holder.MAC]
+	return location == 0 || !l.host.HasGuards && location != l.host.TunnelIP || network.isCandidate(holder.IP, holder.MAC)
 }
 
 // forgetFormerSegments deletes the next hops of each network that has moved to another VLAN or physical network.

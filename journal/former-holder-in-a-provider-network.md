@@ -1,0 +1,13 @@
+# A former holder kept a virtual IP in a provider network
+
+**Found by** an independent tester, a model. In each case the former holder's switch went on answering the physical network's ARP requests.
+
+| Event | Symptom | Cause | Fix |
+|---|---|---|---|
+| The address becomes another tenant's floating IP | The pair's port got 10 of 10 of its datagrams. With an unused /32 pair, nobody answered for it. | A /32 pair outranked the floating IP's neighbor flow, and the agent took only ports and routers for fixed holders. | At feature version 4 the neighbor outranks the pair, and a floating IP is a fixed holder on every hypervisor that has the network's ports. |
+| The pair is removed, while another port still has one | The port got 10 of 10 after 68 s. | The agent took any MAC in a provider network for a physical machine's, and its switch's own replies confirmed the flow. | The MAC of a bound port that is no candidate is neither learned nor kept. Before feature version 4 that covers only local ports, because another tenant's remote port can have the gateway's MAC. |
+| A physical machine announces the address | Two replies after 69 s, and the former holder could not reach it. | The switch answered the announcement, which also replaced it in the agent's copy. | At feature version 4 an announcement from a physical network goes only to the agent. |
+
+**Tests.** `TestFloatingIPDisplacesTheHolderOfAVirtualIP`, `TestRemovedPairIsNotAnsweredInAProviderNetwork` and `TestVirtualIPPassesToAPhysicalMachine` each failed without the fixes.
+
+**Cost.** A switch no longer answers a physical machine that announces a port's IP; it still answers a probe. The raise replaces the neighbor flow of each floating IP. A learned flow ends at the agent's next tick, up to a second after the write.

@@ -1,0 +1,11 @@
+# A guest with its own IP at a pair's MAC was unreachable after a move
+
+**Found by** an independent tester, a model. After a move without `migration_target`, a silent guest answered no ping for 70 s.
+
+**Cause.** Only a migration passes the delivery flow on. The new agent asks for the addresses that have a learned flow, and a port's own IP has none.
+
+**Fix,** at feature version 4. The agent asks for each own IP that a pair covers and that has no delivery flow, on the schedule of announcements: at once, with doubling intervals, and then every 64 s. The request is from 169.254.0.67. A probe from 0.0.0.0 was not chosen, because a guest that checks its new lease takes one for an address conflict.
+
+**Test.** `TestOwnIPAtAnotherMACFollowsAMoveWithoutATarget` failed without the fix.
+
+**Cost.** One ARP request every 64 s for each such IP, which includes every port without port security. A guest that ignores senders outside its subnet still has to send ARP first.
