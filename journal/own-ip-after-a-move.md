@@ -6,6 +6,8 @@
 
 **Fix,** at feature version 4. The agent asks for each own IP that a pair covers and that has no delivery flow, on the schedule of announcements: at once, with doubling intervals, and then every 64 s. The request is from 169.254.0.67. A probe from 0.0.0.0 was not chosen, because a guest that checks its new lease takes one for an address conflict.
 
+**Failed attempt.** A first version took the answer for one to a probe. An answer from the port's MAC then delayed a change of that MAC by 2 s, which `TestPortUsesItsOwnIPFromAnotherMACInAProviderNetwork` showed. An answer from another MAC now only causes the usual probe.
+
 **Test.** `TestOwnIPAtAnotherMACFollowsAMoveWithoutATarget` failed without the fix.
 
 **Cost.** One ARP request every 64 s for each such IP, which includes every port without port security. A guest that ignores senders outside its subnet still has to send ARP first.

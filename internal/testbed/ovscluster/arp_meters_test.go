@@ -15,14 +15,12 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 )
 
-// readMeterCounts returns the packets that have arrived at a meter, and those that it has dropped.
-func (s *site) readMeterCounts(t *testing.T, hostIndex, meter int) (inputCount, dropCount int) {
-	statistics := s.hosts[hostIndex].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=%d", meter)
-	counts := regexp.MustCompile(`(?s)packet_in_count:(\d+).*packet_count:(\d+)`).FindStringSubmatch(statistics)
-	require.NotNil(t, counts, statistics)
-	_, err := fmt.Sscan(strings.Join(counts[1:], " "), &inputCount, &dropCount)
+// countMeterDrops returns the packets that a meter of hv-0 has dropped.
+func (s *site) countMeterDrops(t *testing.T, meter int) (dropCount int) {
+	_, band, _ := strings.Cut(s.hosts[0].MustRun(t, "ovs-ofctl -O OpenFlow14 meter-stats br-int meter=%d", meter), "packet_count:")
+	_, err := fmt.Sscan(band, &dropCount)
 	require.NoError(t, err)
-	return inputCount, dropCount
+	return dropCount
 }
 
 func TestKernelDatapathMetersARPBeforeItsUpcall(t *testing.T) {
@@ -72,10 +70,8 @@ func TestARPForAPhysicalNetworkDoesNotUseTheMeterOfDHCP(t *testing.T) {
 	guest := s.addMachine(t, 0, "public", "198.51.100.20")
 	ovstest.WaitUntil(t, "the port's meter for a physical network drops requests", func() bool {
 		guest.sendARPRequests(t, 500, netip.MustParseAddr("198.51.100.222"))
-		_, agentDropCount := s.readMeterCounts(t, 0, slot)
-		require.Zero(t, agentDropCount, "drops of the meter that DHCP passes")
-		_, dropCount := s.readMeterCounts(t, 0, 200000+slot)
-		return dropCount > 0
+		require.Zero(t, s.countMeterDrops(t, slot), "drops of the meter that DHCP passes")
+		return s.countMeterDrops(t, 200000+slot) > 0
 	})
 	require.Contains(t, guest.requestLease(t, ""), guest.ip.String())
 }

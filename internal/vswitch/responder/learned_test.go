@@ -146,3 +146,15 @@ func TestNextHopIsAskedFromAFloatingIPOfItsCIDR(t *testing.T) {
 	sender := Neighbor{1, virtualIP + 20, entry.GetFloatingMAC(virtualIP + 20)}
 	require.Contains(t, f.exchange(t, flow.RequestResolve, []byte("waiting packet")), encodeARPRequest(sender, virtualIP))
 }
+
+func TestAnswerFromThePortsMACDelaysNoChangeOfIt(t *testing.T) {
+	const otherMAC entry.MAC = 0x02aa00000001
+	f, asker := newFixture(), Neighbor{IP: flow.FallbackServerIP, MAC: agentMAC}
+	f.deleteRecords(entry.KindHost)
+	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+	f.addRecord(entry.PartitionLocalPorts, entry.PortAddressPair{Slot: 1}.Encode())
+	f.runTicks(t, 1)
+	require.Contains(t, f.frames, encodeARPRequest(asker, localIP))
+	require.Empty(t, f.exchange(t, flow.RequestPortARP, encodeARPReply(Neighbor{1, localIP, localMAC}, asker)))
+	require.Equal(t, [][]byte{encodeProbe(localIP)}, f.exchange(t, flow.RequestPortARP, encodeARPReply(Neighbor{1, localIP, otherMAC}, asker)))
+}

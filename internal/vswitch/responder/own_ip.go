@@ -4,15 +4,21 @@ import (
 	"errors"
 	"maps"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
 // learnOwnIP handles ARP from an IP of port that a pair covers. The port receives for it with another MAC only if the guest
 // answers a probe from that MAC and not from the port's, because a request can leave through any device of the guest.
-func (r *Responder) learnOwnIP(local *localView, port *localPort, sender Neighbor, isReply bool) error {
+func (r *Responder) learnOwnIP(local *localView, port *localPort, sender Neighbor, target entry.IP, isReply bool) error {
 	key := flow.LearnedKey{Network: port.network, IP: sender.IP, Slot: port.slot}
 	_, hasOwnAnswer := r.ownAnswerTicks[key]
 	switch learned := r.learned[key.Network][key]; {
+	// An answer to askForOwnIPs only causes a probe, so that one from the port's MAC delays no later change of the MAC.
+	case isReply && target == flow.FallbackServerIP:
+		if sender.MAC == port.mac {
+			return nil
+		}
 	case sender.MAC == port.mac:
 		r.ownAnswerTicks[key] = r.tickCount
 		return r.putDelivery(local, port, sender)

@@ -23,7 +23,7 @@ func (r *Responder) handleUnverifiedARP(packet *Packet) error {
 		if !local.mayRedirectOwnIP(port, sender.IP) {
 			return nil
 		}
-		return r.learnOwnIP(local, port, sender, true)
+		return r.learnOwnIP(local, port, sender, target, true)
 	}
 	offered := r.findLease(port)
 	if offered == nil || target != offered.getServerIP() || slices.Contains(port.ips, target) {

@@ -48,7 +48,7 @@ func (r *Responder) learnFromPort(packet *Packet) error {
 	}
 	sender, target := decodeARP(port.network, packet.Frame)
 	if local.mayRedirectOwnIP(port, sender.IP) {
-		return r.learnOwnIP(local, port, sender, decodeLayer[*layers.ARP](packet.Frame).Operation == layers.ARPReply)
+		return r.learnOwnIP(local, port, sender, target, decodeLayer[*layers.ARP](packet.Frame).Operation == layers.ARPReply)
 	}
 	isFloating := slices.ContainsFunc(local.floatingIPs, func(floating entry.FloatingIP) bool {
 		return floating.Network == port.network && floating.IP == sender.IP
