@@ -14,5 +14,5 @@ The comparison that recognizes an announcement also keeps the switch from answer
 
 **What remains.**
 
-- Ten ports with pairs can exhaust the meter for announcements between agents. A meter for each network would need tens of thousands of them on a switch that knows many, and one for each tenant a number that no entry has. `TestAnnouncementsOfTwoTenantsHaveSeparateMeters` is expected to fail. It shows only that the meter is shared: with real packets on a busy machine, one agent passed on 2,138 of the 4,800 announcements of 16 ports, too slowly for the meter to drop any.
+- Ten ports with pairs can exhaust the meter for announcements between agents. A meter for each network would need tens of thousands of them on a switch that knows many, and one for each tenant a number that no entry has. The sender could name the tenant in the frame, but one meter for each tenant leaves the sum unbounded before the single thread of `ovs-vswitchd` that passes packets to the agent. No code was tried. `TestAnnouncementsOfTwoTenantsHaveSeparateMeters` is expected to fail. It shows only that the meter is shared: with real packets on a busy machine, one agent passed on 2,138 of the 4,800 announcements of 16 ports, too slowly for the meter to drop any.
 - The meters of the kernel datapath were fixed later: [arp-meters-before-the-slow-path.md](arp-meters-before-the-slow-path.md).

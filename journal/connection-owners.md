@@ -36,10 +36,10 @@ Zones are still flushed, to return their capacity and to cover feature version 1
 
 ## What remains, and why
 
-**The hash.** A wider owner fits neither a compact flow nor `ct_mark`; it would take `ct_label` and a further flow for every address, a third more on each switch. Choosing a value that differs from the former owner's would need a record of each deleted address. Including the MAC does not help, because the new owner chooses it. `TestOwnerWithTheFormerHashInheritsNoConnection` is expected to fail.
+**The hash.** A wider owner fits neither a compact flow nor `ct_mark`; it would take `ct_label` and a further flow for every address, a third more on each switch. Choosing a value that differs from the former owner's would need a record of each deleted address. A counter for each network in place of the hash would repeat only after 65,534 ports there, but is new replicated and stored state for networks and ports; no code was tried. Including the MAC does not help, because the new owner chooses it. `TestOwnerWithTheFormerHashInheritsNoConnection` is expected to fail.
 
 The other two remaining faults have one cause: each end of a connection decides alone who opened it.
 
 **Migration.** A migrated server that sends first, and a migrated client whose source port is 80, show their new hypervisor the same packets. Refusing such packets would break the client's connections, and admitting them lets the server's connection outlive its ingress rule. For TCP, the first packet from the peer could correct the direction, but not for UDP, nor for a connection that was cut before the migration. The direction must come from elsewhere: entries that move with the port, or a Geneve option.
 
-**A cut UDP connection blocks its own 5-tuple.** I designed a fallback that judges a denied reply as a new connection. With a server that has an egress rule, the one reply in flight at the time of the cut reverses the server's entry, the client's entry still admits it, and the stream outlives its deleted rule for good. Letting the entry expire under traffic does the same, later, to a stream in both directions. A safe fallback must make the receiver judge the packet as new as well, and tell true replies from the old stream, which takes two bits on the wire. If the rule that was removed is the opener's egress rule, the sender does not even know of the cut. The pipeline therefore fails closed, and the manual says so. `TestCutUDPConnectionCanBeOpenedTheOtherWay` is expected to fail; the connection does resume when its rule returns.
+**A cut UDP connection blocks its own 5-tuple.** I designed a fallback that judges a denied reply as a new connection. With a server that has an egress rule, the one reply in flight at the time of the cut reverses the server's entry, the client's entry still admits it, and the stream outlives its deleted rule for good. Letting the entry expire under traffic does the same, later, to a stream in both directions. A safe fallback must make the receiver judge the packet as new as well, and tell true replies from the old stream, which takes two bits on the wire. If the rule that was removed is the opener's egress rule, the sender does not even know of the cut. A prototype of one flow confirmed that in the packet model: the expected failure passed, but after one reply the packets of a client with only an egress rule reached a server with only an egress rule. The pipeline therefore fails closed, and the manual says so. `TestCutUDPConnectionCanBeOpenedTheOtherWay` is expected to fail; the connection does resume when its rule returns.

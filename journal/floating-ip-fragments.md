@@ -27,3 +27,5 @@ Two floating IPs that are congruent modulo 2,767 and whose ports have the same I
 **Fix.** The pass that reassembles on the kernel datapath uses the port's own zone. On the userspace datapath each fragment keeps its frame, whose two MACs now name the floating IP and the network, and the flows after conntrack match both. `TestFloatingIPsJoinNoFragmentsOfTwoTenants` runs on both datapaths. The cost is a lookup of the receiver for inbound fragments.
 
 **What remains.** The userspace datapath still translates in a shared zone. If two ports there have the same IP and the same connection, the second one's fragments are dropped. The port's own zone already has that connection without NAT, and 60,000 slots leave 5,535 other zones, so a unique one would have to be allocated for each binding. `TestFloatingIPsThatShareAZoneKeepTheirFragments` is expected to fail.
+
+A prototype derived the zone from the port alone, as one from its slot would be. That test then passed. But after a port's floating IP had changed, its connection found the former translation, and 0 of 5 fragmented datagrams arrived. That follows every such change, while the collision needs one pair of addresses in 2,767 with the same port IP and connection, so it was not kept. It would also need a flush that no flow can order with the write.

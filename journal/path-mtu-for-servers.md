@@ -12,4 +12,4 @@
 
 **The other errors of routers** skip only the comparison of owners, so a gateway VM's "time exceeded" or "prohibited" arrives if the connection's rule exists. `TestServerGetsTheErrorsOfAGatewayPort` shows that. A new owner of the client's address can send those too. "Port unreachable" and "protocol unreachable" keep both checks.
 
-**What remains.** On the kernel datapath no rule with a protocol or a remote matches these errors. Admitting them on the entry alone would let them outlive the rule, so the pipeline fails closed. `TestKernelDatapathPassesAnErrorToAServerUnderItsRule` is expected to fail.
+**What remains.** On the kernel datapath no rule with a protocol or a remote matches these errors. The kernel reports them as related only, and `is_ct_valid` of Open vSwitch 3.1.0 accepts a tuple only with the state new, established or reply, so no flow can read it. No code was tried. Admitting them on the entry alone would let them outlive the rule, so the pipeline fails closed. `TestKernelDatapathPassesAnErrorToAServerUnderItsRule` is expected to fail.

@@ -14,6 +14,7 @@
 | One port's ARP requests can hide a move in a provider network | fixed | `TestARPOfOnePortCannotExhaustTheSharedMeters` |
 | On the kernel datapath, a port's ARP is an upcall without a meter, and a foreign port's reaches the physical network above its limit | fixed | `TestKernelDatapathMetersARPBeforeItsUpcall`, `TestKernelDatapathMetersTheARPOfAForeignPort` |
 | A former holder of a virtual IP in a provider network keeps it from a floating IP or a physical machine, or after its pair is removed | fixed | [former-holder-in-a-provider-network.md](former-holder-in-a-provider-network.md) |
+| Enabling port security does not cut an inbound connection | open | `TestEnabledPortSecurityCutsAnInboundConnection`; [enabled-port-security.md](enabled-port-security.md) |
 | Ten ports with pairs can hide another tenant's move of a virtual IP | open | `TestAnnouncementsOfTwoTenantsHaveSeparateMeters`; [arp-flood-of-one-port.md](arp-flood-of-one-port.md) |
 | Other tenants can exhaust the quota of a shared network's tenant | inherent | That quota bounds the network's size on a switch, whoever owns the ports. They share its addresses in the same way, each within its own quota, and the refusal names the quota. |
 | The number of tenants is unlimited | no broken promise | Only a writer creates tenants, and a writer may change every tenant's intent. Quotas separate the tenants of one orchestrator, not its callers. |
@@ -24,4 +25,4 @@
 | Fair sharing deletes conntrack entries, on the userspace datapath all of one port | inherent | A full table has space for another tenant only if entries are deleted: [connection-limits.md](connection-limits.md). A port with a fixed limit is exempt. |
 | Related ICMP errors need no rule, but a gateway VM's were dropped | fixed | `TestServerGetsTheErrorsOfAGatewayPort`, `TestPathMTUDiscoveryOfAServer` |
 | Related ICMP errors need no rule, but on the kernel datapath those toward the acceptor pass only a rule without protocol and remote | open | Fixed for "fragmentation needed". `TestKernelDatapathPassesAnErrorToAServerUnderItsRule`; [path-mtu-for-servers.md](path-mtu-for-servers.md) |
-| A former owner's connection "neither admits nor blocks" the new owner, despite the hash and the repeated TCP tuple | open | The two rows above on the hash and the TCP tuple. For a floating IP it is fixed toward provider ports, `TestConnectionToAFloatingIPEndsWithItsPort`, and open between floating IPs, `TestConnectionBetweenFloatingIPsEndsWithItsPort`. |
+| A former owner's connection "neither admits nor blocks" the new owner, despite the hash and the repeated TCP tuple | open | The two rows above on the hash and the TCP tuple. For a floating IP it is fixed toward provider ports, `TestConnectionToAFloatingIPEndsWithItsPort`, and open for a client behind a floating IP, `TestConnectionBetweenFloatingIPsEndsWithItsPort` and `TestConnectionOfAFloatingIPEndsWithAProviderPort`. |

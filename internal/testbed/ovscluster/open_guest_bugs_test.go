@@ -75,6 +75,38 @@ func TestConnectionBetweenFloatingIPsEndsWithItsPort(t *testing.T) {
 	})
 }
 
+func TestConnectionOfAFloatingIPEndsWithAProviderPort(t *testing.T) {
+	knownbug.ExpectFailure(t, "the new owner has inherited the connection", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newProviderSite(t)
+		s.applyIntent(t, newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...)
+		client, server := s.addMachine(t, 1, "red-2", "10.0.2.20", "client"), s.addMachine(t, 0, "public", "198.51.100.10", "red-open")
+		clientEnd, serverEnd := client.openEndpoint(t, client.ip, 5000), server.openEndpoint(t, server.ip, 5000)
+		clientEnd.address = netip.AddrPortFrom(s.putFloatingIP(t, "198.51.100.20", client).ip, 5000)
+		clientEnd.requireExchange(t, serverEnd)
+		s.recreatePort(t, server, "red-open")
+		s.hosts[1].MustRun(t, "ovs-appctl revalidator/purge")
+		require.False(t, serverEnd.canReach(t, clientEnd, deliveryTimeout), "the new owner has inherited the connection")
+	})
+}
+
+func TestEnabledPortSecurityCutsAnInboundConnection(t *testing.T) {
+	knownbug.ExpectFailure(t, "the inbound connection continues", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newSite(t)
+		s.applyIntent(t, append(newTenant("red"), newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...)...)
+		peer, guest := s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.10")
+		guest.port.PortSecurityDisabled = true
+		s.applyIntent(t, intenttest.Put(guest.port))
+		peerEnd, guestEnd := peer.openEndpoint(t, peer.ip, 5000), guest.openEndpoint(t, guest.ip, 5000)
+		peerEnd.requireExchange(t, guestEnd)
+		guest.port.PortSecurityDisabled, guest.port.SecurityGroups = false, []string{"client"}
+		s.applyIntent(t, intenttest.Put(guest.port))
+		s.hosts[0].MustRun(t, "ovs-appctl revalidator/purge")
+		require.False(t, guestEnd.canReach(t, peerEnd, deliveryTimeout), "the inbound connection continues")
+	})
+}
+
 // runInGuest runs test on the kernel datapath. There ExpectFailure calls t.Parallel.
 func runInGuest(t *testing.T, test func(*testing.T)) {
 	if !qemutest.IsGuest() {
