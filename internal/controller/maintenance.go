@@ -94,6 +94,9 @@ func (s clusterService) waitUntilDrained(ctx context.Context, name string, versi
 				hasSuccessor = hasSuccessor || !isSuspected || suspect.IsRecovering
 			}
 		}
+		if target == nil { // Only the link to it may be down.
+			target = s.peers.GetStatusThroughLeader(ctx, name)
+		}
 		isAbsent := !target.GetCurrent() && !isConnected(local, name)
 		hasApplied := target != nil && (target.AppliedIndex >= version || !target.Current)
 		if (hasApplied || isAbsent) && target.GetSessionCount() == 0 && local.Leader != "" && (local.Leader != name || !hasSuccessor) {

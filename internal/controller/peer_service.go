@@ -31,6 +31,13 @@ const (
 type peerService struct{ *controller }
 
 func (s peerService) GetReport(ctx context.Context, call *connect.Request[peerapi.GetReportRequest]) (*connect.Response[peerapi.Report], error) {
+	if name := call.Msg.RelayTo; name != "" {
+		report, err := peers.ForwardCall(ctx, s.peers, name, &peerapi.GetReportRequest{}, peers.Client.GetReport)
+		if err != nil {
+			return nil, err
+		}
+		return connect.NewResponse(report), nil
+	}
 	if start := call.Msg.StoppingProcessStart; start != 0 {
 		s.history.RecordPlannedStop(time.Now(), apiserver.GetCaller(ctx).Name, time.Unix(0, start))
 	}

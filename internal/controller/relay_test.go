@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
@@ -163,5 +165,33 @@ func TestWaitCrossesACutLinkWithoutAnUpgradedRelay(t *testing.T) {
 	// The wait succeeds if a loaded machine makes the agent change masters.
 	knownbug.ExpectIntermittentFailure(t, "the switch counts as lagging", func(t *testing.T) {
 		require.True(t, waitAcrossACutLink(t, 2, 3_000).Reached, "the switch counts as lagging")
+	})
+}
+
+func TestDrainWaitsForAFollowerThatItCannotReach(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 2})
+	asked, target := f.Controllers[1], f.Controllers[2]
+	var blockedName atomic.Pointer[string]
+	blockedName.Store(&asked.Name)
+	f.proxyAPI(target, &blockedName)
+	f.startFleet(12)
+	// A controller that stalls for 0.5 s rightly counts as down, so the test has several attempts.
+	f.waitUntil(func() error {
+		if err := getCallError(f, f.client.Cluster().Drain, &holdfastv1.DrainRequest{Controller: target.Name, Undo: true}); err != nil {
+			return err
+		}
+		f.waitForSessions(target.Name, true)
+		f.pauseFleet() // The agents then cannot leave.
+		defer f.fleet.Resume()
+		defer time.AfterFunc(3*time.Second, f.fleet.Resume).Stop()
+		if err := getCallError(f, f.dial(asked).Drain, &holdfastv1.DrainRequest{Controller: target.Name}); err != nil {
+			return err
+		}
+		status, err := tryCall(f, f.dial(target).GetLocalStatus, &holdfastv1.GetLocalStatusRequest{})
+		if err == nil && status.SessionCount > 0 {
+			return fmt.Errorf("%s has %d sessions after its drain, expected 0", target.Name, status.SessionCount)
+		}
+		return err
 	})
 }

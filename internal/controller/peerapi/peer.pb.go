@@ -31,8 +31,10 @@ type GetReportRequest struct {
 	IncludeAgents bool                   `protobuf:"varint,1,opt,name=include_agents,json=includeAgents,proto3" json:"include_agents,omitempty"`
 	// Set by a caller that has handed over and is about to exit: its started_at, in Unix nanoseconds.
 	StoppingProcessStart int64 `protobuf:"varint,40,opt,name=stopping_process_start,json=stoppingProcessStart,proto3" json:"stopping_process_start,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If set, the called controller returns the report of the member of this name. The previous release returns its own.
+	RelayTo       string `protobuf:"bytes,41,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetReportRequest) Reset() {
@@ -77,6 +79,13 @@ func (x *GetReportRequest) GetStoppingProcessStart() int64 {
 		return x.StoppingProcessStart
 	}
 	return 0
+}
+
+func (x *GetReportRequest) GetRelayTo() string {
+	if x != nil {
+		return x.RelayTo
+	}
+	return ""
 }
 
 // The counters run from status.started_at.
@@ -1102,10 +1111,11 @@ var File_internal_controller_peerapi_peer_proto protoreflect.FileDescriptor
 
 const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
-	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"o\n" +
+	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"\x8a\x01\n" +
 	"\x10GetReportRequest\x12%\n" +
 	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\x124\n" +
-	"\x16stopping_process_start\x18( \x01(\x03R\x14stoppingProcessStart\"\xe0\x03\n" +
+	"\x16stopping_process_start\x18( \x01(\x03R\x14stoppingProcessStart\x12\x19\n" +
+	"\brelay_to\x18) \x01(\tR\arelayTo\"\xe0\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +

@@ -29,6 +29,7 @@ func (m *GetReportRequest) CloneVT() *GetReportRequest {
 	r := new(GetReportRequest)
 	r.IncludeAgents = m.IncludeAgents
 	r.StoppingProcessStart = m.StoppingProcessStart
+	r.RelayTo = m.RelayTo
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -440,6 +441,9 @@ func (this *GetReportRequest) EqualVT(that *GetReportRequest) bool {
 		return false
 	}
 	if this.StoppingProcessStart != that.StoppingProcessStart {
+		return false
+	}
+	if this.RelayTo != that.RelayTo {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1037,6 +1041,15 @@ func (m *GetReportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RelayTo) > 0 {
+		i -= len(m.RelayTo)
+		copy(dAtA[i:], m.RelayTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RelayTo)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.StoppingProcessStart != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoppingProcessStart))
@@ -2064,6 +2077,10 @@ func (m *GetReportRequest) SizeVT() (n int) {
 	if m.StoppingProcessStart != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoppingProcessStart))
 	}
+	l = len(m.RelayTo)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2534,6 +2551,38 @@ func (m *GetReportRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RelayTo = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

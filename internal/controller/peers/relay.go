@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 )
@@ -45,6 +46,24 @@ func ForwardCall[Request, Response any](
 		return nil, connect.NewError(connect.CodeOf(err), fmt.Errorf("relay to %s: %w", name, err))
 	}
 	return response.Msg, nil
+}
+
+// GetStatusThroughLeader returns the status of the member called name, or nil if the leader does not relay it within ReportTimeout.
+func (p *Clients) GetStatusThroughLeader(ctx context.Context, name string) *holdfastv1.LocalStatus {
+	leader, isKnown := p.config.Node.GetLeader()
+	if !isKnown || leader.Name == name || leader.Name == p.config.LocalName {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ReportTimeout)
+	defer cancel()
+	response, err := p.GetClient(leader).GetReport(ctx, connect.NewRequest(&peerapi.GetReportRequest{RelayTo: name}))
+	if err != nil {
+		return nil
+	}
+	if local, status := p.config.Node.GetStatus(), response.Msg.GetStatus(); status.GetName() == name && !status.IsInOtherCluster(local.ClusterID, local.Origin) {
+		return status
+	}
+	return nil
 }
 
 func (r relayingClient) ListSwitchStates(ctx context.Context, call *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error) {
