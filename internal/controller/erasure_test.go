@@ -94,6 +94,16 @@ func TestConcurrentPutOfAnEarlierClientErasesNoFieldBeforeTheRaise(t *testing.T)
 	})
 }
 
+// The check of such a put begins with a read, whose failure must be a refusal too.
+func TestPutOfAnEarlierClientIsRefusedWithoutAMajorityBeforeTheRaise(t *testing.T) {
+	f := startFixture(t, cluster.Options{VoterCount: 3, FeatureVersion: intent.FeatureVersion3})
+	leader, followers := f.findRoles()
+	earlier := f.dialWithoutSchemaVersion(followers[0])
+	leader.Kill()
+	followers[1].Kill()
+	f.requireOutcome(getCallError(f, earlier.Apply, client.NewApplyRequest(putHypervisor(0))), "no_majority")
+}
+
 func TestFieldCanBeClearedOnPurpose(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	controller := f.Controllers[0]

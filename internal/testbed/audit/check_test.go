@@ -199,12 +199,13 @@ func (c checker) checkTables() {
 	}
 }
 
-// checkSamples relies on all ports of a network having the same number of flows.
+// checkSamples relies on all ports of a network having the same number of flows, which is remotePortWrites for a remote one.
 func (c checker) checkSamples(hypervisor int) {
 	type shape struct {
-		localCounts, portCounts [networkCount]int
-		raised                  bool
+		localCounts [networkCount]int
+		raised      bool
 	}
+	// flowCounts omits remotePortWrites for each port, so that samples with other deleted ports are compared too.
 	flowCounts := map[shape]uint64{}
 	var previous *sample
 	for index := range c.samples[hypervisor] {
@@ -217,12 +218,15 @@ func (c checker) checkSamples(hypervisor int) {
 		}
 		expected := c.model.getSwitch(hypervisor, current.Version)
 		if current.Version <= c.raiseAfter || current.Version >= c.raiseBy {
-			key := shape{expected.localCounts, expected.portCounts, current.Version > c.raiseAfter}
-			if flowCounts[key] == 0 {
-				flowCounts[key] = current.FlowCount
+			key, portFlowCount := shape{expected.localCounts, current.Version > c.raiseAfter}, uint64(0)
+			for _, portCount := range expected.portCounts {
+				portFlowCount += remotePortWrites * uint64(portCount)
 			}
-			if current.FlowCount == 0 || current.FlowCount != flowCounts[key] {
-				c.report("P4 table is complete", "%+v had %d flows for the same ports before", *current, flowCounts[key])
+			if flowCounts[key] == 0 {
+				flowCounts[key] = current.FlowCount - portFlowCount
+			}
+			if current.FlowCount <= portFlowCount || current.FlowCount != flowCounts[key]+portFlowCount {
+				c.report("P4 table is complete", "%+v had %d flows for the same ports before", *current, flowCounts[key]+portFlowCount)
 			}
 		}
 		if current.Version < current.Epoch || current.RejectedBatches > 0 {

@@ -123,7 +123,7 @@ func (c checker) checkStatuses() {
 	outages := slices.Concat(c.outages, c.agentOutages)
 	for _, status := range c.statuses {
 		if status.state == "removed" {
-			mayBeOfFork := interval{status.returned - deliveryBound, status.returned}.overlapsAny(c.forks)
+			mayBeOfFork := status.source == "WatchPortStatus" && interval{status.returned - deliveryBound, status.returned}.overlapsAny(c.forks)
 			if !mayBeOfFork && !c.model.mayBeAbsent(status.port, max(status.knownVersion, status.previous.portVersion), status.returned) {
 				c.report("only a deleted port is removed", "%+v", status)
 			}
