@@ -20,6 +20,6 @@ Another port rarely gets the zone that soon: slots are allocated in rotation, so
 
 ## A restart of `ovs-vswitchd` loses the connections on `netdev`
 
-Its conntrack table is in that process. Afterwards the sender of a connection's next packet counts as its opener, so a download by a guest with only an egress rule stalls. The agent could install a saved copy as it does after a move, but one listing [takes 3.4 s](zone-flush-delay.md) at 1,000,000 entries on the thread that forwards, and a copy lacks the newest connections.
+Its conntrack table is in that process. Afterwards the sender of a connection's next packet counts as its opener, so a download by a guest with only an egress rule stalls. An independent tester, a model, also showed that a deleted ingress rule then cuts nothing. The agent could install a saved copy as it does after a move, but one listing [takes 3.4 s](zone-flush-delay.md) at 1,000,000 entries on the thread that forwards, and a copy lacks the newest connections.
 
 `TestDownloadSurvivesARestartOfTheUserspaceDatapath` is an expected failure.

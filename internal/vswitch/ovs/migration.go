@@ -28,8 +28,10 @@ func (s *Switch) transferContinuously(ctx context.Context) {
 			continue
 		}
 		tracker, run := connectionTracker{datapath{s.config.RunDirectory, bridge.getDatapathType()}, s}, s.restoreSequenceCheck
-		if responder.HasMigrations(s.readView) {
+		if slots, hasMigrations := responder.ListStationarySlots(s.readView); hasMigrations {
 			run = s.transferConnections
+		} else {
+			s.stationarySlots.Store(&slots)
 		}
 		if err := run(ctx, tracker); err == nil {
 			lastMessage = ""
@@ -62,6 +64,10 @@ func (s *Switch) transferConnections(ctx context.Context, tracker connectionTrac
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
 	transfer := responder.NewTransfer(connection, tracker, s.readView)
+	if slots := s.stationarySlots.Load(); slots != nil {
+		transfer.StationarySlots = *slots
+	}
+	defer func() { s.stationarySlots.Store(new(transfer.StationarySlots)) }()
 	for err == nil && responder.HasMigrations(s.readView) {
 		start := time.Now()
 		if err = transfer.RunPass(); err == nil {

@@ -27,6 +27,8 @@ const (
 // SetViewReader implements vswitch.Host.
 func (s *Switch) SetViewReader(read vswitch.ViewReader) {
 	s.readInitialPorts(read)
+	slots, _ := responder.ListStationarySlots(read)
+	s.stationarySlots.Store(&slots)
 	s.viewReader.Store(&read)
 }
 

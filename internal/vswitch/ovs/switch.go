@@ -82,6 +82,8 @@ type Switch struct {
 	relocationPackets            chan responder.Packet
 	// retainedZones is sorted. See responder.Zones.
 	retainedZones atomic.Pointer[[]uint16]
+	// stationarySlots is for the next responder.Transfer.
+	stationarySlots atomic.Pointer[map[uint16]bool]
 	// initialPorts is from readInitialPorts, until relocateConnections takes it.
 	initialPorts  atomic.Pointer[responder.Relocation]
 	sequenceCheck sequenceCheck

@@ -31,8 +31,9 @@ type Transfer struct {
 	datapath  Datapath
 	// ages has the passes since each connection was first sent.
 	ages map[transferKey]int
-	// isLeaving has the slots of the previous pass.
-	isLeaving map[uint16]bool
+	// StationarySlots is from the previous pass, or before the first one from ListStationarySlots.
+	// Only a migration that has begun since then cannot have caused entries yet.
+	StationarySlots map[uint16]bool
 	// arrivingZones has those of the previous pass.
 	arrivingZones []uint16
 	// sendDuration is the part of the last pass that followed its walks of the conntrack table.
@@ -55,6 +56,22 @@ func HasMigrations(readView vswitch.ViewReader) bool {
 	return len(New(nil, readView, nil).readLocalView().migrations) > 0
 }
 
+// ListStationarySlots returns the slots of the ports that do not migrate, and HasMigrations for the same view.
+func ListStationarySlots(readView vswitch.ViewReader) (slots map[uint16]bool, hasMigrations bool) {
+	local := New(nil, readView, nil).readLocalView()
+	return local.listStationarySlots(), len(local.migrations) > 0
+}
+
+func (l *localView) listStationarySlots() map[uint16]bool {
+	slots := map[uint16]bool{}
+	for slot, port := range l.ports {
+		if !port.isMigrating() {
+			slots[slot] = true
+		}
+	}
+	return slots
+}
+
 // RunPass sends the new connections. It repeats the others at doubling intervals, because the target may have been programmed later.
 func (t *Transfer) RunPass() error {
 	t.responder.cache.reset()
@@ -75,7 +92,7 @@ func (t *Transfer) RunPass() error {
 	}
 	t.arrivingZones = arrivingZones
 	if len(zones) == 0 {
-		t.ages, t.isLeaving = nil, nil
+		t.ages, t.StationarySlots = nil, local.listStationarySlots()
 		return nil
 	}
 	connections, err := t.datapath.ListConnections(zones)
@@ -83,14 +100,13 @@ func (t *Transfer) RunPass() error {
 		return err
 	}
 	sendStart := time.Now()
-	ages, isLeaving := map[transferKey]int{}, map[uint16]bool{}
+	ages := map[transferKey]int{}
 	for _, migration := range local.migrations {
 		target := t.findTarget(migration)
-		isLeaving[migration.Slot] = !migration.IsArriving
 		var due []vswitch.TrackedConnection
 		for _, connection := range connections[migration.Slot] {
 			key := transferKey{target, migration.Slot, connection}
-			if connection.IsUnanswered && t.isLeaving[migration.Slot] && t.ages[key] == 0 && local.mayBeFromCopy(migration, connection.Connection) {
+			if connection.IsUnanswered && !t.StationarySlots[migration.Slot] && t.ages[key] == 0 && local.mayBeFromCopy(migration, connection.Connection) {
 				continue
 			}
 			ages[key] = t.ages[key] + 1
@@ -106,7 +122,7 @@ func (t *Transfer) RunPass() error {
 			}
 		}
 	}
-	t.ages, t.isLeaving, t.sendDuration = ages, isLeaving, time.Since(sendStart)
+	t.ages, t.StationarySlots, t.sendDuration = ages, local.listStationarySlots(), time.Since(sendStart)
 	return nil
 }
 

@@ -54,3 +54,25 @@ func TestOnePassEstablishesConnectionsAndDelaysNoRepetition(t *testing.T) {
 		require.Equal(t, 4*time.Millisecond, transfer.GetPause(time.Since(start)))
 	})
 }
+
+// An unanswered inbound entry is older than the migration, or else may stem from the copy of a reply to the moved guest.
+func TestUnansweredInboundConnectionIsSentOnlyAtTheStartOfAMigration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbound := vswitch.Connection{Protocol: flow.ProtocolUDP, Source: netip.AddrPortFrom(virtualIP.Addr(), 5000), Destination: netip.AddrPortFrom(localIP.Addr(), 4000)}
+		h := &transferHost{fixture: newFixture(), connections: []vswitch.TrackedConnection{{Connection: inbound, IsUnanswered: true}}}
+		slotsBefore, _ := ListStationarySlots(h.readRecords)
+		h.addRecord(entry.PartitionServices, entry.PortMigration{Slot: 1, Network: 1, MAC: localMAC}.Encode())
+		h.addRecord(entry.PartitionNetwork, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: localMAC, TunnelIP: newHost}, IsTarget: true}.Encode())
+		slotsAfterRestart, _ := ListStationarySlots(h.readRecords)
+		countFrames := func(stationarySlots map[uint16]bool) int {
+			transfer := NewTransfer(h, h, h.readRecords)
+			transfer.StationarySlots, h.frames = stationarySlots, nil
+			require.NoError(t, transfer.RunPass())
+			require.Empty(t, transfer.StationarySlots)
+			return len(h.frames)
+		}
+		require.Equal(t, 1, countFrames(slotsBefore))
+		require.Zero(t, countFrames(slotsAfterRestart))
+		require.Zero(t, countFrames(nil), "an agent without a retained view")
+	})
+}
