@@ -10,7 +10,7 @@
 
 Below version 4 a controller fills in its time only if the last command that it applied shows its clock to be within 30 s of the leader's. Otherwise the request goes without, and is protected for the documented 3 minutes. Sending the leader's time in read rounds was rejected: a request in flight would still fail when the next leader's clock differs.
 
-A later tester, also a model, showed that the first request after a leader change was still stamped on the evidence of the former leader's clock. A new term now discards that evidence (`TestFirstRequestToANewLeaderDependsOnNoClock`). Below version 4, a request that is stamped before the leader changes or its clock steps can still be rejected (`TestRequestInFlightDependsOnNoClockBelowFeatureVersion4`). Never stamping would trade that for a write that a paused controller applies twice, and `7c16761` knows no other expiry.
+A later tester, also a model, showed that the first request after a leader change was still stamped on the evidence of the former leader's clock. A new term now discards that evidence (`TestFirstRequestToANewLeaderDependsOnNoClock`). Below version 4, a request that is stamped before the leader changes or its clock steps can still be rejected (`TestRequestInFlightDependsOnNoClockBelowFeatureVersion4`). No fix is possible for a request with a `request_id`, because the replicas must then execute the log as `7c16761` does. That release knows no other expiry than `issued_at`, so never stamping would trade the rejection for a write that a paused controller applies twice. It also records the rejection under the `request_id`, so a second attempt with another stamp gets it again. Only a request without an ID could be repeated under a new one, which was not built.
 
 **Cost.** Up to 7 more bytes in a log entry, in place of a timestamp.
 

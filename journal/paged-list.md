@@ -12,7 +12,7 @@ Three related wrong answers were fixed with it:
 
 - A page exceeded 3 MiB, and gRPC's limit, because the statuses were added after it was cut. It is now cut again.
 - A controller ignored a binary filter that it did not know, and listed everything. It now rejects the request, and the client rejects a page without the requested labels.
-- At feature version 1, `history_id` was 0, which means "do not check", so a watch continued silently in a restored cluster. It is now 1. The previous release rejects that, so the Go client sends 0 to it; another client has to list again when its watch moves there (`TestWatchOfAGeneratedStubResumesOnThePreviousReleaseAtFeatureVersion1`). `7c16761` accepts only 0, so a controller could avoid that only by giving out 0 during an upgrade. That was rejected, because it brings back the wrong mirror, which is worse than one more listing.
+- At feature version 1, `history_id` was 0, which means "do not check", so a watch continued silently in a restored cluster. It is now 1. The previous release rejects that, so the Go client sends 0 to it; another client has to list again when its watch moves there (`TestWatchOfAGeneratedStubResumesOnThePreviousReleaseAtFeatureVersion1`). No value serves both: at feature version 1 `7c16761` accepts only 0, and a restored cluster must accept 0 too, which the API documents as "do not check". Giving out 0 during an upgrade would therefore bring back the wrong mirror, which is worse than one more listing.
 
 **Tests.** `TestPageOfAVersionThatIsGoneFails`, `TestPageTokenOfAnotherHistoryFails`, `TestListFailsIfAControllerIgnoresAFilter`, `TestPageWithStatusStaysWithinItsSizeLimit`, `TestWatchOfAnUnnamedHistoryResumesOnThePreviousRelease`, `TestUnknownFilterIsRejected`, `TestWatchFromAnUnnamedHistoryDoesNotContinueInANamedOne`.
 

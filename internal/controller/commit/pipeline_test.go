@@ -110,7 +110,7 @@ func TestRequestInFlightDependsOnNoClockBelowFeatureVersion4(t *testing.T) {
 		l := newLocalLog(t, intent.FeatureVersion3, 0)
 		go l.Run(t.Context(), nil)
 		l.commitGroup("")
-		inFlight := l.prepareGroup("")
+		inFlight := l.prepareGroup("in-flight")
 		l.leaderOffset = -200 * time.Second
 		_, err := l.CommitTransaction(inFlight)
 		require.NoError(t, err)

@@ -161,6 +161,8 @@ type flood struct {
 	stallsUpload, stallsDownload bool
 	// sharesIdentity gives the probe's changes the identity of the flood, as in a cloud's control plane.
 	sharesIdentity bool
+	// isEarlierClient omits the schema version, so that each put is checked for the fields that it would erase.
+	isEarlierClient bool
 }
 
 // call returns the HTTP status, or 0 after an error.
@@ -179,7 +181,9 @@ func (f flood) call(ctx context.Context, client *http.Client, target topology.Co
 	}
 	request, _ := http.NewRequestWithContext(ctx, method, url, body) // The method and the URL are valid.
 	request.Header.Set("Content-Type", f.contentType)
-	request.Header.Set(holdfastv1.SchemaVersionHeader, fmt.Sprint(holdfastv1.SchemaVersion))
+	if !f.isEarlierClient {
+		request.Header.Set(holdfastv1.SchemaVersionHeader, fmt.Sprint(holdfastv1.SchemaVersion))
+	}
 	request.ContentLength = int64(len(f.body))
 	response, err := client.Do(request)
 	if err != nil {
@@ -236,6 +240,9 @@ func (d *deployment) listFloods() []flood {
 	newTenantFlood := func(name string, callerCount int, procedure, contentType string, body []byte) flood {
 		return flood{name: name, callerCount: callerCount, procedure: procedure, contentType: contentType, body: body, sharesIdentity: true}
 	}
+	newEarlierFlood := func(name string, callerCount int, procedure, contentType string, body []byte) flood {
+		return flood{name: name, callerCount: callerCount, procedure: procedure, contentType: contentType, body: body, sharesIdentity: true, isEarlierClient: true}
+	}
 	return []flood{
 		{name: "none"},
 		newFlood("installed-flows", 300, api.SwitchServiceListFlowsProcedure, json, installed),
@@ -263,6 +270,9 @@ func (d *deployment) listFloods() []flood {
 		newTenantFlood("tenant-calls", 9000, api.IntentServiceApplyProcedure, proto, encodeMessage(group)),
 		newTenantFlood("tenant-streams", 2, api.IntentServiceApplyStreamProcedure, stream, bytes.Repeat(groupCalls, 1000)),
 		newTenantFlood("tenant-large", 100, api.IntentServiceApplyProcedure, proto, encodeMessage(intenttest.NewRequest(tenantNetworks...))),
+		newEarlierFlood("earlier-calls", 9000, api.IntentServiceApplyProcedure, proto, encodeMessage(group)),
+		newEarlierFlood("earlier-streams", 2, api.IntentServiceApplyStreamProcedure, stream, bytes.Repeat(groupCalls, 1000)),
+		newEarlierFlood("earlier-large", 100, api.IntentServiceApplyProcedure, proto, encodeMessage(intenttest.NewRequest(tenantNetworks...))),
 		{name: "stalled-uploads", callerCount: 100, procedure: api.IntentServiceApplyProcedure, contentType: proto, body: make([]byte, apiserver.MaxRequestBytes), stallsUpload: true},
 		{name: "stalled-lists", callerCount: 500, procedure: api.IntentServiceListProcedure, contentType: json, body: list, stallsDownload: true},
 		{name: "stalled-streams", callerCount: 1000, procedure: api.IntentServiceApplyStreamProcedure, contentType: stream, body: bytes.Repeat(emptyCalls, 1000), stallsDownload: true},
