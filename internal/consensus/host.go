@@ -38,6 +38,8 @@ func (h host) SetMembership(clusterID string, membership *schema.Membership) {
 	close(*h.membersChanged.Swap(new(make(chan struct{}))))
 }
 
+func (h host) SetPendingMembers(members []*schema.Member) { h.transport.SetPendingMembers(members) }
+
 // peerHandler implements transport.Handler.
 type peerHandler struct{ *Node }
 

@@ -60,6 +60,8 @@ type diskRecovery struct {
 	voteFloor schema.Position
 	// isSwitchingID is set until a new member ID is durable.
 	isSwitchingID bool
+	// hasPendingMembers is set while the host has some.
+	hasPendingMembers bool
 }
 
 func (r *Replica) isProven() bool {
@@ -100,6 +102,7 @@ func (r *diskRecovery) tickRecovery() {
 	r.isCopy = r.isCopy && !r.isFullyProven()
 	if !r.IsSearching() {
 		r.recoveryDetail = ""
+		r.setPendingMembers(nil)
 		r.probeNonMembers()
 		return
 	}
@@ -109,8 +112,38 @@ func (r *diskRecovery) tickRecovery() {
 	r.advanceRecovery()
 }
 
+// listPendingMembers returns the members that an unapplied membership in this log or a peer's adds. A recovery awaits
+// their reports, and one with an empty disk does not know its own address.
+func (r *diskRecovery) listPendingMembers() (members []*schema.Member) {
+	memberships := r.log.getMembershipsAfter(r.newestMembership.GetIndex())
+	for _, p := range r.peers {
+		if r.hasFreshReport(p) {
+			memberships = append(memberships, p.report.PendingMemberships...)
+		}
+	}
+	for _, membership := range memberships {
+		for _, member := range membership.Members {
+			if membership.Index > r.newestMembership.GetIndex() && r.newestMembership.FindPeer(member.Name) == nil {
+				members = append(members, member)
+			}
+		}
+	}
+	return members
+}
+
+func (r *diskRecovery) setPendingMembers(members []*schema.Member) {
+	if len(members) > 0 || r.hasPendingMembers {
+		r.Host.SetPendingMembers(members)
+	}
+	r.hasPendingMembers = len(members) > 0
+	for _, member := range members {
+		r.getPeer(member.Name)
+	}
+}
+
 func (r *diskRecovery) sendProbes() {
 	r.nextProbeAt = r.now + probeInterval
+	r.setPendingMembers(r.listPendingMembers())
 	isVoter := r.newestMembership.FindMember(r.Name).GetVoter()
 	for _, p := range r.peers {
 		// A member that is not listed, or is about to be promoted, may be the leader by now.

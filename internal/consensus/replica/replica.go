@@ -56,6 +56,8 @@ type Host interface {
 	Load(load *Load)
 	// SetMembership announces the newest membership that the replica has seen.
 	SetMembership(clusterID string, membership *schema.Membership)
+	// SetPendingMembers names the members that only unapplied memberships have, so that Send reaches them.
+	SetPendingMembers(members []*schema.Member)
 	// GetWallTime returns the time to stamp on entries.
 	GetWallTime() time.Time
 }

@@ -348,6 +348,8 @@ func (n *simulatedNode) GetCPUTime() time.Duration { return 0 }
 
 func (n *simulatedNode) SetMembership(string, *schema.Membership) {}
 
+func (n *simulatedNode) SetPendingMembers([]*schema.Member) {}
+
 func (n *simulatedNode) GetWallTime() time.Time { return time.Unix(0, int64(n.now)) }
 
 // isHealthy reports whether the node is a proven member under its final ID.

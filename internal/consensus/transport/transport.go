@@ -75,6 +75,8 @@ type Transport struct {
 	mutex      sync.Mutex
 	clusterID  string
 	membership *schema.Membership
+	// pendingMembers are not in membership yet.
+	pendingMembers []*schema.Member
 	// advertisedAddresses come from the hellos of connected peers.
 	advertisedAddresses map[string]string
 	senders             map[streamKey]*sender
@@ -134,12 +136,24 @@ func (t *Transport) SetMembership(clusterID string, membership *schema.Membershi
 	}
 }
 
-// findAddress returns the address of name, or "" if it is no member or outgoing voter, and not connected.
+// SetPendingMembers replaces the controllers that Send reaches although the membership lacks them.
+func (t *Transport) SetPendingMembers(members []*schema.Member) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pendingMembers = members
+}
+
+// findAddress returns the address of name, or "" if it is no member, pending member or outgoing voter, and not connected.
 // The mutex must be held.
 func (t *Transport) findAddress(name string) string {
 	address := t.advertisedAddresses[name]
 	if member := t.membership.FindPeer(name); member != nil {
 		address = member.PeerAddress
+	}
+	for _, member := range t.pendingMembers {
+		if address == "" && member.Name == name {
+			address = member.PeerAddress
+		}
 	}
 	if route := t.Routes[name]; route != "" && address != "" {
 		return route
