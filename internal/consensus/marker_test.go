@@ -48,6 +48,41 @@ func TestDamagedLogTailIsDetected(t *testing.T) {
 	c.checkConvergence()
 }
 
+func TestDamagedMarkerDoesNotHideADamagedLogTail(t *testing.T) {
+	t.Parallel()
+	for name, marker := range map[string][]byte{"overwritten": []byte("twenty damaged bytes"), "zeroed": make([]byte, 20), "truncated": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, 1, nil)
+			member := c.members[0]
+			damageMarker := func() {
+				member.stop()
+				require.NoError(t, os.WriteFile(filepath.Join(member.config.DataDirectory, logDirectoryName, logstore.MarkerFileName), marker, 0o600))
+			}
+			// The runtime record shows that the log is whole, and the marker is repaired.
+			c.propose(member, 5)
+			damageMarker()
+			member.start()
+			c.checkConvergence()
+			member.stop()
+			member.removeRuntimeDirectory()
+			member.start()
+			c.propose(member, 15)
+
+			damageMarker()
+			member.removeRuntimeDirectory()
+			flipBit(t, member.getWALPattern(), "command-19-")
+			member.start()
+			member.waitForDetail("its sync marker is damaged")
+			requireRefusals(t, member)
+			member.stop()
+			member.start()
+			member.waitForDetail("force-quorum")
+			requireRefusals(t, member)
+		})
+	}
+}
+
 func TestDamagedLogTailDoesNotCountForResume(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3, nil)

@@ -29,7 +29,7 @@ func waitForFileClock(t *testing.T) {
 func writeWithoutMarker(t *testing.T, directory string, index uint64) {
 	store, _, err := openStore(t, vfs.Default, directory)
 	require.NoError(t, err)
-	write := buildWrite(0, index, index, 1)
+	write := buildWrite(store.compactedIndex, index, index, 1)
 	write.Entries[0].Data = schema.NewCommandEntry(schema.EntryHeader{UnixNano: time.Now().UnixNano()}, []byte("command")).Data
 	require.NoError(t, store.Write(write))
 	require.NoError(t, store.Close())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/durable"
 )
@@ -21,9 +22,9 @@ const (
 	markerSize = 2*8 + 4
 )
 
-// markerContent is the zero value if there is no intact marker.
+// markerContent is the zero value if there is no marker.
 type markerContent struct {
-	// sequence is that of a DiskState that has been synced.
+	// sequence is that of a DiskState that has been synced, or replica.UnknownSequence.
 	sequence uint64
 	// identity is that of the marker's file when the disk was last proven.
 	identity uint64
@@ -82,8 +83,12 @@ func readMarker(fileSystem vfs.FS, directory string) (content markerContent, err
 	}
 	defer file.Close()
 	data, err := io.ReadAll(io.LimitReader(file, markerSize))
-	if err != nil || !hasChecksum(data, markerSize, recordTable) {
+	if err != nil {
 		return content, err
+	}
+	// No power cut leaves such a file: it gets its name after its content, and is rewritten within one sector.
+	if !hasChecksum(data, markerSize, recordTable) {
+		return markerContent{sequence: replica.UnknownSequence, isCopy: true}, nil
 	}
 	identity, err := readFileIdentity(fileSystem, path)
 	content.sequence, content.identity = binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:])
@@ -94,14 +99,26 @@ func readMarker(fileSystem vfs.FS, directory string) (content markerContent, err
 // openMarker continues content, which readMarker has returned for the same directory.
 func openMarker(directory string, options Options, content markerContent) (*syncMarker, error) {
 	path := options.FileSystem.PathJoin(directory, MarkerFileName)
-	file, err := options.FileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	openedPath := path
+	if _, err := options.FileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		openedPath += ".new"
+	} else if err != nil {
+		return nil, err
+	}
+	file, err := options.FileSystem.OpenReadWrite(openedPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	m := &syncMarker{markerContent: content, file: file}
-	m.fileIdentity, err = readFileIdentity(options.FileSystem, path)
-	if err == nil && (content.sequence == 0 || (!content.isCopy && content.identity != m.fileIdentity)) {
-		err = errors.Join(m.write(), file.Sync(), durable.SyncDirectory(options.FileSystem, directory))
+	m.fileIdentity, err = readFileIdentity(options.FileSystem, openedPath)
+	if err == nil && (openedPath != path || content.sequence == 0) {
+		err = errors.Join(m.write(), file.Sync())
+	}
+	if err == nil && openedPath != path {
+		err = options.FileSystem.Rename(openedPath, path)
+	}
+	if err == nil {
+		err = durable.SyncDirectory(options.FileSystem, directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

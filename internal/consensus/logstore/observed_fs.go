@@ -1,12 +1,26 @@
 package logstore
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // observedFS passes to observe each error of the operations that pebble.Open performs once it has started
 // its background jobs. It returns the result of observe, which also receives nil.
 type observedFS struct {
 	vfs.FS
 	observe func(error) error
+	// reportFatalError does not return.
+	reportFatalError func(error)
+}
+
+// wrapCreatedFile returns no error for a WAL, on which Pebble ends the process without naming it.
+func (o observedFS) wrapCreatedFile(name string, file vfs.File, err error) (vfs.File, error) {
+	if err != nil && filepath.Ext(name) == ".log" {
+		o.reportFatalError(err)
+	}
+	return o.wrapFile(file, err)
 }
 
 func (o observedFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
@@ -17,11 +31,13 @@ func (o observedFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 }
 
 func (o observedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return o.wrapFile(o.FS.Create(name, category))
+	file, err := o.FS.Create(name, category)
+	return o.wrapCreatedFile(name, file, err)
 }
 
 func (o observedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return o.wrapFile(o.FS.ReuseForWrite(oldName, newName, category))
+	file, err := o.FS.ReuseForWrite(oldName, newName, category)
+	return o.wrapCreatedFile(newName, file, err)
 }
 
 func (o observedFS) OpenDir(name string) (vfs.File, error) { return o.wrapFile(o.FS.OpenDir(name)) }

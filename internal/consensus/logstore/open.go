@@ -104,8 +104,12 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 	}
 	// Each of the two passes reads the whole log.
 	checked := make(chan error, 1)
-	go func() { checked <- store.db.CheckLevels(nil) }()
-	disk, err := store.load()
+	go func() { checked <- catchCorruption(func() error { return store.db.CheckLevels(nil) }) }()
+	var disk replica.Disk
+	err = catchCorruption(func() (err error) {
+		disk, err = store.load()
+		return err
+	})
 	damage := <-checked
 	if err == nil && disk.State.Sequence == 0 {
 		err = CheckAbsence(options.FileSystem, directory, "the member's state", ".sst")
@@ -121,6 +125,16 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 		return disk, errors.Join(damage, store.Close())
 	}
 	return disk, rebuild(store, disk, directory, options, damage)
+}
+
+// catchCorruption takes a panic in read for damage. A table's footer has no checksum, and Pebble trusts the format that it names.
+func catchCorruption(read func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%w: a table cannot be parsed: %v", schema.ErrCorrupt, value)
+		}
+	}()
+	return read()
 }
 
 // CheckAbsence returns schema.ErrCorrupt if directory has a file with one of suffixes. Such a file
@@ -153,7 +167,7 @@ func openForWriting(directory string, options Options, isNew bool) (*Store, erro
 func openPebble(directory string, options Options, isReadOnly bool) (*Store, error) {
 	events := &pebbleEvents{Options: options, failures: make(chan error, 1), fatalErrors: make(chan error, 1)}
 	pebbleOptions := &pebble.Options{
-		FS:       options.FileSystem,
+		FS:       checkedFS{options.FileSystem},
 		ReadOnly: isReadOnly,
 		// Earlier formats take damage in the middle of the WAL for its end, and drop what follows.
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
@@ -164,7 +178,7 @@ func openPebble(directory string, options Options, isReadOnly bool) (*Store, err
 		EventListener:               &pebble.EventListener{BackgroundError: events.reportBackgroundError, DataCorruption: events.reportCorruption},
 	}
 	if !isReadOnly {
-		pebbleOptions.FS = observedFS{options.FileSystem, events.observeError}
+		pebbleOptions.FS = observedFS{pebbleOptions.FS, events.observeError, events.reportFatalError}
 	}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	store, opened := &Store{fatalErrors: events.fatalErrors}, make(chan error, 1)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -10,13 +11,16 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
+// UnknownSequence is the Disk.SyncedSequence of a disk on which that number is damaged.
+const UnknownSequence = math.MaxUint64
+
 // Disk is the content of a data directory.
 type Disk struct {
 	State *schema.DiskState
 	// Membership is nil until a checkpoint has been installed.
 	Membership *schema.Membership
 	Log        *Log
-	// SyncedSequence is a State.Sequence that is known to have been synced, or 0.
+	// SyncedSequence is a State.Sequence that is known to have been synced, 0, or UnknownSequence.
 	SyncedSequence uint64
 	// IsCopy is set if the files are not those in which the disk was last proven.
 	IsCopy bool

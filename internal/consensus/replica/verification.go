@@ -28,6 +28,10 @@ func NewRecord(state *schema.DiskState) (Record, bool) {
 // classifyDisk compares the disk with the runtime record, and starts Raft if it is proven.
 func (r *diskRecovery) classifyDisk(record *Record, syncedSequence uint64) {
 	expected, _ := NewRecord(r.state)
+	if syncedSequence == UnknownSequence {
+		r.Logger.Error("the sync marker of the log is damaged; check the disk")
+		defer r.issueWrite(&Write{}) // It repairs the marker, once the verdict is durable.
+	}
 	switch {
 	case r.state.ClusterId == "":
 		r.unprovenReason = "the data directory is empty"
@@ -35,7 +39,10 @@ func (r *diskRecovery) classifyDisk(record *Record, syncedSequence uint64) {
 		r.unprovenReason = divergedReason
 	case r.state.Condition == schema.Condition_CONDITION_LOST:
 		r.unprovenReason = "the data directory was found to be old"
-	case syncedSequence > r.state.Sequence:
+	case syncedSequence == UnknownSequence && (record == nil || record.ClusterHash != expected.ClusterHash):
+		r.markDiskLost("its sync marker is damaged, so the end of its log may be missing")
+		return
+	case syncedSequence > r.state.Sequence && syncedSequence != UnknownSequence:
 		r.markDiskLost(fmt.Sprintf("the end of its log is damaged or missing, because it is at write %d, and write %d was synced", r.state.Sequence, syncedSequence))
 		return
 	case record == nil || record.ClusterHash != expected.ClusterHash:

@@ -1,0 +1,152 @@
+package logstore
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+)
+
+func buildLargeWrite(index uint64, size int) *replica.Write {
+	write := buildWrite(0, index, index, 1)
+	write.Entries[0].Data = schema.NewCommandEntry(schema.EntryHeader{}, bytes.Repeat([]byte{'x'}, size)).Data
+	return write
+}
+
+// requireReplaceable checks that this process can set the damaged log aside and open a new one in its place.
+func requireReplaceable(t *testing.T, fileSystem vfs.FS, parent string) {
+	_, err := Quarantine(fileSystem, parent, "log")
+	require.NoError(t, err)
+	store, _, err := openStore(t, fileSystem, filepath.Join(parent, "log"))
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+}
+
+func TestDamagedTableFormatIsCorruption(t *testing.T) {
+	const formatOffsetFromEnd = 12
+	original := createFlushedStore(t)
+	for bit := range 8 {
+		parent := copyDirectory(t, original)
+		path := findOnlyFile(t, filepath.Join(parent, "log", "*.sst"))
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		data[len(data)-formatOffsetFromEnd] ^= 1 << bit
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		_, _, err = openStore(t, vfs.Default, filepath.Join(parent, "log"))
+		require.ErrorIs(t, err, schema.ErrCorrupt, "bit %d", bit)
+		requireReplaceable(t, vfs.Default, parent)
+	}
+}
+
+// Pebble's own search for the flipped bit would take over ten minutes.
+func TestDamageInALargeEntryIsFoundWithoutASearch(t *testing.T) {
+	const entrySize = schema.MaxCommandSize
+	parent := t.TempDir()
+	directory := filepath.Join(parent, "log")
+	store, _, err := openStore(t, vfs.Default, directory)
+	require.NoError(t, err)
+	require.NoError(t, store.Write(buildLargeWrite(1, entrySize)))
+	require.NoError(t, store.db.Flush())
+	require.NoError(t, store.Close())
+	store, disk, err := openStore(t, vfs.Default, directory)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, disk.State.LastIndex)
+	require.NoError(t, store.Close())
+
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	require.NoError(t, err)
+	for _, path := range paths { // The state may have a table of its own.
+		if data, err := os.ReadFile(path); err == nil && len(data) > entrySize {
+			data[entrySize/2] ^= 1
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+	opened := make(chan error, 1)
+	go func() {
+		_, _, err := openStore(t, vfs.Default, directory)
+		opened <- err
+	}()
+	select {
+	case err := <-opened:
+		require.ErrorIs(t, err, schema.ErrCorrupt)
+	case <-time.After(time.Minute):
+		require.FailNow(t, "Open has not returned")
+	}
+	requireReplaceable(t, vfs.Default, parent)
+}
+
+// Compactions read ahead, and must still read single blocks.
+func TestIntactLargeEntriesAreCompacted(t *testing.T) {
+	const entryCount = 40
+	store, _, err := openStore(t, vfs.Default, t.TempDir())
+	require.NoError(t, err)
+	for range 2 {
+		for index := range uint64(entryCount) {
+			require.NoError(t, store.Write(buildLargeWrite(index+1, int(index)*minCheckedBlockSize/8)))
+		}
+		require.NoError(t, store.db.Flush())
+	}
+	require.NoError(t, compactAll(t, store))
+	entries, err := store.ReadEntries(1, entryCount+1, 1<<30)
+	require.NoError(t, err)
+	require.Len(t, entries, entryCount)
+	require.NoError(t, store.Close())
+}
+
+func TestFullDiskAtTheNextWALIsReported(t *testing.T) {
+	var isFull atomic.Bool
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && (operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpReuseForWrite) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	failures := make(chan error, 1)
+	store, _, err := Open("/log", Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { offerError(failures, err) }})
+	require.NoError(t, err)
+	isFull.Store(true)
+	go func() {
+		for index := uint64(1); store.Write(buildLargeWrite(index, 1<<20)) == nil; {
+			index++
+		}
+	}()
+	select {
+	case err := <-failures:
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	case <-time.After(time.Minute):
+		require.FailNow(t, "no failure was reported")
+	}
+	require.ErrorIs(t, store.Close(), syscall.ENOSPC)
+}
+
+func TestPowerCutInTheFirstOpenLeavesNoDamagedMarker(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	crashes := make(chan *vfs.MemFS, 1000)
+	store, _, err := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			crashes <- memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		}
+		return nil
+	})), "/log")
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	close(crashes)
+	require.NotEmpty(t, crashes)
+	for crashed := range crashes {
+		marker, err := readMarker(crashed, "/log")
+		require.NoError(t, err)
+		require.Zero(t, marker.sequence)
+	}
+}

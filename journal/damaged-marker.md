@@ -1,0 +1,15 @@
+# A damaged sync marker hid damage in the log
+
+**Found by** an independent tester, a model.
+
+**Symptom.** With one flipped bit in the WAL and one in the [sync marker](damaged-log-tail.md), a rebooted single voter resumed without 10 of its 20 acknowledged writes, and logged no error.
+
+**Cause.** A marker with a wrong checksum was taken for none, as an earlier release leaves it, and was overwritten.
+
+**Fix.** The marker now gets its name only after its content is synced, so no power cut leaves an empty or zeroed one. Any marker that fails its checksum is damage, and is logged. If the runtime record proves the disk, the marker is rewritten. Otherwise the disk counts as old, like one whose log ends early.
+
+**Cost.** A rebooted single voter whose marker alone is damaged needs `force-quorum`, which keeps its whole log. Nothing can show that the log is whole.
+
+**Limits.** A marker that was deleted still passes for an earlier release's directory.
+
+**Tests.** `TestDamagedMarkerDoesNotHideADamagedLogTail`, `TestPowerCutInTheFirstOpenLeavesNoDamagedMarker`.
