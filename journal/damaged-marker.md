@@ -6,10 +6,10 @@
 
 **Cause.** A marker with a wrong checksum was taken for none, as an earlier release leaves it, and was overwritten.
 
-**Fix.** The marker now gets its name only after its content is synced, so no power cut leaves an empty or zeroed one. Any marker that fails its checksum is damage, and is logged. If the runtime record proves the disk, the marker is rewritten. Otherwise the disk counts as old, like one whose log ends early.
+**Fix.** The marker now gets its name only after its content is synced, so no power cut leaves a zeroed one. A marker that fails its checksum is damage, and is logged. If the runtime record proves the disk, the marker is rewritten. Otherwise the disk counts as old, like one whose log ends early.
 
 **Cost.** A rebooted single voter whose marker alone is damaged needs `force-quorum`, which keeps its whole log. Nothing can show that the log is whole.
 
-**Limits.** A marker that was deleted still passes for an earlier release's directory.
+**Limits.** A marker that was deleted or emptied still passes for an earlier release's directory. The testbed's power cut empties it, because it keeps each file up to its offset at the last sync, and the marker is written in place. Those runs therefore do not exercise the marker.
 
 **Tests.** `TestDamagedMarkerDoesNotHideADamagedLogTail`, `TestPowerCutInTheFirstOpenLeavesNoDamagedMarker`.

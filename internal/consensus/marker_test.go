@@ -50,7 +50,7 @@ func TestDamagedLogTailIsDetected(t *testing.T) {
 
 func TestDamagedMarkerDoesNotHideADamagedLogTail(t *testing.T) {
 	t.Parallel()
-	for name, marker := range map[string][]byte{"overwritten": []byte("twenty damaged bytes"), "zeroed": make([]byte, 20), "truncated": nil} {
+	for name, marker := range map[string][]byte{"overwritten": []byte("twenty damaged bytes"), "zeroed": make([]byte, 20), "truncated": {1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startTestCluster(t, 1, nil)

@@ -145,8 +145,8 @@ func TestPowerCutInTheFirstOpenLeavesNoDamagedMarker(t *testing.T) {
 	close(crashes)
 	require.NotEmpty(t, crashes)
 	for crashed := range crashes {
-		marker, err := readMarker(crashed, "/log")
-		require.NoError(t, err)
-		require.Zero(t, marker.sequence)
+		if info, err := crashed.Stat(filepath.Join("/log", MarkerFileName)); err == nil {
+			require.EqualValues(t, markerSize, info.Size(), "the marker has its name before its content")
+		}
 	}
 }

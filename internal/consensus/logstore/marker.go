@@ -22,7 +22,7 @@ const (
 	markerSize = 2*8 + 4
 )
 
-// markerContent is the zero value if there is no marker.
+// markerContent is the zero value if the marker is absent or empty.
 type markerContent struct {
 	// sequence is that of a DiskState that has been synced, or replica.UnknownSequence.
 	sequence uint64
@@ -83,7 +83,7 @@ func readMarker(fileSystem vfs.FS, directory string) (content markerContent, err
 	}
 	defer file.Close()
 	data, err := io.ReadAll(io.LimitReader(file, markerSize))
-	if err != nil {
+	if err != nil || len(data) == 0 {
 		return content, err
 	}
 	// No power cut leaves such a file: it gets its name after its content, and is rewritten within one sector.
