@@ -1,6 +1,6 @@
 # Enabling port security did not cut an inbound connection
 
-**Found by** an independent tester, a model. This bug is open, and no code was tried.
+**Found by** an independent tester, a model. This bug is open.
 
 **Symptom.** A port without port security had an inbound session and a download, and then got a group with only an egress rule. When the guest sent first, the session continued in both directions. The download stalled until the guest sent.
 
@@ -8,8 +8,8 @@
 
 **Options.**
 
-- Tracking the port's packets records the direction, but a commit that exceeds the zone's limit drops the packet, and conntrack reassembles fragments. Routers and load balancers disable port security to avoid both.
-- Committing a clone of each packet would drop nothing. It needs a new action, copies every packet, and lets such ports fill the table that other tenants share.
+- A prototype committed the port's packets, and the test passed. But on the kernel datapath a commit above the zone's limit drops the packet: with a limit of 5, only 5 of 10 new connections passed. Routers and load balancers disable port security to avoid that, so it was not kept.
+- Committing a clone of each packet would drop nothing, and was not tried. It needs a new action, copies every packet, and lets such ports fill the table that other tenants share.
 - Refusing a TCP connection that does not start with a SYN would cut the session, but also the download, and every connection after a move without a transfer. It does nothing for UDP.
 
 **Test.** `TestEnabledPortSecurityCutsAnInboundConnection` is expected to fail.
