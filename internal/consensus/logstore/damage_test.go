@@ -105,6 +105,17 @@ func TestIntactLargeEntriesAreCompacted(t *testing.T) {
 	require.NoError(t, store.Close())
 }
 
+// An abandoned Open, or a fatal error, leaves Pebble's lock held when the controller restarts within its process.
+func TestLockedLogIsNotCorrupt(t *testing.T) {
+	directory := filepath.Join(createFlushedStore(t), "log")
+	holder, _, err := openStore(t, vfs.Default, directory)
+	require.NoError(t, err)
+	_, _, err = openStore(t, vfs.Default, directory)
+	require.ErrorContains(t, err, "lock")
+	require.NotErrorIs(t, err, schema.ErrCorrupt)
+	require.NoError(t, holder.Close())
+}
+
 func TestFullDiskAtTheNextWALIsReported(t *testing.T) {
 	var isFull atomic.Bool
 	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {

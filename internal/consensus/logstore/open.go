@@ -84,6 +84,15 @@ func checkPebbleFormat(fileSystem vfs.FS, directory string) error {
 	return nil
 }
 
+// checkUnlocked fails if an earlier store of this process still holds Pebble's lock. That error has no type, and would pass for corruption.
+func checkUnlocked(fileSystem vfs.FS, directory string) error {
+	lock, err := pebble.LockDirectory(directory, fileSystem)
+	if err != nil {
+		return fmt.Errorf("lock the log: %w", err)
+	}
+	return lock.Close()
+}
+
 // inspect loads the store in read-only mode, in which no flush or compaction
 // runs. It also reads the deleted entries: a compaction would fail on their damage at every start.
 func inspect(directory string, options Options) (replica.Disk, error) {
@@ -91,6 +100,9 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 		return replica.Disk{}, err
 	}
 	if err := durable.CreateDirectory(options.FileSystem, directory); err != nil {
+		return replica.Disk{}, err
+	}
+	if err := checkUnlocked(options.FileSystem, directory); err != nil {
 		return replica.Disk{}, err
 	}
 	readOnly := options
