@@ -25,7 +25,8 @@ A model checked each against the code.
 | One lost upcall kept an alarm | Fixed | [stuck-upcall-alarm.md](stuck-upcall-alarm.md) |
 | A raise cut off the floating IP of a migrating port | Fixed | [floating-ip-migration-at-the-raise.md](floating-ip-migration-at-the-raise.md) |
 | A reused interface name without an agent, fragments that survive a flush, and connections in a restart of `netdev` | Open | [switch-state-without-a-remedy.md](switch-state-without-a-remedy.md) |
-| A move loses the direction without the former agent, and for other protocols than TCP and UDP | Open | `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` shows the first. |
+| A new port without IPs inherited connections | Fixed | [transfer-to-a-port-without-ips.md](transfer-to-a-port-without-ips.md) |
+| A move loses the direction without the former agent, for a port without IPs, and for other protocols than TCP and UDP | Open | `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` shows the first. |
 | A migration duplicates packets | No broken promise | IP permits duplicates, and only that port's two interfaces get them. |
 | A migration turned off the TCP sequence check of `netdev` until a restart | Fixed | [tcp-sequence-check.md](tcp-sequence-check.md) |
 | The check is off while a transferred connection lasts | Open | `TestMigratedConnectionLeavesTheSequenceCheckOn` |

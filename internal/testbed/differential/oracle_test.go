@@ -151,17 +151,18 @@ func (o *oracle) permitTransfer(key connectionKey) {
 	})
 }
 
-// isAdmitted reports whether a rule of the port admits connection, at an end that has one of the port's addresses.
+// isAdmitted reports whether the port's rules admit connection, at each end that is one of its IPs, or else in one of its pairs.
 func (w world) isAdmitted(portID string, connection tuple) bool {
 	port := w.ports[portID]
-	mayHoldAddress := func(address netip.Addr) bool {
-		return slices.Contains(port.GetIps(), address.String()) ||
-			slices.ContainsFunc(port.GetAllowedAddressPairs(), func(pair *holdfastv1.AddressPair) bool { return netip.MustParsePrefix(pair.Cidr).Contains(address) })
+	isInPair := func(address netip.Addr) bool {
+		return slices.ContainsFunc(port.GetAllowedAddressPairs(), func(pair *holdfastv1.AddressPair) bool { return netip.MustParsePrefix(pair.Cidr).Contains(address) })
 	}
-	isClient := mayHoldAddress(connection.client.Addr())
-	isServer := !isClient || mayHoldAddress(connection.server.Addr())
+	isClient, isServer := slices.Contains(port.GetIps(), connection.client.Addr().String()), slices.Contains(port.GetIps(), connection.server.Addr().String())
+	if !isClient && !isServer {
+		isClient, isServer = isInPair(connection.client.Addr()), isInPair(connection.server.Addr())
+	}
 	return port.GetPortSecurityDisabled() ||
-		isClient && len(w.findAdmittingRules(portID, "egress", connection)) > 0 || isServer && len(w.findAdmittingRules(portID, "ingress", connection)) > 0
+		(!isClient || len(w.findAdmittingRules(portID, "egress", connection)) > 0) && (isClient && !isServer || len(w.findAdmittingRules(portID, "ingress", connection)) > 0)
 }
 
 func (o *oracle) endChange() {

@@ -24,6 +24,9 @@ func TestFirstWriteOfARestartedAgentKeepsTheZoneOfAMovedPort(t *testing.T) {
 			visit(entry.Record{Partition: partition, Entry: entry.Host{TunnelIP: 1, HasServices: true}.Encode()})
 			visit(entry.Record{Partition: partition, Entry: entry.PortMAC{Slot: 1, Network: 1, MAC: 2}.Encode()})
 		}
+		if partition := entry.NewPartitionID(entry.PartitionNetwork, 1); isSelected(partition) {
+			visit(entry.Record{Partition: partition, Entry: entry.Neighbor{IP: 3, MAC: 2, Owner: 4}.Encode()})
+		}
 	})
 	// No goroutine of the switch reads the view before the write, as if they all were slow.
 	viewMutex.Lock()

@@ -167,7 +167,7 @@ func (r *Relocation) readResidents(local *localView) (residents map[portIdentity
 		identity := portIdentity{port.network, port.mac, owners[portIdentity{Network: port.network, MAC: port.mac}]}
 		if port.isMigrating() {
 			migrating[identity] = true
-		} else {
+		} else if identity.Owner != 0 { // A port without IPs has no owner, and so cannot be told from a successor with its MAC.
 			residents[identity] = residentPort{port.slot, contacts[getDomain(port.network)]}
 		}
 	}

@@ -34,13 +34,14 @@ func (f *connectionFilter) isObsolete(port *localPort, connection vswitch.Connec
 		SourceIP: entry.NewIP(connection.Source.Addr()), DestinationIP: entry.NewIP(connection.Destination.Addr()),
 		Protocol: connection.Protocol, SourcePort: connection.Source.Port(), DestinationPort: connection.Destination.Port(),
 	}
-	// An entry does not say which end is the port's, and an address pair may contain both.
-	status, mayBeOutbound := trace.ConnectionEnded, port.mayHoldAddress(original.SourceIP)
-	if mayBeOutbound {
-		status = f.table.CheckConnection(port.slot, original, connection.Mark, false)
+	// An entry does not say which end is the port's. An own IP decides before an address pair, and in doubt the rules must admit both.
+	isSource, isDestination := slices.Contains(port.ips, original.SourceIP), slices.Contains(port.ips, original.DestinationIP)
+	if !isSource && !isDestination {
+		isSource, isDestination = port.mayHoldAddress(original.SourceIP), port.mayHoldAddress(original.DestinationIP)
 	}
-	if !mayBeOutbound || port.mayHoldAddress(original.DestinationIP) {
-		status = max(status, f.table.CheckConnection(port.slot, original, connection.Mark, true))
+	status := f.table.CheckConnection(port.slot, original, connection.Mark, !isSource)
+	if isSource && isDestination {
+		status = min(status, f.table.CheckConnection(port.slot, original, connection.Mark, true))
 	}
 	return status == trace.ConnectionEnded || status == trace.ConnectionDenied && connection.Protocol == flow.ProtocolUDP
 }

@@ -292,6 +292,37 @@ func TestObsoleteConnectionsAreNotInstalled(t *testing.T) {
 	}
 }
 
+func TestWidePairMakesNoInboundConnectionPassForAnOutboundOne(t *testing.T) {
+	own, inPair, remote := netip.AddrPortFrom(localIP.Addr(), 5000), netip.AddrPortFrom(virtualIP.Addr(), 5000), netip.MustParseAddrPort("10.0.0.200:5000")
+	for connection, expectedCount := range map[vswitch.Connection]int{
+		{Source: own, Destination: remote}: 1, {Source: remote, Destination: own}: 0, {Source: remote, Destination: inPair}: 0,
+	} {
+		h := newRelocationHosts()[formerHost]
+		h.addRecord(entry.PartitionLocalPorts, entry.PortAddressPair{Slot: 1, MAC: localMAC}.Encode())
+		h.ReadPorts()
+		connection.Protocol = flow.ProtocolUDP
+		require.NoError(t, h.installConnections(1, relocationMessage{connections: []vswitch.TrackedConnection{{Connection: connection}}}))
+		require.Equal(t, expectedCount, h.installedCount, "from %s to %s", connection.Source, connection.Destination)
+	}
+}
+
+// Without IPs, a port has no owner in the view.
+func TestSuccessorOfAPortWithoutIPsGetsNoConnection(t *testing.T) {
+	for _, location := range []entry.IP{formerHost, newHost} {
+		hosts, now := newRelocationHosts(), time.Now()
+		hosts[formerHost].connections = []vswitch.TrackedConnection{{Connection: vswitch.Connection{
+			Protocol: flow.ProtocolTCP, Source: netip.AddrPortFrom(virtualIP.Addr(), 5000), Destination: netip.MustParseAddrPort("192.0.2.9:80"),
+		}}}
+		hosts[formerHost].setView(formerHost, 0)
+		for _, h := range hosts {
+			h.slot = 2
+			h.setView(location, 0)
+		}
+		runPasses(t, hosts, &now, time.Minute, nil)
+		require.Zero(t, hosts[location].installedCount)
+	}
+}
+
 func TestFilterFollowsTheViewBetweenTwoMessages(t *testing.T) {
 	h := newRelocationHosts()[formerHost]
 	message := relocationMessage{connections: h.connections[:1]}
