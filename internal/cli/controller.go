@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -67,8 +68,8 @@ calls in progress and exits.`,
 			}
 			fallbackFile := logbuffer.NewLazyFile(filepath.Join(config.DataDirectory, auditFallbackName), auditFallbackBytes)
 			auditWriter.SetFallback(logbuffer.NewWriter(fallbackFile))
-			config.FlushAuditLog = func(isSuspected bool) {
-				fallbackFile.SetAwaitsSlowSyncs(!isSuspected)
+			config.FlushAuditLog = func(slowSyncLimit time.Duration) {
+				fallbackFile.SetSlowSyncLimit(slowSyncLimit)
 				auditWriter.Flush()
 			}
 			if err := fastexit.Enable(); err != nil {

@@ -1,14 +1,15 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"strconv"
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -25,11 +26,9 @@ func (c *controller) auditCall(ctx context.Context, method string, err error, de
 	c.flushAuditLog()
 }
 
-// flushAuditLog waits for a disk that is as slow as the others', because each commit does so too. That of a suspect must delay no client.
+// flushAuditLog waits for a disk that is about as slow as those that each commit waits for. A slower one must delay no client.
 func (c *controller) flushAuditLog() {
-	suspects, _ := c.node.GetSuspects()
-	_, isSuspected := health.FindSuspect(suspects, c.config.Name)
-	c.config.FlushAuditLog(isSuspected)
+	c.config.FlushAuditLog(2 * cmp.Or(time.Duration(c.lastCommitDuration.Load()), commit.Timeout))
 }
 
 // queueAuditRecord does not block, so flushAuditLog must precede the call's answer. ctx may

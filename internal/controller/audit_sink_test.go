@@ -153,3 +153,21 @@ func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteAStalledDisk(t *testing.
 		f.requireAuditRecord(stalled, request.RequestId)
 	})
 }
+
+// The pauses keep the disk from getting a verdict. Without waits for it, most calls are quick even on a loaded machine.
+func TestSlowAuditDiskDelaysNoAnswerAtALowRate(t *testing.T) {
+	const syncDelay = 200 * time.Millisecond
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, InterceptSyncs: true})
+	slow := f.Controllers[1]
+	defer slow.DelaySyncs(syncDelay)() //nolint:errcheck // It returns nil.
+	service := f.dial(slow)
+	for quickCallCount := 0; quickCallCount < 3; {
+		time.Sleep(time.Second)
+		require.NoError(t, f.ctx.Err(), "only %d calls took less than %s, expected 3", quickCallCount, syncDelay)
+		startedAt := time.Now()
+		if getCallError(f, service.Apply, client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24"))) == nil && time.Since(startedAt) < syncDelay {
+			quickCallCount++
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +22,10 @@ type File struct {
 	file       *os.File
 	failureLog rate.Sometimes
 	// As a Writer, syncRequests stops waiting for a stalled sync, and later writes still reach the file.
-	syncRequests    *Writer
-	syncer          fileSyncer
-	awaitsSlowSyncs atomic.Bool
+	syncRequests *Writer
+	syncer       fileSyncer
+	// slowSyncLimit is the time.Duration of SetSlowSyncLimit.
+	slowSyncLimit atomic.Int64
 }
 
 // slowSyncDuration is that of a sync after which writes do not wait for the next, so that a slow disk delays no client.
@@ -37,6 +39,9 @@ type fileSyncer struct {
 	file atomic.Pointer[os.File]
 	// isSlow and hasFailed describe the last sync.
 	isSlow, hasFailed atomic.Bool
+	// minDuration is the least of durations, those of the last syncs, so that one stall does not raise it.
+	minDuration atomic.Int64
+	durations   [3]time.Duration
 	// namedFile is the last file whose directory entry was synced.
 	namedFile  *os.File
 	failureLog rate.Sometimes
@@ -45,7 +50,9 @@ type fileSyncer struct {
 func (s *fileSyncer) Write(data []byte) (int, error) {
 	file, startedAt := s.file.Load(), time.Now()
 	err := file.Sync()
-	s.isSlow.Store(time.Since(startedAt) > slowSyncDuration)
+	s.durations = [3]time.Duration{time.Since(startedAt), s.durations[0], s.durations[1]}
+	s.isSlow.Store(s.durations[0] > slowSyncDuration)
+	s.minDuration.Store(int64(slices.Min(s.durations[:])))
 	if s.namedFile != file {
 		s.namedFile, err = file, errors.Join(err, durable.SyncDirectory(vfs.Default, filepath.Dir(file.Name())))
 	}
@@ -73,8 +80,8 @@ func NewLazyFile(path string, maxBytes int64) *File {
 	return f
 }
 
-// SetAwaitsSlowSyncs makes Write wait for a sync even if the last one took over slowSyncDuration. It is safe for concurrent use.
-func (f *File) SetAwaitsSlowSyncs(isEnabled bool) { f.awaitsSlowSyncs.Store(isEnabled) }
+// SetSlowSyncLimit makes Write wait for slow syncs too, unless each of the last three took limit or more. It is safe for concurrent use.
+func (f *File) SetSlowSyncLimit(limit time.Duration) { f.slowSyncLimit.Store(int64(limit)) }
 
 func openForAppending(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
@@ -106,7 +113,7 @@ func (f *File) Write(data []byte) (count int, err error) {
 
 // syncFile starts a sync, and reports whether that has succeeded by the time it returns.
 func (f *File) syncFile() bool {
-	isAwaited := !f.syncer.isSlow.Load() || f.awaitsSlowSyncs.Load()
+	isAwaited := !f.syncer.isSlow.Load() || f.syncer.minDuration.Load() < f.slowSyncLimit.Load()
 	f.syncer.file.Store(f.file)
 	_, _ = f.syncRequests.Write([]byte{0}) // It always succeeds.
 	return isAwaited && f.syncRequests.waitForSink() && !f.syncer.hasFailed.Load()

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -122,7 +123,7 @@ func (c *controllerNode) start() {
 		Name: c.name, DataDirectory: c.getPath("data"), RuntimeDirectory: c.getPath("runtime"), Credentials: c.credentials,
 		APIAddress: c.getAddress(apiPort), PeerAddress: c.getAddress(peerPort), AgentAddress: c.getAddress(agentPort),
 		MaxConcurrentWrites: controller.DefaultMaxConcurrentWrites, Logger: logger, AuditLogger: slog.New(slog.DiscardHandler),
-		FlushAuditLog: func(bool) {}, GetDroppedLogCount: func() uint64 { return 0 }, OnStarted: func() {},
+		FlushAuditLog: func(time.Duration) {}, GetDroppedLogCount: func() uint64 { return 0 }, OnStarted: func() {},
 	}
 	for _, peer := range c.controllers {
 		config.Seeds = append(config.Seeds, peer.getAddress(peerPort))
