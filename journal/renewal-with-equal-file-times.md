@@ -6,6 +6,8 @@
 
 **Fix.** It compares a hash of the content.
 
+A first version read every file, which emptied a pipe before the key was loaded from it; another tester, also a model, found that. Only regular files are hashed now (`TestKeyLoadsFromAPipe`).
+
 **Test.** `TestRenewedCertificateLoadsDespiteItsSizeAndModificationTime`, which failed before the fix.
 
 **Cost.** Each check reads the three files instead of their attributes. That was not timed.

@@ -74,6 +74,9 @@ func LoadCredentials(files Files) (*Credentials, error) {
 
 func readStamps(files Files) (stamps [3]fileStamp) {
 	for index, path := range []string{files.CAFile, files.CertificateFile, files.KeyFile} {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+			continue // A pipe can be read only once.
+		}
 		if content, err := os.ReadFile(path); err == nil {
 			stamps[index] = sha256.Sum256(content)
 		}

@@ -2,12 +2,16 @@ package pki_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
 // A configuration tool may give all files one modification time, and a renewed certificate usually has the same size.
@@ -50,4 +54,21 @@ func TestRenewedCertificateLoadsAfterAReadError(t *testing.T) {
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
 	require.Equal(t, previous, withoutDescriptors)
 	require.NotEqual(t, previous, getSerial())
+}
+
+func TestKeyLoadsFromAPipe(t *testing.T) {
+	authority := newAuthority(t)
+	_, files := saveAndLoad(t, issueCredentials(t, authority, "controller/c0"), t.TempDir())
+	key, err := os.ReadFile(files.KeyFile)
+	require.NoError(t, err)
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = writer.Write(key)
+	require.NoError(t, errors.Join(err, writer.Close()))
+	files.KeyFile = fmt.Sprint("/dev/fd/", reader.Fd())
+	loaded, err := pki.LoadCredentials(files)
+	require.NoError(t, err)
+	_, _, err = performHandshake(t, loaded.NewServerConfig(), issueCredentials(t, authority, "agent/a").NewClientConfig("c0"))
+	require.NoError(t, err)
 }
