@@ -110,3 +110,21 @@ Alternately on 32 idle cores, at 13,000 packets/s with seed 2:
 | `6331de7` | 454; 805; 1,324 | 13.4; 12.3; 10.4 |
 
 Before these two changes, at 20,000 packets/s, the seeds 1, 2 and 3 had 0, 2 and 66 late changes (the worst 5,848 ms), and 595, 4,816 and 3,780 false failovers. Their fault-window p99 was 705, 4,732 and 5,384 ms, the longest time without a commit 63, 68 and 78 ms, and each had converged when the site returned.
+
+## A small model, and three changes that did not help
+
+`TestSiteLossOnSimulatedPacketLimitedLinksDelaysNoChange` runs three real voters and 200 agents in [virtual time](convergence.md), at 100 changes/s. The leader is cut off, and at that moment each link gets a packet limit. It differs from the large run: the voters serve the agents, and replication and probes take a larger share. With 600 agents a run took four minutes, because the runtime visits every goroutine at each step of its clock.
+
+The figure is the greatest age, in seconds, of a submitted change that some switch lacked, sampled once a second for 16 s. Each number is one run.
+
+| Change, while the link is overloaded | 1,800 packets/s | 1,650 | 1,500 |
+|---|---|---|---|
+| None | 8.9; 8.0 | 12.1; 8.0 | 16; 16 |
+| A requested `Status` is sent as a datagram, not on TCP | 8.0; 7.0 | | 13.1 |
+| A datagram path falls back to TCP only after 2 s | 6.1; 6.1 | | 11.1 |
+| An agent asks a silent master only after its longest gap (at any load) | 8.1; 8.1 | | 16 |
+| All three | 6.0; 9.1 | 15.0; 9.0 | 16 |
+
+None meets the 5 s bound, so none was kept, and none was run at full size. At the test's 1,600 packets/s, 18 runs without a change had 7.1 to 16 s. In single runs whose limit fell gradually, the age stayed at 4.5 s or less down to 1,650, and reached 9.3 s at 1,500, so the test is close to the links' capacity.
+
+In the one run that I traced, the sessions' TCP traffic filled the queue in the first seconds, and the voters' own traffic fell to a third. No write was acknowledged for 5 s, and voters suspected each other as silent, which moved agents again. The limiter governs only deltas, and learns of an overload only from their acknowledgements. A fix would need one packet budget for all that a controller sends, or priority for the voters' traffic on the link.

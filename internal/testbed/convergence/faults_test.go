@@ -114,7 +114,7 @@ var faults = []fault{
 		ctx, cancel := context.WithTimeout(w.t.Context(), duration)
 		defer cancel()
 		for generation := 2; ctx.Err() == nil; generation++ {
-			w.load.commit(ctx, putPorts(random.IntN(networkCount), generation)...)
+			w.load.commit(ctx, w.putPorts(random.IntN(w.networkCount), generation)...)
 		}
 	}},
 }

@@ -24,11 +24,16 @@ import (
 
 var hypervisorCount = flag.Int("hypervisors", 100, "an even number; with more, deltas take more of the links than the controllers' probes")
 
-// Each network has ports on every second hypervisor, so a change reaches half of the switches, and each has 30,000 flows.
+// intentSize describes networks that have ports on every second hypervisor, so a change reaches half of the switches.
+type intentSize struct{ hypervisorCount, networkCount, portsPerNetwork int }
+
+// getDefaultSize gives each switch 30,000 flows.
+func getDefaultSize() intentSize {
+	return intentSize{hypervisorCount: *hypervisorCount, networkCount: 20, portsPerNetwork: 1000}
+}
+
 const (
-	networkCount    = 20
-	portsPerNetwork = 1000
-	changeInterval  = 10 * time.Millisecond
+	changeInterval = 10 * time.Millisecond
 	// callerCount bounds the calls in progress at one second of changes. Further ones wait in the client.
 	callerCount   = 100
 	retryInterval = 100 * time.Millisecond
@@ -67,36 +72,36 @@ func (w *world) newLoad() *load {
 func getHypervisorName(index int) string { return fmt.Sprint("hv-", index) }
 
 // putPort moves the port within its network's half of the hypervisors for each generation.
-func putPort(network, index, generation int) *holdfastv1.Operation {
+func (s intentSize) putPort(network, index, generation int) *holdfastv1.Operation {
 	name := fmt.Sprint("network-", network)
 	// Consecutive MACs would make snapshots more compressible than real ones.
 	suffix := uint32(xxh3.HashString(fmt.Sprint(network, "-", index)))
 	return intenttest.Put(&holdfastv1.Port{
 		Id: fmt.Sprint("port-", network, "-", index), Network: name, SecurityGroups: []string{name},
-		Hypervisor: getHypervisorName((network + 2*(index+generation)) % *hypervisorCount),
+		Hypervisor: getHypervisorName((network + 2*(index+generation)) % s.hypervisorCount),
 		Mac:        net.HardwareAddr(binary.BigEndian.AppendUint32([]byte{2, 0}, suffix)).String(),
 		Ips:        []string{fmt.Sprintf("10.1.%d.%d", index>>8, index&0xff)},
 	})
 }
 
-func putPorts(network, generation int) (operations []*holdfastv1.Operation) {
-	for index := range portsPerNetwork {
-		operations = append(operations, putPort(network, index, generation))
+func (s intentSize) putPorts(network, generation int) (operations []*holdfastv1.Operation) {
+	for index := range s.portsPerNetwork {
+		operations = append(operations, s.putPort(network, index, generation))
 	}
 	return operations
 }
 
 func (l *load) importIntent(ctx context.Context) {
-	l.commit(ctx, intenttest.Repeat(*hypervisorCount, func(index int) any {
+	l.commit(ctx, intenttest.Repeat(l.hypervisorCount, func(index int) any {
 		return &holdfastv1.Hypervisor{Id: getHypervisorName(index), TunnelIp: fmt.Sprintf("172.16.%d.%d", index/200, index%200+1)}
 	})...)
-	for network := range networkCount {
+	for network := range l.networkCount {
 		name := fmt.Sprint("network-", network)
 		l.commit(ctx, append([]*holdfastv1.Operation{
 			intenttest.Put(&holdfastv1.Network{Id: name, Tenant: name, Cidrs: []string{"10.0.0.0/8"}}),
 			intenttest.Put(&holdfastv1.SecurityGroup{Id: name, Tenant: name}),
 			intenttest.Put(&holdfastv1.SecurityRule{Id: name, SecurityGroup: name, Direction: "ingress", RemoteGroup: name}),
-		}, putPorts(network, 0)...)...)
+		}, l.putPorts(network, 0)...)...)
 	}
 	require.NoError(l.t, ctx.Err(), "import")
 }
@@ -130,8 +135,8 @@ func (l *load) run(ctx context.Context) {
 	}
 	defer close(backlog)
 	for count := 0; wait.Sleep(ctx, changeInterval) == nil; count++ {
-		round := count / networkCount
-		started := &change{startedAt: time.Now(), operation: putPort(count%networkCount, round%portsPerNetwork, 1+round/portsPerNetwork)}
+		round := count / l.networkCount
+		started := &change{startedAt: time.Now(), operation: l.putPort(count%l.networkCount, round%l.portsPerNetwork, 1+round/l.portsPerNetwork)}
 		l.mutex.Lock()
 		l.changes = append(l.changes, started)
 		l.mutex.Unlock()

@@ -39,10 +39,7 @@ type shape struct {
 // simulate calls injectFaults on a cluster under load, and then requires convergence.
 func simulate(t *testing.T, s shape, injectFaults func(*world)) {
 	runInVirtualTime(t, func(directory string) {
-		elections := new(electionTracker)
-		authority, err := pki.NewAuthority()
-		require.NoError(t, err)
-		w := &world{t: t, shape: s, elections: elections, network: simnet.New(), authority: authority, logger: createLogger(t, elections), directory: directory}
+		w := newWorld(t, s, getDefaultSize(), directory)
 		defer w.network.Close() // The goroutines end with the child process.
 		w.start()
 		coldStartBytes := w.startAgents()
@@ -66,6 +63,15 @@ func simulate(t *testing.T, s shape, injectFaults func(*world)) {
 	})
 }
 
+func newWorld(t *testing.T, s shape, size intentSize, directory string) *world {
+	elections := new(electionTracker)
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	return &world{
+		t: t, shape: s, intentSize: size, elections: elections, network: simnet.New(), authority: authority, logger: createLogger(t, elections), directory: directory,
+	}
+}
+
 func (w *world) start() {
 	w.createControllers(w.voterCount, w.nonVoterCount)
 	for _, c := range w.controllers {
@@ -87,7 +93,7 @@ func (w *world) start() {
 // startAgents returns the bytes that the busiest controller has sent until all switches have their tables.
 func (w *world) startAgents() float64 {
 	before := w.getSentBytes()
-	for index := range *hypervisorCount {
+	for index := range w.hypervisorCount {
 		h := &hypervisor{node: w.newNode(pki.RoleAgent, getHypervisorName(index)), table: memory.New()}
 		w.hypervisors = append(w.hypervisors, h)
 		h.start()

@@ -32,6 +32,7 @@ const apiPort, peerPort, agentPort = 7400, 7401, 7402
 // world is a cluster, its hypervisors and their network.
 type world struct {
 	shape
+	intentSize
 	t         *testing.T
 	network   *simnet.Network
 	authority *pki.Authority

@@ -153,6 +153,8 @@ type link struct {
 	// bytesPerSecond is 0 for an unlimited link.
 	bytesPerSecond float64
 	queueSize      float64
+	// minPacketSize is the size that a smaller packet counts as, for the rate and the queue.
+	minPacketSize int
 	// busyUntil is when the last queued packet has been transmitted, and stalledUntil when a stall ends.
 	busyUntil, stalledUntil time.Duration
 	counts                  LinkCounts
@@ -168,7 +170,7 @@ func (l *link) enqueue(now time.Duration, size int) (time.Duration, bool) {
 	}
 	l.counts.Bytes, l.counts.Packets, l.busyUntil = l.counts.Bytes+int64(size), l.counts.Packets+1, start
 	if l.bytesPerSecond > 0 {
-		l.busyUntil += time.Duration(float64(size) / l.bytesPerSecond * float64(time.Second))
+		l.busyUntil += time.Duration(float64(max(size, l.minPacketSize)) / l.bytesPerSecond * float64(time.Second))
 	}
 	return l.busyUntil, true
 }
@@ -205,6 +207,16 @@ func (h *Host) SetLink(bytesPerSecond float64, queueDuration time.Duration) {
 	for _, l := range []*link{&h.egress, &h.ingress} {
 		l.bytesPerSecond, l.queueSize = bytesPerSecond, max(minQueueSize, bytesPerSecond*queueDuration.Seconds())
 	}
+}
+
+// SetPacketRate limits what the host sends to packetsPerSecond of any size, behind a queue that holds queueDuration of traffic.
+func (h *Host) SetPacketRate(packetsPerSecond float64, queueDuration time.Duration) {
+	const maxPacketSize = 1514
+	h.network.mutex.Lock()
+	defer h.network.mutex.Unlock()
+	l := &h.egress
+	l.bytesPerSecond, l.minPacketSize = packetsPerSecond*maxPacketSize, maxPacketSize
+	l.queueSize = max(minQueueSize, l.bytesPerSecond*queueDuration.Seconds())
 }
 
 // Stall holds the host's new packets in its queues for duration.
