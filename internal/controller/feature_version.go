@@ -49,8 +49,8 @@ func (c *controller) raiseFeatureVersion(ctx context.Context, request *holdfastv
 		return response, nil
 	}
 	agents, err := c.checkFeatureSupport(ctx, target)
-	// An agent has no session during a handover, so one check could miss it.
-	if err == nil && summarizeAgents(agents, maxListedAgents).UnconnectedCount > 0 {
+	// An agent has no session during a handover, so one check could miss it. It is stale until its first report after an adoption.
+	if first := summarizeAgents(agents, maxListedAgents); err == nil && first.UnconnectedCount+first.StaleCount > 0 {
 		if err = wait.Sleep(ctx, handoverAllowance); err == nil {
 			agents, err = c.checkFeatureSupport(ctx, target)
 		}

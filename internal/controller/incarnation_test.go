@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 )
@@ -50,4 +52,25 @@ func TestSwitchOfAnEarlierIncarnationIsNeverCurrent(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRaiseSucceedsRightAfterAnAdoption(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3})
+	f.startFleet(1)
+	f.requireNoError(f.fleet.WaitForVersion(f.ctx, f.apply(
+		intenttest.Put(&holdfastv1.Network{Id: "public", Tenant: "acme", Cidrs: []string{"198.51.100.0/24"}, Shared: true, Provider: &holdfastv1.Provider{PhysicalNetwork: "internet"}}),
+		intenttest.Put(&holdfastv1.Port{Id: "foreign", Network: "public", Tenant: "guest", Hypervisor: "hv-0", Mac: "02:00:00:00:01:00", Ips: []string{"198.51.100.10"}}))))
+	// A stall of over a second rightly causes a refusal, so the test has a few attempts.
+	var err error
+	for range 3 {
+		f.restoreOnlyController()
+		f.waitForStatus(f.Controllers[0], func(status *holdfastv1.GetStatusResponse) bool { return status.Agents.HeldCount == 1 })
+		service := f.dial(f.Controllers[0])
+		mustCall(f, service.Adopt, &holdfastv1.AdoptRequest{})
+		if err = getCallError(f, service.RaiseFeatureVersion, &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: intent.FeatureVersion4, DryRun: true}); err == nil {
+			break
+		}
+	}
+	f.requireNoError(err)
 }
