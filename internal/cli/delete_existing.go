@@ -164,7 +164,7 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 			return writeResult{}, err
 		}
 	}
-	isRecorded := o.needsRecordedVersions(request)
+	isRecorded, nextReadIndex := o.needsRecordedVersions(request), 0
 	var versions []uint64
 	var conflict error
 	for attemptIndex, deadline := 0, time.Now().Add(o.timeout); ; attemptIndex++ {
@@ -172,7 +172,9 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 		switch {
 		case !isRecorded: // After a conflict the targets are being written, so the reads must be recent.
 			versions, err = o.readVersions(items, conflict != nil)
-		case conflict == nil:
+		case attemptIndex == nextReadIndex:
+			// A conflict names one target, and a read costs one request for each, so reads follow at attempts 4, 16, 64 and so on.
+			nextReadIndex = 4 * max(1, attemptIndex)
 			versions, err = o.readRecordedVersions(request, items, attemptIndex)
 		default:
 			err = updateVersion(versions, conflict)
