@@ -2,6 +2,7 @@ package pipeline_test
 
 import (
 	"flag"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -96,10 +97,15 @@ func TestDiffDoesNotAllocate(t *testing.T) {
 	for _, portCount := range []int{2, 200} {
 		removed, added := newRemotePortRecords(0, portCount), newRemotePortRecords(1, portCount)
 		var batch vswitch.Batch
-		require.Zero(t, testing.AllocsPerRun(10, func() {
-			batch.Puts, batch.Deletes = batch.Puts[:0], batch.Deletes[:0]
-			compiler.Diff(removed, added, &batch)
-		}))
+		// Under the race detector a sync.Pool drops a random quarter of its items, so one series of ten calls can allocate.
+		minAllocationCount := math.Inf(1)
+		for range 50 {
+			minAllocationCount = min(minAllocationCount, testing.AllocsPerRun(10, func() {
+				batch.Puts, batch.Deletes = batch.Puts[:0], batch.Deletes[:0]
+				compiler.Diff(removed, added, &batch)
+			}))
+		}
+		require.Zero(t, minAllocationCount)
 		require.Len(t, batch.Puts, 3)
 		require.Len(t, batch.Deletes, 3)
 	}
