@@ -2,15 +2,18 @@ package monitor
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"html"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -80,14 +83,23 @@ func renderWithUser(t *testing.T, answerCount int32) (document string) {
 	for index := range 150 {
 		status.Agents.Maintenance = append(status.Agents.Maintenance, fmt.Sprint("hv-", index))
 	}
+	now := time.Now()
 	handler := NewHandler(Config{
-		Metrics: NewMetrics(func(Scrape) {}), History: recordFailover(time.Now().Add(-10*time.Second), "first"),
+		Metrics: NewMetrics(func(Scrape) {}), History: recordFailover(now.Add(-10*time.Second), "first"),
 		GetStatus: func(context.Context) *holdfastv1.GetStatusResponse { return status },
 	})
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/status.json" && requestCount.Add(1) > answerCount {
 			panic(http.ErrAbortHandler)
+		}
+		if request.URL.Path == "/status.json" { // The history does not grow, so the clock must not advance while the browser starts.
+			recorder, fields := httptest.NewRecorder(), map[string]json.RawMessage{}
+			handler.ServeHTTP(recorder, request)
+			assert.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &fields))
+			fields["time_ms"] = strconv.AppendInt(nil, now.UnixMilli(), 10)
+			_ = json.NewEncoder(response).Encode(fields) // It fails only if the browser is gone.
+			return
 		}
 		if request.URL.Path != "/status.js" {
 			handler.ServeHTTP(response, request)
