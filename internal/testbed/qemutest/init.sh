@@ -22,6 +22,11 @@ mount -t overlay -o lowerdir=/host/tmp,upperdir=/host/run/upper,workdir=/host/ru
 status=0
 # In the first 10 s of the monotonic clock, ovs-vswitchd 3.1.0 counts 0 CPUs and then loses every upcall.
 # A time namespace is no remedy: its offset makes each datapath flow seem idle, and so expire at once.
-while [ "$(cut -d . -f 1 /host/proc/uptime)" -lt 10 ]; do sleep 0.2; done
+# The HPET counts them in real time, unlike the slowed time stamp counter.
+clock_source=/host/sys/devices/system/clocksource/clocksource0/current_clocksource
+echo hpet >$clock_source
+while [ "$(cut -d . -f 1 /host/proc/uptime)" -lt 10 ]; do usleep 20000; done
+echo tsc >$clock_source
+[ "$(cat $clock_source)" = tsc ]
 chroot /host /bin/sh -c "$(cat /job)" >/output/log 2>&1 || status=$?
 echo "$status" >/output/status

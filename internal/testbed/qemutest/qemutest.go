@@ -2,9 +2,8 @@
 // kernel features that the host may lack, such as the Open vSwitch datapath.
 //
 // The guest has no network device. It sees the host's file system read-only,
-// and has a tmpfs on /run, which holds $TMPDIR. Its one CPU is emulated, and
-// its clock advances by 1 ns for each instruction, and in real time while the CPU is idle.
-// So a timeout in the guest does not depend on the host's speed or load.
+// and has a tmpfs on /run, which holds $TMPDIR. Its one CPU is emulated and 10 to
+// 30 times slower than the host's, so its clock is slowed too. It tests function, not timing.
 package qemutest
 
 import (
@@ -29,6 +28,10 @@ import (
 // The default clock source, an emulated HPET, makes every clock read a system call.
 // Without address randomization, QEMU reuses the code that it translated for a program.
 const kernelParameters = "console=ttyS0 quiet panic=-1 tsc=reliable clocksource=tsc no_timer_check norandmaps mitigations=off cryptomgr.notests"
+
+// slowClockParameter states 20 GHz for the time stamp counter, which is the host's. At 2.5 GHz, a second in the guest then takes 8 s.
+// QEMU's -icount is no alternative: with it, version 7.2 can corrupt the guest's flags register.
+const slowClockParameter = "tsc_early_khz=20000000"
 
 // coresPerGuest covers a guest's CPU and QEMU's threads for file access.
 const coresPerGuest = 2
@@ -58,9 +61,9 @@ func Run(t *testing.T, test func(t *testing.T), environment ...string) {
 	require.NoError(t, kernel.writeInitrd(initrd, initScript, buildJob(t, environment), "virtio_pci", "9pnet_virtio", "9p"))
 	// QEMU's option parser reads a doubled comma as a comma.
 	outputOption := strings.ReplaceAll(outputDirectory, ",", ",,")
-	command := exec.CommandContext(t.Context(), "qemu-system-x86_64", "-accel", "tcg", "-icount", "shift=0", "-m", "2048",
+	command := exec.CommandContext(t.Context(), "qemu-system-x86_64", "-accel", "tcg", "-m", "2048",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
-		"-kernel", kernel.image, "-initrd", initrd, "-append", kernelParameters,
+		"-kernel", kernel.image, "-initrd", initrd, "-append", kernelParameters+" "+slowClockParameter,
 		"-virtfs", "local,path=/,mount_tag=root,security_model=none,readonly=on,multidevs=remap",
 		"-virtfs", "local,path="+outputOption+",mount_tag=output,security_model=none")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -115,8 +118,8 @@ func buildJob(t *testing.T, environment []string) string {
 	words := append([]string{"env", ovstest.GuestVariable + "=true", "CI=true", "TMPDIR=/run/tmp", "PATH=" + os.Getenv("PATH")}, environment...)
 	words = append(words, executable, "-test.v", "-test.run="+buildRunPattern(t.Name(), flag.Lookup("test.run").Value.String()))
 	if deadline, hasDeadline := t.Deadline(); hasDeadline {
-		// The guest times out first, so that its stack traces are reported.
-		words = append(words, fmt.Sprint("-test.timeout=", time.Until(deadline)*8/10))
+		// The guest times out first on its slow clock, so that its stack traces are reported.
+		words = append(words, fmt.Sprint("-test.timeout=", time.Until(deadline)/10))
 	}
 	flag.Visit(func(option *flag.Flag) {
 		if !strings.HasPrefix(option.Name, "test.") || option.Name == "test.short" || option.Name == "test.skip" {
