@@ -10,4 +10,6 @@
 
 **Tests.** `TestFloatingIPDisplacesTheHolderOfAVirtualIP`, `TestRemovedPairIsNotAnsweredInAProviderNetwork` and `TestVirtualIPPassesToAPhysicalMachine` each failed without the fixes.
 
-**Cost.** A switch no longer answers a physical machine that announces a port's IP; it still answers a probe. The raise replaces the neighbor flow of each floating IP. A learned flow ends at the agent's next tick, up to a second after the write.
+**The takeover was incomplete.** Another tester, a model, showed that a hypervisor that had missed the announcement kept the former holder, and that one without a learned flow could not resolve the address at all. The agent asked the physical network only from a floating IP. It now also asks from a local port's IP, if it has no flow or the holder has missed a probe. Those repetitions end after a minute, because every hypervisor of the network would otherwise broadcast for a virtual IP that nobody holds. `TestRestartedAgentFindsAVirtualIPAtAPhysicalMachine` and the extended `TestVirtualIPPassesToAPhysicalMachine` failed without that. A hypervisor whose only ports there are migrating does not ask.
+
+**Cost.** Each hypervisor that knows a physical holder asks for it every 31 s. A switch no longer answers a physical machine that announces a port's IP; it still answers a probe. The raise replaces the neighbor flow of each floating IP. A learned flow ends at the agent's next tick, up to a second after the write.
