@@ -11,3 +11,5 @@
 **Test.** `TestUnansweredInboundConnectionIsSentOnlyAtTheStartOfAMigration`.
 
 **Cost.** After such a restart, an unanswered inbound entry from before the migration is not sent again.
+
+**Left open.** A second tester, a model, stopped the source's agent before the migration began, and moved the guest although `--wait` had failed. If the migration has ended when the agent returns, it [transfers](move-without-target.md) as after any move, and that transfer now omits unanswered inbound entries (`TestUnansweredInboundConnectionIsNotInstalled`). If the migration is still open, its next pass is truly the first. A view does not say when a migration began, and the target's flows always commit with `force`. The userspace datapath does not report whether UDP was answered, so there it needs no stopped agent. `TestUDPThatOpensOnAMigrationTargetKeepsItsDirection` is an expected failure.

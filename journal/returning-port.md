@@ -11,3 +11,9 @@
 **Test.** `TestPortThatReturnsGetsItsConnectionsBack`.
 
 **Cost.** On `netdev` such a return turns the [sequence check](tcp-sequence-check.md) off like a move. After 48 s the list is gone, and the direction is lost.
+The list is only in memory, so a restart of the agent during the absence loses it too.
+
+**Two defects of the first version,** found by a second tester, a model:
+
+- It installed the whole list in one pass, and turned the sequence check off only in the next. With 9,000 connections, probes failed for 30 s. A pass now installs 224 and completes them itself (`TestEachPassCompletesTheEntriesOfAReturnedPort`).
+- A second departure replaced a list that was not yet installed, and only 6 and 8 of 24 downloads continued. The two are now merged, or the first zone is kept if it is not yet listed (`TestPortThatReturnsTwiceGetsItsConnectionsBack`).

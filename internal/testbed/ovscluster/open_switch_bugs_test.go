@@ -5,15 +5,19 @@ import (
 	"encoding/binary"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 )
 
 // Open vSwitch keeps the OpenFlow port of an interface that one transaction deletes and adds again, as libvirt does with a leftover one.
@@ -83,5 +87,32 @@ func TestDownloadSurvivesARestartOfTheUserspaceDatapath(t *testing.T) {
 		require.NoError(t, g.site.hosts[0].StartSwitch())
 		g.waitForPing(t, g.peer)
 		require.True(t, canSend(g.serverEnd, g.downloadEnd, 6*silenceDuration), "the download has stalled")
+	})
+}
+
+// The source has an inbound entry from the copy of a reply, and cannot tell it from one that is older than the migration.
+func TestUDPThatOpensOnAMigrationTargetKeepsItsDirection(t *testing.T) {
+	knownbug.ExpectFailure(t, "the deleted rule has not cut its connection", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		g := newMovingGuest(t)
+		g.site.applyIntent(t, intenttest.Put(&holdfastv1.SecurityRule{Id: "guest-udp", SecurityGroup: "guest", Direction: "ingress", Protocol: "udp"}))
+		g.site.Agents[0].Kill()
+		g.port.MigrationTarget = "hv-1"
+		_, err := g.site.Commit(g.site.ctx, intenttest.Put(g.port))
+		require.NoError(t, err)
+		g.switchLink(t)
+		client, server := g.openEndpoint(t, g.ip, 4000), g.peer.openEndpoint(t, g.peer.ip, 5000)
+		countInboundEntries := func(hostIndex int) int {
+			return strings.Count(g.site.hosts[hostIndex].MustRun(t, "ovs-appctl dpctl/dump-conntrack"), "udp,orig=(src=10.0.1.11,")
+		}
+		client.requireExchange(t, server)
+		ovstest.WaitUntil(t, "the source has an entry from a copy", func() bool { return server.canReach(t, client, silenceDuration) && countInboundEntries(0) > 0 })
+		require.NoError(t, g.site.Agents[0].Start())
+		// The bug needs one transfer. Without it, the wait ends at deadline.
+		for deadline := time.Now().Add(deliveryTimeout); countInboundEntries(1) == 0 && time.Now().Before(deadline); {
+			time.Sleep(50 * time.Millisecond)
+		}
+		g.site.applyIntent(t, intenttest.Delete(intent.KindSecurityRule, "guest-0"))
+		require.False(t, client.canReach(t, server, deliveryTimeout), "the deleted rule has not cut its connection")
 	})
 }

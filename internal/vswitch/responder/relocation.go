@@ -28,6 +28,8 @@ const (
 	maxListedZoneCount = 8
 	// maxSentBatchCount, for each pass, stays well below the receivers' meters.
 	maxSentBatchCount = 16
+	// maxReturnedBatchCount, for each pass, bounds how long the entries of ports that have returned await AcceptAnySequence.
+	maxReturnedBatchCount = 4
 )
 
 // Zones is what a Relocation needs of a switch's conntrack zones.
@@ -114,8 +116,14 @@ func (r *Relocation) ReadPorts() {
 	}
 	for identity, port := range r.residents {
 		// A slot that has another port was flushed for it. A port that has already returned has another slot.
-		if !migrating[identity] && local.ports[port.slot] == nil {
+		if migrating[identity] || local.ports[port.slot] != nil {
+			continue
+		}
+		// The port can leave again before the connections of its earlier departure are installed.
+		if earlier := r.departures[identity]; earlier == nil {
 			r.departures[identity] = &departure{residentPort: port}
+		} else if earlier.isListed {
+			r.departures[identity] = &departure{residentPort: port, batches: earlier.batches}
 		}
 	}
 	maps.DeleteFunc(r.departures, func(identity portIdentity, _ *departure) bool { return migrating[identity] })
@@ -189,20 +197,18 @@ func (r *Relocation) retainZones() {
 
 // RunPass lists the connections of ports that have left, sends those that are due, and completes the received ones.
 func (r *Relocation) RunPass(now time.Time) (err error) {
-	if len(r.filledZones) > 0 {
-		if err = r.zones.AcceptAnySequence(slices.Collect(maps.Keys(r.filledZones))); err == nil {
-			clear(r.filledZones)
-		}
-	}
-	err = errors.Join(err, r.reportArrivals(now), r.listDepartures())
-	sentCount := 0
+	err = errors.Join(r.acceptSequences(), r.reportArrivals(now), r.listDepartures())
+	sentCount, returnedCount := 0, 0
 	for identity, departed := range r.departures {
 		switch returned, hasReturned := r.residents[identity]; {
-		case hasReturned && departed.isListed:
-			if r.zones.IsZonePrepared(returned.slot) {
-				connections := slices.Concat(slices.Collect(maps.Values(departed.batches))...)
+		case hasReturned && departed.isListed && len(departed.batches) > 0:
+			for index, connections := range departed.batches {
+				if returnedCount == maxReturnedBatchCount || !r.zones.IsZonePrepared(returned.slot) {
+					break
+				}
 				err = errors.Join(err, r.installConnections(returned.slot, relocationMessage{portIdentity: identity, connections: connections}))
-				delete(r.departures, identity)
+				delete(departed.batches, index)
+				returnedCount++
 			}
 		case !departed.isListed || now.Before(departed.nextAttempt) || sentCount >= maxSentBatchCount:
 		case len(departed.batches) == 0 || RelocationInterval<<departed.attemptCount > 2*maxRelocationInterval:
@@ -212,6 +218,15 @@ func (r *Relocation) RunPass(now time.Time) (err error) {
 			sentCount, err = sentCount+count, errors.Join(err, sendErr)
 			departed.nextAttempt = now.Add(min(RelocationInterval<<departed.attemptCount, maxRelocationInterval))
 			departed.attemptCount++
+		}
+	}
+	return errors.Join(err, r.acceptSequences())
+}
+
+func (r *Relocation) acceptSequences() (err error) {
+	if len(r.filledZones) > 0 {
+		if err = r.zones.AcceptAnySequence(slices.Collect(maps.Keys(r.filledZones))); err == nil {
+			clear(r.filledZones)
 		}
 	}
 	return err
@@ -237,12 +252,28 @@ func (r *Relocation) listDepartures() (err error) {
 	defer r.retainZones()
 	connections, err := r.zones.ListConnections(zones)
 	for _, departed := range listed {
+		merged := mergeConnections(slices.Concat(slices.Collect(maps.Values(departed.batches))...), connections[departed.slot])
 		departed.batches = map[uint32][]vswitch.TrackedConnection{}
-		for batch := range slices.Chunk(connections[departed.slot], connectionsPerMessage) {
+		for batch := range slices.Chunk(merged, connectionsPerMessage) {
 			departed.batches[uint32(len(departed.batches))+1] = batch
 		}
 	}
 	return err
+}
+
+// mergeConnections prefers an entry of earlier, because one of later may have taken its first sender for the opener.
+func mergeConnections(earlier, later []vswitch.TrackedConnection) []vswitch.TrackedConnection {
+	isKnown := map[vswitch.Connection]bool{}
+	for _, c := range earlier {
+		isKnown[vswitch.Connection{Protocol: c.Protocol, Source: c.Source, Destination: c.Destination}] = true
+		isKnown[vswitch.Connection{Protocol: c.Protocol, Source: c.Destination, Destination: c.Source}] = true
+	}
+	for _, c := range later {
+		if !isKnown[vswitch.Connection{Protocol: c.Protocol, Source: c.Source, Destination: c.Destination}] {
+			earlier = append(earlier, c)
+		}
+	}
+	return earlier
 }
 
 // sendDeparture sends up to maxBatchCount batches, and asks for the location while that is unknown or does not answer.
@@ -324,7 +355,9 @@ func (r *Relocation) installConnections(slot uint16, message relocationMessage) 
 		r.filter.updateTable(r.responder.cache.reader)
 	}
 	for _, connection := range message.connections {
-		if r.filter.isObsolete(r.local.ports[slot], connection.Connection) {
+		// An agent that has missed a whole migration has such inbound entries from the copies of replies.
+		port := r.local.ports[slot]
+		if connection.IsUnanswered && !port.mayHoldAddress(entry.NewIP(connection.Source.Addr())) || r.filter.isObsolete(port, connection.Connection) {
 			continue
 		}
 		if connection.Protocol == flow.ProtocolTCP {

@@ -27,6 +27,8 @@ type relocationHost struct {
 	// installedCount is the number of packets in the original direction that it has committed.
 	installedCount, sentCount int
 	isUnprepared              bool
+	// acceptedCount is installedCount at the last call of AcceptAnySequence.
+	acceptedCount int
 	// rules has those of the port's group.
 	rules []entry.Rule
 	// peers is empty unless a test needs a rendezvous.
@@ -52,9 +54,14 @@ func (h *relocationHost) SendPacket(_ uint32, actions []flow.Action, frame []byt
 func (h *relocationHost) ListConnections([]uint16) (map[uint16][]vswitch.TrackedConnection, error) {
 	return map[uint16][]vswitch.TrackedConnection{1: h.connections}, nil
 }
-func (h *relocationHost) AcceptAnySequence([]uint16) error { return nil }
-func (h *relocationHost) RetainZones(zones []uint16)       { h.retained = zones }
-func (h *relocationHost) IsZonePrepared(uint16) bool       { return !h.isUnprepared }
+
+func (h *relocationHost) AcceptAnySequence([]uint16) error {
+	h.acceptedCount = h.installedCount
+	return nil
+}
+
+func (h *relocationHost) RetainZones(zones []uint16) { h.retained = zones }
+func (h *relocationHost) IsZonePrepared(uint16) bool { return !h.isUnprepared }
 
 const formerHost, contactHost, newHost entry.IP = 1, 2, 3
 
@@ -165,11 +172,53 @@ func TestPortThatReturnsGetsItsConnectionsBack(t *testing.T) {
 		runPasses(t, hosts, &now, time.Second, nil)
 		require.Zero(t, h.installedCount, "the zone's flush is still to come")
 		h.isUnprepared = false
-		runPasses(t, hosts, &now, time.Second, nil)
+		runPasses(t, hosts, &now, 10*time.Second, nil)
 		require.Equal(t, movedConnectionCount, h.installedCount, "after %s", absence)
 		require.Empty(t, h.departures)
 		require.Equal(t, []uint16{2}, h.retained)
 	}
+}
+
+func TestEachPassCompletesTheEntriesOfAReturnedPort(t *testing.T) {
+	h := newRelocationHosts()[formerHost]
+	for index := range h.connections {
+		h.connections[index].Protocol = flow.ProtocolTCP
+	}
+	h.slot = 2
+	h.setView(formerHost, 7)
+	require.NoError(t, h.RunPass(time.Now()))
+	require.Positive(t, h.installedCount)
+	require.LessOrEqual(t, h.installedCount, 2*maxReturnedBatchCount*connectionsPerMessage, "TCP has two packets in its original direction")
+	require.Equal(t, h.installedCount, h.acceptedCount)
+}
+
+// The mock lists the connections only in the zone of the first slot.
+func TestPortThatReturnsTwiceGetsItsConnectionsBack(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Second} {
+		hosts, now := newRelocationHosts(), time.Now()
+		h := hosts[formerHost]
+		h.isUnprepared = true
+		for _, slot := range []uint16{2, 3} {
+			h.slot = slot
+			h.setView(formerHost, 7)
+			runPasses(t, hosts, &now, pause, nil)
+		}
+		h.isUnprepared = false
+		runPasses(t, hosts, &now, 10*time.Second, nil)
+		require.Equal(t, movedConnectionCount, h.installedCount, "after pauses of %s", pause)
+	}
+}
+
+func TestUnansweredInboundConnectionIsNotInstalled(t *testing.T) {
+	h := newRelocationHosts()[formerHost]
+	h.addRecord(entry.PartitionRules, entry.Rule{}.Encode())
+	outbound := vswitch.TrackedConnection{Connection: h.connections[0].Connection, IsUnanswered: true}
+	inbound := outbound
+	inbound.Source, inbound.Destination, inbound.Mark = outbound.Destination, outbound.Source, 7
+	require.NoError(t, h.installConnections(1, relocationMessage{connections: []vswitch.TrackedConnection{inbound}}))
+	require.Zero(t, h.installedCount)
+	require.NoError(t, h.installConnections(1, relocationMessage{connections: []vswitch.TrackedConnection{outbound}}))
+	require.Equal(t, 1, h.installedCount)
 }
 
 func TestPortThatIsCreatedAgainGetsNoConnection(t *testing.T) {
