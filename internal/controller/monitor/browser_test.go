@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"html"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -88,10 +89,19 @@ func renderWithUser(t *testing.T, answerCount int32) (document string) {
 		Metrics: NewMetrics(func(Scrape) {}), History: recordFailover(now.Add(-10*time.Second), "first"),
 		GetStatus: func(context.Context) *holdfastv1.GetStatusResponse { return status },
 	})
+	// The history does not advance, so a document from after the browser's start, which can take seconds, would show a gap.
+	recorded := httptest.NewRecorder()
+	handler.ServeHTTP(recorded, httptest.NewRequest(http.MethodGet, "http://127.0.0.1/status.json", nil))
+	require.Equal(t, http.StatusOK, recorded.Code)
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/status.json" && requestCount.Add(1) > answerCount {
-			panic(http.ErrAbortHandler)
+		if request.URL.Path == "/status.json" {
+			if requestCount.Add(1) > answerCount {
+				panic(http.ErrAbortHandler)
+			}
+			maps.Copy(response.Header(), recorded.Header())
+			_, _ = response.Write(recorded.Body.Bytes()) // The test shows a failure.
+			return
 		}
 		if request.URL.Path == "/status.json" { // The history does not grow, so the clock must not advance while the browser starts.
 			recorder, fields := httptest.NewRecorder(), map[string]json.RawMessage{}
