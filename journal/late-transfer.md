@@ -19,7 +19,7 @@ All but the last were rejected by reasoning.
 
 **Fix.** The receiving agent compiles its view and follows each entry through it with package `trace`, so the owners and the rules are not implemented twice. It skips an entry of former owners, and UDP that the rules deny. Any other UDP entry admits the packets of a connection that it replaces. Denied TCP is installed, because that cuts it.
 
-The first version installed UDP if either end, taken as the port's, was admitted. A second tester, a model, showed that a pair which contains the peer then let an old inbound entry pass for an outbound one. An own IP now decides, and between two addresses of pairs the rules must admit both directions (`TestWidePairMakesNoInboundConnectionPassForAnOutboundOne`). Other such UDP is not transferred.
+The first version installed UDP if either end, taken as the port's, was admitted. A second tester, a model, showed that a pair which contains the peer then let an old inbound entry pass for an outbound one. An own IP now decides. Requiring both directions for all other such entries lost live connections with other ports, as that tester showed next, so another port's IP decides too. Only without either must the rules admit both directions (`TestWidePairMakesNoInboundConnectionPassForAnOutboundOne`). Other such UDP is not transferred.
 
 **Tests.** `TestLateTransferReplacesNoLiveConnection` with real packets, and `TestObsoleteConnectionsAreNotInstalled`. The differential test's oracle had permitted any moved state at any later time. It now permits none of former owners, no denied UDP, and nothing from a minute after the move.
 

@@ -160,6 +160,12 @@ func (w world) isAdmitted(portID string, connection tuple) bool {
 	isClient, isServer := slices.Contains(port.GetIps(), connection.client.Addr().String()), slices.Contains(port.GetIps(), connection.server.Addr().String())
 	if !isClient && !isServer {
 		isClient, isServer = isInPair(connection.client.Addr()), isInPair(connection.server.Addr())
+		// Between two such addresses, the agent may take either for the peer's if a port has it.
+		hasOwner := func(address netip.AddrPort) bool { return w.findOwner(w.getTenant(port), address.Addr()) != nil }
+		if isClient && isServer && (hasOwner(connection.server) && len(w.findAdmittingRules(portID, "egress", connection)) > 0 ||
+			hasOwner(connection.client) && len(w.findAdmittingRules(portID, "ingress", connection)) > 0) {
+			return true
+		}
 	}
 	return port.GetPortSecurityDisabled() ||
 		(!isClient || len(w.findAdmittingRules(portID, "egress", connection)) > 0) && (isClient && !isServer || len(w.findAdmittingRules(portID, "ingress", connection)) > 0)

@@ -351,13 +351,15 @@ func (r *Relocation) handleAnswer(answer relocationMessage, now time.Time) {
 }
 
 func (r *Relocation) installConnections(slot uint16, message relocationMessage) error {
-	if len(message.connections) > 0 {
-		r.filter.updateTable(r.responder.cache.reader)
+	if len(message.connections) == 0 {
+		return nil
 	}
+	r.filter.updateTable(r.responder.cache.reader)
+	port := r.local.ports[slot]
+	network := r.responder.readNetworkView(port.network)
 	for _, connection := range message.connections {
 		// An agent that has missed a whole migration has such inbound entries from the copies of replies.
-		port := r.local.ports[slot]
-		if connection.IsUnanswered && !port.mayHoldAddress(entry.NewIP(connection.Source.Addr())) || r.filter.isObsolete(port, connection.Connection) {
+		if connection.IsUnanswered && !port.mayHoldAddress(entry.NewIP(connection.Source.Addr())) || r.filter.isObsolete(port, network, connection.Connection) {
 			continue
 		}
 		if connection.Protocol == flow.ProtocolTCP {

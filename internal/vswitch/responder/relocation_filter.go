@@ -29,7 +29,7 @@ func (f *connectionFilter) updateTable(readView vswitch.ViewReader) {
 
 // isObsolete reports whether an address of connection has another owner now, or whether it is UDP that the rules of port deny.
 // Denied TCP keeps its entry, which cuts it: a segment in mid-stream opens no new connection, but a datagram can.
-func (f *connectionFilter) isObsolete(port *localPort, connection vswitch.Connection) bool {
+func (f *connectionFilter) isObsolete(port *localPort, network *networkView, connection vswitch.Connection) bool {
 	original := trace.Tuple{
 		SourceIP: entry.NewIP(connection.Source.Addr()), DestinationIP: entry.NewIP(connection.Destination.Addr()),
 		Protocol: connection.Protocol, SourcePort: connection.Source.Port(), DestinationPort: connection.Destination.Port(),
@@ -38,6 +38,12 @@ func (f *connectionFilter) isObsolete(port *localPort, connection vswitch.Connec
 	isSource, isDestination := slices.Contains(port.ips, original.SourceIP), slices.Contains(port.ips, original.DestinationIP)
 	if !isSource && !isDestination {
 		isSource, isDestination = port.mayHoldAddress(original.SourceIP), port.mayHoldAddress(original.DestinationIP)
+		// An address with an owner is another port's, unless that only reserves a virtual IP in the port's network.
+		isPeer := func(ip entry.IP, owner entry.Owner) bool { return owner != 0 && network.getMinPrefixLength(ip) != 32 }
+		isSourcePeer, isDestinationPeer := isPeer(original.SourceIP, entry.Owner(connection.Mark>>16)), isPeer(original.DestinationIP, entry.Owner(connection.Mark))
+		if isSource && isDestination && isSourcePeer != isDestinationPeer {
+			isSource, isDestination = isDestinationPeer, isSourcePeer
+		}
 	}
 	status := f.table.CheckConnection(port.slot, original, connection.Mark, !isSource)
 	if isSource && isDestination {

@@ -343,11 +343,15 @@ func TestObsoleteConnectionsAreNotInstalled(t *testing.T) {
 
 func TestWidePairMakesNoInboundConnectionPassForAnOutboundOne(t *testing.T) {
 	own, inPair, remote := netip.AddrPortFrom(localIP.Addr(), 5000), netip.AddrPortFrom(virtualIP.Addr(), 5000), netip.MustParseAddrPort("10.0.0.200:5000")
+	bound, reserved := netip.MustParseAddrPort("10.0.0.3:5000"), netip.MustParseAddrPort("10.0.0.4:5000")
 	for connection, expectedCount := range map[vswitch.Connection]int{
+		{Source: inPair, Destination: bound, Mark: 8}: 1, {Source: bound, Destination: inPair, Mark: 8 << 16}: 0, {Source: remote, Destination: reserved, Mark: 9}: 0,
 		{Source: own, Destination: remote}: 1, {Source: remote, Destination: own}: 0, {Source: remote, Destination: inPair}: 0,
 	} {
 		h := newRelocationHosts()[formerHost]
 		h.addRecord(entry.PartitionLocalPorts, entry.PortAddressPair{Slot: 1, MAC: localMAC}.Encode())
+		h.addRecord(entry.PartitionNetwork, entry.Neighbor{IP: entry.NewIP(bound.Addr()), MAC: remoteMAC, Owner: 8}.Encode())
+		h.addRecord(entry.PartitionNetwork, entry.Neighbor{IP: entry.NewIP(reserved.Addr()), MAC: remoteMAC + 1, Owner: 9}.Encode())
 		h.ReadPorts()
 		connection.Protocol = flow.ProtocolUDP
 		require.NoError(t, h.installConnections(1, relocationMessage{connections: []vswitch.TrackedConnection{{Connection: connection}}}))
