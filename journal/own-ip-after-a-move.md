@@ -8,6 +8,8 @@
 
 **Failed attempt.** A first version took the answer for one to a probe. An answer from the port's MAC then delayed a change of that MAC by 2 s, which `TestPortUsesItsOwnIPFromAnotherMACInAProviderNetwork` showed. An answer from another MAC now only causes the usual probe.
 
+**A regression.** Another tester, a model, showed that a guest with 8 IPs and 6 devices answered with 288 packets at once. The port's meter dropped some, and the agent installed a wrong MAC. The agent now asks for one IP in each tick, and probes it once, only if the port's MAC has not answered. `TestOwnIPsAreAskedInTurnAndProbedOnce` failed without that.
+
 **Test.** `TestOwnIPAtAnotherMACFollowsAMoveWithoutATarget` failed without the fix.
 
-**Cost.** One ARP request every 64 s for each such IP, which includes every port without port security. A guest that ignores senders outside its subnet still has to send ARP first.
+**Cost.** One ARP request every 64 s for each such port, which includes every port without port security. A guest that ignores senders outside its subnet still has to send ARP first.

@@ -163,11 +163,13 @@ func (r *Responder) announcePlacements(local *localView, isTick bool) (err error
 			state.age++
 		}
 		placements[current] = placementState{state.age, port.isMigrating()}
+		if current.IP == 0 && (isNew || isTick) {
+			err = errors.Join(err, r.askForOwnIP(local, port, state.age))
+		}
 		switch {
 		case !isNew && (!isTick || !isAnnouncementDue(state.age)):
 		case current.IP == 0:
 			unconfirmed[current.Network] = unconfirmed[current.Network] || state.age <= maxConfirmationAge
-			err = errors.Join(err, r.askForOwnIPs(local, port))
 		// Only the guest knows where a migrating port is. Either hypervisor can receive for its floating IP.
 		case !port.isMigrating() || current.Network != port.network && !port.migration.IsArriving:
 			err = errors.Join(err, r.sendToProvider(current.Network, encodeARPRequest(current.Neighbor, current.IP)))

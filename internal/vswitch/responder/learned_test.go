@@ -156,5 +156,48 @@ func TestAnswerFromThePortsMACDelaysNoChangeOfIt(t *testing.T) {
 	f.runTicks(t, 1)
 	require.Contains(t, f.frames, encodeARPRequest(asker, localIP))
 	require.Empty(t, f.exchange(t, flow.RequestPortARP, encodeARPReply(Neighbor{1, localIP, localMAC}, asker)))
-	require.Equal(t, [][]byte{encodeProbe(localIP)}, f.exchange(t, flow.RequestPortARP, encodeARPReply(Neighbor{1, localIP, otherMAC}, asker)))
+	require.Equal(t, [][]byte{encodeProbe(localIP)}, f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, localIP, otherMAC}, gatewayIP)))
+}
+
+func TestOwnIPsAreAskedInTurnAndProbedOnce(t *testing.T) {
+	const ipCount, otherMAC = 8, 0x02aa00000001
+	f, asker := newFixture(), Neighbor{IP: flow.FallbackServerIP, MAC: agentMAC}
+	f.deleteRecords(entry.KindHost)
+	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+	f.addRecord(entry.PartitionLocalPorts, entry.PortAddressPair{Slot: 1}.Encode())
+	for ip := localIP + 1; ip < localIP+ipCount; ip++ {
+		f.addRecord(entry.PartitionLocalPorts, entry.PortIP{Slot: 1, IP: ip, MAC: localMAC, IsSecondary: true}.Encode())
+	}
+	// runTick returns the frames of a tick, without the invitations to other agents.
+	runTick := func() [][]byte {
+		f.frames = nil
+		f.runTicks(t, 1)
+		return slices.DeleteFunc(f.frames, func(frame []byte) bool { return slices.Equal(frame, encodeProbe(0)) })
+	}
+	require.Equal(t, [][]byte{encodeARPRequest(asker, localIP)}, runTick())
+	for index, macs := range [][]entry.MAC{{otherMAC, localMAC, otherMAC + 1}, {otherMAC, otherMAC + 1}} {
+		ip := localIP + entry.IP(index)
+		for _, mac := range macs {
+			require.Empty(t, f.exchange(t, flow.RequestPortARP, encodeARPReply(Neighbor{1, ip, mac}, asker)))
+		}
+		expected := [][]byte{encodeARPRequest(asker, ip+1)}
+		if !slices.Contains(macs, localMAC) {
+			expected = append(expected, encodeProbe(ip))
+		}
+		require.ElementsMatch(t, expected, runTick())
+	}
+}
+
+func TestDeletedFloatingIPReleasesItsAddress(t *testing.T) {
+	f := newFixture()
+	f.deleteRecords(entry.KindHost)
+	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+	f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
+	f.addRecord(entry.PartitionNetwork, entry.Neighbor{IP: virtualIP, Owner: 1, Role: entry.RoleFloating}.Encode())
+	f.exchange(t, flow.RequestResolve, []byte("waiting packet"))
+	f.runTicks(t, 1)
+	require.Equal(t, []entry.MAC{entry.GetFloatingMAC(virtualIP)}, f.flows[virtualKey])
+	f.deleteRecords(entry.KindNeighbor)
+	f.runTicks(t, 1)
+	require.Empty(t, f.flows)
 }

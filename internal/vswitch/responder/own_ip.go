@@ -3,6 +3,7 @@ package responder
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -14,11 +15,10 @@ func (r *Responder) learnOwnIP(local *localView, port *localPort, sender Neighbo
 	key := flow.LearnedKey{Network: port.network, IP: sender.IP, Slot: port.slot}
 	_, hasOwnAnswer := r.ownAnswerTicks[key]
 	switch learned := r.learned[key.Network][key]; {
-	// An answer to askForOwnIPs only causes a probe, so that one from the port's MAC delays no later change of the MAC.
+	// An answer to askForOwnIP can only cause a probe, so that one from the port's MAC delays no later change of the MAC.
 	case isReply && target == flow.FallbackServerIP:
-		if sender.MAC == port.mac {
-			return nil
-		}
+		r.isAnsweredByPortMAC[key] = r.isAnsweredByPortMAC[key] || sender.MAC == port.mac
+		return nil
 	case sender.MAC == port.mac:
 		r.ownAnswerTicks[key] = r.tickCount
 		return r.putDelivery(local, port, sender)
@@ -32,14 +32,29 @@ func (r *Responder) learnOwnIP(local *localView, port *localPort, sender Neighbo
 	return r.sendToPort(port.slot, encodeProbe(sender.IP))
 }
 
-// askForOwnIPs finds the MACs at which a guest that has arrived without a migration has its port's IPs.
+// askForOwnIP finds the MACs at which a guest that has arrived without a migration, age ticks ago, has its port's IPs.
+// It asks for one at a time, because every device of the guest may answer, and all answers pass the port's meter.
 // It sends no probe, which a guest that is booting would take for an address conflict (RFC 5227, section 2.1.1).
-func (r *Responder) askForOwnIPs(local *localView, port *localPort) (err error) {
-	for _, ip := range port.ips {
-		if local.mayRedirectOwnIP(port, ip) && r.learned[port.network][flow.LearnedKey{Network: port.network, IP: ip, Slot: port.slot}] == nil {
-			err = errors.Join(err, r.sendToPort(port.slot, encodeARPRequest(Neighbor{IP: flow.FallbackServerIP, MAC: agentMAC}, ip)))
+func (r *Responder) askForOwnIP(local *localView, port *localPort, age int) error {
+	if len(port.ips) == 0 || !isAnnouncementDue(age/len(port.ips)) {
+		return nil
+	}
+	// The order of secondary IPs can differ between two reads of the view.
+	ip := slices.Sorted(slices.Values(port.ips))[age%len(port.ips)]
+	if !local.mayRedirectOwnIP(port, ip) || r.learned[port.network][flow.LearnedKey{Network: port.network, IP: ip, Slot: port.slot}] != nil {
+		return nil
+	}
+	return r.sendToPort(port.slot, encodeARPRequest(Neighbor{IP: flow.FallbackServerIP, MAC: agentMAC}, ip))
+}
+
+// probeOwnIPs sends one probe for each IP for which only other MACs than the port's have answered askForOwnIP.
+func (r *Responder) probeOwnIPs(local *localView) (err error) {
+	for key, isAnswered := range r.isAnsweredByPortMAC {
+		if port := local.ports[key.Slot]; !isAnswered && port != nil && port.network == key.Network && local.mayRedirectOwnIP(port, key.IP) {
+			err = errors.Join(err, r.sendToPort(key.Slot, encodeProbe(key.IP)))
 		}
 	}
+	clear(r.isAnsweredByPortMAC)
 	return err
 }
 

@@ -67,6 +67,8 @@ type Responder struct {
 	forgottenAges map[flow.LearnedKey]int
 	// ownAnswerTicks has the tickCount at which a guest has recently used its own IP from its port's MAC.
 	ownAnswerTicks map[flow.LearnedKey]int
+	// isAnsweredByPortMAC has the own IPs for which a guest has answered askForOwnIP since the last tick.
+	isAnsweredByPortMAC map[flow.LearnedKey]bool
 	// segments has the provider networks as they were last seen.
 	segments  map[uint32]entry.Provider
 	tickCount int
@@ -77,7 +79,7 @@ func New(target Switch, readView vswitch.ViewReader, learned []flow.Rule) *Respo
 	r := &Responder{
 		target: target, cache: viewCache{reader: readView}, learned: map[uint32]map[flow.LearnedKey]*learnedFlow{},
 		queries: map[flow.LearnedKey]*query{}, arrivalAges: map[uint32]int{}, forgottenAges: map[flow.LearnedKey]int{},
-		hasArrived: map[entry.PortMigration]bool{}, ownAnswerTicks: map[flow.LearnedKey]int{},
+		hasArrived: map[entry.PortMigration]bool{}, ownAnswerTicks: map[flow.LearnedKey]int{}, isAnsweredByPortMAC: map[flow.LearnedKey]bool{},
 	}
 	r.cache.reset()
 	r.adoptLearned(learned)
@@ -99,7 +101,7 @@ func (r *Responder) Tick() error {
 	if r.tickCount%repairInterval == 0 && r.mayNeedLearned(local) {
 		err = r.repairLearned()
 	}
-	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.announcePlacements(local, true))
+	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.probeOwnIPs(local), r.announcePlacements(local, true))
 }
 
 // HandlePacket returns only errors of the switch. It ignores a malformed packet.
