@@ -31,8 +31,10 @@ Reads alone were not enough: calls that a rate limit has delayed, and messages t
 
 A second reader, a model, then measured that a busy client's median read took 4 times as long merely because 900 watches were open, and 8 times beside 150 busy clients. Turns are therefore taken only for 1 s after 64 goroutines have waited per thread. In alternating runs beside the project's CI, on a host that lost about 8 cores, that build had an election in 4 of 8 runs, the one before in 2 of 4, and the one without turns in 2 of 2. At a load average of 114 to 167 it had one in all 8.
 
+A tester, also a model, then showed that 300 ordinary clients on 2 cores were enough to start the turns. Another client's concurrent reads took 3 to 5 s, and most failed, because its connection waited in the same queue and answered no ping. A connection's reads now wait for at most 250 ms at a time, and a turn ends after 20 ms, not after 20 sleeps. That ended the failures, but the median stayed at 1.6 to 3.8 s, so turns now also need 2,048 calls. The median was then 227 and 471 ms in two runs, against the tester's 266 to 382 ms for `7c16761`. That costs a part of the protection: in 8 alternating runs each on 3 cores, the floods caused an election in 2 before, in 5 with the bounded reads, and in 5 with both changes.
+
 **What is left.** The leader still stalled for about 65 ms in 2 of the table's last 8 runs, against 64 to 434 ms in every run before. In an execution trace of an earlier variant, the long runs were in allocations and flushes while the heap grew from 30 to 670 MB, which suggests page faults and collection. No turn can divide those, so elections still occur on a loaded host.
 
 **Cost.** The floods were served 5,600 to 8,000 times in 4 s, against 6,800 to 14,300. A client's urgent call waits with the other calls of its connection.
 
-**Tests.** `TestOnlyBusyConnectionsOfASaturatedProcessTakeTurns`. `TestCombinedFloodsCauseNoElection` stays an intermittent expected failure.
+**Tests.** `TestOnlyBusyConnectionsOfASaturatedProcessTakeTurns` and `TestPacedConnectionReachesAPingBeforeItsClientClosesIt`. `TestCombinedFloodsCauseNoElection` stays an intermittent expected failure.

@@ -13,7 +13,7 @@ import (
 const (
 	// A connection with minPacedCallCount calls in progress is paced during a flood, while all connections have minFloodCallCount.
 	minPacedCallCount = 4
-	minFloodCallCount = 256
+	minFloodCallCount = 2048
 	// A flood lasts until floodHoldDuration after floodBacklogPerThread goroutines have last waited for each thread
 	// or for a turn. A controller that is merely busy has shorter bursts, and turns would only delay its clients.
 	floodBacklogPerThread = 64
@@ -24,6 +24,9 @@ const (
 	maxRunnablePerThread = 4
 	maxPollCount         = 20
 	pollInterval         = time.Millisecond
+	// Once a connection's reads have waited for maxReadWait in all, they take no turns for as long. A client
+	// closes a connection that does not answer a PING within 2 s, and that may be queued behind any amount of data.
+	maxReadWait = 250 * time.Millisecond
 )
 
 // readPacer lets the reads, calls and stream messages of the connections with many calls take turns, at the rate at which the process can serve them.
@@ -59,16 +62,22 @@ func (p *readPacer) isFlooded() bool {
 	return now < p.floodEnd.Load()
 }
 
-func (p *readPacer) waitForTurn() {
+// waitForTurn returns without a turn if timeout, which may be nil, is ready first.
+func (p *readPacer) waitForTurn(timeout <-chan time.Time) {
 	p.waitingCount.Add(1)
-	p.turn <- struct{}{}
-	p.waitingCount.Add(-1)
+	select {
+	case p.turn <- struct{}{}:
+		p.waitingCount.Add(-1)
+	case <-timeout:
+		p.waitingCount.Add(-1)
+		return
+	}
 	defer func() { <-p.turn }()
-	for range maxPollCount {
+	// In a saturated process, each sleep takes far longer than pollInterval.
+	for startedAt := time.Now(); time.Since(startedAt) < maxPollCount*pollInterval; time.Sleep(pollInterval) {
 		if runnableCount, threadCount := p.readScheduler(); runnableCount < maxRunnablePerThread*threadCount {
 			return
 		}
-		time.Sleep(pollInterval)
 	}
 }
 
@@ -77,6 +86,8 @@ type pacedConn struct {
 	net.Conn
 	pacer     *readPacer
 	callCount atomic.Int64
+	// readWait is the time.Duration that counts towards maxReadWait. exemptionEnd is one since pacer.startedAt.
+	readWait, exemptionEnd atomic.Int64
 }
 
 // NetConn returns the wrapped connection.
@@ -93,17 +104,28 @@ func (c *pacedConn) isPaced() bool {
 
 // Read waits after the bytes have arrived, so an idle connection takes no turn.
 func (c *pacedConn) Read(buffer []byte) (int, error) {
-	if c.isPaced() {
+	if c.isReadPaced() {
 		buffer = buffer[:min(len(buffer), pacedReadBytes)]
 	}
 	count, err := c.Conn.Read(buffer)
-	c.waitIfPaced()
+	if c.isReadPaced() {
+		startedAt := time.Now()
+		c.pacer.waitForTurn(time.After(maxReadWait - time.Duration(c.readWait.Load())))
+		if c.readWait.Add(int64(time.Since(startedAt))) >= int64(maxReadWait) {
+			c.readWait.Store(0)
+			c.exemptionEnd.Store(int64(time.Since(c.pacer.startedAt) + maxReadWait))
+		}
+	}
 	return count, err
+}
+
+func (c *pacedConn) isReadPaced() bool {
+	return c.isPaced() && int64(time.Since(c.pacer.startedAt)) >= c.exemptionEnd.Load()
 }
 
 func (c *pacedConn) waitIfPaced() {
 	if c.isPaced() {
-		c.pacer.waitForTurn()
+		c.pacer.waitForTurn(nil)
 	}
 }
 

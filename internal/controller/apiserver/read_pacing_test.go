@@ -43,3 +43,24 @@ func TestOnlyBusyConnectionsOfASaturatedProcessTakeTurns(t *testing.T) {
 		require.Zero(t, measureReads(busy), "the process is only busy")
 	})
 }
+
+func TestPacedConnectionReachesAPingBeforeItsClientClosesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newReadPacer(func() (int64, int64) { return floodBacklogPerThread, 1 })
+		busy := &pacedConn{Conn: endlessConn{}, pacer: pacer}
+		busy.addCalls(minFloodCallCount)
+		var calls sync.WaitGroup
+		for range 500 {
+			calls.Go(busy.waitIfPaced)
+		}
+		synctest.Wait()
+		startedAt, buffer := time.Now(), make([]byte, 16<<10)
+		for remainingBytes := 4 << 20; remainingBytes > 0; {
+			count, _ := busy.Read(buffer)
+			remainingBytes -= count
+		}
+		elapsed := time.Since(startedAt)
+		calls.Wait()
+		require.Less(t, elapsed, time.Second)
+	})
+}
