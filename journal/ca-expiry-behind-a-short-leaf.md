@@ -8,4 +8,8 @@
 
 **Fix.** A chain is announced from the earliest such time of any of its certificates, with the date of that certificate until the first to end is due too. Of two chains that end together, the one that is announced later counts, so a renewed CA beside the old one ends the warning.
 
-**Test.** `TestExpiryOfTheCAIsAnnouncedDespiteAShorterLeaf`. There is no cost.
+A second tester, also a model, noticed that an idle client stayed announced after its CA had been renewed. Such a client's last certificate is now verified again when the files change.
+
+**Tests.** `TestExpiryOfTheCAIsAnnouncedDespiteAShorterLeaf` and `TestRenewalOfTheCAEndsTheWarningAboutAnIdleCaller`.
+
+**Cost.** A controller keeps each API identity's last certificate.

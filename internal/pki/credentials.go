@@ -219,12 +219,13 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsa
 	if err != nil {
 		return Identity{}, err
 	}
-	chains, err := verifyChain(state, c.getMaterial().roots, usage, time.Time{})
+	roots := c.getMaterial().roots
+	chains, err := verifyChain(state, roots, usage, time.Time{})
 	if err != nil {
 		return Identity{}, fmt.Errorf("verify certificate of %s: %w", id, err)
 	}
 	if usage == x509.ExtKeyUsageClientAuth {
-		c.recordClientExpiry(id, getLatestExpiry(chains))
+		c.recordClientExpiry(id, getLatestExpiry(chains), state.PeerCertificates, roots)
 	}
 	return id, nil
 }

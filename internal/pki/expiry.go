@@ -2,6 +2,7 @@ package pki
 
 import (
 	"cmp"
+	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"sync"
@@ -87,13 +88,13 @@ func newMaterial(loaded material) *material {
 // GetExpiry returns the expiry of the current certificate and its CA. It reads the files if they have changed.
 func (c *Credentials) GetExpiry() Expiry { return c.getMaterial().getExpiry() }
 
-func (c *Credentials) recordClientExpiry(identity Identity, expiry Expiry) {
+func (c *Credentials) recordClientExpiry(identity Identity, expiry Expiry, presented []*x509.Certificate, roots *x509.CertPool) {
 	switch identity.Role {
 	case RoleController: // It reports its own.
 	case RoleAgent:
 		c.agentExpiries.Store(identity.Name, expiry)
 	default:
-		c.callerExpiries.Store(identity, CallerExpiry{expiry, time.Now()})
+		c.callerExpiries.Store(identity, CallerExpiry{expiry, time.Now(), &presented, roots})
 	}
 }
 
@@ -108,11 +109,26 @@ func (c *Credentials) GetAgentExpiry(hypervisor string) (expiry Expiry, isKnown 
 type CallerExpiry struct {
 	Expiry
 	HandshakeTime time.Time
+	// Expiry is that of presented under roots. The pointer keeps the struct comparable.
+	presented *[]*x509.Certificate
+	roots     *x509.CertPool
 }
 
 // ScanCallerExpiries iterates over the last handshakes of the admins, operators and readers.
+// It verifies those that are near again after a change of the files, which may have renewed their CA.
 func (c *Credentials) ScanCallerExpiries(yield func(Identity, CallerExpiry) bool) {
-	c.callerExpiries.Range(func(identity, expiry any) bool { return yield(identity.(Identity), expiry.(CallerExpiry)) })
+	roots := c.current.Load().roots
+	c.callerExpiries.Range(func(identity, stored any) bool {
+		expiry := stored.(CallerExpiry)
+		if expiry.roots != roots && expiry.IsNear() {
+			expiry.roots = roots
+			if chains, err := verifyChain(tls.ConnectionState{PeerCertificates: *expiry.presented}, roots, x509.ExtKeyUsageClientAuth, time.Time{}); err == nil {
+				expiry.Expiry = getLatestExpiry(chains)
+			}
+			c.callerExpiries.CompareAndSwap(identity, stored, expiry)
+		}
+		return yield(identity.(Identity), expiry)
+	})
 }
 
 // ForgetCallerExpiry removes expiry, unless identity has had another handshake.

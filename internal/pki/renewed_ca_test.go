@@ -78,3 +78,21 @@ func TestExpiryOfTheCAIsAnnouncedDespiteAShorterLeaf(t *testing.T) {
 	leaf := &x509.Certificate{NotBefore: now.Add(-6 * day), NotAfter: now.Add(day)}
 	require.Equal(t, leaf.NotAfter, pki.GetChainExpiry(leaf, &x509.Certificate{NotBefore: now.Add(-1000 * day), NotAfter: now.Add(20 * day)}).GetAnnouncedEnd())
 }
+
+func TestRenewalOfTheCAEndsTheWarningAboutAnIdleCaller(t *testing.T) {
+	authority, authorityDirectory := saveAuthority(t)
+	controller, files := saveAndLoad(t, issueCredentials(t, authority, "controller/c0"), t.TempDir())
+	isCallerAnnounced := func(caValidity time.Duration) (isNear bool) {
+		require.NoError(t, os.WriteFile(files.CAFile, renewCA(t, authorityDirectory, time.Now().Add(-1000*day), time.Now().Add(caValidity)), 0o600))
+		controller.GetExpiry() // It loads the file.
+		for _, expiry := range controller.ScanCallerExpiries {
+			isNear = expiry.IsNear()
+		}
+		return isNear
+	}
+	require.False(t, isCallerAnnounced(20*day), "it has not connected")
+	_, _, err := performHandshake(t, controller.NewServerConfig(), issueCredentials(t, authority, "admin/alice").NewClientConfig("c0"))
+	require.NoError(t, err)
+	require.True(t, isCallerAnnounced(20*day))
+	require.False(t, isCallerAnnounced(1000*day))
+}
