@@ -2,7 +2,7 @@
 
 **Found** by a model that looped the tests while it stopped their processes for 300 ms every second or two.
 
-**Symptom.** `TestUpdatesKeepWhatTheUserHasDone` failed in 2 of 6 such runs: the page said "no earlier or later record".
+**Symptom.** `TestUpdatesKeepWhatTheUserHasDone` failed in 6 of 12 such runs: the page said "no earlier or later record".
 
 **Cause.** The test's history ends when the test starts, and each document had the current time. If Chromium took over 2 s to start, the page rightly reported a gap.
 

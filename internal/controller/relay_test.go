@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -172,26 +173,32 @@ func TestDrainWaitsForAFollowerThatItCannotReach(t *testing.T) {
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 2})
 	asked, target := f.Controllers[1], f.Controllers[2]
+	var cancel context.CancelFunc
+	f.ctx, cancel = context.WithTimeout(t.Context(), 3*testTimeout)
+	defer cancel()
 	var blockedName atomic.Pointer[string]
 	blockedName.Store(&asked.Name)
 	f.proxyAPI(target, &blockedName)
 	f.startFleet(12)
-	// A controller that stalls for 0.5 s rightly counts as down, so the test has several attempts.
-	f.waitUntil(func() error {
-		if err := getCallError(f, f.client.Cluster().Drain, &holdfastv1.DrainRequest{Controller: target.Name, Undo: true}); err != nil {
-			return err
-		}
+	// drainTarget returns the sessions that target has once its drain has succeeded.
+	drainTarget := func() uint32 {
+		mustCall(f, f.client.Cluster().Drain, &holdfastv1.DrainRequest{Controller: target.Name, Undo: true})
 		f.waitForSessions(target.Name, true)
 		f.pauseFleet() // The agents then cannot leave.
 		defer f.fleet.Resume()
 		defer time.AfterFunc(3*time.Second, f.fleet.Resume).Stop()
-		if err := getCallError(f, f.dial(asked).Drain, &holdfastv1.DrainRequest{Controller: target.Name}); err != nil {
-			return err
+		f.waitUntil(func() error {
+			return getCallError(f, f.dial(asked).Drain, &holdfastv1.DrainRequest{Controller: target.Name})
+		})
+		return mustCall(f, f.dial(target).GetLocalStatus, &holdfastv1.GetLocalStatusRequest{}).SessionCount
+	}
+	// A controller that stalls for 0.5 s rightly counts as down, so two of three drains suffice.
+	for successCount, earlyCount := 0, 0; successCount < 2; {
+		if drainTarget() == 0 {
+			successCount++
+		} else {
+			earlyCount++
 		}
-		status, err := tryCall(f, f.dial(target).GetLocalStatus, &holdfastv1.GetLocalStatusRequest{})
-		if err == nil && status.SessionCount > 0 {
-			return fmt.Errorf("%s has %d sessions after its drain, expected 0", target.Name, status.SessionCount)
-		}
-		return err
-	})
+		require.Less(t, earlyCount, 2, "drains that returned while %s had sessions", target.Name)
+	}
 }
