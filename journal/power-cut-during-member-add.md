@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Limits.** A second tester, a model, added a former member that still had its data directory. A voter whose own log lacks the entry drops that member's report, because it does not list the member and the reported membership is an earlier one. `TestPowerCutWhileAFormerMemberIsAddedRecoversUnaided` is expected to fail.
+
 **Test.** `TestPowerCutWhileAMemberIsAddedRecoversUnaided`.
