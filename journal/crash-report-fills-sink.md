@@ -16,6 +16,8 @@
 
 **Fix.** One thread stays outside the scheduler: it calls `runtime.entersyscall` once, and then only raw system calls, with all signals blocked. Every 250 ms it checks whether a goroutine has sent a heartbeat, and whether the sink is writable. It exits with 2 after 2 s with neither if the runtime has copied a part of a report to the pipe of `debug.SetCrashOutput`, and otherwise after 20 s. It counts its own checks, so a pause of the process adds at most one.
 
+A tester (a model) found that with `GOTRACEBACK=crash` the exit then took 10 s, because the runtime waits for every thread to take a SIGQUIT. The thread now unblocks that signal once a report has begun: `TestCrashWatchdogDoesNotDelayACoreDump`.
+
 **Tests.** `TestCrashedDaemonExitsIfItsReportFillsTheLogSink`, with a pipe and a socket; both failed without the fix. `TestCrashedDaemonExitsIfAnotherProcessHasFilledTheLogSink` needs the longer timeout. `TestDaemonWithABlockedLogSinkSurvivesAPause` shows that neither a blocked sink nor a pause ends a live daemon.
 
 **Cost.** One thread, and eight wakeups a second. A report that keeps the sink full for 2 s is cut. A live daemon exits too if no goroutine runs for 20 s while that thread does and the sink is full. Only a build with the race detector has come near that: its advice for the heap took 28 to 31 s at the start, with six processes on three cores, against 0.2 s without the detector. One of 48 such starts with a blocked sink ended, probably for that reason. The code depends on `runtime.entersyscall`, which Go keeps linkable for other projects.

@@ -11,3 +11,6 @@
 | A refusal exits with 4, against 5 with a request ID | fixed | The help omitted the exception, and now has it. Exit code 4 would deny an earlier attempt with that ID. |
 | `wait --timeout` as the whole wait, against that of each call | fixed | It is the whole wait. The flag's help had the text of the other commands. |
 | A long `get` has one version only for each kind, against `Client.List`, which starts again | fixed | `get` lists all kinds at one version, prints after the last page, and starts again. [paged-list.md](paged-list.md) |
+| A repeated or concurrent `delete` on controllers of an earlier release | fixed | [deletes-on-earlier-controllers.md](deletes-on-earlier-controllers.md) |
+| A crashed daemon stayed if its report filled the log sink | fixed | [crash-report-fills-sink.md](crash-report-fills-sink.md) |
+| `get KIND` of `abd0186` omits later fields | open | Applying its output erases nothing. [erased-fields.md](erased-fields.md); `TestGetOfAnEarlierCommandLineOmitsNoField` |

@@ -67,7 +67,7 @@ func startCrashWatchdog(sinkDescriptor int) error {
 		err := unix.PthreadSigmask(unix.SIG_SETMASK, &allSignals, nil)
 		if maskResult <- err; err == nil {
 			polled := [2]unix.PollFd{{Fd: int32(sinkDescriptor), Events: unix.POLLOUT}, {Fd: int32(crashPipe), Events: unix.POLLIN}}
-			runCrashWatchdog(heartbeats, &polled, new(unix.NsecToTimespec(int64(heartbeatInterval))), new(unix.Timespec), new(uint64))
+			runCrashWatchdog(heartbeats, &polled, new(unix.NsecToTimespec(int64(heartbeatInterval))), new(unix.Timespec), new(uint64), new(uint64(1)<<(unix.SIGQUIT-1)))
 		}
 	}()
 	return os.NewSyscallError("block signals", <-maskResult)
@@ -82,7 +82,7 @@ func entersyscall()
 //
 //go:nosplit
 //go:norace
-func runCrashWatchdog(heartbeats int, polled *[2]unix.PollFd, interval, zeroTimeout *unix.Timespec, counter *uint64) {
+func runCrashWatchdog(heartbeats int, polled *[2]unix.PollFd, interval, zeroTimeout *unix.Timespec, counter, quitMask *uint64) {
 	sink, crashPipe := &polled[0], &polled[1]
 	entersyscall()
 	for missedCount := 0; missedCount < crashIntervalCount || missedCount < stallIntervalCount && crashPipe.Revents&unix.POLLIN == 0; {
@@ -91,6 +91,10 @@ func runCrashWatchdog(heartbeats int, polled *[2]unix.PollFd, interval, zeroTime
 		_, _, errno := syscall.RawSyscall6(unix.SYS_READ, uintptr(heartbeats), uintptr(unsafe.Pointer(counter)), unsafe.Sizeof(*counter), 0, 0, 0)
 		if missedCount++; sink.Revents != 0 || errno != syscall.EAGAIN {
 			missedCount = 0
+		}
+		// With GOTRACEBACK=crash, the runtime ends its report by passing SIGQUIT to each thread, and waits 10 s for one that blocks it.
+		if crashPipe.Revents&unix.POLLIN != 0 {
+			_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGPROCMASK, unix.SIG_UNBLOCK, uintptr(unsafe.Pointer(quitMask)), 0, unsafe.Sizeof(*quitMask), 0, 0)
 		}
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, exitCrash, 0, 0, 0, 0, 0)

@@ -230,6 +230,29 @@ func TestCrashedDaemonExitsIfAnotherProcessHasFilledTheLogSink(t *testing.T) {
 	})
 }
 
+func TestCrashWatchdogDoesNotDelayACoreDump(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	defer cancel()
+	controller := running.Controllers[0]
+	require.NoError(t, controller.Stop(ctx))
+	sink, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer sink.Close()
+	daemon := startWithSink(ctx, t, sink, slices.Concat([]string{"env", "GOTRACEBACK=crash"}, controller.Command))
+	// Unlike a limit of 0, that of 1 byte also prevents a dump to a core_pattern pipe.
+	if err := unix.Prlimit(daemon.Process.Pid, unix.RLIMIT_CORE, &unix.Rlimit{Cur: 1, Max: 1}, nil); err != nil {
+		t.Skipf("set RLIMIT_CORE: %v", err)
+	}
+	require.NoError(t, cluster.WaitUntil(ctx, func() error {
+		return exec.CommandContext(ctx, running.Binary, "get", "all", "--config", running.ClientConfigFile).Run()
+	}))
+	require.NoError(t, daemon.Process.Signal(syscall.SIGQUIT))
+	defer time.AfterFunc(9*time.Second, cancel).Stop() // The runtime waits 10 s for a thread that blocks the signal.
+	require.ErrorContains(t, daemon.Wait(), "signal: aborted")
+}
+
 func TestDaemonWithABlockedLogSinkSurvivesAPause(t *testing.T) {
 	t.Parallel()
 	const duration = 22 * time.Second // It exceeds both timeouts of the crash watchdog.
