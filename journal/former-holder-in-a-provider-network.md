@@ -10,7 +10,7 @@
 
 **Tests.** `TestFloatingIPDisplacesTheHolderOfAVirtualIP`, `TestRemovedPairIsNotAnsweredInAProviderNetwork` and `TestVirtualIPPassesToAPhysicalMachine` each failed without the fixes.
 
-**The takeover was incomplete.** Another tester, a model, showed that a hypervisor that had missed the announcement kept the former holder, and that one without a learned flow could not resolve the address at all. The agent asked the physical network only from a floating IP. It now also asks from a local port's IP, if it has no flow or the holder has missed a probe. Those repetitions end after a minute, because every hypervisor of the network would otherwise broadcast for a virtual IP that nobody holds. `TestRestartedAgentFindsAVirtualIPAtAPhysicalMachine` and the extended `TestVirtualIPPassesToAPhysicalMachine` failed without that. A hypervisor whose only ports there are migrating does not ask.
+**The takeover was incomplete.** Another tester, a model, showed that a hypervisor that had missed the announcement kept the former holder, and that one without a learned flow could not resolve the address at all. The agent asked the physical network only from a floating IP. It now also asks from a local port's IP, if it has no flow or the holder has missed a probe. Those repetitions end after a minute, because every hypervisor of the network would otherwise broadcast for a virtual IP that nobody holds. `TestRestartedAgentFindsAVirtualIPAtAPhysicalMachine` and the extended `TestVirtualIPPassesToAPhysicalMachine` failed without that. A hypervisor whose only ports there are migrating does not ask. The port may be another tenant's, whose guest then gets a reply that it could have asked for. A hypervisor that has missed a port's move can still ask from its MAC, as it still announces it.
 
 **A regression.** That tester also showed that the learned flow of a deleted floating IP hid a virtual IP with its address for up to 30 s. The next tick now deletes it. `TestDeletedFloatingIPReleasesItsAddress` failed without that.
 

@@ -52,7 +52,9 @@ func TestRemovedPairIsNotAnsweredInAProviderNetwork(t *testing.T) {
 	holder := s.addFormerHolder(t)
 	holder.port.AllowedAddressPairs = nil
 	s.applyIntent(t, intenttest.Put(holder.port))
-	ovstest.WaitUntil(t, "the switch no longer answers for the port", func() bool { return !strings.Contains(s.outside.listARPAnswers(providerVirtualIP), holder.port.Mac) })
+	ovstest.WaitUntil(t, "the switch answers only for the port's own IP", func() bool {
+		return strings.Contains(s.outside.listARPAnswers(holder.ip), holder.port.Mac) && !strings.Contains(s.outside.listARPAnswers(providerVirtualIP), holder.port.Mac)
+	})
 }
 
 func TestVirtualIPPassesToAPhysicalMachine(t *testing.T) {
