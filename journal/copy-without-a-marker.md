@@ -19,6 +19,8 @@ Counting every directory without a marker as a copy was rejected: a single voter
 
 **A move with `cp -r`.** I first held that a start without a command leaves nothing that a slow copy would not. That was wrong: Pebble truncates its empty `LOCK` at each start, and a copy never writes to an empty file. The second rule no longer applies if `LOCK` was modified over a second after its creation, and the newest WAL was created after that. A second `cp -r` over the first truncates `LOCK` too, so Pebble's empty format marker must be unmodified. With real processes, one and three voters that `7c16761` had run since such a move resumed unaided after a reboot into this release; the single voter had waited before. A directory that no controller has run since its move still waits, and that is inherent: it equals a restored copy, byte for byte and in its file times.
 
+**An interrupted start.** A third tester, a model, killed the first start on a copy after Pebble had created its WAL and before the marker existed. The next start took that WAL for a run of an earlier release, and resumed without an acknowledged write. For `cp -r`, the rule above had caused this. The marker is now stored before the log is opened for writing (`TestCopyIsMarkedBeforeAWALIsCreated`).
+
 **Limits.** A file system without creation times shows no such copy. Nor does a copy without its modification times, if it is put beside older files or its log has no command. Nor does a copy that an earlier release has run. Those remain in the README's row for snapshots.
 
 **Tests.** `TestCopyOfALogWithoutAMarkerIsRecognized`, which fails without any one of the three conditions on a start, `TestDataDirectoryOfEachReleaseOpens`, and `TestSingleVoterThatIsUpgradedWithARebootResumesUnaided` against too strict a rule.

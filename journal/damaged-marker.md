@@ -10,6 +10,6 @@
 
 **Cost.** A rebooted single voter whose marker alone is damaged needs `force-quorum`, which keeps its whole log. Nothing can show that the log is whole.
 
-**Limits.** A marker that was deleted or emptied still passes for an earlier release's directory. The testbed's power cut empties it, because it keeps each file up to its offset at the last sync, and the marker is written in place. Those runs therefore do not exercise the marker.
+**Limits.** A marker that was deleted or emptied still passes for an earlier release's directory. The testbed's power cut empties it, because it keeps each file up to its offset at the last sync, and the marker is written in place. Those runs therefore do not exercise the marker. `TestEmptiedMarkerDoesNotHideADamagedLogTail` is expected to fail. For an empty marker, the fix is to correct the testbed and drop the exception in `readMarker`.
 
 **Tests.** `TestDamagedMarkerDoesNotHideADamagedLogTail`, `TestPowerCutInTheFirstOpenLeavesNoDamagedMarker`.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
@@ -137,4 +138,27 @@ func TestCopyOfALogWithoutAMarkerIsRecognized(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A new WAL looks like a run of an earlier release, so a start that ends after creating one must have stored its verdict.
+func TestCopyIsMarkedBeforeAWALIsCreated(t *testing.T) {
+	directory := t.TempDir()
+	writeWithoutMarker(t, directory, 1)
+	if metadata, err := readMetadata(vfs.Default, directory); err == nil && metadata.createdAt.IsZero() {
+		t.Skip("the file system stores no creation times")
+	}
+	directory = copyDirectory(t, directory)
+	verdicts := make(chan bool, 100)
+	store, _, err := openStore(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpCreate || filepath.Ext(operation.Path) != ".log" {
+			return nil
+		}
+		marker, err := readMarker(vfs.Default, directory)
+		verdicts <- marker.isCopy
+		return err
+	})), directory)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	require.NotEmpty(t, verdicts)
+	require.True(t, <-verdicts, "the marker does not show the copy yet")
 }

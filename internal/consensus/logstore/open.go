@@ -60,14 +60,16 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 		return nil, replica.Disk{}, err
 	}
 	marker.isCopy = marker.isCopy || times.isCopy(disk.LastCommandAt)
-	store, err := openForWriting(directory, options, disk.State.Sequence == 0)
+	// The verdict is stored first, because the next WAL changes what the file times show.
+	openedMarker, err := openMarker(directory, options, marker)
 	if err != nil {
 		return nil, replica.Disk{}, err
 	}
-	store.marker, err = openMarker(directory, options, marker)
+	store, err := openForWriting(directory, options, disk.State.Sequence == 0)
 	if err != nil {
-		return nil, replica.Disk{}, errors.Join(err, store.Close())
+		return nil, replica.Disk{}, errors.Join(err, openedMarker.file.Close())
 	}
+	store.marker = openedMarker
 	disk.SyncedSequence, disk.IsCopy = marker.sequence, marker.isCopy
 	store.compactedIndex, store.lastIndex = disk.State.CompactedIndex, disk.State.LastIndex
 	return store, disk, nil
