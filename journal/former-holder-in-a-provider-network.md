@@ -10,8 +10,10 @@
 
 **Tests.** `TestFloatingIPDisplacesTheHolderOfAVirtualIP`, `TestRemovedPairIsNotAnsweredInAProviderNetwork` and `TestVirtualIPPassesToAPhysicalMachine` each failed without the fixes.
 
-**The takeover was incomplete.** Another tester, a model, showed that a hypervisor that had missed the announcement kept the former holder, and that one without a learned flow could not resolve the address at all. The agent asked the physical network only from a floating IP. It now also asks from a local port's IP, if it has no flow or the holder has missed a probe. Those repetitions end after a minute, because every hypervisor of the network would otherwise broadcast for a virtual IP that nobody holds. `TestRestartedAgentFindsAVirtualIPAtAPhysicalMachine` and the extended `TestVirtualIPPassesToAPhysicalMachine` failed without that. A hypervisor whose only ports there are migrating does not ask. The port may be another tenant's, whose guest then gets a reply that it could have asked for. A hypervisor that has missed a port's move can still ask from its MAC, as it still announces it.
+**The takeover was incomplete.** Another tester, a model, showed that a hypervisor that had missed the announcement kept the former holder, and that one without a learned flow could not resolve the address at all. The agent asked the physical network only from a floating IP. That is still open: `TestVirtualIPWithoutAHolderIsSoughtOnThePhysicalNetwork` is expected to fail.
+
+**A fix that was undone.** The agent asked from the nearest local port's IP and MAC, which passed both cases. A third tester, a model, showed two regressions. One tenant's packets made a cut-off hypervisor send from the MAC of another tenant's moved guest, which then answered 0 of 40 pings. And a gateway's proxy ARP displaced a live holder for 28 s. A next attempt should ask only from the port whose packet waits, and only after the candidates were silent.
 
 **A regression.** That tester also showed that the learned flow of a deleted floating IP hid a virtual IP with its address for up to 30 s. The next tick now deletes it. `TestDeletedFloatingIPReleasesItsAddress` failed without that.
 
-**Cost.** Each hypervisor that knows a physical holder asks for it every 31 s. A switch no longer answers a physical machine that announces a port's IP; it still answers a probe. The raise replaces the neighbor flow of each floating IP. A learned flow ends at the agent's next tick, up to a second after the write.
+**Cost.** A switch no longer answers a physical machine that announces a port's IP; it still answers a probe. The raise replaces the neighbor flow of each floating IP. A learned flow ends at the agent's next tick, up to a second after the write.

@@ -13,3 +13,5 @@
 **Test.** `TestOwnIPAtAnotherMACFollowsAMoveWithoutATarget` failed without the fix.
 
 **Cost.** One ARP request every 64 s for each such port, which includes every port without port security. A guest that ignores senders outside its subnet still has to send ARP first.
+
+Every IP of a port takes its turn, also one that no pair covers. A tester, a model, measured 39 s for the highest of 40.

@@ -68,24 +68,11 @@ func TestVirtualIPPassesToAPhysicalMachine(t *testing.T) {
 	})
 	holder.requireConnection(t, &machine{ip: providerVirtualIP, port: s.outside.port}, 80)
 	other := s.addMachine(t, 1, "public", "198.51.100.21", "red-open")
-	other.requireConnection(t, &machine{ip: providerVirtualIP, port: s.outside.port}, 80)
-	require.Contains(t, other.MustRun(t, "ip neighbor show %s", providerVirtualIP), "02:00:00:00:ff:01")
+	require.NotContains(t, other.listARPAnswers(providerVirtualIP), holder.port.Mac)
 
 	s.outside.MustRun(t, "ip address delete %s/24 dev eth0", providerVirtualIP)
 	holder.takeAddress(t, providerVirtualIP, nil)
 	ovstest.WaitUntil(t, "the address returns", func() bool { return strings.Contains(s.outside.listARPAnswers(providerVirtualIP), holder.port.Mac) })
-}
-
-func TestRestartedAgentFindsAVirtualIPAtAPhysicalMachine(t *testing.T) {
-	clustertest.RunInParallel(t)
-	s := newProviderSite(t)
-	holder := s.addFormerHolder(t)
-	s.Agents[0].Kill()
-	s.outside.takeAddress(t, providerVirtualIP, nil)
-	require.NoError(t, s.Agents[0].Start())
-	ovstest.WaitUntil(t, "the former holder resolves the physical machine", func() bool {
-		return strings.Contains(holder.listARPAnswers(providerVirtualIP), "02:00:00:00:ff:01")
-	})
 }
 
 func TestOwnIPAtAnotherMACFollowsAMoveWithoutATarget(t *testing.T) {

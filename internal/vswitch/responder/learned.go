@@ -1,7 +1,6 @@
 package responder
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -187,31 +186,20 @@ func (r *Responder) getQuery(key flow.LearnedKey) *query {
 	return r.queries[key]
 }
 
-// askForHolder sends ARP requests to the candidates, and to the physical network if a floating IP needs the answer or no candidate gives one.
+// askForHolder sends ARP requests to the candidates, and to the physical network if a floating IP needs the answer.
 func (r *Responder) askForHolder(local *localView, network *networkView, key flow.LearnedKey) error {
 	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToHosts(local, key.Network, network.listCandidateHosts(key.IP), encodeProbe(key.IP)))
-	var senders []Neighbor
+	// A router may ignore a sender outside its subnet. The longest common prefix selects one in the same CIDR, if there is one.
+	var sender entry.FloatingIP
 	for _, floating := range local.floatingIPs {
-		if floating.Network == key.Network {
-			senders = append(senders, getFloatingNeighbor(floating))
+		if floating.Network == key.Network && (sender.IP == 0 || floating.IP^key.IP < sender.IP^key.IP) {
+			sender = floating
 		}
 	}
-	// Every hypervisor of the network has a virtual IP's flow, so the broadcasts for one that nobody holds have to end.
-	learned := r.learned[key.Network][key]
-	if len(senders) == 0 && local.host.HasGuards && local.isProvider(key.Network) && (learned == nil || learned.age > refreshAge && learned.age < 3*refreshAge) {
-		for _, port := range local.ports {
-			// Only its guest may send from a migrating port's MAC.
-			if port.network == key.Network && len(port.ips) > 0 && !port.isMigrating() {
-				senders = append(senders, Neighbor{port.network, port.ips[0], port.mac})
-			}
-		}
-	}
-	if len(senders) == 0 || !isUnicast(key.IP) {
+	if sender.IP == 0 || !isUnicast(key.IP) {
 		return err
 	}
-	// A router may ignore a sender outside its subnet. The longest common prefix selects one in the same CIDR, if there is one.
-	sender := slices.MinFunc(senders, func(a, b Neighbor) int { return cmp.Compare(a.IP^key.IP, b.IP^key.IP) })
-	return errors.Join(err, r.sendToProvider(key.Network, encodeARPRequest(sender, key.IP)))
+	return errors.Join(err, r.sendToProvider(key.Network, encodeARPRequest(getFloatingNeighbor(sender), key.IP)))
 }
 
 // refreshLearned advances all ages.

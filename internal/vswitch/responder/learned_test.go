@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func (f *fixture) runTicks(t *testing.T, count int) {
@@ -200,4 +201,16 @@ func TestDeletedFloatingIPReleasesItsAddress(t *testing.T) {
 	f.deleteRecords(entry.KindNeighbor)
 	f.runTicks(t, 1)
 	require.Empty(t, f.flows)
+}
+
+func TestVirtualIPWithoutAHolderIsSoughtOnThePhysicalNetwork(t *testing.T) {
+	knownbug.ExpectFailure(t, "no request for the physical network", func(t *testing.T) {
+		f := newFixture()
+		f.deleteRecords(entry.KindHost)
+		f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+		f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
+		f.exchange(t, flow.RequestResolve, []byte("waiting packet"))
+		f.runTicks(t, maxQueryAge)
+		require.Contains(t, f.frames, encodeARPRequest(Neighbor{1, localIP, localMAC}, virtualIP), "no request for the physical network")
+	})
 }
