@@ -14,4 +14,4 @@
 
 **Cost.** One ARP request every 64 s for each such port, which includes every port without port security. A guest that ignores senders outside its subnet still has to send ARP first.
 
-Every IP of a port takes its turn, also one that no pair covers. A tester, a model, measured 39 s for the highest of 40.
+A tester, a model, measured 39 s for the highest of 40 IPs, because those without a pair took their turns too. They no longer do: `TestOwnIPWaitsForNoIPThatLacksAPair`.

@@ -214,3 +214,14 @@ func TestVirtualIPWithoutAHolderIsSoughtOnThePhysicalNetwork(t *testing.T) {
 		require.Contains(t, f.frames, encodeARPRequest(Neighbor{1, localIP, localMAC}, virtualIP), "no request for the physical network")
 	})
 }
+
+func TestOwnIPWaitsForNoIPThatLacksAPair(t *testing.T) {
+	const highestIP = localIP + 1
+	f := newFixture()
+	f.deleteRecords(entry.KindHost)
+	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+	f.addRecord(entry.PartitionLocalPorts, entry.PortIP{Slot: 1, IP: highestIP, MAC: localMAC, IsSecondary: true}.Encode())
+	f.addRecord(entry.PartitionLocalPorts, entry.PortAddressPair{Slot: 1, Prefix: entry.Prefix{IP: highestIP, Length: 32}}.Encode())
+	f.runTicks(t, 1)
+	require.Contains(t, f.frames, encodeARPRequest(Neighbor{IP: flow.FallbackServerIP, MAC: agentMAC}, highestIP))
+}

@@ -36,12 +36,13 @@ func (r *Responder) learnOwnIP(local *localView, port *localPort, sender Neighbo
 // It asks for one at a time, because every device of the guest may answer, and all answers pass the port's meter.
 // It sends no probe, which a guest that is booting would take for an address conflict (RFC 5227, section 2.1.1).
 func (r *Responder) askForOwnIP(local *localView, port *localPort, age int) error {
-	if len(port.ips) == 0 || !isAnnouncementDue(age/len(port.ips)) {
+	ips := slices.DeleteFunc(slices.Clone(port.ips), func(ip entry.IP) bool { return !local.mayRedirectOwnIP(port, ip) })
+	if len(ips) == 0 || !isAnnouncementDue(age/len(ips)) {
 		return nil
 	}
 	// The order of secondary IPs can differ between two reads of the view.
-	ip := slices.Sorted(slices.Values(port.ips))[age%len(port.ips)]
-	if !local.mayRedirectOwnIP(port, ip) || r.learned[port.network][flow.LearnedKey{Network: port.network, IP: ip, Slot: port.slot}] != nil {
+	ip := slices.Sorted(slices.Values(ips))[age%len(ips)]
+	if r.learned[port.network][flow.LearnedKey{Network: port.network, IP: ip, Slot: port.slot}] != nil {
 		return nil
 	}
 	return r.sendToPort(port.slot, encodeARPRequest(Neighbor{IP: flow.FallbackServerIP, MAC: agentMAC}, ip))
