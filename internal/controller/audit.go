@@ -8,6 +8,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -22,13 +23,20 @@ func (c *controller) auditCall(ctx context.Context, method string, err error, de
 	if apiserver.GetOutcome(err) == apiserver.ReasonConflict {
 		return // The attempt is repeated.
 	}
+	c.lastCommitDuration.Store(0) // The last transaction may be from before the disks became slow.
 	c.queueAuditRecord(ctx, method, err, details...)
 	c.flushAuditLog()
 }
 
 // flushAuditLog waits for a disk that is about as slow as those that each commit waits for. A slower one must delay no client.
 func (c *controller) flushAuditLog() {
-	c.config.FlushAuditLog(2 * cmp.Or(time.Duration(c.lastCommitDuration.Load()), commit.Timeout))
+	slowSyncLimit := 2 * cmp.Or(time.Duration(c.lastCommitDuration.Load()), commit.Timeout)
+	// Across sites a commit takes long although the other disks are quick.
+	suspects, _ := c.node.GetSuspects()
+	if suspect, _ := health.FindSuspect(suspects, c.config.Name); suspect.Cause == health.CauseSlowDisk {
+		slowSyncLimit = 0
+	}
+	c.config.FlushAuditLog(slowSyncLimit)
 }
 
 // queueAuditRecord does not block, so flushAuditLog must precede the call's answer. ctx may

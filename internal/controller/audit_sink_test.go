@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
@@ -170,4 +171,28 @@ func TestSlowAuditDiskDelaysNoAnswerAtALowRate(t *testing.T) {
 			quickCallCount++
 		}
 	}
+}
+
+func TestRevocationIsAuditedAfterAPowerCutDespiteAnEarlierQuickCommit(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	controller := f.Controllers[0]
+	f.restartWithAuditLog(controller)
+	for range 5 {
+		f.apply(putNetwork("quick", "10.0.0.0/24"))
+	}
+	defer controller.DelaySyncs(25 * time.Millisecond)() //nolint:errcheck // It returns nil.
+	service, name := f.dial(controller), ""
+	// A call waits only 250 ms for a sync, which a loaded machine can exceed.
+	for index, quickCallCount := 0, 0; index < 8 || quickCallCount < 3; index++ {
+		name = fmt.Sprint("user-", index, "-end")
+		startedAt := time.Now()
+		err := getCallError(f, service.Revoke, &holdfastv1.RevokeRequest{Role: "operator", Name: name})
+		f.requireNoError(f.ctx.Err())
+		if quickCallCount++; err != nil || time.Since(startedAt) >= 250*time.Millisecond {
+			quickCallCount = 0
+		}
+	}
+	f.requireNoError(controller.PowerOff())
+	f.requireAuditRecord(controller, name)
 }

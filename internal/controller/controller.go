@@ -57,7 +57,7 @@ type controller struct {
 	caughtUp atomic.Bool
 	// stopping is set while leadership and agents are handed over, and closed after that.
 	stopping, closed atomic.Bool
-	// lastCommitDuration is the time.Duration of the last successful transaction, or 0.
+	// lastCommitDuration is the time.Duration of the last successful transaction, or 0 after another audited call.
 	lastCommitDuration atomic.Int64
 }
 
