@@ -249,8 +249,27 @@ func TestCrashWatchdogDoesNotDelayACoreDump(t *testing.T) {
 		return exec.CommandContext(ctx, running.Binary, "get", "all", "--config", running.ClientConfigFile).Run()
 	}))
 	require.NoError(t, daemon.Process.Signal(syscall.SIGQUIT))
-	defer time.AfterFunc(9*time.Second, cancel).Stop() // The runtime waits 10 s for a thread that blocks the signal.
 	require.ErrorContains(t, daemon.Wait(), "signal: aborted")
+	report, err := os.ReadFile(sink.Name())
+	require.NoError(t, err)
+	// The runtime prints a separator before it passes the signal to the next thread, and waits 10 s if none takes it.
+	const separator = "\n-----\n\n"
+	require.True(t, strings.Contains(string(report), separator), "no thread has passed the signal on")
+	require.False(t, strings.HasSuffix(string(report), separator), "a thread has not taken the signal")
+}
+
+func TestCrashedDaemonExitsDespiteRepeatedSignalsAndAFullLogSink(t *testing.T) {
+	t.Parallel()
+	_, writer := openPipe(t)
+	crashControllerWithin(t, time.Minute, writer, func(_ context.Context, _ *cluster.Cluster, processID int) {
+		process, err := os.FindProcess(processID)
+		require.NoError(t, err)
+		go func() {
+			for process.Signal(syscall.SIGQUIT) == nil { // Each one stops another thread.
+				time.Sleep(30 * time.Millisecond)
+			}
+		}()
+	})
 }
 
 func TestDaemonWithABlockedLogSinkSurvivesAPause(t *testing.T) {
