@@ -28,3 +28,18 @@ The same command, for [that fix](damage-before-the-marker-sync.md). The host too
 | Violations; redundant writes | 0; 0 | 0; 0 |
 
 An acknowledgement took 1.2 to 2.0 ms longer in each pair. On a slower disk the cost is one more of its syncs.
+
+## With the audit, pacing and meter fixes
+
+The same command.
+
+| | `7c16761` | `ec36038` |
+|---|---|---|
+| Median to the acknowledgement | 3.8; 3.5; 3.7 | 6.1; 6.2; 5.8 |
+| p99 to the acknowledgement | 11.1; 7.2; 7.7 | 12.4; 12.2; 11.6 |
+| Steady p99 | 33.4; 23.6; 20.2 | 30.5; 23.5; 25.8 |
+| p99 in the 5 s after the crash | 27.0; 20.2; 27.8 | 32.8; 36.9; 26.6 |
+| Controllers' cores, mean | 1.70; 1.70; 1.75 | 1.76; 1.78; 1.75 |
+| Violations; redundant writes | 0; 0 | 0; 0 |
+
+The median acknowledgement took 2.1 to 2.7 ms longer. `--scenario chaos` at `nalora` exited with 0 in three runs of each commit.

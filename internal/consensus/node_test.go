@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -153,10 +154,22 @@ func TestBlockedStateMachineDoesNotBlockReplication(t *testing.T) {
 	c.checkConvergence()
 }
 
+// prefaultHeap leaves byteCount bytes of free heap whose pages exist. In a virtual machine, the first
+// write to a page can be so slow that a few copies of a large command outlast the failure timeout.
+func prefaultHeap(byteCount int) {
+	buffer := make([]byte, byteCount)
+	for offset := 0; offset < byteCount; offset += os.Getpagesize() {
+		buffer[offset] = 1
+	}
+	runtime.KeepAlive(buffer)
+	runtime.GC()
+}
+
 func TestCommandSizeLimit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("-short accompanies the race detector, under which one copy of the command outlasts the failure timeout")
 	}
+	prefaultHeap(48 * MaxCommandSize)
 	c := startTestCluster(t, 3, nil)
 	_, followers := c.waitForLeader()
 	_, err := followers[0].Propose(t.Context(), make([]byte, MaxCommandSize+1))
