@@ -16,7 +16,7 @@
 
 **Fix.** One thread stays outside the scheduler: it calls `runtime.entersyscall` once, and then only raw system calls, with all signals blocked. Every 250 ms it checks whether a goroutine has sent a heartbeat, and whether the sink is writable. It exits with 2 after 2 s with neither if the runtime has copied a part of a report to the pipe of `debug.SetCrashOutput`, and otherwise after 20 s. It counts its own checks, so a pause of the process adds at most one.
 
-A tester (a model) found that with `GOTRACEBACK=crash` the exit then took 10 s, because the runtime waits for every thread to take a SIGQUIT. The thread now unblocks that signal once a report has begun: `TestCrashWatchdogDoesNotDelayACoreDump`. It does so only while the sink is writable, because another tester (a model) showed that repeated signals otherwise stop this thread too: `TestCrashedDaemonExitsDespiteRepeatedSignalsAndAFullLogSink`.
+A tester (a model) found that with `GOTRACEBACK=crash` the exit then took 10 s, because the runtime waits for every thread to take a SIGQUIT. The thread now unblocks that signal once a report has begun: `TestCrashWatchdogDoesNotDelayACoreDump`. It does so only while the sink is writable, because another tester (a model) showed that repeated signals otherwise stop this thread too: `TestCrashedDaemonExitsDespiteRepeatedSignalsAndAFullLogSink`. It blocks the signal again at once, because a reader (a model) noticed that the sink can fill just after a check. That race was not reproduced.
 
 **Tests.** `TestCrashedDaemonExitsIfItsReportFillsTheLogSink`, with a pipe and a socket; both failed without the fix. `TestCrashedDaemonExitsIfAnotherProcessHasFilledTheLogSink` needs the longer timeout. `TestDaemonWithABlockedLogSinkSurvivesAPause` shows that neither a blocked sink nor a pause ends a live daemon.
 

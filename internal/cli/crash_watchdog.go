@@ -93,9 +93,10 @@ func runCrashWatchdog(heartbeats int, polled *[2]unix.PollFd, interval, zeroTime
 			missedCount = 0
 		}
 		// With GOTRACEBACK=crash, the runtime ends its report by passing SIGQUIT to each thread, and waits 10 s for one that blocks it.
-		// While the sink is full, the handler would block this thread too.
+		// While the sink is full, the handler would block this thread too. It can fill at any time, so only a pending signal is taken.
 		if crashPipe.Revents&unix.POLLIN != 0 && sink.Revents != 0 {
 			_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGPROCMASK, unix.SIG_UNBLOCK, uintptr(unsafe.Pointer(quitMask)), 0, unsafe.Sizeof(*quitMask), 0, 0)
+			_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGPROCMASK, unix.SIG_BLOCK, uintptr(unsafe.Pointer(quitMask)), 0, unsafe.Sizeof(*quitMask), 0, 0)
 		}
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, exitCrash, 0, 0, 0, 0, 0)
